@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"compress/gzip"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -233,5 +234,24 @@ func TestOneKeysBackupsDoNotShutOutAnothers(t *testing.T) {
 	check(t, err)
 	if waiting := slices.DeleteFunc(slices.Clone(arns), s.available); len(waiting) < 10 {
 		t.Errorf("the other key's backup waited until only %d of %d were left", len(waiting), len(arns))
+	}
+}
+
+func TestARepeatedRestoreGetsItsTableThoughTheBackupHasBeenDeleted(t *testing.T) {
+	t.Parallel()
+	_, cfg := inFolder(t)
+	s := start(t, cfg)
+	s.createTable("scores", 1)
+	arn := s.backUp("scores")
+	restore := func(id string) error {
+		return s.operator.CallAs(s.ctx, id, client.Dynamo+"RestoreTableFromBackup", map[string]any{"BackupArn": arn, "TargetTableName": "copy"}, nil)
+	}
+	check(t, restore("first"))
+	s.await("the restore has let go of the backup", func() bool {
+		return s.operator.Call(s.ctx, client.Dynamo+"DeleteBackup", map[string]any{"BackupArn": arn}, nil) == nil
+	})
+	s.await("the backup is gone", func() bool { return client.IsType(restore(rand.Text()), "BackupNotFoundException") })
+	if err := restore("first"); err != nil {
+		t.Errorf("the call made a table, and its repeat got %v", err)
 	}
 }

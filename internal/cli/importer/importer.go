@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"math/rand/v2"
 	"os"
 	"sync/atomic"
@@ -21,7 +20,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"heatsink/internal/cli/client"
-	"heatsink/internal/sys/secrets"
 	"heatsink/internal/sys/wait"
 )
 
@@ -55,14 +53,6 @@ type Import struct {
 	Refusals         atomic.Int64 // batches that had to wait
 }
 
-type checkpoint struct {
-	TableID string           // a table that is made again has another, and is empty
-	Export  string           // its digest: another export may have some of the same files, and must write them again
-	Ended   map[string]int64 // by digest, the items of each export that is wholly in the table, and must not be written again
-	Prefix  string           // of the request IDs: every run gives a batch the same one
-	Written map[string]int64 // by a file's checksum, how many of its first items are in the table
-}
-
 // Run returns nil once every item is in the table. It waits out refusals and outages.
 func (im *Import) Run(ctx context.Context) error {
 	done, err := im.resume(ctx)
@@ -78,45 +68,52 @@ func (im *Import) Run(ctx context.Context) error {
 			return fmt.Errorf("%s: %w", f.path, err)
 		}
 	}
-	id, err := im.tableID(ctx)
+	table, err := im.describe(ctx)
 	for retryable(err) && wait.For(ctx, longestPause) {
-		id, err = im.tableID(ctx)
+		table, err = im.describe(ctx)
 	}
 	if err != nil {
 		return fmt.Errorf("every item has been written, but whether the table is still the same can't be checked: %w", err)
-	} else if id != done.TableID {
+	} else if table.TableID != done.TableID {
 		return errors.New("the table was deleted and made again during the import, so it lacks items: run the command again")
 	}
 	done.Ended[done.Export] = im.Written.Load() + im.Skipped.Load()
-	return im.save(done)
+	return done.save(im.Checkpoint)
 }
 
-func (im *Import) tableID(ctx context.Context) (string, error) {
-	var found struct{ Table struct{ TableId string } }
+type description struct {
+	TableID        string
+	RestoreSummary *struct{}
+}
+
+func (im *Import) describe(ctx context.Context) (description, error) {
+	var found struct{ Table description }
 	err := im.Client.CallAs(ctx, "", client.Dynamo+"DescribeTable", map[string]string{"TableName": im.Table}, &found)
-	return found.Table.TableId, err
+	return found.Table, err
 }
 
-func (im *Import) resume(ctx context.Context) (*checkpoint, error) {
-	id, err := im.tableID(ctx)
+func (im *Import) resume(ctx context.Context) (*progress, error) {
+	table, err := im.describe(ctx)
 	if err != nil {
 		return nil, err
 	}
-	var done checkpoint
-	data, err := os.ReadFile(im.Checkpoint)
-	if err == nil {
-		err = json.Unmarshal(data, &done)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s: %w; delete it to start again", im.Checkpoint, err)
+	saved, err := readCheckpoint(im.Checkpoint)
+	if err != nil {
+		return nil, err
 	}
 	export := im.Export.digest()
+	done := saved.of(table.TableID)
+	if done == nil {
+		done = &progress{TableID: table.TableID, Export: export, Ended: map[string]int64{}, Written: map[string]int64{}}
+	}
 	_, thisEnded := done.Ended[export]
 	_, lastEnded := done.Ended[done.Export]
 	switch {
-	case done.TableID != id || done.Written == nil:
-		done = checkpoint{TableID: id, Export: export, Ended: map[string]int64{}, Written: map[string]int64{}}
-	case done.Export == export || thisEnded:
+	case thisEnded:
+	case table.RestoreSummary != nil && saved.hasEnded(export):
+		return nil, fmt.Errorf("this export has been imported before, and the table was restored from a backup, so it may have these items already, "+
+			"and later writes that they would overwrite. To import them all the same, delete %s", im.Checkpoint)
+	case done.Export == export:
 	case lastEnded:
 		done.Export, done.Prefix, done.Written = export, "", map[string]int64{}
 	default:
@@ -124,13 +121,7 @@ func (im *Import) resume(ctx context.Context) (*checkpoint, error) {
 			"which would overwrite these items: delete that file once the import has been stopped for 15 minutes", im.Checkpoint)
 	}
 	done.Prefix = cmp.Or(done.Prefix, cryptorand.Text())
-	return &done, im.save(&done)
-}
-
-// save syncs, since a run that had lost the prefix would send under new IDs what an earlier one may still have on its way.
-func (im *Import) save(done *checkpoint) error {
-	data, _ := json.Marshal(done)
-	return secrets.WriteFile(im.Checkpoint, data)
+	return done, done.save(im.Checkpoint)
 }
 
 type countingReader struct {
@@ -144,7 +135,7 @@ func (r countingReader) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (im *Import) load(ctx context.Context, f file, done *checkpoint) error {
+func (im *Import) load(ctx context.Context, f file, done *progress) error {
 	stored, err := os.Open(f.path)
 	if err != nil {
 		return err
@@ -172,7 +163,7 @@ func (im *Import) load(ctx context.Context, f file, done *checkpoint) error {
 			return err
 		}
 		done.Written[f.md5] += int64(len(items))
-		if err := im.save(done); err != nil {
+		if err := done.save(im.Checkpoint); err != nil {
 			return err
 		}
 	}

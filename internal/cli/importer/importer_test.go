@@ -256,3 +256,68 @@ func TestAnImportFailsIfItsTableWasMadeAgainMeanwhile(t *testing.T) {
 		t.Errorf("it succeeded, with %d items of 20", len(table.items))
 	}
 }
+
+func TestAFinishedImportWritesNothingAgainThoughOtherClustersShareItsCheckpoint(t *testing.T) {
+	dir, _ := writeExport(t, 10, 10, 10, 10)
+	export, err := Open(dir)
+	check(t, err)
+	checkpoint := filepath.Join(t.TempDir(), "checkpoint")
+	for _, want := range []int{40, 0} {
+		var imports sync.WaitGroup
+		for _, cluster := range []string{"production", "staging", "trial"} {
+			imports.Go(func() {
+				table := &flakyTable{id: cluster, items: map[string]bool{}, room: 100}
+				err := (&Import{Export: export, Client: table, Table: "players", Checkpoint: checkpoint}).Run(t.Context())
+				if err != nil || len(table.items) != want {
+					t.Errorf("%d items were written to %s, want %d: %v", len(table.items), cluster, want, err)
+				}
+			})
+		}
+		imports.Wait()
+	}
+}
+
+// A restoredTable was made from a backup.
+type restoredTable struct{ flakyTable }
+
+func (r *restoredTable) CallAs(ctx context.Context, id, target string, in, out any) error {
+	if strings.HasSuffix(target, "DescribeTable") {
+		return json.Unmarshal(fmt.Appendf(nil, `{"Table":{"TableId":%q,"RestoreSummary":{"RestoreInProgress":false}}}`, r.id), out)
+	}
+	return r.flakyTable.CallAs(ctx, id, target, in, out)
+}
+
+func TestAFinishedImportIsNotWrittenOverARestoredTable(t *testing.T) {
+	checkpoint := filepath.Join(t.TempDir(), "checkpoint")
+	run := func(table Caller, items int) error {
+		dir, _ := writeExport(t, items)
+		export, err := Open(dir)
+		check(t, err)
+		return (&Import{Export: export, Client: table, Table: "players", Checkpoint: checkpoint}).Run(t.Context())
+	}
+	check(t, run(&flakyTable{id: "a", items: map[string]bool{}, room: 100}, 10))
+	restored := &restoredTable{flakyTable{id: "b", items: map[string]bool{}, room: 100}}
+	for range 2 { // the second time, the checkpoint knows the table
+		if err := run(restored, 10); !strings.Contains(fmt.Sprint(err), "restored from a backup") || len(restored.items) > 0 {
+			t.Errorf("it wrote %d items again, and ended with %v", len(restored.items), err)
+		}
+		check(t, run(restored, 20)) // another export is welcome
+		clear(restored.items)
+	}
+}
+
+func TestACheckpointOfRelease02IsRefusedOnlyForItsOwnTable(t *testing.T) {
+	dir, _ := writeExport(t, 10)
+	export, err := Open(dir)
+	check(t, err)
+	checkpoint := filepath.Join(t.TempDir(), "checkpoint")
+	check(t, os.WriteFile(checkpoint, []byte(`{"TableID":"a","Written":{"sum":5}}`), 0o600))
+	run := func(id string) error {
+		table := &flakyTable{id: id, items: map[string]bool{}, room: 100}
+		return (&Import{Export: export, Client: table, Table: "players", Checkpoint: checkpoint}).Run(t.Context())
+	}
+	check(t, run("b"))
+	if err := run("a"); !strings.Contains(fmt.Sprint(err), "earlier release") {
+		t.Errorf("it ended with %v", err)
+	}
+}

@@ -225,7 +225,7 @@ func (m *Manager) Delete(ctx context.Context, origin *wire.Origin, request *wire
 // Other damage is found as the files are read, and the table then never opens.
 func (m *Manager) Restore(ctx context.Context, origin *wire.Origin, wallMs int64, request *wire.RestoreRequest) (table *wire.Table, err error) {
 	defer m.hold(request.Backup)()
-	backup, problem := m.restorable(ctx, request.Backup)
+	backup, problem := m.restorable(ctx, request)
 	err = m.change(ctx, func(c *controller.Controller, now time.Duration) error {
 		table, err = controller.Once(c, now, origin, func() (*wire.Table, error) {
 			if problem != nil {
@@ -260,8 +260,11 @@ func (m *Manager) isHeld(name *wire.BackupName) bool {
 	return m.starting[backupKey{name.Table, name.Id}] > 0
 }
 
-func (m *Manager) restorable(ctx context.Context, name *wire.BackupName) (*wire.Backup, error) {
-	backup, err := m.Describe(ctx, name)
+func (m *Manager) restorable(ctx context.Context, request *wire.RestoreRequest) (*wire.Backup, error) {
+	if r := request.Rejection; r != nil {
+		return nil, status.Error(codes.Code(r.Code), r.Message)
+	}
+	backup, err := m.Describe(ctx, request.Backup)
 	switch {
 	case err != nil:
 		return nil, err

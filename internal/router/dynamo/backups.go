@@ -86,15 +86,19 @@ func (b backupCalls) restore(ctx context.Context, scope Scope, in *request.Resto
 		return nil, err
 	}
 	name, _ := in.Backup()
+	restore := &wire.RestoreRequest{Backup: name, Table: in.TargetTableName, By: scope.Caller.Id}
 	backup, err := b.Control().DescribeBackup(ctx, name)
-	if err != nil {
+	switch s := status.Convert(err); s.Code() {
+	case codes.OK:
+		if restore.Billing, err = in.Billing(backup.Table.Billing); err != nil {
+			return nil, err
+		}
+	case codes.NotFound: // an earlier attempt may have restored it before it was deleted, so control has the last word
+		restore.Rejection = &wire.Rejection{Code: uint32(s.Code()), Message: s.Message()}
+	default:
 		return nil, aboutBackup.explain(err)
 	}
-	billing, err := in.Billing(backup.Table.Billing)
-	if err != nil {
-		return nil, err
-	}
-	table, err := b.Control().RestoreBackup(ctx, &wire.RestoreRequest{Backup: name, Table: in.TargetTableName, Billing: billing, By: scope.Caller.Id})
+	table, err := b.Control().RestoreBackup(ctx, restore)
 	if err != nil {
 		return nil, aboutBackup.explain(err)
 	}

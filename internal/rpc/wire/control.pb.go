@@ -2026,9 +2026,10 @@ func (x *BackupList) GetMore() bool {
 type RestoreRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Backup        *BackupName            `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
-	Table         string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`     // the new table's name
-	Billing       *Billing               `protobuf:"bytes,3,opt,name=billing,proto3" json:"billing,omitempty"` // absent to keep the backup's
-	By            string                 `protobuf:"bytes,80,opt,name=by,proto3" json:"by,omitempty"`          // an access key, whose limits apply
+	Table         string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`         // the new table's name
+	Billing       *Billing               `protobuf:"bytes,3,opt,name=billing,proto3" json:"billing,omitempty"`     // absent to keep the backup's
+	Rejection     *Rejection             `protobuf:"bytes,4,opt,name=rejection,proto3" json:"rejection,omitempty"` // the router has found no such backup; as in TableUpdate
+	By            string                 `protobuf:"bytes,80,opt,name=by,proto3" json:"by,omitempty"`              // an access key, whose limits apply
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2080,6 +2081,13 @@ func (x *RestoreRequest) GetTable() string {
 func (x *RestoreRequest) GetBilling() *Billing {
 	if x != nil {
 		return x.Billing
+	}
+	return nil
+}
+
+func (x *RestoreRequest) GetRejection() *Rejection {
+	if x != nil {
+		return x.Rejection
 	}
 	return nil
 }
@@ -3220,11 +3228,12 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"BackupList\x12-\n" +
 	"\abackups\x18\x01 \x03(\v2\x13.heatsink.v1.BackupR\abackups\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\x97\x01\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\xcd\x01\n" +
 	"\x0eRestoreRequest\x12/\n" +
 	"\x06backup\x18\x01 \x01(\v2\x17.heatsink.v1.BackupNameR\x06backup\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12.\n" +
-	"\abilling\x18\x03 \x01(\v2\x14.heatsink.v1.BillingR\abilling\x12\x0e\n" +
+	"\abilling\x18\x03 \x01(\v2\x14.heatsink.v1.BillingR\abilling\x124\n" +
+	"\trejection\x18\x04 \x01(\v2\x16.heatsink.v1.RejectionR\trejection\x12\x0e\n" +
 	"\x02by\x18P \x01(\tR\x02by\"\x90\x02\n" +
 	"\aRestore\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.heatsink.v1.Restore.StageR\x05stage\x12/\n" +
@@ -3452,72 +3461,73 @@ var file_control_proto_depIdxs = []int32{
 	24, // 24: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
 	22, // 25: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
 	8,  // 26: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
-	2,  // 27: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
-	22, // 28: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
-	30, // 29: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
-	29, // 30: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	34, // 31: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	47, // 32: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	48, // 33: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
-	49, // 34: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
-	3,  // 35: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	50, // 36: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	51, // 37: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
-	6,  // 38: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
-	10, // 39: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
-	9,  // 40: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
-	9,  // 41: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
-	11, // 42: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
-	13, // 43: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	9,  // 44: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	18, // 45: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	29, // 46: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	52, // 47: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	31, // 48: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	21, // 49: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	22, // 50: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	25, // 51: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	23, // 52: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	27, // 53: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	52, // 54: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	53, // 55: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	35, // 56: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	36, // 57: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	37, // 58: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	9,  // 59: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	37, // 60: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	38, // 61: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	54, // 62: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	52, // 63: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.Empty
-	6,  // 64: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	6,  // 65: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	6,  // 66: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	6,  // 67: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	12, // 68: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	14, // 69: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	17, // 70: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	19, // 71: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	29, // 72: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	32, // 73: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	52, // 74: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	24, // 75: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	24, // 76: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	26, // 77: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	24, // 78: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	6,  // 79: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	33, // 80: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	55, // 81: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	34, // 82: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	52, // 83: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	52, // 84: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	6,  // 85: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	52, // 86: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	39, // 87: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	62, // [62:88] is the sub-list for method output_type
-	36, // [36:62] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	5,  // 27: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
+	2,  // 28: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
+	22, // 29: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
+	30, // 30: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
+	29, // 31: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
+	34, // 32: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	47, // 33: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	48, // 34: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	49, // 35: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	3,  // 36: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
+	50, // 37: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	51, // 38: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	6,  // 39: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
+	10, // 40: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
+	9,  // 41: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
+	9,  // 42: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
+	11, // 43: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
+	13, // 44: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
+	9,  // 45: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	18, // 46: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	29, // 47: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	52, // 48: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	31, // 49: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	21, // 50: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	22, // 51: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	25, // 52: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	23, // 53: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	27, // 54: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	52, // 55: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	53, // 56: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	35, // 57: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	36, // 58: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	37, // 59: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	9,  // 60: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	37, // 61: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	38, // 62: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	54, // 63: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	52, // 64: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.Empty
+	6,  // 65: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	6,  // 66: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	6,  // 67: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	6,  // 68: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	12, // 69: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	14, // 70: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	17, // 71: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	19, // 72: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	29, // 73: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	32, // 74: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	52, // 75: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	24, // 76: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	24, // 77: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	26, // 78: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	24, // 79: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	6,  // 80: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	33, // 81: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	55, // 82: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	34, // 83: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	52, // 84: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	52, // 85: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	6,  // 86: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	52, // 87: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	39, // 88: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	63, // [63:89] is the sub-list for method output_type
+	37, // [37:63] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

@@ -619,6 +619,7 @@ func (m *RestoreRequest) CloneVT() *RestoreRequest {
 	r.Backup = m.Backup.CloneVT()
 	r.Table = m.Table
 	r.Billing = m.Billing.CloneVT()
+	r.Rejection = m.Rejection.CloneVT()
 	r.By = m.By
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1826,6 +1827,9 @@ func (this *RestoreRequest) EqualVT(that *RestoreRequest) bool {
 		return false
 	}
 	if !this.Billing.EqualVT(that.Billing) {
+		return false
+	}
+	if !this.Rejection.EqualVT(that.Rejection) {
 		return false
 	}
 	if this.By != that.By {
@@ -4020,6 +4024,16 @@ func (m *RestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.Rejection != nil {
+		size, err := m.Rejection.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.Billing != nil {
 		size, err := m.Billing.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5610,6 +5624,10 @@ func (m *RestoreRequest) SizeVT() (n int) {
 	}
 	if m.Billing != nil {
 		l = m.Billing.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Rejection != nil {
+		l = m.Rejection.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.By)
@@ -10497,6 +10515,42 @@ func (m *RestoreRequest) UnmarshalVT(dAtA []byte) error {
 				m.Billing = &Billing{}
 			}
 			if err := m.Billing.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rejection", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Rejection == nil {
+				m.Rejection = &Rejection{}
+			}
+			if err := m.Rejection.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
