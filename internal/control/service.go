@@ -164,6 +164,7 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 	ack, voters := &wire.NodeReportAck{Ops: l.sender.collect(report.Node.Address)}, 0
 	l.with(func(st *controller.Controller, now time.Duration) {
 		ack.WantFull, ack.LostStores = st.Report(now, report), l.lost
+		ack.Ops = append(ack.Ops, st.JudgeExpiry(now, report)...)
 		ack.Replicated = st.Replicated(now, report.Node.Address)
 		ack.RefillsToBegin = st.RefillsToBegin(now, report.Node.Address)
 		ack.SetAsideUnneeded = report.CrowdedBySetAside && st.EarlierStoresUnneeded(now, report.Node)

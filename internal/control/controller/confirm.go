@@ -55,9 +55,6 @@ func (t *table) contradicts(status *wire.PartitionStatus) bool {
 // hear takes a status from a node's report.
 func (c *confirmations) hear(now time.Duration, reporter *node, t *table, status *wire.PartitionStatus) {
 	key := claim{reporter.identity().Address, status.Route.Desc.First}
-	if status.SettingsDisowned && status.SettingsDigest == t.Settings.Digest() { // the catalog has come to have them after all
-		c.nodes.tell(now, key.reporter, judgeSettings(status, false))
-	}
 	switch {
 	case c.held[t][key] != nil: // even if it agrees, it mustn't overtake the one before it
 		c.held[t][key] = status
@@ -69,26 +66,7 @@ func (c *confirmations) hear(now time.Duration, reporter *node, t *table, status
 		}
 		c.held[t][key] = status
 		c.ask(reporter, t, key)
-		c.disownOtherSettings(now, t, status)
 	}
-}
-
-// disownOtherSettings has a partition's members expire nothing by settings that aren't the catalog's.
-// It needs no confirmation, which may never come: if the report is false, it has stopped nothing that the catalog asks for.
-func (c *confirmations) disownOtherSettings(now time.Duration, t *table, status *wire.PartitionStatus) {
-	const mostMembers = 8 // more than any move leaves, so that a false report can't cause many calls
-	if status.SettingsDigest == 0 || status.SettingsDigest == t.Settings.Digest() {
-		return
-	}
-	members := status.Route.Desc.Members
-	for _, m := range members[:min(len(members), mostMembers)] {
-		c.nodes.tell(now, m.Address, judgeSettings(status, true))
-	}
-}
-
-func judgeSettings(status *wire.PartitionStatus, disowned bool) *wire.AdminOp {
-	verdict := &wire.SettingsVerdict{Digest: status.SettingsDigest, Disowned: disowned}
-	return &wire.AdminOp{Table: status.Route.Desc.Table, Kind: &wire.AdminOp_JudgeSettings{JudgeSettings: verdict}}
 }
 
 // ask calls the reporter if it leads and holds the table, which is the usual case, and otherwise the partition's known members.

@@ -30,6 +30,28 @@ func (s *Controller) Report(now time.Duration, report *wire.NodeReport) (wantFul
 	return n.wantsFull(now)
 }
 
+// JudgeExpiry stops time to live wherever a node would apply one that the catalog doesn't have, as after a step back to an old copy.
+// It needs no confirmation, which may never come: if a report is false, nothing that the catalog asks for has been stopped.
+//
+// The verdicts that it returns go with the answer to the report, so they reach even a node that control can't call.
+// One that lets items expire again is a command, and so waits until the catalog's change has been committed.
+func (s *Controller) JudgeExpiry(now time.Duration, report *wire.NodeReport) (disowned []*wire.AdminOp) {
+	for _, claim := range report.Expiry {
+		t := s.tables.byID[claim.Table]
+		if t == nil {
+			continue
+		}
+		verdict := &wire.SettingsVerdict{Digest: claim.Digest, Disowned: claim.TtlAttribute != t.Settings.TtlAttribute}
+		op := &wire.AdminOp{Table: claim.Table, Kind: &wire.AdminOp_JudgeSettings{JudgeSettings: verdict}}
+		if verdict.Disowned {
+			disowned = append(disowned, op) // even if it knows, since it passes that on, and another member may have missed it
+		} else if claim.Disowned {
+			s.nodes.tell(now, report.Node.Address, op)
+		}
+	}
+	return disowned
+}
+
 // Answer takes a command's result, which is nil if the node couldn't be reached.
 func (s *Controller) Answer(now time.Duration, c Command, result *wire.AdminResult) {
 	if result == nil {

@@ -194,3 +194,15 @@ func TestAFalseReportEndsNoRestore(t *testing.T) {
 		t.Error("the job has ended")
 	}
 }
+
+func TestOnlyATimeToLiveThatTheCatalogLacksIsDisowned(t *testing.T) {
+	w := newWorld(t, 3)
+	w.activeTable("players", 1)
+	w.update(&wire.TableUpdate{TtlAttribute: new("expires")})
+	for attribute, want := range map[string]int{"expires": 0, "other": 1} {
+		claim := &wire.ExpiryClaim{Table: w.groups[0].desc.Table, Digest: 7, TtlAttribute: attribute} // as of a replica that trails a change of budget
+		if ops := w.JudgeExpiry(w.clock, &wire.NodeReport{Node: w.hosts[0].id, Expiry: []*wire.ExpiryClaim{claim}}); len(ops) != want {
+			t.Errorf("for %q the verdicts are %v", attribute, ops)
+		}
+	}
+}

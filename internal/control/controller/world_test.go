@@ -135,9 +135,23 @@ func (w *world) report() {
 			for id, directory := range h.directories {
 				report.Directories[id] = directory.Version
 			}
+			report.Expiry = w.expiryClaims(h)
 			h.full = w.Report(w.clock, report)
+			for _, op := range w.JudgeExpiry(w.clock, report) {
+				w.perform(h, op)
+			}
 		}
 	}
+}
+
+func (w *world) expiryClaims(h *host) (claims []*wire.ExpiryClaim) {
+	for _, g := range w.groups {
+		if attribute := g.settings.TtlAttribute; attribute != "" && g.created[h.id.Address] {
+			digest := g.settings.Digest()
+			claims = append(claims, &wire.ExpiryClaim{Table: g.desc.Table, Digest: digest, TtlAttribute: attribute, Disowned: h.disowned[digest]})
+		}
+	}
+	return claims
 }
 
 func (w *world) host(address string) *host {
@@ -164,7 +178,7 @@ func (w *world) status(g *group, address string) *wire.PartitionStatus {
 	return &wire.PartitionStatus{
 		Route:   &wire.Route{Desc: g.desc, Leader: leader.GetReplica(), Term: g.term},
 		Leading: leader.GetAddress() == address, Healthy: len(w.working(g)) == 3, SettingsVersion: g.settings.Version, WantsCredit: g.wants, Load: g.load,
-		Opened: !g.settings.Restoring, SettingsDigest: g.settings.Digest(), SettingsDisowned: w.host(address).disowned[g.settings.Digest()],
+		Opened: !g.settings.Restoring, SettingsDigest: g.settings.Digest(),
 	}
 }
 

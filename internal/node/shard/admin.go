@@ -37,9 +37,8 @@ func (s *Shard) Admin(now time.Duration, op *wire.AdminOp, done func(*wire.Admin
 		s.collect(kind.Collect, op.VouchedTo == s.cfg.Self.Boot)
 		done(&wire.AdminResult{Status: wire.AdminResult_OK})
 	case *wire.AdminOp_JudgeSettings:
-		if t := s.tables.byID[op.Table]; t != nil {
-			s.tables.judgeSettings(t, kind.JudgeSettings)
-		}
+		s.takeVerdict(op.Table, kind.JudgeSettings)
+		s.passOnVerdict(op.Table, kind.JudgeSettings)
 		s.host.afterSync(func() { done(&wire.AdminResult{Status: wire.AdminResult_OK}) })
 	case *wire.AdminOp_Describe:
 		c.conclude(nil)

@@ -6,7 +6,6 @@ import (
 
 	"heatsink/internal/data/expr"
 	"heatsink/internal/data/item"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -245,7 +244,7 @@ func TestNoItemExpiresBySettingsThatControlHasDisowned(t *testing.T) {
 		st.run(10 * time.Second)
 	}
 	st.wantCount(1, 1)
-	if !st.holder(st.leader(1), 1).status().SettingsDisowned {
+	if claims := st.claims(st.leader(1), false); len(claims) != 1 || !claims[0].Disowned {
 		t.Error("control isn't told, so it could never take its word back")
 	}
 	judge(false)
@@ -255,9 +254,6 @@ func TestNoItemExpiresBySettingsThatControlHasDisowned(t *testing.T) {
 
 // Its followers hear from control, and go on giving it the date. Only its own node doesn't.
 func TestALeaderThatIsCutFromControlExpiresNothingByDisownedSettings(t *testing.T) {
-	if knownbug.Fails(t, "D23") {
-		return
-	}
 	st := newStage(t, "a", "b", "c")
 	settings := st.holder("a", 1).replica.State().Settings.CloneVT()
 	settings.Version, settings.TtlAttribute = settings.Version+1, "n"

@@ -40,7 +40,8 @@ type table struct {
 	recorder  *heatmap.Recorder // nil unless an operator is looking
 	traffic   traffic
 	shared    SharedStats
-	disowned  []uint64 // digests of settings that groups here have logged, and that control says aren't the catalog's
+	disowned  []uint64 // digests of settings that groups here have logged, and whose time to live control says isn't the catalog's
+	claimsDue bool     // it is among the reports' claimants
 
 	watched    bool // it is in the collector's queue
 	tombstones int  // as of its last turn there
@@ -94,27 +95,6 @@ func (ts *tableSet) groups(yield func(*group) bool) {
 func (t *table) sorted() []*group { return slices.SortedFunc(maps.Values(t.groups), compareGroups) }
 
 func compareGroups(a, b *group) int { return cmp.Compare(a.name.Partition, b.name.Partition) }
-
-// judgeSettings takes control's verdict. It is stored, since a leader that restarts would expire items before control could repeat it.
-func (ts *tableSet) judgeSettings(t *table, verdict *wire.SettingsVerdict) {
-	if slices.Contains(t.disowned, verdict.Digest) == verdict.Disowned {
-		return
-	}
-	unused := func(digest uint64) bool {
-		return !slices.ContainsFunc(t.sorted(), func(g *group) bool { return g.replica.State().GetSettings().Digest() == digest })
-	}
-	t.disowned = slices.DeleteFunc(t.disowned, func(digest uint64) bool { return digest == verdict.Digest || unused(digest) })
-	if verdict.Disowned {
-		t.disowned = append(t.disowned, verdict.Digest)
-	}
-	record, err := binary.Append(nil, binary.BigEndian, t.disowned)
-	must(err)
-	ts.host.Batch().Set(tableKey(t.id, kindDisowned), record)
-}
-
-func (t *table) disowns(settings *wire.Settings) bool {
-	return len(t.disowned) > 0 && slices.Contains(t.disowned, settings.Digest())
-}
 
 // othersIn returns the groups of other partitions that hold any of the range.
 func (t *table) othersIn(desc *wire.Descriptor) (others []*group) {

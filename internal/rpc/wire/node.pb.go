@@ -453,6 +453,7 @@ type PeerMessage struct {
 	//	*PeerMessage_CannotLog
 	//	*PeerMessage_WhoHolds
 	//	*PeerMessage_Holder
+	//	*PeerMessage_Verdict
 	Kind          isPeerMessage_Kind `protobuf_oneof:"kind"`
 	ToStore       uint64             `protobuf:"fixed64,9,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"` // a new store at the same address must not take its predecessor's messages
 	unknownFields protoimpl.UnknownFields
@@ -596,6 +597,15 @@ func (x *PeerMessage) GetHolder() *Descriptor {
 	return nil
 }
 
+func (x *PeerMessage) GetVerdict() *SettingsVerdict {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_Verdict); ok {
+			return x.Verdict
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetToStore() uint64 {
 	if x != nil {
 		return x.ToStore
@@ -639,6 +649,10 @@ type PeerMessage_Holder struct {
 	Holder *Descriptor `protobuf:"bytes,62,opt,name=holder,proto3,oneof"` // the answer, if one has
 }
 
+type PeerMessage_Verdict struct {
+	Verdict *SettingsVerdict `protobuf:"bytes,24,opt,name=verdict,proto3,oneof"` // for the table, as control has just given it to the sender. The other addresses are zero
+}
+
 func (*PeerMessage_Raft) isPeerMessage_Kind() {}
 
 func (*PeerMessage_RecoveryRequest) isPeerMessage_Kind() {}
@@ -654,6 +668,8 @@ func (*PeerMessage_CannotLog) isPeerMessage_Kind() {}
 func (*PeerMessage_WhoHolds) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Holder) isPeerMessage_Kind() {}
+
+func (*PeerMessage_Verdict) isPeerMessage_Kind() {}
 
 // A RecoveryRequest asks another replica what it knows of the group.
 type RecoveryRequest struct {
@@ -1435,7 +1451,7 @@ type AdminOp_ListWrites struct {
 }
 
 type AdminOp_JudgeSettings struct {
-	JudgeSettings *SettingsVerdict `protobuf:"bytes,16,opt,name=judge_settings,json=judgeSettings,proto3,oneof"` // any host
+	JudgeSettings *SettingsVerdict `protobuf:"bytes,16,opt,name=judge_settings,json=judgeSettings,proto3,oneof"` // any host, which passes it on to the other members
 }
 
 type AdminOp_DescribeHeat struct {
@@ -1512,7 +1528,7 @@ func (*Empty) Descriptor() ([]byte, []int) {
 	return file_node_proto_rawDescGZIP(), []int{13}
 }
 
-// A SettingsVerdict says whether settings that a partition has logged are the catalog's. No item expires by those that aren't.
+// A SettingsVerdict says whether the catalog has the time to live of settings that a partition has logged. If not, no item expires by them.
 type SettingsVerdict struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Digest        uint64                 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
@@ -1948,24 +1964,23 @@ func (x *RecentWrites) GetNewestUuidMs() uint64 {
 
 // PartitionStatus is a replica's view of its partition. Health and load come only from leaders.
 type PartitionStatus struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Route            *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
-	Leading          bool                   `protobuf:"varint,2,opt,name=leading,proto3" json:"leading,omitempty"`
-	Healthy          bool                   `protobuf:"varint,3,opt,name=healthy,proto3" json:"healthy,omitempty"` // three voters are up and caught up
-	SettingsVersion  uint64                 `protobuf:"varint,4,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
-	Bytes            int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Items            int64                  `protobuf:"varint,6,opt,name=items,proto3" json:"items,omitempty"`
-	Load             float32                `protobuf:"fixed32,7,opt,name=load,proto3" json:"load,omitempty"`                                                 // units admitted a second
-	WaitingFor       string                 `protobuf:"bytes,8,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`                     // why this replica can't take part yet
-	WantsCredit      bool                   `protobuf:"varint,9,opt,name=wants_credit,json=wantsCredit,proto3" json:"wants_credit,omitempty"`                 // it would split for heat, but has no credit left
-	SplitReason      string                 `protobuf:"bytes,10,opt,name=split_reason,json=splitReason,proto3" json:"split_reason,omitempty"`                 // the latest decision to split, or not to
-	Recovering       bool                   `protobuf:"varint,21,opt,name=recovering,proto3" json:"recovering,omitempty"`                                     // it waits because its disk may be an old copy
-	NeedsControl     bool                   `protobuf:"varint,20,opt,name=needs_control,json=needsControl,proto3" json:"needs_control,omitempty"`             // it can't recover without control's descriptor
-	Opened           bool                   `protobuf:"varint,22,opt,name=opened,proto3" json:"opened,omitempty"`                                             // its settings say that it takes no loads from a backup
-	SettingsDigest   uint64                 `protobuf:"fixed64,23,opt,name=settings_digest,json=settingsDigest,proto3" json:"settings_digest,omitempty"`      // a catalog that has gone back to an old copy can give two settings one version
-	SettingsDisowned bool                   `protobuf:"varint,24,opt,name=settings_disowned,json=settingsDisowned,proto3" json:"settings_disowned,omitempty"` // see SettingsVerdict
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Route           *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
+	Leading         bool                   `protobuf:"varint,2,opt,name=leading,proto3" json:"leading,omitempty"`
+	Healthy         bool                   `protobuf:"varint,3,opt,name=healthy,proto3" json:"healthy,omitempty"` // three voters are up and caught up
+	SettingsVersion uint64                 `protobuf:"varint,4,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	Bytes           int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Items           int64                  `protobuf:"varint,6,opt,name=items,proto3" json:"items,omitempty"`
+	Load            float32                `protobuf:"fixed32,7,opt,name=load,proto3" json:"load,omitempty"`                                            // units admitted a second
+	WaitingFor      string                 `protobuf:"bytes,8,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`                // why this replica can't take part yet
+	WantsCredit     bool                   `protobuf:"varint,9,opt,name=wants_credit,json=wantsCredit,proto3" json:"wants_credit,omitempty"`            // it would split for heat, but has no credit left
+	SplitReason     string                 `protobuf:"bytes,10,opt,name=split_reason,json=splitReason,proto3" json:"split_reason,omitempty"`            // the latest decision to split, or not to
+	Recovering      bool                   `protobuf:"varint,21,opt,name=recovering,proto3" json:"recovering,omitempty"`                                // it waits because its disk may be an old copy
+	NeedsControl    bool                   `protobuf:"varint,20,opt,name=needs_control,json=needsControl,proto3" json:"needs_control,omitempty"`        // it can't recover without control's descriptor
+	Opened          bool                   `protobuf:"varint,22,opt,name=opened,proto3" json:"opened,omitempty"`                                        // its settings say that it takes no loads from a backup
+	SettingsDigest  uint64                 `protobuf:"fixed64,23,opt,name=settings_digest,json=settingsDigest,proto3" json:"settings_digest,omitempty"` // a catalog that has gone back to an old copy can give two settings one version
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PartitionStatus) Reset() {
@@ -2096,9 +2111,71 @@ func (x *PartitionStatus) GetSettingsDigest() uint64 {
 	return 0
 }
 
-func (x *PartitionStatus) GetSettingsDisowned() bool {
+// An ExpiryClaim says that replicas on a node have logged settings with time to live. Control answers with a SettingsVerdict, if one is due.
+type ExpiryClaim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"` // of the settings
+	TtlAttribute  string                 `protobuf:"bytes,3,opt,name=ttl_attribute,json=ttlAttribute,proto3" json:"ttl_attribute,omitempty"`
+	Disowned      bool                   `protobuf:"varint,4,opt,name=disowned,proto3" json:"disowned,omitempty"` // by the last verdict
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpiryClaim) Reset() {
+	*x = ExpiryClaim{}
+	mi := &file_node_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiryClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiryClaim) ProtoMessage() {}
+
+func (x *ExpiryClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[21]
 	if x != nil {
-		return x.SettingsDisowned
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiryClaim.ProtoReflect.Descriptor instead.
+func (*ExpiryClaim) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ExpiryClaim) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *ExpiryClaim) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *ExpiryClaim) GetTtlAttribute() string {
+	if x != nil {
+		return x.TtlAttribute
+	}
+	return ""
+}
+
+func (x *ExpiryClaim) GetDisowned() bool {
+	if x != nil {
+		return x.Disowned
 	}
 	return false
 }
@@ -2114,6 +2191,7 @@ type NodeReport struct {
 	Leaderless        []*PartitionStatus     `protobuf:"bytes,5,rep,name=leaderless,proto3" json:"leaderless,omitempty"`                                                                                // for some seconds: waiting, or removed without knowing
 	Directories       map[uint64]uint64      `protobuf:"bytes,6,rep,name=directories,proto3" json:"directories,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // in a full report: every table held, and its directory's version
 	Tombstones        []*Descriptor          `protobuf:"bytes,50,rep,name=tombstones,proto3" json:"tombstones,omitempty"`                                                                               // some of those that it keeps, in case their partitions have been merged away
+	Expiry            []*ExpiryClaim         `protobuf:"bytes,24,rep,name=expiry,proto3" json:"expiry,omitempty"`                                                                                       // those that are new, and all that are disowned
 	Stopping          bool                   `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	DiskFull          bool                   `protobuf:"varint,8,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	CrowdedBySetAside bool                   `protobuf:"varint,71,opt,name=crowded_by_set_aside,json=crowdedBySetAside,proto3" json:"crowded_by_set_aside,omitempty"` // it would delete the stores that it has set aside, if they aren't needed
@@ -2132,7 +2210,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2144,7 +2222,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2157,7 +2235,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{21}
+	return file_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeReport) GetNode() *Identity {
@@ -2205,6 +2283,13 @@ func (x *NodeReport) GetDirectories() map[uint64]uint64 {
 func (x *NodeReport) GetTombstones() []*Descriptor {
 	if x != nil {
 		return x.Tombstones
+	}
+	return nil
+}
+
+func (x *NodeReport) GetExpiry() []*ExpiryClaim {
+	if x != nil {
+		return x.Expiry
 	}
 	return nil
 }
@@ -2312,7 +2397,7 @@ type NodeReportAck struct {
 
 func (x *NodeReportAck) Reset() {
 	*x = NodeReportAck{}
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2324,7 +2409,7 @@ func (x *NodeReportAck) String() string {
 func (*NodeReportAck) ProtoMessage() {}
 
 func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2337,7 +2422,7 @@ func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReportAck.ProtoReflect.Descriptor instead.
 func (*NodeReportAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{22}
+	return file_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NodeReportAck) GetRefillsToBegin() bool {
@@ -2428,7 +2513,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2525,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2453,7 +2538,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{23}
+	return file_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NodeList) GetAddresses() []string {
@@ -2509,7 +2594,7 @@ const file_node_proto_rawDesc = "" +
 	"\x04ping\x18\x04 \x01(\v2\x11.heatsink.v1.PingR\x04ping\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.heatsink.v1.PeerMessageR\bmessages\x12\x15\n" +
 	"\x06gap_ns\x18\x05 \x01(\x03R\x05gapNs\x12\x12\n" +
-	"\x04last\x18\x06 \x01(\bR\x04last\"\xbd\x04\n" +
+	"\x04last\x18\x06 \x01(\bR\x04last\"\xf7\x04\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x12\n" +
@@ -2523,7 +2608,8 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"cannot_log\x182 \x01(\x04H\x00R\tcannotLog\x12\x1d\n" +
 	"\twho_holds\x18= \x01(\x06H\x00R\bwhoHolds\x121\n" +
-	"\x06holder\x18> \x01(\v2\x17.heatsink.v1.DescriptorH\x00R\x06holder\x12\x19\n" +
+	"\x06holder\x18> \x01(\v2\x17.heatsink.v1.DescriptorH\x00R\x06holder\x128\n" +
+	"\averdict\x18\x18 \x01(\v2\x1c.heatsink.v1.SettingsVerdictH\x00R\averdict\x12\x19\n" +
 	"\bto_store\x18\t \x01(\x06R\atoStoreB\x06\n" +
 	"\x04kind\"\xa7\x01\n" +
 	"\x0fRecoveryRequest\x12\x14\n" +
@@ -2639,7 +2725,7 @@ const file_node_proto_rawDesc = "" +
 	"\x06signed\x18\n" +
 	" \x03(\v2\x16.heatsink.v1.DateRangeR\x06signed\x124\n" +
 	"\tforgotten\x18\v \x03(\v2\x16.heatsink.v1.DateRangeR\tforgotten\x12$\n" +
-	"\x0enewest_uuid_ms\x18\f \x01(\x04R\fnewestUuidMs\"\xf4\x03\n" +
+	"\x0enewest_uuid_ms\x18\f \x01(\x04R\fnewestUuidMs\"\xcd\x03\n" +
 	"\x0fPartitionStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.heatsink.v1.RouteR\x05route\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -2658,8 +2744,12 @@ const file_node_proto_rawDesc = "" +
 	"recovering\x12#\n" +
 	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\x12\x16\n" +
 	"\x06opened\x18\x16 \x01(\bR\x06opened\x12'\n" +
-	"\x0fsettings_digest\x18\x17 \x01(\x06R\x0esettingsDigest\x12+\n" +
-	"\x11settings_disowned\x18\x18 \x01(\bR\x10settingsDisowned\"\x90\x06\n" +
+	"\x0fsettings_digest\x18\x17 \x01(\x06R\x0esettingsDigestJ\x04\b\x18\x10\x19\"|\n" +
+	"\vExpiryClaim\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12#\n" +
+	"\rttl_attribute\x18\x03 \x01(\tR\fttlAttribute\x12\x1a\n" +
+	"\bdisowned\x18\x04 \x01(\bR\bdisowned\"\xc2\x06\n" +
 	"\n" +
 	"NodeReport\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +
@@ -2672,7 +2762,8 @@ const file_node_proto_rawDesc = "" +
 	"\vdirectories\x18\x06 \x03(\v2(.heatsink.v1.NodeReport.DirectoriesEntryR\vdirectories\x127\n" +
 	"\n" +
 	"tombstones\x182 \x03(\v2\x17.heatsink.v1.DescriptorR\n" +
-	"tombstones\x12\x1a\n" +
+	"tombstones\x120\n" +
+	"\x06expiry\x18\x18 \x03(\v2\x18.heatsink.v1.ExpiryClaimR\x06expiry\x12\x1a\n" +
 	"\bstopping\x18\a \x01(\bR\bstopping\x12\x1b\n" +
 	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12/\n" +
 	"\x14crowded_by_set_aside\x18G \x01(\bR\x11crowdedBySetAside\x12\x17\n" +
@@ -2725,7 +2816,7 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_node_proto_goTypes = []any{
 	(AdminResult_Status)(0),  // 0: heatsink.v1.AdminResult.Status
 	(*Identity)(nil),         // 1: heatsink.v1.Identity
@@ -2749,80 +2840,83 @@ var file_node_proto_goTypes = []any{
 	(*AdminResult)(nil),      // 19: heatsink.v1.AdminResult
 	(*RecentWrites)(nil),     // 20: heatsink.v1.RecentWrites
 	(*PartitionStatus)(nil),  // 21: heatsink.v1.PartitionStatus
-	(*NodeReport)(nil),       // 22: heatsink.v1.NodeReport
-	(*NodeReportAck)(nil),    // 23: heatsink.v1.NodeReportAck
-	(*NodeList)(nil),         // 24: heatsink.v1.NodeList
-	nil,                      // 25: heatsink.v1.NodeReport.DirectoriesEntry
-	(*RaftMessage)(nil),      // 26: heatsink.v1.RaftMessage
-	(*AdmissionMessage)(nil), // 27: heatsink.v1.AdmissionMessage
-	(*LogPosition)(nil),      // 28: heatsink.v1.LogPosition
-	(*Descriptor)(nil),       // 29: heatsink.v1.Descriptor
-	(*PartitionState)(nil),   // 30: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 31: heatsink.v1.Directory
-	(*Settings)(nil),         // 32: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 33: heatsink.v1.HeatQuestion
-	(*HeatReport)(nil),       // 34: heatsink.v1.HeatReport
-	(*DateRange)(nil),        // 35: heatsink.v1.DateRange
-	(*Route)(nil),            // 36: heatsink.v1.Route
+	(*ExpiryClaim)(nil),      // 22: heatsink.v1.ExpiryClaim
+	(*NodeReport)(nil),       // 23: heatsink.v1.NodeReport
+	(*NodeReportAck)(nil),    // 24: heatsink.v1.NodeReportAck
+	(*NodeList)(nil),         // 25: heatsink.v1.NodeList
+	nil,                      // 26: heatsink.v1.NodeReport.DirectoriesEntry
+	(*RaftMessage)(nil),      // 27: heatsink.v1.RaftMessage
+	(*AdmissionMessage)(nil), // 28: heatsink.v1.AdmissionMessage
+	(*LogPosition)(nil),      // 29: heatsink.v1.LogPosition
+	(*Descriptor)(nil),       // 30: heatsink.v1.Descriptor
+	(*PartitionState)(nil),   // 31: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 32: heatsink.v1.Directory
+	(*Settings)(nil),         // 33: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 34: heatsink.v1.HeatQuestion
+	(*HeatReport)(nil),       // 35: heatsink.v1.HeatReport
+	(*DateRange)(nil),        // 36: heatsink.v1.DateRange
+	(*Route)(nil),            // 37: heatsink.v1.Route
 }
 var file_node_proto_depIdxs = []int32{
 	1,  // 0: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
 	3,  // 1: heatsink.v1.PeerBatch.lineage:type_name -> heatsink.v1.Lineage
 	2,  // 2: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
 	5,  // 3: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
-	26, // 4: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
+	27, // 4: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
 	6,  // 5: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
 	7,  // 6: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
-	27, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	28, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
-	29, // 9: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
-	28, // 10: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	29, // 11: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	29, // 12: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	28, // 13: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
-	1,  // 14: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	30, // 15: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	31, // 16: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
-	8,  // 17: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
-	13, // 18: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	19, // 19: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
-	16, // 20: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	32, // 21: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
-	14, // 22: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	18, // 23: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
-	14, // 24: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
-	14, // 25: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	31, // 26: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
-	14, // 27: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	29, // 28: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	15, // 29: heatsink.v1.AdminOp.judge_settings:type_name -> heatsink.v1.SettingsVerdict
-	33, // 30: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	17, // 31: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	29, // 32: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	32, // 33: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	31, // 34: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 35: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 36: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	21, // 37: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	34, // 38: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	20, // 39: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	35, // 40: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	35, // 41: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	36, // 42: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	1,  // 43: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	21, // 44: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	21, // 45: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	25, // 46: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	29, // 47: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	13, // 48: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	24, // 49: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	11, // 50: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	12, // 51: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	51, // [51:52] is the sub-list for method output_type
-	50, // [50:51] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	28, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
+	29, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
+	30, // 9: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
+	15, // 10: heatsink.v1.PeerMessage.verdict:type_name -> heatsink.v1.SettingsVerdict
+	29, // 11: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	30, // 12: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	30, // 13: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	29, // 14: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	1,  // 15: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
+	31, // 16: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	32, // 17: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	8,  // 18: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
+	13, // 19: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
+	19, // 20: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	16, // 21: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
+	33, // 22: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	14, // 23: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
+	18, // 24: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	14, // 25: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
+	14, // 26: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
+	32, // 27: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	14, // 28: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
+	30, // 29: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	15, // 30: heatsink.v1.AdminOp.judge_settings:type_name -> heatsink.v1.SettingsVerdict
+	34, // 31: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	17, // 32: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	30, // 33: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	33, // 34: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	32, // 35: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	1,  // 36: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 37: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	21, // 38: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	35, // 39: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	20, // 40: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	36, // 41: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	36, // 42: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	37, // 43: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	1,  // 44: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	21, // 45: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	21, // 46: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	26, // 47: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	30, // 48: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	22, // 49: heatsink.v1.NodeReport.expiry:type_name -> heatsink.v1.ExpiryClaim
+	13, // 50: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	25, // 51: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	11, // 52: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	12, // 53: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	53, // [53:54] is the sub-list for method output_type
+	52, // [52:53] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -2844,6 +2938,7 @@ func file_node_proto_init() {
 		(*PeerMessage_CannotLog)(nil),
 		(*PeerMessage_WhoHolds)(nil),
 		(*PeerMessage_Holder)(nil),
+		(*PeerMessage_Verdict)(nil),
 	}
 	file_node_proto_msgTypes[12].OneofWrappers = []any{
 		(*AdminOp_Create)(nil),
@@ -2868,7 +2963,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
