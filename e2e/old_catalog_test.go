@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -71,10 +72,15 @@ func (c *lostTTL) awaitExpiry(key string) {
 	}
 }
 
-// wantNoExpiry gives control's verdict time to arrive, and then an item time to be deleted.
+// wantNoExpiry gives control's verdict time to arrive first.
 func (c *lostTTL) wantNoExpiry(key string) {
 	c.t.Helper()
 	time.Sleep(8 * time.Second)
+	c.wantKept(key)
+}
+
+func (c *lostTTL) wantKept(key string) {
+	c.t.Helper()
 	c.putDue(key)
 	if time.Sleep(5 * time.Second); !c.exists(key) {
 		c.t.Fatalf("the item %q has expired by settings that the catalog has lost", key)
@@ -93,8 +99,8 @@ func TestNothingExpiresByLostSettingsThoughOnlyAFollowerReachesControl(t *testin
 	c.wantNoExpiry("under the next")
 }
 
-// The table's partition has moved to other nodes, and the ones that the old catalog names have been shut down.
-func (c *lostTTL) leaveFormerNodes() (present []*cluster.Member) {
+// leaveFormerNodes moves the table's partition, and shuts down the nodes that the old catalog names.
+func (c *lostTTL) leaveFormerNodes() {
 	leader, followers := LeaderOf(c.t, c.Rig)
 	former := append(followers, leader)
 	for _, m := range former {
@@ -109,7 +115,6 @@ func (c *lostTTL) leaveFormerNodes() (present []*cluster.Member) {
 	}
 	c.Machines.Down(former...)
 	c.putDue("moved") // so the router knows where it is
-	return c.Machines.Others(former, cluster.Node)
 }
 
 func TestNothingExpiresByLostSettingsThoughTheFormerNodesAreGoneAndTheLeaderIsCutOff(t *testing.T) {
@@ -125,7 +130,60 @@ func TestNothingExpiresByLostSettingsThoughTheFormerNodesAreGoneAndTheLeaderIsCu
 }
 
 func (c *lostTTL) status(ctx context.Context) (string, error) {
-	var answer struct{ TimeToLiveDescription struct{ TimeToLiveStatus string } }
+	var answer struct {
+		TimeToLiveDescription struct{ TimeToLiveStatus string }
+	}
 	err := c.Operator.Call(ctx, client.Dynamo+"DescribeTimeToLive", Fields{"TableName": Table}, &answer)
 	return answer.TimeToLiveDescription.TimeToLiveStatus, err
+}
+
+func (c *lostTTL) wantNoStatus() {
+	c.t.Helper()
+	Check(c.t, workload.Until(Patiently(c.t), func() error {
+		var answer client.Answer
+		c.Operator.Send(client.Request{Target: client.Dynamo + "DescribeTimeToLive", Body: fmt.Appendf(nil, `{"TableName":%q}`, Table)}, &answer)
+		if answer.Outcome == client.Done {
+			c.t.Fatalf("control has not heard from the table's partition, and yet: %s", answer.Body())
+		}
+		if answer.Outcome.Refused() && strings.Contains(string(answer.Body()), "can't be sure") {
+			return nil
+		}
+		return answer.Err()
+	}))
+}
+
+func (c *lostTTL) awaitDisabled() {
+	c.t.Helper()
+	ctx := Patiently(c.t)
+	Check(c.t, workload.Until(ctx, func() error {
+		status, err := c.status(ctx)
+		if err == nil && status != "DISABLED" {
+			err = fmt.Errorf("time to live is %s", status)
+		}
+		return err
+	}))
+}
+
+// To the nodes, that is no different from control being down, through which items go on expiring.
+func TestTimeToLiveIsNotCalledDisabledWhileNoNodeReachesControl(t *testing.T) {
+	t.Parallel()
+	c := startLostTTL(t, 3)
+	c.Machines.Separate(c.Machines.Members(cluster.Node), c.Machines.Members(cluster.Control))
+	c.goBack()
+	c.wantNoStatus()
+	c.Machines.Heal()
+	c.awaitDisabled()
+	c.wantKept("kept")
+}
+
+func TestTimeToLiveIsNotCalledDisabledUntilAMovedPartitionHasBeenFound(t *testing.T) {
+	t.Parallel()
+	c := startLostTTL(t, 6)
+	c.leaveFormerNodes()
+	c.goBack()
+	c.wantNoStatus()
+	c.wantKept("while it is lost")
+	Check(t, c.Operator.Call(Patiently(t), client.Operator+"RebuildMap", Fields{"TableName": Table}, nil))
+	c.awaitDisabled()
+	c.wantKept("once it is found")
 }

@@ -23,6 +23,8 @@ type partition struct {
 	ledAt time.Duration // when the route was news, or its leader last said that it leads
 	// A version that it has logged. Pieces start with their parent's, so a placeholder's holds for them.
 	settings uint64
+	// This controller has made it, or heard its leader. Until then it may have later settings than the catalog, which may be an old copy.
+	settingsKnown bool
 	figures
 	progress
 	history  split.History // of its load
@@ -98,6 +100,7 @@ func (m *partitionMap) observe(now time.Duration, t *table, status *wire.Partiti
 			p.ledAt = now
 		}
 		p.settings, seen.current = max(p.settings, status.SettingsVersion), true
+		p.settingsKnown = p.settingsKnown || status.Leading
 		if status.Leading && status.Route.Term == p.route.Term && (reported || newer) && !p.isPlaceholder() {
 			p.figures = figures{status.Healthy, status.WantsCredit, status.Bytes, status.Items, status.Load}
 			p.history.Note(now, m.window, float64(p.load))
@@ -142,7 +145,8 @@ func (m *partitionMap) renew(now time.Duration, p *partition, desc *wire.Descrip
 
 // cut ends p just below a hash, and returns a placeholder for the rest of its span.
 func (m *partitionMap) cut(now time.Duration, p *partition, hash uint64) *partition {
-	rest := &partition{table: p.table, span: keyspace.Range{First: hash, Last: p.span.Last}, route: p.route, ledAt: p.ledAt, settings: p.settings}
+	rest := &partition{table: p.table, span: keyspace.Range{First: hash, Last: p.span.Last}, route: p.route, ledAt: p.ledAt}
+	rest.settings, rest.settingsKnown = p.settings, p.settingsKnown
 	p.span.Last, p.figures = hash-1, figures{}
 	p.history, rest.history = split.NewHistory(now), split.NewHistory(now)
 	p.table.partitions.Set(rest.span, rest)
@@ -158,7 +162,7 @@ func (m *partitionMap) join(now time.Duration, p, next *partition) *partition {
 	m.placement.Remove(next.id())
 	m.out.delete(partitionKey(next.id()))
 	p.span.Last, p.settings = next.span.Last, max(p.settings, next.settings)
-	p.listed = p.listed && next.listed
+	p.listed, p.settingsKnown = p.listed && next.listed, p.settingsKnown && next.settingsKnown
 	p.bytes, p.items = p.bytes+next.bytes, p.items+next.items
 	p.history.Join(now, m.window, next.history)
 	p.table.partitions.Set(p.span, p)
@@ -222,7 +226,7 @@ func (m *partitionMap) place(t *table, bytes int64, nodes *nodeSet, random *rand
 			id := nodes.byAddress[address].identity()
 			desc.Members = append(desc.Members, &wire.Member{Replica: uint64(j + 1), Store: id.GetStore(), Address: address, Boot: id.GetBoot()})
 		}
-		t.partitions.Set(span, &partition{table: t, span: span, route: &wire.Route{Desc: desc}})
+		t.partitions.Set(span, &partition{table: t, span: span, route: &wire.Route{Desc: desc}, settingsKnown: true})
 		m.out.put(partitionKey(ids[i]), desc)
 	}
 	return nil

@@ -206,3 +206,43 @@ func TestOnlyATimeToLiveThatTheCatalogLacksIsDisowned(t *testing.T) {
 		}
 	}
 }
+
+func TestControlIsUnsureOfTimeToLiveWhileAPartitionCannotBeFound(t *testing.T) {
+	for _, oldNodesStay := range []bool{false, true} {
+		w := loseAMove(t, oldNodesStay)
+		if unsure := w.must(w.DescribeTable("players")).TtlUnsure; unsure == oldNodesStay {
+			t.Errorf("with the old nodes up %v, unsure is %v", oldNodesStay, unsure)
+		}
+	}
+}
+
+// A follower may have missed the change that the catalog has lost.
+func TestControlIsSureOfTimeToLiveOnceEveryLeaderHasBeenHeard(t *testing.T) {
+	w := newWorld(t, 3)
+	w.must(w.CreateTable(w.clock, w.call(), 0, spec("players", 1)))
+	wantSure := func(want bool, when string) {
+		t.Helper()
+		if sure := !w.must(w.DescribeTable("players")).TtlUnsure; sure != want {
+			t.Fatalf("%s, sure is %v", when, sure)
+		}
+	}
+	hear := func(g *group, leading bool) {
+		said := w.status(g, w.leader(g).Address)
+		said.Leading = leading
+		w.observe(w.clock, w.tables.byName["players"], said, false)
+	}
+	wantSure(true, "as it is created")
+	w.run(5 * time.Second)
+	lower := w.groups[0]
+	w.failOver()
+	hear(lower, false)
+	wantSure(false, "with a follower heard")
+	upper := w.split(lower)
+	hear(lower, true)
+	wantSure(false, "with one piece of a split heard")
+	hear(upper, true)
+	wantSure(true, "with both heard")
+	w.split(upper)
+	hear(upper, true)
+	wantSure(true, "in a later split")
+}

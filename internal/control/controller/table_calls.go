@@ -182,6 +182,9 @@ func (s *Controller) DescribeTable(name string) (*wire.Table, error) {
 		return nil, err
 	}
 	found := t.describe()
+	for p := range t.all() {
+		found.TtlUnsure = found.TtlUnsure || !p.settingsKnown
+	}
 	if found.Restore != nil {
 		found.Restore.Problem = s.earlier.notice(found)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/google/uuid"
 	"google.golang.org/grpc/codes"
@@ -14,6 +15,7 @@ import (
 	"heatsink/internal/data/item"
 	"heatsink/internal/router/dynamo/request"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/wait"
 )
 
 // tableCalls are DynamoDB's calls about tables. Control decides them all.
@@ -166,9 +168,19 @@ func (t tableCalls) updateTimeToLive(ctx context.Context, scope Scope, in *reque
 	return Object{"TimeToLiveSpecification": in.TimeToLiveSpecification}, err
 }
 
+// describeTimeToLive gives no answer while items may be expiring by a time to live that the catalog has lost. Control can't tell
+// whether its catalog is an old copy, nor stop a partition that it doesn't hear. But nobody need be told that it has stopped.
 func (t tableCalls) describeTimeToLive(ctx context.Context, scope Scope, _ *request.OnTable) (any, error) {
-	table, err := t.find(ctx, scope.Table)
-	return Object{"TimeToLiveDescription": timeToLive(table)}, err
+	// After an election, the nodes take about a second to report. A longer wait would hold up the caller's other calls.
+	const tries, pause = 12, 250 * time.Millisecond
+	for range tries {
+		table, err := t.find(ctx, scope.Table)
+		if !table.GetTtlUnsure() {
+			return Object{"TimeToLiveDescription": timeToLive(table)}, err
+		}
+		wait.For(ctx, pause)
+	}
+	return nil, status.Error(codes.Unavailable, "control can't be sure of the table's time to live until it has heard from the leader of each partition")
 }
 
 // timeToLive calls a change complete only once no item can expire by the earlier setting.

@@ -399,6 +399,7 @@ type Table struct {
 	Partitions  uint32       `protobuf:"varint,16,opt,name=partitions,proto3" json:"partitions,omitempty"`
 	Load        float32      `protobuf:"fixed32,30,opt,name=load,proto3" json:"load,omitempty"`                                 // units admitted a second
 	TtlStopping bool         `protobuf:"varint,18,opt,name=ttl_stopping,json=ttlStopping,proto3" json:"ttl_stopping,omitempty"` // some partitions may still delete items by an earlier ttl_attribute
+	TtlUnsure   bool         `protobuf:"varint,24,opt,name=ttl_unsure,json=ttlUnsure,proto3" json:"ttl_unsure,omitempty"`       // only from DescribeTable: a partition that control has yet to hear from may go by one that the catalog has lost
 	Restore     *Restore     `protobuf:"bytes,70,opt,name=restore,proto3" json:"restore,omitempty"`                             // if it was made from a backup
 	MapVersion  uint64       `protobuf:"varint,17,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`    // raised by RebuildMap: routes of an earlier version may be false, whatever their generation
 	// Only in a list that asked for health.
@@ -567,6 +568,13 @@ func (x *Table) GetLoad() float32 {
 func (x *Table) GetTtlStopping() bool {
 	if x != nil {
 		return x.TtlStopping
+	}
+	return false
+}
+
+func (x *Table) GetTtlUnsure() bool {
+	if x != nil {
+		return x.TtlUnsure
 	}
 	return false
 }
@@ -3051,7 +3059,7 @@ const file_control_proto_rawDesc = "" +
 	"\x04call\x18\x06 \x01(\x06R\x04call\"9\n" +
 	"\tRejection\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xd7\a\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xf6\a\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12>\n" +
 	"\rpartition_key\x18\x02 \x01(\v2\x19.heatsink.v1.KeyAttributeR\fpartitionKey\x124\n" +
@@ -3077,7 +3085,9 @@ const file_control_proto_rawDesc = "" +
 	"partitions\x18\x10 \x01(\rR\n" +
 	"partitions\x12\x12\n" +
 	"\x04load\x18\x1e \x01(\x02R\x04load\x12!\n" +
-	"\fttl_stopping\x18\x12 \x01(\bR\vttlStopping\x12.\n" +
+	"\fttl_stopping\x18\x12 \x01(\bR\vttlStopping\x12\x1d\n" +
+	"\n" +
+	"ttl_unsure\x18\x18 \x01(\bR\tttlUnsure\x12.\n" +
 	"\arestore\x18F \x01(\v2\x14.heatsink.v1.RestoreR\arestore\x12\x1f\n" +
 	"\vmap_version\x18\x11 \x01(\x04R\n" +
 	"mapVersion\x123\n" +

@@ -91,6 +91,7 @@ func (m *Table) CloneVT() *Table {
 	r.Partitions = m.Partitions
 	r.Load = m.Load
 	r.TtlStopping = m.TtlStopping
+	r.TtlUnsure = m.TtlUnsure
 	r.Restore = m.Restore.CloneVT()
 	r.MapVersion = m.MapVersion
 	r.Traffic = m.Traffic.CloneVT()
@@ -1052,6 +1053,9 @@ func (this *Table) EqualVT(that *Table) bool {
 		return false
 	}
 	if this.TtlStopping != that.TtlStopping {
+		return false
+	}
+	if this.TtlUnsure != that.TtlUnsure {
 		return false
 	}
 	if this.Load != that.Load {
@@ -2489,6 +2493,18 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf5
+	}
+	if m.TtlUnsure {
+		i--
+		if m.TtlUnsure {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.TtlStopping {
 		i--
@@ -5053,6 +5069,9 @@ func (m *Table) SizeVT() (n int) {
 	if m.TtlStopping {
 		n += 3
 	}
+	if m.TtlUnsure {
+		n += 3
+	}
 	if m.Load != 0 {
 		n += 6
 	}
@@ -6855,6 +6874,26 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TtlStopping = bool(v != 0)
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TtlUnsure", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TtlUnsure = bool(v != 0)
 		case 30:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Load", wireType)
