@@ -30,6 +30,7 @@ func TestAKeyThatArrivesAsTheWaitEndsIsNotRejected(t *testing.T) {
 type watchedControl struct {
 	wire.ControlClient
 	silent atomic.Bool
+	made   atomic.Bool // a second key, which calls that come from then on are told of
 	calls  atomic.Int64
 }
 
@@ -40,6 +41,9 @@ func (c *watchedControl) Watch(ctx context.Context, request *wire.WatchRequest, 
 		changes.Keys, hold = &wire.AccessKeyList{Keys: []*wire.AccessKey{{Id: "old"}}}, 0
 	} else if request.WantsTime {
 		hold = 200 * time.Millisecond
+	}
+	if c.made.Load() {
+		changes.Keys = &wire.AccessKeyList{Keys: []*wire.AccessKey{{Id: "old"}, {Id: "new"}}}
 	}
 	select {
 	case <-time.After(hold):
@@ -77,6 +81,32 @@ func TestARouterThatIsOutOfTouchRejectsNoKey(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The answer comes after the request, but control made it up before the key.
+func TestAKeyIsNotRejectedOnAnAnswerThatWasAlreadyOnItsWay(t *testing.T) {
+	withWatchedControl(t, func(t *testing.T, b *backend, control *watchedControl) {
+		var stranger sync.WaitGroup
+		stranger.Go(func() { b.AccessKey("nobody") }) // so a short call begins, which is not given up
+		time.Sleep(100 * time.Millisecond)
+		control.made.Store(true)
+		if key, err := b.AccessKey("new"); key == nil {
+			t.Errorf("a key that has just been made gives %v, %v", key, err)
+		}
+		stranger.Wait()
+	})
+}
+
+func TestARouterThatIsInTouchAgainRejectsStrangersAgain(t *testing.T) {
+	withWatchedControl(t, func(t *testing.T, b *backend, control *watchedControl) {
+		control.silent.Store(true)
+		time.Sleep(time.Minute)
+		control.silent.Store(false)
+		time.Sleep(watchTimeout + 2*client.WatchHold)
+		if key, err := b.AccessKey("nobody"); key != nil || err != nil {
+			t.Errorf("got %v, %v", key, err)
+		}
+	})
 }
 
 func TestStrangersAreSoonRejectedAndCannotLoadControl(t *testing.T) {
