@@ -26,20 +26,40 @@ So it showed the partition as leaderless, and the lost settings stayed in force.
 Control then hears just what it would if three nodes were down and a thief claimed their partition, so it can't believe the report. We first concluded that nothing could be done, and time to live went on deleting items while it showed `DISABLED`.
 That was wrong: control needn't believe a report to stop the harm.
 
-**Fix.** Whenever it holds back a report that names other settings than the catalog's, it tells the members that the report names that those settings are *disowned*, and no item expires by them.
-If the report was false, nothing that the catalog asks for has been stopped. A leader says when its settings are disowned, and control takes its word back if the catalog has come to have the very same.
+**First fix.** Whenever it held back a report that named other settings than the catalog's, it told the members that the report named that those settings were *disowned*. No item expires by disowned settings.
+If the report was false, nothing that the catalog asks for has been stopped. Control takes its word back if the catalog comes to have the same time to live. The next section replaces how the word is asked for and delivered.
 
 At first the nodes kept that word only in memory. A tester restarted them, and the new leader deleted all 500 items that had fallen due before control could repeat it. It is now stored.
 
-**Cost.** A new operation of the nodes, a new field in their reports, and a new record in their stores. A partition that splits or moves just as its settings change expires nothing until it has logged the new ones.
-By reading, items can still expire until control's word arrives, about a second after the first report. While control is down they expire as they were last told to.
+**Cost.** A new operation of the nodes, and a new record in their stores.
 
 **Tests.** `TestLostSettingsAreDisownedThoughNobodyCanConfirmThem`, `TestNoItemExpiresBySettingsThatControlHasDisowned` and `TestDisownedSettingsCountAgainOnceTheSameChangeIsMadeAgain`.
 
+## When the leader can't reach control
+
+A tester cut the leader's node off from control, and all 500 items expired, twice. Only leaders reported their settings, so control never heard of them.
+
+**The fix that we didn't make.** The simplest rule is that a leader deletes only while it has recent word from control. But then nothing expires while control is down.
+We promise that items go about a second late, with no exception for that, and `TestOneMachinesClockJumps` waits for items to expire while its only control process is down.
+Nor would the rule be enough: control could come back with the old catalog while the word was still recent.
+
+**Fix, on the nodes.** Every node reports the time to live that its replicas have logged, whether they lead or not. If the catalog has another attribute, or none, control disowns those settings in its answer to the report.
+The node stores that, and passes it on to the partition's other members, who store it too. It goes on reporting disowned settings every second, so the word is repeated for a member that missed it, and can be taken back in the same way.
+One member that reaches control and the leader is therefore enough.
+
+**Fix, in the answer.** If no member reaches control, they can't tell that from control being down, and items go on expiring as the table's owner last asked. What was wrong is that the owner was told `DISABLED`, and might rely on it.
+Control can't tell whether its catalog is an old copy. So after every election, `DescribeTimeToLive` answers only once control has heard from the leader of each of the table's partitions. A follower won't do, since it may have missed the lost change.
+A leader with lost settings makes the table `DISABLING` until all have logged new ones. This also covers the second or so before control's first word arrives, and the partition whose former nodes are gone.
+
+**Cost.** Reports, messages between nodes and control's description of a table each have a new field. A full report has an entry of some 30 bytes for each table with time to live.
+After an election, `DescribeTimeToLive` waits about a second. If a partition has had no leader since, or its leader can't reach control, the call is refused after 3 s, even with the right catalog. Tools that make it for every table, as Terraform does, then fail for that table. No other call is affected.
+
+**Tests.** On real processes: `TestNothingExpiresByLostSettingsThoughOnlyAFollowerReachesControl`, `TestNothingExpiresByLostSettingsThoughTheFormerNodesAreGoneAndTheLeaderIsCutOff`, `TestTimeToLiveIsNotCalledDisabledWhileNoNodeReachesControl` and `TestTimeToLiveIsNotCalledDisabledUntilAMovedPartitionHasBeenFound`.
+They go back by putting a copy of control's folder in its place. Of the parts: `TestALeaderThatIsCutFromControlExpiresNothingByDisownedSettings`, `TestALeaderThatMissedAVerdictGetsItAgainAndKeepsIt` and `TestControlIsSureOfTimeToLiveOnceEveryLeaderHasBeenHeard`.
+
 ## What is open
 
-**Items still expire if the leader's node can't reach control**, as a tester showed: all 500, twice (`TestALeaderThatIsCutFromControlExpiresNothingByDisownedSettings`, expected to fail). Only leaders report their settings, so control never hears of them.
-Followers would have to report theirs too, and pass the verdict on to their leader. That was not tried. If control can reach none of the three, no fix is possible but to expire nothing while control is away.
-
 A partition whose former nodes are gone still shows as leaderless, and keeps its other lost settings, such as its budgets (`TestAnOldCatalogFindsAPartitionWhoseFormerNodesAreGone`, expected to fail).
-Only an operator can tell the report from a thief's, by `heatsink rebuild-map`. The documented steps and control's warning say so.
+Only an operator can tell the report from a thief's, by `heatsink rebuild-map`. The documented steps and control's warning say so. A partition whose leader can't reach control keeps its lost budgets too, for as long as that lasts.
+
+A lost time to live goes on deleting the items that are due by it until one of the partition's nodes has reached control. No fix is possible while expiry is to go on with control down, since the nodes see the same in both cases.

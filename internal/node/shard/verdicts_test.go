@@ -52,7 +52,9 @@ func TestAFollowerReportsItsTimeToLiveOnceAndAgainInFull(t *testing.T) {
 func TestALeaderThatMissedAVerdictGetsItAgainAndKeepsIt(t *testing.T) {
 	st := withTimeToLive(t)
 	st.drop = func(_, _ string, m *wire.PeerMessage) bool { return m.GetVerdict() != nil }
-	st.judgeClaims("c", true)
+	for range 3 {
+		st.judgeClaims("c", true)
+	}
 	st.drop = nil
 	st.judgeClaims("c", true)
 	for _, name := range []string{"a", "b"} {
