@@ -37,12 +37,20 @@ func (b bar) later(other bar) bar {
 	return other
 }
 
+// written stands for a success that returned no item. That result is empty, and so would say that the bar had been logged.
+var written = marshal(&wire.WriteResult{Status: wire.WriteResult_WRITTEN})
+
 // evaluateBar works out a probe that asks for a bar. The outcome has a body if the ID has, or may have had, a result.
 // A bar that is there already is logged again, since only the log shows that no other leader has recorded a result.
+// If the write has succeeded, the probe is its replay, so that a late copy of this attempt is stopped just as after any other.
 func (b Basis) evaluateBar(disk store.Reader, req *wire.Request) Evaluation {
-	q := identify(req.Hash, req.Key, req.RequestId, 0)
+	q := identify(req.Hash, req.Key, req.RequestId, req.Digest)
 	first, found, old := q.recall(disk, b)
-	if found {
+	if found && len(first.Body) == 0 {
+		e := b.replay(disk, q, req, first)
+		e.Body = written
+		return e
+	} else if found {
 		return Evaluation{Outcome: first, Effort: lookupEffort}
 	}
 	if err := cmp.Or(b.checkDate(req), b.checkSigned(req.SignedMs)); err != nil {

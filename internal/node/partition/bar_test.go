@@ -1,9 +1,11 @@
 package partition
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"heatsink/internal/data/expr"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -37,4 +39,43 @@ func TestABarLeavesItsDateBehind(t *testing.T) {
 	tb.wait(2 * time.Hour)
 	expect(t, tb.do(late), string(errStale))
 	expect(t, tb.bar(late), false)
+}
+
+// barWithDigest is bar as a batch asks for it, and describes the answer.
+func (t *table) barWithDigest(w write) string {
+	req := w.request()
+	req.Kind, req.Body, req.Bar, req.Digest = wire.Request_PROBE, nil, wire.Refusal_HOT_KEY, wire.WriteDigest(req.Body)
+	return describe(t.serve(req))
+}
+
+func TestABarSaysWrittenOnlyOfTheSameWriteThatSucceeded(t *testing.T) {
+	tb := newTable()
+	says := func(w write, status wire.WriteResult_Status) {
+		t.Helper()
+		expect(t, strings.Fields(tb.barWithDigest(w.signed(tb.now())))[0], status.String())
+	}
+	done, failed := put(key, number("n", 1)).as("a"), remove(key).when(expr.NotExists, "n").as("b")
+	tb.do(done)
+	tb.do(failed)
+	says(done, wire.WriteResult_WRITTEN)
+	says(put(key, number("n", 2)).as("a"), wire.WriteResult_MISMATCH)
+	says(failed, wire.WriteResult_CONDITION_FAILED)
+	for range 2 { // nor is a bar's own record taken for a result
+		says(done.as("c"), wire.WriteResult_OK)
+	}
+	expect(t, tb.serve(done.as("c").signed(tb.now()).request()).Refusal, wire.Refusal_HOT_KEY)
+}
+
+// Its client has been told that the item was written, as after a replay.
+func TestACopyOfALateRetryNeverAppliesThoughOnlyItsBarArrived(t *testing.T) {
+	tb := newTable()
+	first := remove(key).as("a").signed(tb.now())
+	tb.do(first)
+	tb.wait(20 * time.Minute)
+	retry := first.signed(tb.now())
+	expect(t, tb.barWithDigest(retry), tb.barWithDigest(first))
+	for range 120 {
+		tb.wait(time.Minute)
+	}
+	expect(t, tb.do(retry), string(errStale))
 }

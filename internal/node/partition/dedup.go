@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/google/uuid"
 
 	"heatsink/internal/data/item"
@@ -55,7 +54,7 @@ func (b Basis) Recall(r store.Reader, req *wire.Request) (Outcome, bool) {
 	if req.Kind == wire.Request_PROBE {
 		return b.probe(r, req)
 	}
-	q := identify(req.Hash, req.Key, req.RequestId, xxhash.Sum64(req.Body))
+	q := identify(req.Hash, req.Key, req.RequestId, wire.WriteDigest(req.Body))
 	first, found, _ := q.recall(r, b)
 	return first, found && !q.mustRecordAgain(r, b, req, first)
 }

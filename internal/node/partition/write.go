@@ -3,8 +3,6 @@ package partition
 import (
 	"cmp"
 
-	"github.com/cespare/xxhash/v2"
-
 	"heatsink/internal/data/expr"
 	"heatsink/internal/data/item"
 	"heatsink/internal/node/store"
@@ -58,7 +56,7 @@ func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, pai
 	if req.Bar != 0 {
 		return b.evaluateBar(disk, req)
 	}
-	q := identify(req.Hash, req.Key, req.RequestId, xxhash.Sum64(req.Body))
+	q := identify(req.Hash, req.Key, req.RequestId, wire.WriteDigest(req.Body))
 	first, found, barred := q.recall(disk, b)
 	if barred.stops(req.SignedMs) {
 		return Evaluation{Outcome: Outcome{Refusal: barred.refusal}, Effort: lookupEffort}
@@ -68,11 +66,7 @@ func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, pai
 		if units := min(item.ReadUnits(len(first.Body)), first.Units); units > paid {
 			return Evaluation{Outcome: Outcome{Underpaid: true, Units: units}, Effort: lookupEffort}
 		}
-		replay := Evaluation{Outcome: first, Effort: lookupEffort}
-		if q.mustRecordAgain(disk, b, req, first) {
-			replay.Command = b.command(q, req, first.Units, first.Body)
-		}
-		return replay
+		return b.replay(disk, q, req, first)
 	}
 	if err := cmp.Or(b.checkDate(req), b.checkSigned(req.SignedMs)); err != nil {
 		return Evaluation{Outcome: Outcome{Body: marshal(invalid(err))}, Effort: lookupEffort}
@@ -105,6 +99,15 @@ func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, pai
 		}
 	}
 	return Evaluation{Outcome{Body: cmd.Result, Units: units}, cmd, effort}
+}
+
+// replay answers a request with its ID's first result.
+func (b Basis) replay(disk store.Reader, q request, req *wire.Request, first Outcome) Evaluation {
+	e := Evaluation{Outcome: first, Effort: lookupEffort}
+	if q.mustRecordAgain(disk, b, req, first) {
+		e.Command = b.command(q, req, first.Units, first.Body)
+	}
+	return e
 }
 
 // command returns one that records a result, and changes no item.

@@ -20,7 +20,7 @@ const (
 	maxBatchJSON = 2 * maxBatchBytes
 	// entryBytes is the JSON that takes as long as decoding and sending an entry.
 	entryBytes = 512
-	// A repeated BatchWriteItem sends a refused item this many times more, this far apart: see batchWrite.
+	// A repeated BatchWriteItem sends a refused item this many times more, this far apart, and any sends a refused bar so: see batchWrite.
 	insistence, insistencePause = 10, 100 * time.Millisecond
 	// It does so only with this much time left. A leader may keep a repeat for three quarters of that, and the bars need the rest.
 	timeToInsist = itemTimeout / 2
@@ -180,7 +180,8 @@ func (c *call) batchGet() error {
 // A client sends unprocessed items in a new call, under a new ID, so an item is
 // called unprocessed only if it is sure never to have been written under this one.
 // If any item's outcome is unknown, so is the call's. A refusal isn't enough either, since another attempt may write the item,
-// so the refused items' leaders must bar every earlier one. A known retry insists first, or a refused replay would leave it unknown.
+// so the refused items' leaders must bar every earlier one, or say that it has been written. A known retry insists first,
+// since its SDK has few attempts left, and the call is refused if all of its items are.
 func (c *call) batchWrite() error {
 	if err := c.enterBatch(Write); err != nil {
 		return err
@@ -208,11 +209,9 @@ func (c *call) batchWrite() error {
 	for _, p := range parts {
 		for _, e := range p.entries {
 			e.err = c.written(&p.table, e.reply, new(wire.WriteResult))
-			if e.err == nil {
-				p.units += e.reply.Units
-			} else if e.err == error(errWriteUnknown) {
+			if e.err == error(errWriteUnknown) {
 				unsure = true
-			} else if e.reply.Status == wire.Reply_DONE {
+			} else if e.err != nil && e.reply.Status == wire.Reply_DONE {
 				rejected = cmp.Or(rejected, e.err)
 			}
 		}
@@ -224,8 +223,15 @@ func (c *call) batchWrite() error {
 		return cmp.Or(rejected, firstError)
 	case rejected != nil: // a rejection would promise that nothing was written
 		return errUnknown("Some items of the batch were written, and at least one was rejected. For that item: " + rejected.Error())
-	case firstError != nil && attempt != onlyAttempt && !barRefused(parts, attempt != anyAttempt, retries, c.deadline()):
+	case firstError != nil && attempt != onlyAttempt && !barRefused(parts, attempt != anyAttempt, c.deadline()):
 		return errWriteUnknown
+	}
+	for _, p := range parts {
+		for _, e := range p.entries {
+			if e.err == nil {
+				p.units += e.reply.Units
+			}
+		}
 	}
 	c.put("{")
 	c.putUnprocessed("UnprocessedItems", parts, func(*part) { c.put("[") }, "],")
@@ -264,10 +270,11 @@ func attemptOf(header *httpd.Header) attempt {
 	return anyAttempt
 }
 
-// barRefused reports whether no attempt so far has written, or ever will write, any item that wasn't processed.
-// One may still be on its way, so each leader must both find no result and log a bar up to this attempt's date.
+// barRefused reports whether no attempt so far has written, or ever will write, any item that is left unprocessed.
+// One that an earlier attempt has written counts as processed, since its replay could be refused for as long as its SDK retries.
+// An attempt may still be on its way, so each other item's leader must both find no result and log a bar up to this attempt's date.
 // An SDK's dates can go back, since it sets its clock by the answers that it gets. But it takes a new ID for what is unprocessed, so any date can be barred.
-func barRefused(parts []*part, anyDate bool, retries int, deadline time.Time) bool {
+func barRefused(parts []*part, anyDate bool, deadline time.Time) bool {
 	var asking sync.WaitGroup
 	var doubt atomic.Bool
 	for _, p := range parts {
@@ -281,9 +288,11 @@ func barRefused(parts []*part, anyDate bool, retries int, deadline time.Time) bo
 			asking.Add(1)
 			probe := &wire.Request{Kind: wire.Request_PROBE, Hash: e.compiled.Hash, Key: e.compiled.Key, RequestId: e.compiled.RequestId}
 			probe.SignedMs, probe.RandomId, probe.Bar = e.compiled.SignedMs, e.compiled.RandomId, barFor(e.reply.Refusal)
-			probe.BarAnyDate = anyDate
-			sendBar(&p.table, probe, retries, deadline, func(reply *wire.Reply) {
-				if reply.Status != wire.Reply_DONE || len(reply.Body) > 0 {
+			probe.BarAnyDate, probe.Digest = anyDate, wire.WriteDigest(e.compiled.Body)
+			sendBar(&p.table, probe, insistence, deadline, func(reply *wire.Reply) {
+				if saysWritten(reply) {
+					e.reply, e.err = reply, nil
+				} else if reply.Status != wire.Reply_DONE || len(reply.Body) > 0 {
 					doubt.Store(true)
 				}
 				asking.Done()
@@ -294,7 +303,13 @@ func barRefused(parts []*part, anyDate bool, retries int, deadline time.Time) bo
 	return !doubt.Load()
 }
 
-// sendBar insists as sendEntry does. The repeats of an item can make its key hot, and its bar then has no better place than they had.
+func saysWritten(reply *wire.Reply) bool {
+	var result wire.WriteResult
+	return reply.Status == wire.Reply_DONE && result.UnmarshalVT(reply.Body) == nil && result.Status == wire.WriteResult_WRITTEN
+}
+
+// sendBar insists, whatever the attempt. A hot key's bar is turned away as its other requests are, and giving up
+// would spare nobody: the client would have to send the whole batch again.
 func sendBar(t *table, probe *wire.Request, retries int, deadline time.Time, answer func(*wire.Reply)) {
 	t.Send(probe.CloneVT(), deadline, func(reply *wire.Reply) {
 		if retries > 0 && reply.Status == wire.Reply_REFUSED && time.Until(deadline) >= 2*insistencePause {

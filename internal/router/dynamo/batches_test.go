@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -55,7 +54,7 @@ func TestAnUnknownItemIsNeverCalledUnprocessed(t *testing.T) {
 	d.call("UpdateItem", payAnn).is(`{'Attributes':{'gold':{'N':'2'}}}`)
 	d.call("DeleteItem", getBob).is(`{}`)
 	d.with(func() { d.hot[hashOf("ann")] = true })
-	attempt("2").fails(500, "InternalServerError", "")
+	attempt("2").is(`{'UnprocessedItems':{}}`)
 
 	d.with(func() { clear(d.hot) })
 	attempt("3").is(`{'UnprocessedItems':{}}`)
@@ -78,7 +77,7 @@ func TestARetryOfABatchLeavesAnItemThatIsTooLargeUnprocessed(t *testing.T) {
 			return &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_TABLE_BUDGET, Least: 40}
 		}
 	})
-	retry("before the budget was lowered", putBoth).fails(500, "InternalServerError", "")
+	retry("before the budget was lowered", putBoth).is(`{'UnprocessedItems':{}}`)
 	retry("after", putBoth).is(`{'UnprocessedItems':{'players':[` + putBobEntry + `]}}`)
 	retry("alone", `{'RequestItems':{'players':[`+putBobEntry+`]}}`).fails(400, "ProvisionedThroughputExceededException", "This item is too large")
 }
@@ -131,7 +130,7 @@ func TestAnItemThatAnEarlierAttemptWroteIsNeverCalledUnprocessed(t *testing.T) {
 		// That answer is lost. Now bob is written for the first time, so nothing about him shows that this is a retry.
 		d.skew += time.Second // his date is barred
 		d.with(func() { clear(d.hot); d.hot[hashOf("ann")] = true })
-		d.call("BatchWriteItem", putBoth, header, header).fails(500, "InternalServerError", "")
+		d.call("BatchWriteItem", putBoth, header, header).is(`{'UnprocessedItems':{}}`)
 
 		// Nor is she called unprocessed while her leader can't be asked.
 		d.with(func() {
@@ -200,7 +199,7 @@ func TestACopyOfAnSDKsFirstAttemptCallsNoWrittenItemUnprocessed(t *testing.T) {
 	first := []string{"amz-sdk-invocation-id", "one", "amz-sdk-request", "attempt=1; max=4"}
 	d.call("BatchWriteItem", putBoth, first...).is(`{'UnprocessedItems':{}}`)
 	d.with(func() { d.hot[hashOf("ann")] = true })
-	d.call("BatchWriteItem", putBoth, first...).fails(500, "InternalServerError", "")
+	d.call("BatchWriteItem", putBoth, first...).is(`{'UnprocessedItems':{}}`)
 }
 
 // An SDK sets its clock by the answers that it gets, so an earlier attempt that is still on its way can have a later date.
@@ -282,9 +281,6 @@ func TestARetryOfABatchIsNotUnknownForWantOfABar(t *testing.T) {
 }
 
 func TestABatchWithAHotKeyIsNotUnknownThoughItsBarIsTurnedAway(t *testing.T) {
-	if knownbug.Fails(t, "F19") {
-		return
-	}
 	d := openDoor(t)
 	bars := 0
 	d.with(func() {
@@ -303,11 +299,19 @@ func TestABatchWithAHotKeyIsNotUnknownThoughItsBarIsTurnedAway(t *testing.T) {
 }
 
 func TestARetryOfABatchEndsThoughAnItemThatItHasWrittenIsRefused(t *testing.T) {
-	if knownbug.Fails(t, "F19") {
-		return
-	}
 	d := openDoor(t)
 	d.call("BatchWriteItem", putBoth, "amz-sdk-invocation-id", "one", "amz-sdk-request", "attempt=1; max=10").is(`{'UnprocessedItems':{}}`)
 	d.with(func() { d.hot[hashOf("ann")] = true })
 	d.call("BatchWriteItem", putBoth, "amz-sdk-invocation-id", "one", "amz-sdk-request", "attempt=2; max=10").is(`{'UnprocessedItems':{}}`)
+}
+
+func TestARefusedItemCountsAsWrittenOnlyIfItsIDWroteTheSame(t *testing.T) {
+	d := openDoor(t)
+	const id = "X-Heatsink-Request-Id"
+	d.call("PutItem", `{'TableName':'players','Item':{'pk':{'S':'ann'},'gold':{'N':'7'}}}`, id, "other").is(`{}`)
+	d.call("BatchWriteItem", putBoth, id, "same").is(`{'UnprocessedItems':{}}`)
+	d.with(func() { d.hot[hashOf("ann")] = true })
+	d.call("BatchWriteItem", putBoth, id, "other").fails(500, "InternalServerError", "")
+	d.call("BatchWriteItem", `{'ReturnConsumedCapacity':'TOTAL',`+putBoth[1:], id, "same").
+		is(`{'UnprocessedItems':{},'ConsumedCapacity':[{'TableName':'players','CapacityUnits':2}]}`)
 }

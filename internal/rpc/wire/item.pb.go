@@ -135,6 +135,7 @@ const (
 	WriteResult_CONDITION_FAILED WriteResult_Status = 1
 	WriteResult_INVALID          WriteResult_Status = 2 // a ValidationException; no effect
 	WriteResult_MISMATCH         WriteResult_Status = 3 // the request ID was used for a different write; no effect
+	WriteResult_WRITTEN          WriteResult_Status = 4 // only for a bar, which came too late: an earlier attempt of that write was OK
 )
 
 // Enum value maps for WriteResult_Status.
@@ -144,12 +145,14 @@ var (
 		1: "CONDITION_FAILED",
 		2: "INVALID",
 		3: "MISMATCH",
+		4: "WRITTEN",
 	}
 	WriteResult_Status_value = map[string]int32{
 		"OK":               0,
 		"CONDITION_FAILED": 1,
 		"INVALID":          2,
 		"MISMATCH":         3,
+		"WRITTEN":          4,
 	}
 )
 
@@ -597,16 +600,17 @@ const file_item_proto_rawDesc = "" +
 	"\aALL_OLD\x10\x01\x12\x0f\n" +
 	"\vUPDATED_OLD\x10\x02\x12\v\n" +
 	"\aALL_NEW\x10\x03\x12\x0f\n" +
-	"\vUPDATED_NEW\x10\x04\"\xb7\x01\n" +
+	"\vUPDATED_NEW\x10\x04\"\xc4\x01\n" +
 	"\vWriteResult\x127\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1f.heatsink.v1.WriteResult.StatusR\x06status\x12\x12\n" +
 	"\x04item\x18\x02 \x01(\fR\x04item\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\tR\amessage\"A\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\"N\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x14\n" +
 	"\x10CONDITION_FAILED\x10\x01\x12\v\n" +
 	"\aINVALID\x10\x02\x12\f\n" +
-	"\bMISMATCH\x10\x03\"\xb5\x01\n" +
+	"\bMISMATCH\x10\x03\x12\v\n" +
+	"\aWRITTEN\x10\x04\"\xb5\x01\n" +
 	"\tRangeRead\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x18\n" +

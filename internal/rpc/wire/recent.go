@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // FastMs is how far ahead a write must be dated for its clock to count as fast. A busy table's successor
@@ -23,6 +25,9 @@ func WriteName(key, id []byte) [16]byte {
 	sum := sha256.Sum256(append(append(binary.AppendUvarint(room[:0], uint64(len(key))), key...), id...))
 	return [16]byte(sum[:])
 }
+
+// WriteDigest tells a retry from another write under the same ID. It is kept in the ID's record.
+func WriteDigest(body []byte) uint64 { return xxhash.Sum64(body) }
 
 // Fingerprint shortens a WriteName. Two must not collide: a restored table would refuse the new write, and its retries, for ten minutes.
 func Fingerprint(name [16]byte) uint64 { return binary.BigEndian.Uint64(name[:]) }

@@ -399,6 +399,7 @@ type Request struct {
 	// For a probe with an ID: if that has no result, log that its attempts signed up to signed_ms are to get this refusal.
 	Bar                Refusal `protobuf:"varint,46,opt,name=bar,proto3,enum=heatsink.v1.Refusal" json:"bar,omitempty"`
 	BarAnyDate         bool    `protobuf:"varint,48,opt,name=bar_any_date,json=barAnyDate,proto3" json:"bar_any_date,omitempty"`                       // and so are all later ones
+	Digest             uint64  `protobuf:"fixed64,52,opt,name=digest,proto3" json:"digest,omitempty"`                                                  // with a bar: the WriteDigest of the write to bar. If the ID's result is that write's success, the answer is WRITTEN
 	Strong             bool    `protobuf:"varint,8,opt,name=strong,proto3" json:"strong,omitempty"`                                                    // reads only
 	Units              uint32  `protobuf:"varint,9,opt,name=units,proto3" json:"units,omitempty"`                                                      // the least that it can cost
 	Generation         uint64  `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`                                           // of the router's descriptor; if it is old, the reply corrects it
@@ -523,6 +524,13 @@ func (x *Request) GetBarAnyDate() bool {
 		return x.BarAnyDate
 	}
 	return false
+}
+
+func (x *Request) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
 }
 
 func (x *Request) GetStrong() bool {
@@ -952,7 +960,7 @@ const file_request_proto_rawDesc = "" +
 	"\bstamp_ns\x18\a \x01(\x03R\astampNs\x12\x1f\n" +
 	"\vlateness_ns\x18\x06 \x01(\x03R\n" +
 	"latenessNs\x12\x15\n" +
-	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xa9\x06\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xc1\x06\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -967,6 +975,7 @@ const file_request_proto_rawDesc = "" +
 	"\x03bar\x18. \x01(\x0e2\x14.heatsink.v1.RefusalR\x03bar\x12 \n" +
 	"\fbar_any_date\x180 \x01(\bR\n" +
 	"barAnyDate\x12\x16\n" +
+	"\x06digest\x184 \x01(\x06R\x06digest\x12\x16\n" +
 	"\x06strong\x18\b \x01(\bR\x06strong\x12\x14\n" +
 	"\x05units\x18\t \x01(\rR\x05units\x12\x1e\n" +
 	"\n" +

@@ -123,6 +123,7 @@ func (m *Request) CloneVT() *Request {
 	r.RandomId = m.RandomId
 	r.Bar = m.Bar
 	r.BarAnyDate = m.BarAnyDate
+	r.Digest = m.Digest
 	r.Strong = m.Strong
 	r.Units = m.Units
 	r.Generation = m.Generation
@@ -482,6 +483,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.OnlyBadLink != that.OnlyBadLink {
+		return false
+	}
+	if this.Digest != that.Digest {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -878,6 +882,14 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Digest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Digest))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.OnlyBadLink {
 		i--
@@ -1517,6 +1529,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.OnlyBadLink {
 		n += 3
+	}
+	if m.Digest != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2690,6 +2705,16 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OnlyBadLink = bool(v != 0)
+		case 52:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
+			}
+			m.Digest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Digest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
