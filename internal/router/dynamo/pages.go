@@ -18,6 +18,9 @@ const (
 	pageBytes = 1 << 20
 	// pageJSON also ends one, since an item's JSON can be 45 times the size that DynamoDB counts.
 	pageJSON = 4 * pageBytes
+	// leastPageBytes is what one read may return on any budget. The item that passes it is left out
+	// on a small budget and not on a large one, but a paginator never drops a page's last item.
+	leastPageBytes = 16 << 10
 	// pageTime is how long it goes on. A shorter page is better than a late one.
 	pageTime = time.Second
 	// fixedPageTime is how long a fixed page goes on before it is refused. It leaves the last read some of itemTimeout.
@@ -34,8 +37,8 @@ var errPageLate = &refusal{reason: wire.Refusal_BUSY, detail: "The page could no
 // A pager fills one page from as many reads as it takes. Each read is admitted on
 // its own, is kept small by its leader, and stays within one partition.
 //
-// A caller that asksAgain gets a fixed page: the items that one read would return if the table had one partition.
-// That depends on the data and the settings, and not on load, nor on splits short of fixedPageSeconds and fixedPageReads.
+// A caller that may ask again gets a fixed page: the items that one read would return if the table had one partition.
+// That depends on the data and at most on the settings, and not on load, nor on splits short of fixedPageSeconds and fixedPageReads.
 // If any of its reads fails it is refused, and never cut short, and the SDK's retry goes on with it.
 // Other callers may not follow LastEvaluatedKey, and get as much as there is time for.
 type pager struct {
@@ -65,11 +68,17 @@ func (c *call) readPage(kind wire.Request_Kind) error {
 	if err := c.enterLane(c.table.flow(), c.params.Work()); err != nil {
 		return err
 	}
-	p := pager{call: c, fixed: asksAgain(c.http.Header.Get("user-agent")), pageProgress: pageProgress{size: pageBytes}}
+	may, sure := asksAgain(c.http.Header.Get("user-agent"))
+	p := pager{call: c, fixed: may, pageProgress: pageProgress{size: pageBytes}}
 	var err error
 	p.page, err = c.params.Page(kind)
 	if err := c.opened(err); err != nil {
 		return err
+	}
+	// The budget may be lowered before the page is asked for again. But a caller that has set a Limit may count on
+	// getting that many in one page, as from DynamoDB. And of a page without items a paginator drops nothing.
+	if sure && p.page.Limit == 0 && !p.page.CountOnly {
+		p.size = leastPageBytes
 	}
 	if p.cursor, err = p.page.Start(p.table.schema, p.table.seed); err != nil {
 		return c.misfit(&c.table, err)
@@ -145,14 +154,17 @@ func (p *pager) readWhole() error {
 	return nil
 }
 
-// asksAgain reports whether the caller is a paginator of botocore, on which boto3 and the AWS CLI are built. To resume in the middle
+// asksAgain reports whether the caller may be, and whether it surely is, a paginator of botocore, on which boto3 and the AWS CLI are built. To resume in the middle
 // of a page, that asks for the page again and drops the items that it has given out. If the page is shorter, it gives some out twice.
 // Its features are listed as in "m/D,C,Z", where C is for a paginator. Version 2 of the CLI has its own copy of botocore, and doesn't name it.
-func asksAgain(userAgent []byte) bool {
-	_, rest, _ := bytes.Cut(userAgent, []byte(" m/"))
+// Older releases list no features. The CLI then may be one, since it pages unless it is told not to, and boto3 most likely isn't.
+func asksAgain(userAgent []byte) (may, sure bool) {
+	_, rest, listed := bytes.Cut(userAgent, []byte(" m/"))
 	features, _, _ := bytes.Cut(rest, []byte(" "))
-	botocore := bytes.Contains(bytes.ToLower(userAgent), []byte("botocore/")) || bytes.HasPrefix(userAgent, []byte("aws-cli/"))
-	return botocore && slices.ContainsFunc(bytes.Split(features, []byte(",")), func(feature []byte) bool { return string(feature) == "C" })
+	cli := bytes.HasPrefix(userAgent, []byte("aws-cli/"))
+	botocore := cli || bytes.Contains(bytes.ToLower(userAgent), []byte("botocore/"))
+	sure = botocore && slices.ContainsFunc(bytes.Split(features, []byte(",")), func(feature []byte) bool { return string(feature) == "C" })
+	return sure || cli && !listed, sure
 }
 
 func (p *pager) atLimit() bool {

@@ -4,9 +4,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/router/dynamo/request"
 	"heatsink/internal/rpc/wire"
 )
@@ -115,6 +117,40 @@ func TestScanGetsThroughEmptyPartitionsOnASmallBudget(t *testing.T) {
 	d.call("Scan", `{'TableName':'bags'}`).mentions(request.ResumeAttribute)
 	if names, _ := d.readAll("Scan", ""); names != nil {
 		t.Errorf("got %v", names)
+	}
+}
+
+// JavaScript's mappers keep only the key attributes of a position, and hold a number as a double.
+func TestAScanGoesOnThoughAMapperRoundsAMadeUpKey(t *testing.T) {
+	if knownbug.Fails(t, "D34") {
+		return
+	}
+	d := openDoor(t)
+	d.with(func() { d.tables["players"].meta.PartitionKey.Type = "N" })
+	const items = 3
+	for pk := range items {
+		d.call("PutItem", fmt.Sprintf(`{'TableName':'players','Item':{'pk':{'N':'%d'}}}`, pk)).is(`{}`)
+	}
+	d.with(func() { d.tables["players"].divide(16); d.intercept = refuseEveryOther(1) })
+	seen := 0
+	for from, calls := "", 0; ; calls++ {
+		got := d.callWithRetries("aws-sdk-js/3", "Scan", `{'TableName':'players'`+from+`}`)
+		if got.status != 200 || calls > 100 {
+			t.Fatalf("call %d got %s", calls, got.body)
+		}
+		var page struct {
+			Count            int
+			LastEvaluatedKey *struct{ PK struct{ N string } }
+		}
+		got.decode(&page)
+		if seen += page.Count; page.LastEvaluatedKey == nil {
+			break
+		}
+		double, _ := strconv.ParseFloat(page.LastEvaluatedKey.PK.N, 64)
+		from = fmt.Sprintf(`,'ExclusiveStartKey':{'pk':{'N':'%v'}}`, double)
+	}
+	if seen != items {
+		t.Errorf("got %d items, want %d", seen, items)
 	}
 }
 

@@ -106,6 +106,8 @@ func TestOnlyBotosPaginatorsGetFixedPages(t *testing.T) {
 		"aws-cli/2.27.0 ua/2.1 m/N,C md/command#dynamodb.query": 5,
 		"aws-cli/2.27.0 ua/2.1 m/N md/command#dynamodb.query":   20,
 		"Boto3/1.43.11 ua/2.1 m/D,c,CA md/C,C Botocore/1.43.11": 20,
+		"aws-cli/2.9.19 Python/3.11.2 command/dynamodb.query":   5,
+		"Boto3/1.26.27 Python/3.11.2 Botocore/1.29.27":          20,
 		"aws-sdk-go-v2/1.41.0 ua/2.1 m/C,E":                     20,
 	} {
 		var page pageAnswer
@@ -253,6 +255,56 @@ func TestAFixedPageDoesNotPayForALargeItemThatItLeavesOut(t *testing.T) {
 	if most := 8*25 + 2*100.0; units > most { // the large items once, and a partition twice if a page's last item lies before it
 		t.Errorf("the walk cost %v units, want at most %v", units, most)
 	}
+}
+
+func TestAnOlderCLIGetsEachItemOnce(t *testing.T) {
+	d := openDoor(t)
+	want := d.fill(1, 60, 3000)
+	d.with(func() { d.pageUnits = 4 })
+	wantEachOnce(t, d.readInChunks("aws-cli/2.9.19 Python/3.11.2 command/dynamodb.query", "Query", ofKeyP0, 13, func() {
+		d.with(func() { d.intercept = refuseEveryOther(1) })
+	}), want)
+}
+
+func TestBotosPaginatorGetsEachItemOnceThoughTheBudgetIsLowered(t *testing.T) {
+	for call, params := range map[string]string{"Query": ofKeyP0, "Scan": ""} {
+		t.Run(call, func(t *testing.T) {
+			d := openDoor(t)
+			var want []string
+			for i := range 40 { // of many sizes, so that pages end in every way
+				pk := map[string]int{"Scan": i}[call]
+				d.call("PutItem", fmt.Sprintf(`{'TableName':'bags','Item':{'pk':{'S':'p%d'},'sk':{'N':'%d'},'pad':%s}}`, pk, i, text(i*i*i*7%5000+i/39*20_000))).is(`{}`)
+				want = append(want, fmt.Sprintf("p%d/%d", pk, i))
+			}
+			for maxItems := 1; maxItems <= 12; maxItems++ {
+				d.with(func() { d.pageUnits = 64; d.tables["bags"].divide(maxItems) })
+				wantEachOnce(t, d.readInChunks(botoPaginator, call, params, maxItems, func() {
+					d.with(func() { d.pageUnits = 64 + 4 - d.pageUnits; d.tables["bags"].divide(int(d.pageUnits) + maxItems) }) // down, and up again
+				}), want)
+			}
+		})
+	}
+}
+
+// With MaxItems as large as PageSize, some callers expect one page, and look at no other.
+func TestBotosPaginatorGetsItsPageSizeIfTheBudgetAllows(t *testing.T) {
+	d := openDoor(t)
+	d.fill(60, 1, 3000)
+	var page pageAnswer
+	if d.call("Scan", `{'TableName':'bags','Limit':50}`, "User-Agent", botoPaginator).decode(&page); len(page.Items) != 50 {
+		t.Errorf("the page has %d items", len(page.Items))
+	}
+}
+
+func TestBotosPaginatorWithAPageSizeGetsEachItemOnceThoughTheBudgetIsLowered(t *testing.T) {
+	if knownbug.Fails(t, "D25") {
+		return
+	}
+	d := openDoor(t)
+	want := d.fill(1, 60, 3000)
+	wantEachOnce(t, d.readInChunks(botoPaginator, "Query", ofKeyP0+`,'Limit':50`, 13, func() {
+		d.with(func() { d.pageUnits = 4 })
+	}), want)
 }
 
 func TestBotosPaginatorGetsEachItemOnceThoughASparseTableSplits(t *testing.T) {
