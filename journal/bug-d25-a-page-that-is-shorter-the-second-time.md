@@ -8,7 +8,7 @@ Found by a tester.
 botocore dropped them all and forgot the rest of N, so the next page repeated items. Each page and each `LastEvaluatedKey` was right.
 
 **Fix.** botocore's paginators name themselves in `User-Agent`, and they go on to the next page unasked. So they get *fixed pages*: the items that one read would return if the table had one partition.
-That is a quarter of a second of the read budget or the ceiling, whichever is lower, from 16 KiB to 1 MiB. It depends on the data and the settings alone.
+That is a quarter of a second of the read budget or the ceiling, whichever is lower, from 16 KiB to 1 MiB. It depends on the data and the settings alone. ([Most are now 16 KiB](#a-budget-that-is-lowered).)
 
 - A `Query`'s page is one read, which is admitted or refused whole. So is a `Scan`'s, unless it reaches the end of a partition.
 - A `Scan` then reads on to the same item, whatever has split or merged. If a read is refused for want of tokens, the router sends it again, for up to 3 s.
@@ -65,20 +65,74 @@ The first four columns have boto3's usual ten attempts. Refusal alone never serv
 Four paginators beside 28 other `Scan`s got 12,500 new items and none twice in six runs of a minute, against 10,000 and 579 before. In one run of the six, some of them got no page, both before and now.
 Admission is unchanged: each read is paid for as it is made. Only reasoned: letting a page's later reads go first, or into debt, would take tokens that are kept for bystanders.
 
+## Three more fixes
+
+The figures are from real processes, with boto3 1.43.11 and tables of 600 items of 900 bytes unless it says otherwise. Each is one run.
+
+### A budget that is lowered
+
+A fixed page's size followed the budget. With `MaxItems` of 100, lowering that from 2,000 to 20 between two calls gave 78 items twice, in a `Query` and in a `Scan`.
+A paginator that sets no page size now gets pages of 16 KiB, which any budget can serve, and neither walk gives an item twice. On a large budget a page has one item more. That is safe, since botocore drops at most all but one of a page's items.
+
+**Cost.** It is large. On an ample budget a whole `Scan` of 18 MB takes 1,115 calls where it took 36, and 3.4 s where it took 0.8. With items of 9 KB it takes 2.7 s where it took 0.3. On a slow network it is worse.
+Each page is rounded up to whole units, so those scans cost 24% and 15% more of the budget. A caller that looks only at a paginator's first page gets less, and the CLI's `--output text` applies its `--query` to more pages. Setting a page size brings the large pages back.
+
+### An older CLI
+
+It doesn't name its paginator, but it pages unless it is told not to. So a CLI that lists no features now gets fixed pages for every call. With release 2.9.19, on a budget of 100 beside two other `Scan`s, three walks gave 0, 22 and 150 items twice before, and none now.
+
+**Cost.** With `--no-paginate` or `--limit` it gets a quarter of a second of the budget, where it got about a second. That is why its pages aren't cut to 16 KiB as well.
+
+### Items that were skipped
+
+We found this while checking the other fixes for skipped items. Some applications set `MaxItems` and `PageSize` alike, and go on from the last page's `LastEvaluatedKey`. DynamoDB gives them one whole page each time, unless there is a filter or it passes 1 MB.
+After a shorter page botocore asks for another, drops the items past `MaxItems`, and leaves that page's key as it is. With both at 50 and a budget of 20, 144 of the 600 items were skipped, with no fault.
+
+A paginator's short page now says in its key, as `heatsink:rest`, how much of the page size is left, and the next page ends there. No item was then skipped.
+If there is no filter and `MaxItems` is a multiple of `PageSize`, botocore now never cuts a page, so its tokens are exact too, whatever splits or is lowered.
+
+**Cost.** That key has an attribute that isn't the table's, and there is up to one more call for each page size. Any caller may send the attribute back, or leave it out.
+
+Then 156 walks were made with random calls, filters, page sizes and `MaxItems`, while the budget went between 2,000 and 60 and partitions were split. All were exact. Before these fixes 6 of 61 were not.
+
 ## What is open
 
-A fixed page no longer depends on load or faults. It can still be shorter the second time in these cases:
+1. **A `Scan`'s page has reached its bound on partitions, and between the two calls one of them splits, or the budget is lowered.** That takes a table with little in each partition: the page spans 256 of them, or at least 7 on a read budget of 5.
+2. **An older boto3 gets ordinary pages**, so it can repeat items, and skip them as above. Release 1.29.27 of botocore doesn't name its paginator. Nor does a client whose `User-Agent` has been replaced.
+3. **The read budget or the ceiling is lowered between two calls that have a page size, or come from an older CLI.** So too for any paginator, if the ceiling goes below 4.
 
-1. **A `Scan`'s page has reached its bound on partitions, and one of them splits between the two calls.** That takes a table with little in each partition: a page spans 256 of them, or at least 7 on a read budget of 5.
-   A page that could be read in 3 s was safe from this before it had a bound.
-2. **A paginator that doesn't name itself gets pages as before.** We checked botocore 1.43.11. Older releases may not list their features.
-3. Lowering the read budget or the ceiling between two calls makes the page shorter. This one is only reasoned.
+### What a complete fix would take
 
-No fix is complete. A router can't tell the second request for a page from the first, so every answer to it must be as long, to within one item. Splits can put any number of partitions between two partition keys,
-and each costs a unit to read. So a page with the items of several keys can come to cost more than any call may spend. It must then be cut short, or be refused for ever. That leaves pages of one or two keys,
-which would cost a unit and a call for each small item, some 40 times as much for items of 100 bytes.
+A token may say to drop all but one of a page's items. So once a request has been answered with *n* items, every later answer to it must have at least *n* − 1, or be a refusal.
+A router can't tell the second request from the first, and knowing would not make those items cheaper to read. Now take a `Scan`'s first page, and suppose that it has two items or more.
+
+- Every later answer must hold the table's first item.
+- Splits can put any number of partitions before that item, and each must be read, for a unit, to learn that it is empty.
+- A call and its retries can spend only so many units, since they end, and the table is held to its budget.
+
+So after enough splits the page is either cut short, which repeats items, or refused every time, which leaves a table that can't be scanned. The same holds for any page that doesn't begin right at its items' partition key.
+To avoid both, pages must hold little more than one key each. For items of 100 bytes that is a call and a unit for each one or two, 20 to 40 times what they cost now, and a first page of one item.
+
+In the same way, a page must be no larger than the least budget can serve if it is to outlast any lowering. And an older boto3's paginator sends the same headers and body as its plain `query` and `scan`, so those get whatever it gets.
+
+### What was tried for them
+
+**For the first, a position that promises the next page's end.** A page without a promise holds one item, and its key names the end of that item's partition. The next page runs to there, whole or refused, however that stretch has split.
+With a budget of 5, and 8 partitions split into 32, it gave no item twice, where we give 16. But when one partition was split into 64 on a budget of 1, the call was refused in all ten attempts, and the walk failed.
+Without the promise that walk ends, with 27 items twice. Every paginator's `Scan` also began with a page of one item. We left it out: a scan that can't go on is worse than one that repeats.
+
+**For the second, fixed pages for all of an older boto3's calls.** Its paginator's test then passed. But on a budget of 100 a plain `query` or `scan` of 300 items returned 112 of them, where it returns all.
+Many applications don't follow `LastEvaluatedKey` for so little, and would silently lose the rest. Larger fixed pages take several reads, and are the row of the first table in which nobody got a page.
+
+**For the third, 16 KiB with a page size too** would do (reasoned). But a caller that sets `PageSize` and `MaxItems` to 50, and takes the one page that DynamoDB would give, would get 18 items of 900 bytes, on any budget and every time.
+There would also be no way left to ask for large pages.
+
+Charging nothing for a page's later reads would remove the bound on partitions. But one unit could then buy thousands of reads on the nodes that other tables share (reasoned).
 
 **Tests.** `TestBotosPaginatorGetsEachItemOnceThoughReadsAreRefused`, `TestOnlyBotosPaginatorsGetFixedPages`, and `TestBotosPaginatorGetsTheSamePagesWhateverThePartitions`, which pages of one read fail. The tester's 15 walks are now all exact.
 For refusals: `TestBotosPaginatorGetsEachItemOnceThoughOthersKeepTheBudget`, `TestAFixedPageThatRunsOutOfTimeIsRefusedAndThenServedWhole`, `TestOnlyARetryOfTheSameCallGoesOnWithARefusedPage`,
 `TestAFixedPageSpansNoMorePartitionsThanCanBeReadInTime`, `TestAFixedPageDoesNotPayForALargeItemThatItLeavesOut` and `TestARouterKeepsOnlySoMuchOfRefusedPagesAndOnlySoLong`.
-Marked as failing: `TestBotosPaginatorGetsEachItemOnceThoughASparseTableSplits` and `TestAPaginatorThatDoesNotNameItselfGetsEachItemOnce`.
+For the last three fixes: `TestBotosPaginatorGetsEachItemOnceThoughTheBudgetIsLowered`, `TestBotosPaginatorGetsItsPageSizeIfTheBudgetAllows`, `TestAnOlderCLIGetsEachItemOnce`,
+`TestAShortPageAndThoseAfterItAddUpToThePageSize` and `TestTheRestOfALimitBindsOnlyAPaginatorThatStillHasALimit`.
+Marked as failing: `TestBotosPaginatorGetsEachItemOnceThoughASparseTableSplits`, `TestBotosPaginatorWithAPageSizeGetsEachItemOnceThoughTheBudgetIsLowered`,
+`TestAPaginatorThatDoesNotNameItselfGetsEachItemOnce` and `TestAPaginatorThatDoesNotNameItselfSkipsNothingAfterAShortPage`.

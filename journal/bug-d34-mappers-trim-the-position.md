@@ -12,6 +12,18 @@ A real key whose hash lies in the stretch just read was rejected (reasoned): a p
 The point comes after the mark. At first the key was a whole number, and another tester found that JavaScript's SDK made a `BigInt` of it, so that `JSON.stringify` of the position threw.
 We then made it all a fraction. A third found that a cursor of `int(key)` became 0, which passed for a real key, and items were skipped silently.
 
-**Cost.** A mapper that both trims the position and rounds a numeric key, as JavaScript's do, or an application that makes an integer of it, gets a `ValidationException`. No fix is possible there: a double can't hold a hash. An application that wrote an item under a made-up key, in the same table, would have a `Scan` that ends at that item go on from the wrong place.
+**Cost.** An application that wrote an item under a made-up key, in the same table, would have a `Scan` that ends at that item go on from the wrong place.
 
 **Test.** `TestAScanResumesThoughAMapperKeepsOnlyTheKeyAttributes`.
+
+## What is open
+
+A mapper that both trims the position and rounds a numeric key, as JavaScript's do, gets a `ValidationException`. So does an application that makes an integer of it.
+All that comes back is one double, and that can't hold both a hash of 64 bits and a mark that tells it from a real key. These ways round it were only reasoned, and each is worse than the error:
+
+- **A shorter hash.** Rounded up, it skips items. Rounded down, it lies in the partition that was just read, so a page that gets only one read never moves on. And the bits for the hash come out of the mark: a real key that passed for a made-up one would send its `Scan` to the wrong place.
+- **A tiny fraction**, whose exponent holds more bits. That is the form that `int(key)` turned into 0, which skipped items silently.
+- **Refusing a page that has no item.** A table with more empty partitions in a row than one call can pay for could then never be scanned, by any client.
+- **Keeping the position in a router.** The next call may go to another, or come days later.
+
+`TestAScanGoesOnThoughAMapperRoundsAMadeUpKey` is marked as expected to fail.

@@ -47,6 +47,10 @@ type pager struct {
 	cursor request.Cursor
 	cost   expr.Cost // of the filter
 	fixed  bool
+	// A paginator's pages end wherever whole ones of its Limit would, so a short one leaves the rest of that to the next.
+	// Otherwise a page would go past a MaxItems that is a multiple of the Limit. Botocore drops the end of such a page
+	// but keeps its LastEvaluatedKey, and a caller that goes on from there skips items.
+	keepsStep bool
 	pageProgress
 }
 
@@ -69,7 +73,7 @@ func (c *call) readPage(kind wire.Request_Kind) error {
 		return err
 	}
 	may, sure := asksAgain(c.http.Header.Get("user-agent"))
-	p := pager{call: c, fixed: may, pageProgress: pageProgress{size: pageBytes}}
+	p := pager{call: c, fixed: may, keepsStep: sure, pageProgress: pageProgress{size: pageBytes}}
 	var err error
 	p.page, err = c.params.Page(kind)
 	if err := c.opened(err); err != nil {
@@ -82,6 +86,9 @@ func (c *call) readPage(kind wire.Request_Kind) error {
 	}
 	if p.cursor, err = p.page.Start(p.table.schema, p.table.seed); err != nil {
 		return c.misfit(&c.table, err)
+	}
+	if p.keepsStep && p.page.Rest > 0 {
+		p.page.Limit = min(p.page.Limit, p.page.Rest)
 	}
 	if kind == wire.Request_QUERY && !c.screened {
 		if err := c.askToShed(p.cursor.Hash, nil, false); err != nil {
@@ -291,14 +298,23 @@ func (p *pager) take(items [][]byte) (taken int, err error) {
 
 func (p *pager) putSummary() {
 	p.put(`"Count":`, strconv.Itoa(int(p.matched)), `,"ScannedCount":`, strconv.Itoa(int(p.scanned)), ",")
-	switch {
-	case p.ended:
-	case p.lastKey != nil:
-		p.putItem(`"LastEvaluatedKey":`, p.table.schema.Attributes(p.lastKey))
-	default:
-		p.putItem(`"LastEvaluatedKey":`, request.ResumeKey(p.cursor.Hash, p.table.schema, p.table.seed))
+	if !p.ended {
+		p.putItem(`"LastEvaluatedKey":`, p.position())
 	}
 	p.finish(p.page.Capacity, p.table.name, p.units)
+}
+
+// position returns where the next page begins.
+func (p *pager) position() (key item.Item) {
+	if p.lastKey != nil {
+		key = p.table.schema.Attributes(p.lastKey)
+	} else {
+		key = request.ResumeKey(p.cursor.Hash, p.table.schema, p.table.seed)
+	}
+	if p.keepsStep && p.scanned < p.page.Limit {
+		key = request.WithRest(key, p.page.Limit-p.scanned, p.table.schema)
+	}
+	return key
 }
 
 // send is Shed and Send for a request that has already been decoded.

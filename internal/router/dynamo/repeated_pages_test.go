@@ -296,6 +296,51 @@ func TestBotosPaginatorGetsItsPageSizeIfTheBudgetAllows(t *testing.T) {
 	}
 }
 
+// readByLastKeys reads as a caller that sets MaxItems and PageSize alike, and goes on from each chunk's last LastEvaluatedKey.
+// If a page goes past MaxItems, botocore drops the end of it and leaves that key as it is.
+func (d *door) readByLastKeys(agent, call, params string, pageSize int) (names []string) {
+	for start, room := json.RawMessage("null"), pageSize; start != nil; {
+		var page pageAnswer
+		d.callWithRetries(agent, call, fmt.Sprintf(`{'TableName':'bags','Limit':%d,'ExclusiveStartKey':%s%s}`, pageSize, start, params)).decode(&page)
+		for _, it := range page.Items[:min(room, len(page.Items))] {
+			names = append(names, it.PK.S+"/"+it.SK.N)
+		}
+		if start, room = page.LastEvaluatedKey, room-len(page.Items); room <= 0 {
+			room = pageSize
+		}
+	}
+	return names
+}
+
+func TestAShortPageAndThoseAfterItAddUpToThePageSize(t *testing.T) {
+	for call, params := range map[string]string{"Query": ofKeyP0, "Scan": ""} {
+		t.Run(call, func(t *testing.T) {
+			d := openDoor(t)
+			want := d.fill(1, 60, 3000)
+			d.with(func() { d.pageUnits, d.budget = 4, 2; d.tables["bags"].divide(40) }) // some pages have no item
+			wantEachOnce(t, d.readByLastKeys(botoPaginator, call, params, 13), want)
+		})
+	}
+}
+
+func TestTheRestOfALimitBindsOnlyAPaginatorThatStillHasALimit(t *testing.T) {
+	d := openDoor(t)
+	d.fill(1, 10, 0)
+	count := func(agent, limit, rest string) answer {
+		return d.call("Query", `{'TableName':'bags','Select':'COUNT'`+limit+ofKeyP0+
+			`,'ExclusiveStartKey':{'pk':{'S':'p0'},'sk':{'N':'0'},'heatsink:rest':{'S':'`+rest+`'}}}`, "User-Agent", agent)
+	}
+	ending := func(n int) string {
+		return fmt.Sprintf(`{'Count':%d,'ScannedCount':%[1]d,'LastEvaluatedKey':{'pk':{'S':'p0'},'sk':{'N':'%[1]d'}}}`, n)
+	}
+	count(botoPaginator, `,'Limit':5`, "3").is(ending(3))
+	count(botoPaginator, `,'Limit':2`, "3").is(ending(2))
+	count(botoPaginator, `,'Limit':5`, "0").is(ending(5))
+	count(botoPaginator, ``, "3").is(`{'Count':9,'ScannedCount':9}`)
+	count("curl", `,'Limit':5`, "3").is(ending(5))
+	count(botoPaginator, `,'Limit':5`, "x").fails(400, "ValidationException", "starting key")
+}
+
 func TestBotosPaginatorWithAPageSizeGetsEachItemOnceThoughTheBudgetIsLowered(t *testing.T) {
 	if knownbug.Fails(t, "D25") {
 		return
@@ -329,4 +374,14 @@ func TestAPaginatorThatDoesNotNameItselfGetsEachItemOnce(t *testing.T) {
 	wantEachOnce(t, d.readInChunks("Boto3/1.26.27 Python/3.11.2 Botocore/1.29.27", "Query", ofKeyP0, 13, func() {
 		d.with(func() { d.intercept = refuseEveryOther(1) })
 	}), want)
+}
+
+func TestAPaginatorThatDoesNotNameItselfSkipsNothingAfterAShortPage(t *testing.T) {
+	if knownbug.Fails(t, "D25") {
+		return
+	}
+	d := openDoor(t)
+	want := d.fill(1, 60, 3000)
+	d.with(func() { d.pageUnits, d.intercept = 4, refuseEveryOther(1) })
+	wantEachOnce(t, d.readByLastKeys("Boto3/1.26.27 Python/3.11.2 Botocore/1.29.27", "Query", ofKeyP0, 13), want)
 }

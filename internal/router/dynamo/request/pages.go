@@ -20,6 +20,7 @@ type Page struct {
 	Capacity  Capacity
 	Filter    expr.Expr
 	Limit     uint32 // of items read, before the filter; zero for none
+	Rest      uint32 // of the Limit of the page before, if its position tells; known after Start
 	CountOnly bool
 
 	kind         wire.Request_Kind
@@ -116,6 +117,10 @@ func (p *Params) selection(projected bool) (countOnly bool) {
 
 // Start returns the position at which the page begins.
 func (page *Page) Start(schema item.Schema, seed keyspace.Seed) (Cursor, error) {
+	var err error
+	if page.startKey, page.Rest, err = cutRest(page.startKey, schema); err != nil {
+		return Cursor{}, errStartKey(err)
+	}
 	start := page.startScan
 	if page.kind == wire.Request_QUERY {
 		start = page.startQuery

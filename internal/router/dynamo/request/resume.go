@@ -14,6 +14,9 @@ import (
 // ResumeAttribute holds a hash, in the LastEvaluatedKey of a Scan's page that has no item's key to give.
 const ResumeAttribute = "heatsink:resume"
 
+// restAttribute holds how much of its Limit a paginator's page has left to the next, in its LastEvaluatedKey.
+const restAttribute = "heatsink:rest"
+
 // A made-up partition key is the most digits that a number may have: a mark of 14 that is the table's own, a point, the hash, and a check.
 const hashDigits, checkDigits = 20, 4
 
@@ -73,4 +76,22 @@ func resumesAt(key item.Item, schema item.Schema, seed keyspace.Seed) (hash uint
 		return 0, true, errors.New("it has been changed, as by rounding; pass LastEvaluatedKey back as it came")
 	}
 	return hash, true, nil
+}
+
+// WithRest returns a LastEvaluatedKey that gives the next Page this Rest.
+func WithRest(key item.Item, rest uint32, schema item.Schema) item.Item {
+	if schema.IsKey(restAttribute) {
+		return key
+	}
+	return key.With(item.Attribute{Name: restAttribute, Value: item.String(strconv.Itoa(int(rest)))})
+}
+
+// cutRest undoes WithRest.
+func cutRest(key item.Item, schema item.Schema) (item.Item, uint32, error) {
+	value := key.Get(restAttribute)
+	if !value.Exists() || schema.IsKey(restAttribute) {
+		return key, 0, nil
+	}
+	rest, err := strconv.ParseUint(value.Text(), 10, 32)
+	return key.With(item.Attribute{Name: restAttribute}), uint32(rest), err
 }
