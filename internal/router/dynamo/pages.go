@@ -19,7 +19,7 @@ const (
 	// pageJSON also ends one, since an item's JSON can be 45 times the size that DynamoDB counts.
 	pageJSON = 4 * pageBytes
 	// leastPageBytes is what one read may return on any budget. The item that passes it is left out
-	// on a small budget and not on a large one, but a paginator never drops a page's last item.
+	// on a small budget and not on a large one, which does no harm: a paginator that asks again has yet to give out the page's last item.
 	leastPageBytes = 16 << 10
 	// pageTime is how long it goes on. A shorter page is better than a late one.
 	pageTime = time.Second
