@@ -40,6 +40,7 @@ type Outcome struct {
 	Replayed  bool         // the request ID was known, so nothing happened; Units is what it cost the first time
 	Refusal   wire.Refusal // if not zero, a bar has stopped it: no effect and no Body
 	Underpaid bool         // no effect and no Body; it costs at least Units
+	NoRoom    bool         // no effect and no Body; see Basis.DisksFull
 }
 
 // Apply runs a command, changes the state in place, and reports whether the command took effect.

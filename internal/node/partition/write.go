@@ -16,6 +16,9 @@ type Basis struct {
 	Fence uint64
 	// LatestWallMs is what the group's wall time would be if the voters whose clocks are unknown were all ahead.
 	LatestWallMs int64
+	// DisksFull turns away a write that fails its condition and returns a large item. It would free
+	// nothing, and its record would keep a copy of the item in the room that is meant for deleting.
+	DisksFull bool
 
 	table           uint64
 	inUse           [volumes]bool
@@ -94,6 +97,9 @@ func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, pai
 	result, next := w.decide(old, err)
 	if units = max(units, item.WriteUnits(next.size)); units > paid {
 		return Evaluation{Outcome: Outcome{Underpaid: true, Units: units}, Effort: effort}
+	}
+	if b.DisksFull && result.Status != wire.WriteResult_OK && len(result.Item) > item.WriteUnitBytes {
+		return Evaluation{Outcome: Outcome{NoRoom: true}, Effort: effort}
 	}
 	// A rejection is logged and recorded like any result. Otherwise a second copy of the
 	// request could succeed on a changed item, after the client was told that nothing happened.

@@ -1,12 +1,10 @@
 package shard
 
 import (
-	"strings"
 	"testing"
 	"time"
 
 	"heatsink/internal/data/expr"
-	"heatsink/internal/data/item"
 	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store"
@@ -142,32 +140,78 @@ func TestDisksThatAreTooFullForDeletesForgetRequestIDsInTime(t *testing.T) {
 	}
 }
 
-// Each leaves a copy of the item under its request ID. Enough of them stop the deletes that would have made room.
+// failingDelete returns a delete whose condition is false, and which then asks for the item.
+func (st *stage) failingDelete(hash uint64) *wire.Request {
+	req := st.increment(hash)
+	req.Body, _ = (&wire.Write{Kind: wire.Write_DELETE, Condition: expr.New(expr.Exists, expr.Attr("absent")).Compile(), ReturnOldOnFailure: true}).MarshalVT()
+	req.Units = 20
+	return req
+}
+
+// Each would leave a copy of the item under its request ID. Enough of them stop the deletes that would have made room.
 func TestDeletesThatFailAndReturnTheirItemDoNotUseUpTheReserve(t *testing.T) {
-	if knownbug.Fails(t, "H31") {
-		return
-	}
-	const size = 10_000
+	const kib = 10
 	st := newStage(t, "a", "b", "c")
-	write := func(w *wire.Write) {
-		req := st.increment(1)
-		req.Body, _ = w.MarshalVT()
-		req.Units = 20
-		st.do(req)
-	}
-	write(&wire.Write{Item: item.Item(nil).With(item.Attribute{Name: "pk", Value: item.String(strings.Repeat("k", size))})})
+	st.do(st.putOf(1, kib))
 	st.tell(Conditions{Disk: wire.Fullness_FULL}, "a", "b", "c")
 	st.run(2 * time.Second)
 	for range 20 {
-		write(&wire.Write{Kind: wire.Write_DELETE, Condition: expr.New(expr.Exists, expr.Attr("absent")).Compile(), ReturnOldOnFailure: true})
+		if r := st.ask("a", st.failingDelete(1)); r.GetStatus() != wire.Reply_DONE && !r.GetDiskFull() {
+			t.Fatalf("one got %v", r)
+		}
 	}
 	var bytes int
 	st.actors["a"].disk.Scan(store.Under(store.Requests.Key()), false, func(_, value []byte) bool {
 		bytes += len(value)
 		return true
 	})
-	if bytes > 2*size {
+	if bytes > kib<<10 {
 		t.Errorf("they have added %d bytes to a full disk", bytes)
+	}
+}
+
+func TestFullDisksRefuseOnlyTheFailedDeletesThatWouldRecordALargeItem(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	want := func(what string, req *wire.Request, status wire.WriteResult_Status, withItem bool) {
+		t.Helper()
+		var result wire.WriteResult
+		if must(result.UnmarshalVT(st.do(req).Body)); result.Status != status || (len(result.Item) > 0) != withItem {
+			t.Errorf("%s ended %v, with an item of %d bytes", what, result.Status, len(result.Item))
+		}
+	}
+	like := func(w *wire.Write) *wire.Request {
+		req := st.failingDelete(1)
+		req.Body, _ = w.MarshalVT()
+		return req
+	}
+	st.do(st.putOf(1, 10))
+	st.do(st.increment(2))
+	earlier, refused := st.failingDelete(1), st.failingDelete(1)
+	st.do(earlier)
+	st.tell(Conditions{Disk: wire.Fullness_FULL}, "a", "b", "c")
+	st.run(2 * time.Second)
+	if r := st.ask("a", refused); !r.GetDiskFull() {
+		t.Fatalf("it ended %v", r.GetStatus())
+	}
+	absent := expr.New(expr.Exists, expr.Attr("absent")).Compile()
+	want("a retry", earlier, wire.WriteResult_CONDITION_FAILED, true)
+	want("one of a small item", st.failingDelete(2), wire.WriteResult_CONDITION_FAILED, true)
+	want("one that asks for nothing", like(&wire.Write{Kind: wire.Write_DELETE, Condition: absent}), wire.WriteResult_CONDITION_FAILED, false)
+	want("one that deletes", like(&wire.Write{Kind: wire.Write_DELETE, Returns: wire.Write_ALL_OLD, ReturnOldOnFailure: true}), wire.WriteResult_OK, true)
+	want("the refused one, once the item has gone,", refused, wire.WriteResult_CONDITION_FAILED, false)
+}
+
+func TestOneFullDiskRefusesNoFailedDelete(t *testing.T) {
+	for _, full := range []string{"a", "b"} {
+		st := newStage(t, "a", "b", "c")
+		st.do(st.putOf(1, 10))
+		st.tell(Conditions{Disk: wire.Fullness_FULL}, full)
+		for range 2 { // the first tells the leader of a follower's disk
+			if r := st.ask("a", st.failingDelete(1)); r.GetStatus() == wire.Reply_REFUSED {
+				t.Errorf("with %s full, it got %v", full, r)
+			}
+		}
+		st.do(st.failingDelete(1))
 	}
 }
 

@@ -207,6 +207,7 @@ func (s *server) refuseForRoom(g *group, c *call) {
 
 // hasRoom lets a delete use the disks' reserves, since that is how room is made.
 // One that returns its item makes it only once its request ID is forgotten, but clients are promised that deletes go on.
+// One that turns out to delete nothing may yet be refused (partition.Basis.DisksFull).
 func hasRoom(r *replica.Leader, req *wire.Request) bool {
 	if r.HasRoom(wire.Fullness_FULL) {
 		return true

@@ -135,6 +135,7 @@ func (q *itemQueue) evaluate() {
 	st := l.g.replica.State()
 	j.Job, j.holding, j.basis = jobFor(j.calls[0], j), holdingOf(l.g), partition.BasisOf(st, l.s.host.wallClock(st.Desc))
 	j.basis.LatestWallMs = l.s.host.latestWallClock(st.Desc)
+	j.basis.DisksFull = !l.g.replica.AsLeader().HasRoom(wire.Fullness_FULL)
 	j.item.Key = q.place
 	if j.item.Value, j.item.Known = q.logged(st.Fence); !j.item.Known {
 		l.s.host.disk.Begin(&j.item)
@@ -249,6 +250,10 @@ func (j *writeJob) logged(commands []*wire.Command) []*wire.Command {
 	q, l := j.queue, j.queue.w.l
 	for i, e := range j.evaluations {
 		c := j.calls[i]
+		if e.NoRoom {
+			l.s.refuseForRoom(l.g, c)
+			continue
+		}
 		if e.Command == nil {
 			l.s.written(c, true, result{l.g.name.Partition, e.Outcome})
 			continue
