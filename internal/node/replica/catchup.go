@@ -114,7 +114,7 @@ func (fs *followers) dropUnwantedReads() {
 func (fs *followers) awaits(index uint64) (awaited bool) {
 	fs.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		f := fs.find(id)
-		awaited = awaited || f != nil && p.Next == index && !f.silent && !fs.needless(f) && fs.alive(fs.member(f))
+		awaited = awaited || f != nil && p.Next == index && !f.silent && !fs.sendsNothing(f) && fs.alive(fs.member(f))
 	})
 	return awaited && index > fs.log.record.Truncated
 }
@@ -161,7 +161,7 @@ func (l *Leader) LogWasRead(read *LogRead) {
 	read.done, read.holds = true, read.run.bytes
 	// A follower that is spared may lack the same entries. If it answered first they would be taken for it, withheld, and read again.
 	for _, f := range l.followers.list {
-		f.passedOver = f.passedOver || l.followers.needless(f)
+		f.passedOver = f.passedOver || l.followers.sendsNothing(f)
 	}
 	l.raft.Tick()
 }

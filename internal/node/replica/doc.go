@@ -27,6 +27,7 @@
 //	  grant             what it has promised its leader
 //	Leader            one term as the leader: proposals, transfers, moves (confchange.go)
 //	  followers         how far each has got, and the rebuild of one that needs a snapshot
+//	    backlog           what becomes of the entries that one lacks, where disks are full
 //	  lease             until when it may mint tokens
 //	  reads             the rounds that confirm strong reads, by the follower that answers first (answers.go)
 //	  Undecided         what it can't read, if it must serve reads without a commit

@@ -23,8 +23,6 @@ const (
 	nearEntries = 256
 	// A follower whose disk is spent is not brought up to date if it trails by more bytes than this, unless it is needed.
 	maxSpentBacklog = 16 << 10
-	// Full disks keep the log this long for a follower that takes none of it, which is time enough for a restart.
-	backlogPatience = time.Minute
 )
 
 // followers is what a leader knows of the other members, beyond what Raft does.
@@ -58,15 +56,10 @@ type follower struct {
 	rebuild    rebuild
 	fullness   wire.Fullness
 	lastSeen   time.Duration // alive, and with room on its disk
-	// Since when it has lacked applied entries and logged none, or zero.
-	stuckSince time.Duration
-	leftBehind bool // full disks keep no log for it, until it has logged something
+	backlog    backlog
 }
 
 func (f *follower) full() bool { return f.fullness != wire.Fullness_ROOMY }
-
-// needsNoLog is false during a rebuild, which would be in vain without the entries that follow its snapshot.
-func (f *follower) needsNoLog() bool { return f.leftBehind && !f.rebuild.underWay() }
 
 // enrol makes the list match the descriptor.
 func (fs *followers) enrol(now time.Duration) {
@@ -75,7 +68,9 @@ func (fs *followers) enrol(now time.Duration) {
 		if f := fs.find(m.Replica); f != nil {
 			list = append(list, f)
 		} else if m.Replica != fs.name.Replica {
-			list = append(list, &follower{id: m.Replica, since: now, round: fs.round, catchUpTo: fs.log.last.index, progressed: true, lastSeen: now})
+			f = &follower{id: m.Replica, since: now, round: fs.round, catchUpTo: fs.log.last.index, progressed: true, lastSeen: now}
+			f.backlog.beginAt(fs.state)
+			list = append(list, f)
 		}
 	}
 	fs.list = list
@@ -102,7 +97,7 @@ func (fs *followers) hear(f *follower, m *wire.RaftMessage) (logged bool) {
 	f.answered = max(f.answered, m.Round)
 	if logged = raftpb.MessageType(m.Type) == raftpb.MsgAppResp && !m.Reject && m.Index > f.match; logged {
 		f.match, f.progressed, f.stalled = m.Index, true, false
-		f.stuckSince, f.leftBehind = 0, false
+		f.backlog.stuckSince, f.backlog.leftBehind = 0, false
 		if f.rebuild.phase == snapshotQueued && f.match >= fs.log.record.Truncated { // the log reaches it after all
 			f.rebuild = rebuild{}
 		}
@@ -245,7 +240,7 @@ func (fs *followers) takesEntries(f *follower) bool {
 // spares reports whether a follower's disk is better off without an append.
 // A full disk's reserve is for what can't be committed without it.
 func (fs *followers) spares(f *follower, m *raftpb.Message) bool {
-	if fs.needless(f) {
+	if fs.sendsNothing(f) {
 		return true
 	}
 	takesBacklog := f.fullness < wire.Fullness_SPENT || f.fullness == wire.Fullness_SPENT && fs.short
@@ -313,23 +308,6 @@ func (fs *followers) logWanted() uint64 {
 		}
 	}
 	return wanted
-}
-
-// reviewBacklogs leaves behind a follower that takes nothing, if the log that is kept for it may be why writes are refused.
-// It will need a snapshot, which its own disk may have no room for. So it is not done to one that the majority needs, nor for little gain.
-func (fs *followers) reviewBacklogs(now time.Duration) {
-	inStep := func(f *follower) bool { return f.match >= fs.state.Applied }
-	for _, f := range fs.list {
-		switch {
-		case inStep(f):
-			f.stuckSince = 0
-		case f.stuckSince == 0:
-			f.stuckSince = now
-		case !f.leftBehind && now >= f.stuckSince+backlogPatience && !fs.haveRoom(wire.Fullness_FULL) && fs.quorum(inStep):
-			f.leftBehind = fs.log.bytesAfter(f.match) >= min(cutBytes, uint64(max(fs.state.Bytes, shedBytes)))
-			f.stuckSince = now
-		}
-	}
 }
 
 // doneWith returns the index up to which a full disk need keep no entry: the leader has cut them off, or every member has logged them or been left behind.

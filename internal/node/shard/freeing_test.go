@@ -315,16 +315,80 @@ func TestOneFullDiskRefusesNoFailedDelete(t *testing.T) {
 	}
 }
 
-// A follower whose disk is full is sent nothing while the others are a majority, not even the entry that would free it.
+// The others are a majority without it, but only the log can tell it to forget.
 func TestADiskThatAloneIsFullForgetsRequestIDsInTime(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.write(10)
+	st.tell(Conditions{Disk: wire.Fullness_FULL}, "c")
+	if st.run(3 * partition.IDLife); st.stored("c", store.Requests) != st.stored("a", store.Requests) {
+		t.Errorf("it keeps %d records, and its leader %d", st.stored("c", store.Requests), st.stored("a", store.Requests))
+	}
+}
+
+// putSlowly writes the items at the first so many hashes, within the budget.
+func (st *stage) putSlowly(items uint64, kib int) {
+	for hash := range items {
+		st.do(st.putOf(1+hash, kib))
+		st.run(100 * time.Millisecond)
+	}
+}
+
+func TestADiskThatAloneIsFullIsSentOnlyABacklogThatFreesIt(t *testing.T) {
+	remove := func(st *stage) {
+		for hash := range uint64(10) {
+			st.do(st.deleteOf(1 + hash))
+		}
+	}
+	handOver := func(st *stage) {
+		st.admin(1, &wire.AdminOp{Kind: &wire.AdminOp_TransferToStore{TransferToStore: st.actors["b"].self.Store}})
+	}
+	const beforeForgetting, afterForgetting = 3 * time.Minute, time.Hour
+	for name, c := range map[string]struct {
+		fullness wire.Fullness
+		then     func(*stage)
+		wait     time.Duration
+		sent     bool
+	}{
+		"deletes":                      {wire.Fullness_FULL, remove, beforeForgetting, true},
+		"deletes, with no reserve":     {wire.Fullness_SPENT, remove, afterForgetting, false},
+		"overwrites":                   {wire.Fullness_FULL, func(st *stage) { st.putSlowly(10, 10) }, beforeForgetting, false},
+		"overwrites and forgetting":    {wire.Fullness_FULL, func(st *stage) { st.putSlowly(10, 10) }, afterForgetting, true},
+		"the same, and a new leader":   {wire.Fullness_FULL, func(st *stage) { st.putSlowly(10, 10); handOver(st) }, afterForgetting, true},
+		"new items and forgetting":     {wire.Fullness_FULL, func(st *stage) { st.putSlowly(11, 10) }, afterForgetting, false},
+		"deletes behind larger writes": {wire.Fullness_FULL, func(st *stage) { st.putSlowly(10, 10); st.putSlowly(10, 10); remove(st) }, beforeForgetting, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			st := newStage(t, "a", "b", "c")
+			st.putSlowly(10, 10)
+			st.run(time.Second)
+			st.tell(Conditions{Disk: c.fullness}, "c")
+			applied := func() uint64 { return st.holder("c", 1).replica.State().Applied }
+			was := applied()
+			c.then(st)
+			st.run(c.wait)
+			if c.sent {
+				was = st.holder("a", 1).replica.State().Applied
+			}
+			if st.write(10); applied() != was {
+				t.Errorf("it has applied up to %d, want %d", applied(), was)
+			}
+			st.tell(Conditions{}, "c")
+			st.wantSettled(1, "a", "b", "c")
+		})
+	}
+}
+
+// The entry that would free it is behind others that would take its reserve.
+func TestADiskThatAloneIsFullForgetsRequestIDsThoughItsPartitionHasGrown(t *testing.T) {
 	if knownbug.Fails(t, "H31") {
 		return
 	}
 	st := newStage(t, "a", "b", "c")
 	st.write(10)
 	st.tell(Conditions{Disk: wire.Fullness_FULL}, "c")
-	if st.run(3 * partition.IDLife); st.stored("c", store.Requests) != st.stored("a", store.Requests) {
-		t.Errorf("it keeps %d records, and its leader %d", st.stored("c", store.Requests), st.stored("a", store.Requests))
+	st.putSlowly(10, 10)
+	if st.run(3 * partition.IDLife); st.stored("c", store.Requests) != 0 {
+		t.Errorf("it keeps %d records", st.stored("c", store.Requests))
 	}
 }
 
