@@ -33,19 +33,63 @@ The node with small replicas now gets room from its logs before any is moved.
 
 **Cost.** A full disk compacts more (not measured). A member that loses entries which it had synced needs a snapshot from a full disk, which has no spare ones.
 
+## Deletes that fail
+
+**How it showed.** On real processes, a tester's 933 deletes that failed their conditions and returned their items used up the reserve. No delete was served until their IDs were forgotten.
+
+**Cause.** A delete may use the reserve since it makes room. One that fails makes none, and adds a copy of its item each time.
+
+**Fix.** Whether it fails is known only once it has been evaluated, so it is refused then, if the disks are full and the item is over 1 KB (`Basis.DisksFull`). Nothing is logged, as for any other refusal.
+A retry of one that has a result still gets that. Answering without a record was rejected: a late copy could then delete the item after the client had been told that nothing happened.
+
+**Cost.** Such a client is told that the disks are full, and not that its condition failed. It can ask again without `ReturnValuesOnConditionCheckFailure`.
+Failed deletes of smaller items still leave their records. It would take about 100,000 of 1 KB to use up half of the default reserve (reasoned).
+
+**Tests.** `TestDeletesThatFailAndReturnTheirItemDoNotUseUpTheReserve`, which used to want each of them served, and now accepts that refusal. `TestFullDisksRefuseOnlyTheFailedDeletesThatWouldRecordALargeItem`,
+`TestOneFullDiskRefusesNoFailedDelete` and, on real disks, `TestDeletesThatFailLeaveTheReserveToThoseThatDoNot`.
+
+## Logs for a node that stays down
+
+**How it showed.** A full leader kept what a member that was down or behind lacked: up to 32 MiB, or a quarter of the partition. If that had filled two disks, writes were refused until the member had caught up or been replaced.
+
+**Cause.** The limit is for one partition, and is reached only by more writes, which full disks refuse.
+
+**Fix.** If a follower has logged nothing of its backlog for a minute, and the partition has no room for writes, the leader leaves it behind ([`backlog.go`](../internal/node/replica/backlog.go)).
+Full disks then cut their logs as if it had everything, and no log is kept for it until its snapshot begins.
+That is not done if the majority needs it. Nor is it for a backlog of under 4 MiB, which a disk with room keeps anyway, unless that is over 16 KiB and larger than the partition.
+
+**Cost.** The member needs a snapshot where the log would have done. If its own disk is nearly full it refuses that, and the partition has two current copies until it is given room, or is needed and the snapshot fits ([H8](bug-h8-full-disk-and-a-crash.md)).
+On slightly larger disks the same happens once the limit is passed. A new leader begins the minute again.
+
+**Tests.** `TestFullDisksCutWhatTheyKeepForANodeThatStaysDown`, `TestWhenTheLogOfANodeThatTakesNothingIsCut`, `TestANodeThatFullDisksLeftBehindCatchesUpByOneSnapshot`, `TestALogThatWasCutForRoomDoesNotFillTheDisksAgain`
+and, on real disks, `TestWritesResumeThoughTheLogsForADeadNodeHadFilledTheDisks`.
+
+## A disk that alone is full
+
+**How it showed.** A tester who attacked the first fix found that a follower whose disk filled before the others' was sent nothing, not even the entry that made it forget. With no fourth node it stayed full. It missed deletes of items too.
+
+**Cause.** A full follower is spared every entry while the others are a majority, whatever the entry does.
+
+**Fix.** Once a minute the leader weighs such a follower's backlog, and sends it if it is under 4 MiB and frees room: if the partition has shrunk by more than its size, or has forgotten IDs and not grown.
+A disk that is too full for deletes is sent nothing, as before.
+
+**Cost.** Each such backlog takes some of the reserve until it has been applied and cut, and the records in it stay until they are forgotten in turn.
+The leader judges by the partition's size and its fence, so a split passes for deletes, and a change of time to live for forgetting. Each can let in one backlog that frees nothing (reasoned).
+
+**Tests.** `TestADiskThatAloneIsFullForgetsRequestIDsInTime`, `TestADiskThatAloneIsFullIsSentOnlyABacklogThatFreesIt` and, on real disks, `TestItemsThatAreDeletedFreeADiskThatAloneIsFull`. Forgetting takes 26 minutes, and was not run on real processes.
+
 ## What is open
 
-A full leader keeps what a member that is down or behind lacks: up to 32 MiB, or a quarter of the partition. If that has filled two disks, writes are refused until the member has caught up or been replaced (`TestFullDisksCutWhatTheyKeepForANodeThatStaysDown`).
-Cutting it was considered, and not tried. The member would need a snapshot, which it refuses if its own disk is nearly out of room, and the partition could then lose its reads too ([H8](bug-h8-full-disk-and-a-crash.md)).
+A disk that alone is full gets no backlog that is larger, or that has added items (`TestADiskThatAloneIsFullForgetsRequestIDsThoughItsPartitionHasGrown`). Nor does a new leader know what was freed before its term.
+Sending any backlog was rejected: the entries that free room come last, and those before could leave the disk too full even for deletes.
+A snapshot has no such order, but neither side knows how much room the other's records take, and it must fit beside what it replaces. That was not tried.
 
-Deletes that return their items can still use up the reserve: 933 that failed their conditions did, on real processes, and no delete was served until their IDs were forgotten (`TestDeletesThatFailAndReturnTheirItemDoNotUseUpTheReserve`).
-Refusing all such deletes was tried, as above. Refusing only those whose items turn out to be large was not.
+Deletes that succeed and return their items copy them, and only a compaction then frees the originals. With a reserve of 48 MiB that stopped fitting after 330 of 1,338 items of 100 KiB, and no delete was served for the two minutes that the test waited
+(`TestDeletesThatReturnTheirItemsGoOnThoughTheReserveIsSmall`). With the default of 256 MiB all of 2,084 were served, and so were plain deletes with 48 (one run each).
+Refusing these too would stop them on every full disk, and not only where the reserve is too small.
 
-A tester who attacked the fix found two more, on real processes. Neither loses data, and neither was tried.
-
-- A follower whose disk fills before the others' is sent nothing, not even the entry that makes it forget, so with no fourth node it stays full (`TestADiskThatAloneIsFullForgetsRequestIDsInTime`).
-- **The fix caused this one.** With all three disks full, one is put back from a copy that lacks 1 MB. The logs have been cut, and the snapshot doesn't fit, so deletes stop once another node is down (`TestDeletesGoOnThoughAFullDiskHasBeenPutBackFromACopy`).
-  We kept the fix: this takes three faults, and the disks used to stay full with none.
+**The first fix caused this one**, which a tester found on real processes. With all three disks full, one is put back from a copy that lacks 1 MB. The logs have been cut, and the snapshot doesn't fit, so deletes stop once another node is down (`TestDeletesGoOnThoughAFullDiskHasBeenPutBackFromACopy`).
+We kept the fix: this takes three faults, and the disks used to stay full with none. Keeping some entries would only move the limit, since a copy can be of any age.
 
 Only reasoned:
 

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -18,6 +17,13 @@ import (
 	"heatsink/internal/sys/wait"
 )
 
+func atFullSize(t *testing.T) {
+	if !Long {
+		t.Skip("it takes a minute or more, so it runs only at full size")
+	}
+	t.Parallel()
+}
+
 // fillHoard returns a hoard that has filled the disks, and how many items that took.
 func fillHoard(ctx context.Context, t *testing.T, rig *torture.Rig) (h hoard, items int) {
 	h = hoard{rig: rig, table: "hoard"}
@@ -27,20 +33,20 @@ func fillHoard(ctx context.Context, t *testing.T, rig *torture.Rig) (h hoard, it
 	return h, items
 }
 
-// Their copies of the items would be as large as the whole reserve.
+// Their copies of the items would be larger than the disks.
 func TestDeletesThatFailLeaveTheReserveToThoseThatDoNot(t *testing.T) {
-	t.Parallel()
+	atFullSize(t)
 	rig := startOnSmallDisks(t)
-	ctx, cancel := context.WithTimeout(t.Context(), 3*Patience)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*Patience)
 	defer cancel()
 	h, items := fillHoard(ctx, t, rig)
-	for i := range 500 {
-		if err := rig.Operator.Call(ctx, client.Dynamo+"DeleteItem", Fields{
-			"TableName": h.table, "Key": Fields{"pk": Fields{"S": fmt.Sprint(i % items)}},
-			"ConditionExpression": "attribute_exists(absent)", "ReturnValuesOnConditionCheckFailure": "ALL_OLD",
-		}, nil); err == nil {
-			t.Fatal("a delete was served though its condition was false")
+	for i, began := 0, time.Now(); time.Since(began) < 20*time.Second; i++ {
+		var a client.Answer
+		body := fmt.Appendf(nil, `{"TableName":%q,"Key":{"pk":{"S":"%d"}},"ConditionExpression":"attribute_exists(absent)","ReturnValuesOnConditionCheckFailure":"ALL_OLD"}`, h.table, i%items)
+		if rig.Operator.Send(client.Request{Target: client.Dynamo + "DeleteItem", Body: body}, &a); a.Err() == nil {
+			t.Fatal("a delete took effect though its condition was false")
 		}
+		wait.For(ctx, 10*time.Millisecond)
 	}
 	Check(t, h.remove(ctx, items))
 }
@@ -65,41 +71,52 @@ func TestDeletesThatReturnTheirItemsGoOnThoughTheReserveIsSmall(t *testing.T) {
 
 // The same few items are written again and again, so it is only the logs that fill the disks.
 func TestWritesResumeThoughTheLogsForADeadNodeHadFilledTheDisks(t *testing.T) {
-	t.Parallel()
-	rig := startOnDisks(t, []int{256, 256, 256}, "--reserve", "96")
-	ctx, cancel := context.WithTimeout(t.Context(), 3*Patience)
+	atFullSize(t)
+	rig := startOnDisks(t, []int{192, 192, 192}, "--reserve", "96")
+	ctx, cancel := context.WithTimeout(t.Context(), 4*Patience)
 	defer cancel()
-	Check(t, rig.AddTable(ctx, client.Table{Name: "hoard", ReadBudget: 100, WriteBudget: 40_000, Partitions: 8, Fixed: true}))
+	h := hoard{rig: rig, table: "hoard", keys: 64}
+	Check(t, rig.AddTable(ctx, client.Table{Name: h.table, ReadBudget: 100, WriteBudget: 40_000, Partitions: 32, Fixed: true}))
 	Check(t, rig.AwaitHealth(ctx))
-	written, value := 0, make([]byte, 100<<10)
-	put := func() error {
-		rand.Read(value)
-		err := rig.Operator.Call(ctx, client.Dynamo+"PutItem", Fields{"TableName": "hoard", "Item": Fields{"pk": Fields{"S": fmt.Sprint(written % 64)}, "a": Fields{"B": value}}}, nil)
-		if err == nil {
-			written++
-		}
-		return err
-	}
 	dead := rig.Machines.Members(cluster.Node)[0]
 	rig.Under(t.Context(), Players(), func(context.Context) error {
 		defer rig.Fault("full-disks")()
 		rig.Machines.Down(dead)
-		for taken := time.Now(); ctx.Err() == nil; {
-			if err := put(); err == nil {
-				taken = time.Now()
-			} else if time.Since(taken) > 5*time.Second && strings.Contains(err.Error(), "are full") {
-				break
-			} else {
-				wait.For(ctx, 50*time.Millisecond)
-			}
+		written, err := h.fill(ctx, 0)
+		if t.Logf("the disks were full after %d writes", written); err != nil {
+			return err
 		}
-		t.Logf("the disks were full after %d writes", written)
-		for range written {
+		put := hoarder(rig, 100)
+		for i := range 200 {
 			if err := workload.Until(ctx, put); err != nil {
-				return fmt.Errorf("after %d writes: %w", written, err)
+				return fmt.Errorf("after %d more: %w", i, err)
 			}
 		}
 		return errors.Join(rig.Machines.Up(dead), rig.AwaitHealth(ctx), EveryRouterWrites(ctx, rig))
 	})
 	Verdict(t, rig)
+}
+
+func TestItemsThatAreDeletedFreeADiskThatAloneIsFull(t *testing.T) {
+	atFullSize(t)
+	rig := startOnDisks(t, []int{256, 512, 512}, "--reserve", "96")
+	ctx, cancel := context.WithTimeout(t.Context(), 3*Patience)
+	defer cancel()
+	h, small := hoard{rig: rig, table: "hoard"}, rig.Machines.Members(cluster.Node)[0]
+	Check(t, rig.AddTable(ctx, client.Table{Name: h.table, ReadBudget: 100, WriteBudget: 40_000, Partitions: 2, Fixed: true}))
+	Check(t, rig.AwaitHealth(ctx))
+	const items = 800
+	value := make([]byte, 100<<10)
+	for i := range items {
+		rand.Read(value)
+		Check(t, rig.Operator.Call(ctx, client.Dynamo+"PutItem", Fields{"TableName": h.table, "Item": Fields{"pk": Fields{"S": fmt.Sprint(i)}, "a": Fields{"B": value}}}, nil))
+	}
+	wait.For(ctx, 3*time.Second) // compactions end
+	leaveRoom(t, small, 60)      // with its ballast, that is over half of the reserve
+	Check(t, awaitComplaint(ctx, small, "full"))
+	Check(t, h.remove(ctx, items))
+	if err := workload.Until(ctx, func() error { return rig.Machines.AwaitReady(ctx, small) }); err != nil {
+		t.Fatalf("its items have all been deleted: %v", err)
+	}
+	Check(t, rig.AwaitHealth(ctx))
 }

@@ -2,12 +2,14 @@ package disks
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -124,6 +126,7 @@ func TestDeletingMakesRoomOnFullDisks(t *testing.T) {
 type hoard struct {
 	rig   *torture.Rig
 	table string
+	keys  int // if not zero, so many items are written again and again
 }
 
 // fill writes at least so many items, and goes on until it has been told for a while that the disks are full.
@@ -132,7 +135,7 @@ func (h hoard) fill(ctx context.Context, atLeast int) (items int, err error) {
 	value := make([]byte, 100<<10)
 	for taken := time.Now(); ctx.Err() == nil; {
 		rand.Read(value)
-		body := fmt.Sprintf(`{"TableName":%q,"Item":{"pk":{"S":"%d"},"a":{"B":%q}}}`, h.table, items, base64.StdEncoding.EncodeToString(value))
+		body := fmt.Sprintf(`{"TableName":%q,"Item":{"pk":{"S":"%d"},"a":{"B":%q}}}`, h.table, items%cmp.Or(h.keys, math.MaxInt), base64.StdEncoding.EncodeToString(value))
 		var a client.Answer
 		h.rig.Operator.Send(client.Request{Target: client.Dynamo + "PutItem", Body: []byte(body)}, &a)
 		if err = a.Err(); err == nil {
