@@ -56,6 +56,7 @@ type follower struct {
 	rebuild    rebuild
 	fullness   wire.Fullness
 	lastSeen   time.Duration // alive, and with room on its disk
+	backlog    backlog
 }
 
 func (f *follower) full() bool { return f.fullness != wire.Fullness_ROOMY }
@@ -67,7 +68,9 @@ func (fs *followers) enrol(now time.Duration) {
 		if f := fs.find(m.Replica); f != nil {
 			list = append(list, f)
 		} else if m.Replica != fs.name.Replica {
-			list = append(list, &follower{id: m.Replica, since: now, round: fs.round, catchUpTo: fs.log.last.index, progressed: true, lastSeen: now})
+			f = &follower{id: m.Replica, since: now, round: fs.round, catchUpTo: fs.log.last.index, progressed: true, lastSeen: now}
+			f.backlog.beginAt(fs.state)
+			list = append(list, f)
 		}
 	}
 	fs.list = list
@@ -94,6 +97,7 @@ func (fs *followers) hear(f *follower, m *wire.RaftMessage) (logged bool) {
 	f.answered = max(f.answered, m.Round)
 	if logged = raftpb.MessageType(m.Type) == raftpb.MsgAppResp && !m.Reject && m.Index > f.match; logged {
 		f.match, f.progressed, f.stalled = m.Index, true, false
+		f.backlog.stuckSince, f.backlog.leftBehind = 0, false
 		if f.rebuild.phase == snapshotQueued && f.match >= fs.log.record.Truncated { // the log reaches it after all
 			f.rebuild = rebuild{}
 		}
@@ -236,7 +240,7 @@ func (fs *followers) takesEntries(f *follower) bool {
 // spares reports whether a follower's disk is better off without an append.
 // A full disk's reserve is for what can't be committed without it.
 func (fs *followers) spares(f *follower, m *raftpb.Message) bool {
-	if fs.needless(f) {
+	if fs.sendsNothing(f) {
 		return true
 	}
 	takesBacklog := f.fullness < wire.Fullness_SPENT || f.fullness == wire.Fullness_SPENT && fs.short
@@ -297,6 +301,8 @@ func (fs *followers) logWanted() uint64 {
 	for _, f := range fs.list {
 		if f.rebuild.underWay() && fs.host.Fullness() == wire.Fullness_ROOMY {
 			wanted = min(wanted, f.rebuild.from)
+		} else if f.needsNoLog() && f.match < fs.log.record.Truncated {
+			continue // or else the log would fill the disk again
 		} else if from := max(f.match, fs.log.record.Truncated); from+limit >= fs.log.last.index {
 			wanted = min(wanted, from)
 		}
@@ -304,11 +310,13 @@ func (fs *followers) logWanted() uint64 {
 	return wanted
 }
 
-// doneWith returns the index up to which the leader will send no entry again: it has cut them off, or every member has logged them.
+// doneWith returns the index up to which a full disk need keep no entry: the leader has cut them off, or every member has logged them or been left behind.
 func (fs *followers) doneWith() uint64 {
 	logged := fs.state.Applied
 	for _, f := range fs.list {
-		logged = min(logged, f.match)
+		if !f.needsNoLog() {
+			logged = min(logged, f.match)
+		}
 	}
 	return max(logged, fs.log.record.Truncated)
 }

@@ -1,12 +1,10 @@
 package shard
 
 import (
-	"strings"
 	"testing"
 	"time"
 
 	"heatsink/internal/data/expr"
-	"heatsink/internal/data/item"
 	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store"
@@ -103,13 +101,113 @@ func TestFullDisksCutWhatTheyKeptForANodeOnceItHasCaughtUp(t *testing.T) {
 }
 
 func TestFullDisksCutWhatTheyKeepForANodeThatStaysDown(t *testing.T) {
-	if knownbug.Fails(t, "H31") {
-		return
-	}
 	st := fillWhileAway(t)
 	st.run(10 * time.Minute)
 	if n := st.stored("a", store.Log); n >= 300 {
 		t.Errorf("writes are refused for the sake of %d entries that a snapshot could replace", n)
+	}
+}
+
+func (st *stage) deleteOf(hash uint64) *wire.Request {
+	req := st.increment(hash)
+	req.Body, _ = (&wire.Write{Kind: wire.Write_DELETE}).MarshalVT()
+	return req
+}
+
+func TestANodeThatFullDisksLeftBehindCatchesUpByOneSnapshot(t *testing.T) {
+	st := fillWhileAway(t)
+	st.run(2 * time.Minute)
+	st.actors["a"].slow = true
+	st.resume("c")
+	st.run(time.Second)
+	for hash := range uint64(300) { // these must be kept, though the disks are still full
+		st.do(st.deleteOf(1000 + hash))
+	}
+	st.actors["a"].slow = false
+	st.actors["a"].finishSnapshots()
+	st.run(10 * time.Second)
+	if n := st.actors["c"].shard.stats.Snapshots; n != 1 {
+		t.Errorf("it needed %d snapshots", n)
+	}
+	st.tell(Conditions{}, "a", "b")
+	st.wantSettled(1, "a", "b", "c")
+
+	st.kill("c") // and it is waited for again
+	st.write(300)
+	st.tell(Conditions{Disk: wire.Fullness_FULL}, "a", "b")
+	if st.run(30 * time.Second); st.stored("a", store.Log) < 300 {
+		t.Error("the log was cut at once")
+	}
+}
+
+func TestWhenTheLogOfANodeThatTakesNothingIsCut(t *testing.T) {
+	full, exhausted := Conditions{Disk: wire.Fullness_FULL}, Conditions{Disk: wire.Fullness_EXHAUSTED}
+	overwrite := func(st *stage, n, kib int) {
+		for range n {
+			st.do(st.putOf(1, kib))
+			st.run(100 * time.Millisecond)
+		}
+	}
+	for name, c := range map[string]struct {
+		then    func(*stage)
+		cut     string // these no longer have what c lacks
+		andKept string
+	}{
+		"the leader has restarted": {func(st *stage) {
+			st.kill("c")
+			overwrite(st, 20, 10)
+			st.tell(full, "a", "b")
+			st.resume("a")
+			st.resume("b")
+			st.tell(full, "a", "b")
+		}, "ab", ""},
+		"only a follower is full": {func(st *stage) { st.kill("c"); overwrite(st, 20, 10); st.tell(full, "b"); st.do(st.deleteOf(2)) }, "b", "a"},
+		"it is up, with no room":  {func(st *stage) { st.tell(exhausted, "c"); overwrite(st, 20, 10); st.tell(full, "a", "b") }, "ab", ""},
+		"the others have room":    {func(st *stage) { st.tell(full, "c"); overwrite(st, 20, 10) }, "", "ab"},
+		"the majority needs it": {func(st *stage) {
+			st.tell(exhausted, "c")
+			overwrite(st, 20, 10)
+			st.kill("b")
+			st.tell(full, "a")
+		}, "", "a"},
+		"a snapshot would be larger": {func(st *stage) {
+			for hash := range uint64(30) {
+				st.do(st.putOf(100+hash, 10))
+				st.run(100 * time.Millisecond)
+			}
+			st.kill("c")
+			overwrite(st, 20, 10)
+			st.tell(full, "a", "b")
+		}, "", "ab"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			st := newStage(t, "a", "b", "c")
+			st.do(st.increment(2))
+			c.then(st)
+			st.run(10 * time.Minute)
+			for _, name := range c.cut {
+				if n := st.stored(string(name), store.Log); n > 2 {
+					t.Errorf("%c keeps %d entries", name, n)
+				}
+			}
+			for _, name := range c.andKept {
+				if n := st.stored(string(name), store.Log); n < 20 {
+					t.Errorf("%c keeps only %d entries", name, n)
+				}
+			}
+		})
+	}
+}
+
+func TestALogThatWasCutForRoomDoesNotFillTheDisksAgain(t *testing.T) {
+	st := fillWhileAway(t)
+	st.run(2 * time.Minute)
+	st.tell(Conditions{}, "a", "b")
+	st.write(3000)
+	for _, name := range []string{"a", "b"} {
+		if n := st.stored(name, store.Log); n > 1500 {
+			t.Errorf("%s keeps %d entries for a node that needs a snapshot anyway", name, n)
+		}
 	}
 }
 
@@ -142,45 +240,155 @@ func TestDisksThatAreTooFullForDeletesForgetRequestIDsInTime(t *testing.T) {
 	}
 }
 
-// Each leaves a copy of the item under its request ID. Enough of them stop the deletes that would have made room.
+// failingDelete returns a delete whose condition is false, and which then asks for the item.
+func (st *stage) failingDelete(hash uint64) *wire.Request {
+	req := st.increment(hash)
+	req.Body, _ = (&wire.Write{Kind: wire.Write_DELETE, Condition: expr.New(expr.Exists, expr.Attr("absent")).Compile(), ReturnOldOnFailure: true}).MarshalVT()
+	req.Units = 20
+	return req
+}
+
+// Each would leave a copy of the item under its request ID. Enough of them stop the deletes that would have made room.
 func TestDeletesThatFailAndReturnTheirItemDoNotUseUpTheReserve(t *testing.T) {
-	if knownbug.Fails(t, "H31") {
-		return
-	}
-	const size = 10_000
+	const kib = 10
 	st := newStage(t, "a", "b", "c")
-	write := func(w *wire.Write) {
-		req := st.increment(1)
-		req.Body, _ = w.MarshalVT()
-		req.Units = 20
-		st.do(req)
-	}
-	write(&wire.Write{Item: item.Item(nil).With(item.Attribute{Name: "pk", Value: item.String(strings.Repeat("k", size))})})
+	st.do(st.putOf(1, kib))
 	st.tell(Conditions{Disk: wire.Fullness_FULL}, "a", "b", "c")
 	st.run(2 * time.Second)
 	for range 20 {
-		write(&wire.Write{Kind: wire.Write_DELETE, Condition: expr.New(expr.Exists, expr.Attr("absent")).Compile(), ReturnOldOnFailure: true})
+		if r := st.ask("a", st.failingDelete(1)); r.GetStatus() != wire.Reply_DONE && !r.GetDiskFull() {
+			t.Fatalf("one got %v", r)
+		}
 	}
 	var bytes int
 	st.actors["a"].disk.Scan(store.Under(store.Requests.Key()), false, func(_, value []byte) bool {
 		bytes += len(value)
 		return true
 	})
-	if bytes > 2*size {
+	if bytes > kib<<10 {
 		t.Errorf("they have added %d bytes to a full disk", bytes)
 	}
 }
 
-// A follower whose disk is full is sent nothing while the others are a majority, not even the entry that would free it.
+func TestFullDisksRefuseOnlyTheFailedDeletesThatWouldRecordALargeItem(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	want := func(what string, req *wire.Request, status wire.WriteResult_Status, withItem bool) {
+		t.Helper()
+		var result wire.WriteResult
+		if must(result.UnmarshalVT(st.do(req).Body)); result.Status != status || (len(result.Item) > 0) != withItem {
+			t.Errorf("%s ended %v, with an item of %d bytes", what, result.Status, len(result.Item))
+		}
+	}
+	like := func(w *wire.Write) *wire.Request {
+		req := st.failingDelete(1)
+		req.Body, _ = w.MarshalVT()
+		return req
+	}
+	st.do(st.putOf(1, 10))
+	st.do(st.increment(2))
+	earlier, refused := st.failingDelete(1), st.failingDelete(1)
+	st.do(earlier)
+	st.tell(Conditions{Disk: wire.Fullness_FULL}, "a", "b", "c")
+	st.run(2 * time.Second)
+	if r := st.ask("a", refused); !r.GetDiskFull() {
+		t.Fatalf("it ended %v", r.GetStatus())
+	}
+	absent := expr.New(expr.Exists, expr.Attr("absent")).Compile()
+	want("a retry", earlier, wire.WriteResult_CONDITION_FAILED, true)
+	want("one of a small item", st.failingDelete(2), wire.WriteResult_CONDITION_FAILED, true)
+	want("one that asks for nothing", like(&wire.Write{Kind: wire.Write_DELETE, Condition: absent}), wire.WriteResult_CONDITION_FAILED, false)
+	want("one that deletes", like(&wire.Write{Kind: wire.Write_DELETE, Returns: wire.Write_ALL_OLD, ReturnOldOnFailure: true}), wire.WriteResult_OK, true)
+	want("the refused one, once the item has gone,", refused, wire.WriteResult_CONDITION_FAILED, false)
+}
+
+func TestOneFullDiskRefusesNoFailedDelete(t *testing.T) {
+	for _, full := range []string{"a", "b"} {
+		st := newStage(t, "a", "b", "c")
+		st.do(st.putOf(1, 10))
+		st.tell(Conditions{Disk: wire.Fullness_FULL}, full)
+		for range 2 { // the first tells the leader of a follower's disk
+			if r := st.ask("a", st.failingDelete(1)); r.GetStatus() == wire.Reply_REFUSED {
+				t.Errorf("with %s full, it got %v", full, r)
+			}
+		}
+		st.do(st.failingDelete(1))
+	}
+}
+
+// The others are a majority without it, but only the log can tell it to forget.
 func TestADiskThatAloneIsFullForgetsRequestIDsInTime(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.write(10)
+	st.tell(Conditions{Disk: wire.Fullness_FULL}, "c")
+	if st.run(3 * partition.IDLife); st.stored("c", store.Requests) != st.stored("a", store.Requests) {
+		t.Errorf("it keeps %d records, and its leader %d", st.stored("c", store.Requests), st.stored("a", store.Requests))
+	}
+}
+
+// putSlowly writes the items at the first so many hashes, within the budget.
+func (st *stage) putSlowly(items uint64, kib int) {
+	for hash := range items {
+		st.do(st.putOf(1+hash, kib))
+		st.run(100 * time.Millisecond)
+	}
+}
+
+func TestADiskThatAloneIsFullIsSentOnlyABacklogThatFreesIt(t *testing.T) {
+	remove := func(st *stage) {
+		for hash := range uint64(10) {
+			st.do(st.deleteOf(1 + hash))
+		}
+	}
+	handOver := func(st *stage) {
+		st.admin(1, &wire.AdminOp{Kind: &wire.AdminOp_TransferToStore{TransferToStore: st.actors["b"].self.Store}})
+	}
+	const beforeForgetting, afterForgetting = 3 * time.Minute, time.Hour
+	for name, c := range map[string]struct {
+		fullness wire.Fullness
+		then     func(*stage)
+		wait     time.Duration
+		sent     bool
+	}{
+		"deletes":                      {wire.Fullness_FULL, remove, beforeForgetting, true},
+		"deletes, with no reserve":     {wire.Fullness_SPENT, remove, afterForgetting, false},
+		"overwrites":                   {wire.Fullness_FULL, func(st *stage) { st.putSlowly(10, 10) }, beforeForgetting, false},
+		"overwrites and forgetting":    {wire.Fullness_FULL, func(st *stage) { st.putSlowly(10, 10) }, afterForgetting, true},
+		"the same, and a new leader":   {wire.Fullness_FULL, func(st *stage) { st.putSlowly(10, 10); handOver(st) }, afterForgetting, true},
+		"new items and forgetting":     {wire.Fullness_FULL, func(st *stage) { st.putSlowly(11, 10) }, afterForgetting, false},
+		"deletes behind larger writes": {wire.Fullness_FULL, func(st *stage) { st.putSlowly(10, 10); st.putSlowly(10, 10); remove(st) }, beforeForgetting, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			st := newStage(t, "a", "b", "c")
+			st.putSlowly(10, 10)
+			st.run(time.Second)
+			st.tell(Conditions{Disk: c.fullness}, "c")
+			applied := func() uint64 { return st.holder("c", 1).replica.State().Applied }
+			was := applied()
+			c.then(st)
+			st.run(c.wait)
+			if c.sent {
+				was = st.holder("a", 1).replica.State().Applied
+			}
+			if st.write(10); applied() != was {
+				t.Errorf("it has applied up to %d, want %d", applied(), was)
+			}
+			st.tell(Conditions{}, "c")
+			st.wantSettled(1, "a", "b", "c")
+		})
+	}
+}
+
+// The entry that would free it is behind others that would take its reserve.
+func TestADiskThatAloneIsFullForgetsRequestIDsThoughItsPartitionHasGrown(t *testing.T) {
 	if knownbug.Fails(t, "H31") {
 		return
 	}
 	st := newStage(t, "a", "b", "c")
 	st.write(10)
 	st.tell(Conditions{Disk: wire.Fullness_FULL}, "c")
-	if st.run(3 * partition.IDLife); st.stored("c", store.Requests) != st.stored("a", store.Requests) {
-		t.Errorf("it keeps %d records, and its leader %d", st.stored("c", store.Requests), st.stored("a", store.Requests))
+	st.putSlowly(10, 10)
+	if st.run(3 * partition.IDLife); st.stored("c", store.Requests) != 0 {
+		t.Errorf("it keeps %d records", st.stored("c", store.Requests))
 	}
 }
 
