@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -102,5 +103,36 @@ func TestASlowNodeNeedsOnlyOneTurnToHandOver(t *testing.T) {
 	st.tell(Conditions{Slow: true}, "a")
 	if st.run(0); st.leader(1) == "a" {
 		t.Error("it waits for another turn")
+	}
+}
+
+// deliverInBatches has all that is on its way from one node to another arrive before the same Flush, as it does at a busy node.
+func (st *stage) deliverInBatches() {
+	underWay := map[[2]string][]*wire.PeerMessage{}
+	st.drop = func(from, to string, m *wire.PeerMessage) bool {
+		link, receiver := [2]string{from, to}, st.actors[to]
+		underWay[link] = append(underWay[link], m.CloneVT())
+		receiver.do(func() {
+			batch := underWay[link]
+			delete(underWay, link)
+			for _, m := range batch {
+				receiver.shard.Deliver(st.now, st.actors[from].self, m)
+			}
+		})
+		return true
+	}
+}
+
+// Raft ignores an offer of leadership that comes together with the news that a change of members has been committed.
+func TestAComplaintIsHeededAtEveryStepOfAMove(t *testing.T) {
+	for steps, moving := 0, true; moving; steps++ {
+		st := newStage(t, "a", "b", "c", "d")
+		st.deliverInBatches()
+		st.order(1, st.moveOp("c", "d"))
+		left := steps
+		moving = st.runUntil(time.Millisecond, func() bool { left--; return left < 0 })
+		st.complain("b", 1, 200*time.Millisecond)
+		st.wantLeader("b", fmt.Sprintf("after a complaint %d steps into a move", steps))
+		st.wantSettled(1, "a", "b", "d")
 	}
 }
