@@ -18,7 +18,7 @@ The new cluster has another ID, and etcd refuses Raft's messages between two clu
 **The fix could lose tables**, as another tester showed. 0.2 had done without one process, whose log had the higher term. When all three were upgraded, that log won the founding. 0.2's terms can't be compared between foundings,
 so among its logs a majority with proof now chooses from its own (`TestAnUpgradePrefersAProvenMajorityToALogThatRelease02DidWithout`). After a reboot there is no proof, and such a log can still win, as it could under 0.2: `status --check` must pass before the upgrade.
 
-**Cost.** One founding, a second or two, at the first start. A process that comes later keeps its old copy as `overruled-*`. One that is restarted again before the founding has lost its proof, as after a reboot.
+**Cost.** One founding, a second or two, at the first start. A process that comes later keeps its old copy as `overruled-*`.
 A control process that is upgraded alone isn't ready until a majority are, so a rolling update stops there, and the old ones go on serving.
 
 **Tests.** `TestAnUpgradeLeavesTheClusterThatRelease02Ran` and `TestNoBuildWithTheOldFormatsIsUnderstood`; and `TestTwoOfThreeServeAfterAnUpgradeAndTheThirdJoinsLater`, which shows that the proof is kept.
@@ -27,13 +27,41 @@ By hand, on real processes, with `8412c88` and with a build of wire version 2: i
 **Wrong guesses.** The founding alone was tried first. `8412c88` then asked to join the new cluster, was let in, and did the same harm in 4 runs of 4.
 A version in the peer port's handshake would close only one direction: etcd's own client makes the calls, and can be given neither a header nor a protocol's name.
 
-## What is open
+## With five processes
 
-With five processes, a missed one may get a stand-in, which has its peer URL. A joining etcd takes its cluster's ID from the first member that answers, so while the missed process runs, another may join the old cluster in place of the new.
-It then doesn't become ready, and in one run it panicked. Three processes have no stand-ins. `TestAStandInNamesItsProcessAndDoesNotLeadToIt` is marked.
+Found by a tester.
 
-**Tried.** A stand-in's URL that leads nowhere (`unixs://`) cured it in 2 runs of 2, and was undone: `TestThreeOfFiveServeThoughOneMissedTheOthersReboots` then failed once on a busy machine, with three of five up and no leader.
-Most likely (reasoned) a promotion added a stand-in for a process just as that joined, which made six voters. Only etcd's refusal of a second member with the same URL prevents that.
+**How it showed.** While a missed process ran, another never became ready, and in one run it panicked. Three processes were not affected.
 
-A tester also showed that the proof is lost if a process is restarted again before the founding, which lasts until a majority have been upgraded (`TestAProcessKeepsItsProofThoughItIsRestartedAgainDuringAnUpgrade`, marked).
-The old mark could be left until a new member starts. That was not tried, since it wouldn't cover a pledge made meanwhile, and the wait is safe.
+**Cause.** With five, a process that has no member may get a [stand-in](bug-h16-three-of-five.md), which had that process's peer URL. A joining etcd takes its cluster's ID, and its own, from the first member that answers.
+If that was the missed process, it joined the old cluster in place of the new.
+
+**Fix.** A stand-in's URL names its process and leads nowhere (`unixs://`).
+
+That had been tried once and undone, since three of five then once had no leader. The guess was that a promotion had added a stand-in for a process just as that joined, which made six voters and a quorum of four.
+Only etcd's refusal of a second member with the same URL had prevented that. The guess was right, or at least that does happen: with the new URL alone, a process had two voters in one of three runs of 12 foundings.
+So a promotion now holds the same lock as a join, and all changes of members follow one another. A join also looks again once its learner has been added, in case a stand-in whose addition had timed out has taken effect since (reasoned, and with no test).
+No process then had two voters in 72 foundings. Those numbers alone prove little: the lock is the argument.
+
+**Cost.** A promotion waits while another process asks to join, or while the leader verifies its database.
+
+**Tests.** `TestAStandInNamesItsProcessAndDoesNotLeadToIt` and `TestNobodyIsPromotedWhileAnotherIsBeingLetIn`.
+By hand, five real processes of `8412c88` were upgraded but for the one with the lowest address, which a joiner asks first. Before the fix another wasn't ready within 20 s, in 3 runs of 3.
+After it all four were ready in 28 runs of 28, one of them rejoined after a reboot, and the missed one joined when it was upgraded. Two others were then killed, and the remaining three served in 26 runs.
+In the other two the script's client lacked the last process's address. The same error showed later, just when that process was the elected one.
+
+## A second restart
+
+Found by a tester, attacking the first fix.
+
+**How it showed.** A process that was restarted again before a majority had been upgraded counted as rebooted. Control then waited for all of its processes, or for `trust-disks`.
+
+**Cause.** The first start removed 0.2's mark, and kept the proof only in memory.
+
+**Fix.** The mark is left for as long as it is true. The process removes it just before it pledges itself to a founding, or stops waiting in order to found or join.
+Until then it has promised nothing that a copy of its disk could lack. A process that dies during the founding itself still loses its proof, as in any founding.
+
+**Cost.** None.
+
+**Tests.** `TestAProcessKeepsItsProofThoughItIsRestartedAgainDuringAnUpgrade`, and `TestAMarkOfRelease02EndsWithTheFirstPromise` for the other side.
+In 9 of the runs above, one of only three upgraded processes had been started and killed twice, and they served. Before the fix they waited for the other two (one run).

@@ -194,7 +194,9 @@ func (m *Member) Run(ctx context.Context) {
 		conn.Close()
 	}
 	watching.Wait()
+	m.pledges.mu.Lock() // a pledge that is being made still writes to the file
 	m.marker.file.Close()
+	m.pledges.mu.Unlock()
 	m.lock.Close()
 }
 
@@ -257,7 +259,7 @@ func (m *Member) Bytes() int64 {
 func (m *Member) redundant(e *etcd) bool { return redundant(len(e.voters()), len(m.cfg.Controls)) }
 
 func (m *Member) indexOf(url string) int {
-	return slices.IndexFunc(m.cfg.Controls, func(address string) bool { return peerURL(address) == url })
+	return slices.IndexFunc(m.cfg.Controls, func(address string) bool { return peerURL(address) == url || standInURL(address) == url })
 }
 
 func (m *Member) waitsFor(what string) {

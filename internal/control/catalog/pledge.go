@@ -89,6 +89,17 @@ func (p *pledges) give(founding uint64, free func() bool) error {
 	return nil
 }
 
+// pledge is give for a process that runs no member if it is free. A mark that it still has would vouch for a copy of the disk that lacks the pledge.
+func (m *Member) pledge(founding uint64, free func() bool) error {
+	return m.pledges.give(founding, func() bool {
+		if !free() {
+			return false
+		}
+		m.marker.withdraw()
+		return true
+	})
+}
+
 // stopWaiting ends the spell, unless the process has made another pledge than this one. After that it makes none.
 func (m *Member) stopWaiting(pledged uint64) error {
 	m.pledges.mu.Lock()
@@ -96,13 +107,14 @@ func (m *Member) stopWaiting(pledged uint64) error {
 	if m.pledges.current.Load() != pledged {
 		return errors.New("another process has begun to found the catalog")
 	}
+	m.marker.withdraw() // it would vouch for a copy of the disk that lacks the next member
 	m.standing.Store(nil)
 	return nil
 }
 
 // gatherPledges succeeds once a majority are pledged to the founding: this process, and others that still wait as they did in the view.
 func (m *Member) gatherPledges(ctx context.Context, v view, founding, base uint64) error {
-	if err := m.pledges.give(founding, func() bool { return true }); err != nil {
+	if err := m.pledge(founding, func() bool { return true }); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)

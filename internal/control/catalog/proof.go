@@ -51,7 +51,8 @@ type marker struct {
 //
 // One that ran under another version may not. etcd's peer port knows nothing of our versions, so a process that was missed
 // in an upgrade would go on voting beside it, and could be elected. A cluster that is founded anew has
-// another ID, and etcd refuses every message between the two.
+// another ID, and etcd refuses every message between the two. Its mark is left, since it stays true until the process
+// pledges itself or starts another member (pledge.go), and the wait for the others to be upgraded may outlast this run.
 func openMarker(root, path string) (_ *marker, latest string, resumes bool, _ error) {
 	file, last, err := mark.Open(path)
 	if err != nil {
@@ -65,8 +66,11 @@ func openMarker(root, path string) (_ *marker, latest string, resumes bool, _ er
 			latest = filepath.Join(root, want.Member)
 		}
 	}
-	if latest == "" || want.Version != link.Version {
+	if latest == "" {
 		m.withdraw()
+		return m, "", false, nil
+	}
+	if want.Version != link.Version {
 		return m, latest, false, nil
 	}
 	m.at, m.marked = want.logPosition, true

@@ -15,6 +15,13 @@ import (
 func newStandInID() types.ID    { return types.ID(rand.Uint64()&^1 | 2) }
 func standsIn(id types.ID) bool { return id%2 == 0 }
 
+// standInURL names the process, and leads nowhere: it is that of a Unix socket which nobody makes. A joining etcd takes its cluster
+// and its ID from the first member that answers, and the process itself may still be running a cluster that the others have left.
+func standInURL(address string) string {
+	peer, _ := peerAddress(address) // New has checked it
+	return "unixs://" + peer
+}
+
 // membersIn returns, for each process, the voter that a log knows it to have run, or zero.
 // The log must be one that readLog has passed. What can't be read all the same disproves nothing.
 func (m *Member) membersIn(l log) []uint64 {

@@ -32,6 +32,8 @@ var quickReconnect = grpc.WithConnectParams(grpc.ConnectParams{
 
 // The door lets processes join one at a time. A starting etcd questions every other
 // member before it answers any, so two that start together would wait for each other.
+//
+// Its lock is held for every change of members. A process must have at most one, and etcd can't tell that a stand-in is its.
 type door struct {
 	sync.Mutex
 	holder string // a peer URL
@@ -65,7 +67,7 @@ func (s service) Pledge(_ context.Context, request *wire.CatalogPledge) (*wire.E
 			return nil, err
 		}
 	}
-	return &wire.Empty{}, s.m.pledges.give(request.Founding, func() bool { return s.m.standing.Load().GetSpell() == request.Spell })
+	return &wire.Empty{}, s.m.pledge(request.Founding, func() bool { return s.m.standing.Load().GetSpell() == request.Spell })
 }
 
 func (s service) Join(ctx context.Context, request *wire.CatalogJoin) (*wire.CatalogRoster, error) {
@@ -98,6 +100,9 @@ func (s service) Join(ctx context.Context, request *wire.CatalogJoin) (*wire.Cat
 	if err != nil {
 		return nil, err
 	}
+	if s.m.voters(e)[s.m.indexOf(url)] != 0 { // a stand-in, whose addition had timed out, and has taken effect after all
+		return nil, errNotNow
+	}
 	roster := &wire.CatalogRoster{}
 	for _, m := range members {
 		roster.Members = append(roster.Members, &wire.CatalogMember{Id: uint64(m.ID), PeerUrl: m.PeerURLs[0]})
@@ -110,6 +115,8 @@ func (s service) Promote(ctx context.Context, learner *wire.CatalogMember) (*wir
 	if e == nil || !e.leading() {
 		return nil, errNotNow
 	}
+	s.m.door.Lock() // it waits, since those who knock could keep it out for long
+	defer s.m.door.Unlock()
 	ctx, cancel := e.whileLeading(ctx)
 	defer cancel()
 	err := e.catchUp(ctx)
@@ -152,15 +159,14 @@ func (m *Member) makeRoom(ctx context.Context, e *etcd, url string) error {
 // addStandIns makes the quorum a majority of the processes, even after so many voters have left. Three voters of five processes
 // have a quorum of two, and four have one of three. So a process that has no member gets a voter that never runs, until it joins.
 func (m *Member) addStandIns(ctx context.Context, e *etcd, leaving int) error {
-	for _, address := range m.cfg.Controls {
+	for i, address := range m.cfg.Controls {
 		if redundant(len(e.voters())-leaving, len(m.cfg.Controls)) {
 			return nil
 		}
-		url := peerURL(address)
-		if slices.ContainsFunc(e.Server.Cluster().Members(), func(m *membership.Member) bool { return m.PeerURLs[0] == url }) {
+		if slices.ContainsFunc(e.Server.Cluster().Members(), func(member *membership.Member) bool { return m.indexOf(member.PeerURLs[0]) == i }) {
 			continue
 		}
-		standIn := membership.Member{ID: newStandInID(), RaftAttributes: membership.RaftAttributes{PeerURLs: []string{url}}}
+		standIn := membership.Member{ID: newStandInID(), RaftAttributes: membership.RaftAttributes{PeerURLs: []string{standInURL(address)}}}
 		if _, err := e.Server.AddMember(ctx, standIn); err != nil {
 			return err
 		}

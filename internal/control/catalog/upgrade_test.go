@@ -1,13 +1,18 @@
 package catalog
 
 import (
+	"context"
 	"encoding/json"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 
-	"heatsink/internal/lab/knownbug"
+	"heatsink/internal/rpc/link"
+	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/mark"
+	"heatsink/internal/sys/secrets"
 )
 
 // A process that was missed in the upgrade still runs the old cluster. Only the cluster's ID keeps it out of the peer port.
@@ -21,12 +26,7 @@ func TestAnUpgradeLeavesTheClusterThatRelease02Ran(t *testing.T) {
 	}
 	old := run()
 
-	file, text, err := mark.Open(cfg.Mark)
-	must(0, err)
-	var unversioned logPosition
-	must(0, json.Unmarshal(text, &unversioned))
-	file.Set(must(json.Marshal(unversioned)))
-	file.Close()
+	markAsRelease02(cfg)
 
 	upgraded := run()
 	if upgraded == old {
@@ -39,9 +39,6 @@ func TestAnUpgradeLeavesTheClusterThatRelease02Ran(t *testing.T) {
 
 // A process that joins asks every member for the cluster's ID, and a missed process would give it that of the old one.
 func TestAStandInNamesItsProcessAndDoesNotLeadToIt(t *testing.T) {
-	if knownbug.Fails(t, "D36") {
-		return
-	}
 	cfg := soleConfig(t)
 	m := &Member{cfg: Config{Controls: []string{cfg.Advertise, "missed:7000", "other:7000"}}}
 	if !runSoleMember(t, cfg, func(e *etcd) {
@@ -67,25 +64,79 @@ func TestAnUpgradePrefersAProvenMajorityToALogThatRelease02DidWithout(t *testing
 }
 
 func TestAProcessKeepsItsProofThoughItIsRestartedAgainDuringAnUpgrade(t *testing.T) {
-	if knownbug.Fails(t, "D36") {
-		return
-	}
 	cfg := soleConfig(t)
 	if !runSoleMember(t, cfg, func(*etcd) {}) {
 		t.Fatal("the catalog took no write")
 	}
+	markAsRelease02(cfg)
+
+	for start := range 2 {
+		if !hasProof(cfg) {
+			t.Errorf("it has no proof at start %d", start+1)
+		}
+	}
+}
+
+// A copy of the disk that was taken during the wait has the same log, and none of what the process goes on to promise.
+func TestAMarkOfRelease02EndsWithTheFirstPromise(t *testing.T) {
+	const spell = 1
+	for name, promise := range map[string]func(*Member) error{
+		"a pledge": func(m *Member) error {
+			_, err := service{m: m}.Pledge(t.Context(), &wire.CatalogPledge{Founding: m.pledges.highest.Load() + 1, Spell: spell})
+			return err
+		},
+		"another member": func(m *Member) error { return m.stopWaiting(0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			cfg := soleConfig(t)
+			if !runSoleMember(t, cfg, func(*etcd) {}) {
+				t.Fatal("the catalog took no write")
+			}
+			markAsRelease02(cfg)
+			m := must(New(cfg, link.NewServer(cfg.Secrets.TLS(secrets.Control))))
+			m.standing.Store(&wire.CatalogStanding{Spell: spell})
+			must(0, promise(m))
+			ended, end := context.WithCancel(t.Context())
+			end()
+			if m.Run(ended); hasProof(cfg) {
+				t.Error("the mark still vouches for the disk")
+			}
+		})
+	}
+}
+
+func markAsRelease02(cfg Config) {
 	file, text, err := mark.Open(cfg.Mark)
 	must(0, err)
+	defer file.Close()
 	var unversioned logPosition
 	must(0, json.Unmarshal(text, &unversioned))
 	file.Set(must(json.Marshal(unversioned)))
-	file.Close()
+}
 
-	for start := range 2 {
-		m, latest, _, err := openMarker(cfg.Dir, cfg.Mark)
-		must(0, err)
-		if m.file.Close(); latest == "" {
-			t.Errorf("it has no proof at start %d", start+1)
+func hasProof(cfg Config) bool {
+	m, latest, _, err := openMarker(cfg.Dir, cfg.Mark)
+	must(0, err)
+	m.file.Close()
+	return latest != ""
+}
+
+// A promotion may add a stand-in. If its process were let in just then it would have two voters, and three of five would be no quorum.
+func TestNobodyIsPromotedWhileAnotherIsBeingLetIn(t *testing.T) {
+	cfg := soleConfig(t)
+	m := &Member{cfg: cfg}
+	if !runSoleMember(t, cfg, func(e *etcd) {
+		m.etcd.Store(e)
+		m.door.Lock()
+		var letIn atomic.Bool
+		time.AfterFunc(200*time.Millisecond, func() {
+			letIn.Store(true)
+			m.door.Unlock()
+		})
+		if must(service{m: m}.Promote(t.Context(), &wire.CatalogMember{Id: uint64(e.Server.MemberID())})); !letIn.Load() {
+			t.Error("the promotion didn't wait")
 		}
+	}) {
+		t.Fatal("the catalog took no write")
 	}
 }
