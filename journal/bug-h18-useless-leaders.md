@@ -98,7 +98,7 @@ A starved shard goes unnoticed while a snapshot's files are being installed.
 ## An offer that was ignored in the middle of a move
 
 **How it showed.** In [a tester's check](promises-checked-a-fourth-time.md#what-is-broken-at-6ea5554) a node was cut from all routers for 4.1 s, and one of its partitions seemed never to be handed over. That run's record is gone, so its cause can't be known.
-The same cut was then simulated about 1,800 times, among splits, merges and moves. Where nodes were prompt, no request took over 2 s. Where their turns came up to 80 ms apart, one partition stayed with its leader for 3.9 s, just as the tester had seen.
+The same cut was then simulated about 2,300 times, among splits, merges and moves. Where nodes were prompt, no request took over 2 s. Where their turns came up to 80 ms apart, one partition stayed with its leader for 3.9 s, just as the tester had seen.
 
 **Cause**, from that trace. The partition was being moved, as the tester's were every few seconds. Raft ignores an offer of leadership, without a word, while a change of members is committed and not yet applied.
 A follower's acknowledgement of such a change both commits it and shows that the follower has caught up. So the leader sends the commit and the offer together, and a busy follower reads both before it applies anything.
@@ -111,7 +111,7 @@ After 300 ms the leader called the handover off, passed that follower over for 2
 **Test.** `TestAComplaintIsHeededAtEveryStepOfAMove`. It wasn't shown on real processes, where the complaint must fall within a move's last few round trips.
 
 **The other cause that the simulation showed** is [F9](bug-f9-bystanders-that-wait.md)'s stop on crowded machines, and is not fixed. If syncs take up to 80 ms, a candidate often polls again before its votes have come back.
-The election then takes several terms, and the old leader may win it and have to hand over again. Requests waited 2 to 4 s in about one such cut in four. With syncs of up to 20 ms, and turns up to 30 ms apart, none did.
+The election then takes several terms, and the old leader may win it and have to hand over again. Requests waited 2 to 4 s in about three such cuts in ten. With syncs of up to 20 ms, and turns up to 30 ms apart, none did.
 
 ## What is left
 

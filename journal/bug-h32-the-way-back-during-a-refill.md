@@ -29,3 +29,11 @@ If the stores are then put back against the page's order, the partition waits as
 
 **Not done** (reasoned). A recovery could overlook an incoming voter if all the old voters have answered, since a joint configuration commits nothing without a majority of those. But they may not know that it has ended.
 Let a and c commit `leaveJoint`, and a be cut off before it hears so. c and b's new store then commit a write. If c comes back on an old copy, and b on its old store, all three old voters answer with the joint descriptor, and none has the write.
+
+**The wait is right, as things then stand.** In the marked test the leader had logged `leaveJoint` too, and b's new store had acknowledged it. When b's old store takes part again, that entry is committed.
+The voters are then a, c and b's *new* store, which is gone, and c can't prove its disk. That is [D17](bug-d17-false-witnesses.md)'s deliberate wait.
+All that c can learn would be the same had a been cut off after that commit, had c and b's new store then committed a write, and had c come back on an old copy (reasoned). So no rule for c's recovery can end the wait safely.
+Only the leader could keep out of that state, by taking back the new store's acknowledgement, and Raft has no way to do that within a term.
+
+**A way out that needs nobody's word.** The operator's page keeps the new store as `data.new`. If that is put back, it answers for itself, and the partition heals
+(`TestPuttingTheNewStoreBackEndsTheWaitWithNoWordFromAnOperator`, on the shard's stage only). The page now says so.

@@ -10,9 +10,15 @@ import (
 
 // setAside gives the node a new store, and returns the way back to the one that it had.
 func (st *stage) setAside(name string) (putBack func()) {
-	old := st.actors[name]
+	putBack = st.wayBackTo(name)
 	st.kill(name)
 	st.format(name)
+	return putBack
+}
+
+// wayBackTo returns what starts the node on the store that it has now, whichever it has by then.
+func (st *stage) wayBackTo(name string) func() {
+	old := st.actors[name]
 	return func() {
 		st.kill(name)
 		boot := st.rand.Uint64()
@@ -84,4 +90,20 @@ func TestStoresThatWereSetAsideAsARefillEndedGoBackInTheOtherOrderToo(t *testing
 	}
 	st, putBackB, putBackC := setAsideAsARefillEnds(t)
 	st.putBackInTurn(putBackB, putBackC, "c")
+}
+
+// The new store has a vote by then, and the operator has kept it.
+func TestPuttingTheNewStoreBackEndsTheWaitWithNoWordFromAnOperator(t *testing.T) {
+	st, putBackB, putBackC := setAsideAsARefillEnds(t)
+	st.run(10 * time.Second)
+	for _, putBack := range []func(){putBackB, putBackC, st.wayBackTo("b")} {
+		if st.leader(1) != "" {
+			t.Fatal("the partition doesn't wait")
+		}
+		putBack()
+		st.answerFromControl(1)
+		st.run(time.Minute)
+	}
+	st.wantSettled(1, "a", "b", "c")
+	st.wantCount(1, 1)
 }
