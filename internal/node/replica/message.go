@@ -67,7 +67,7 @@ func (r *Replica) receiveRaft(now time.Duration, from uint64, m *wire.RaftMessag
 			r.adoptTerm(m.Term + 1) // the leader misremembers this log, and only a new term makes it forget
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		if r.lead.missedOffer(from, m) {
+		if missedOffer(r.lead, from, m) {
 			r.sendRaft(now, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), To: &from, Term: &m.Term})
 		}
 		r.lead.hear(now, from, m)
