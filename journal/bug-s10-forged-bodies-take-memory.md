@@ -53,6 +53,10 @@ With 4,096 files, honest newcomers at other addresses waited 9 s in the median b
 The last fix of S8 lengthened that wait, from 1.9 s at most to 8.2 in the tester's runs. It was kept, since without it honest newcomers are evicted.
 
 `TestOneAddressCannotKeepAnotherWaitingThoughFilesAreFew` shows it, and is marked as expected to fail.
+At first no fix could have passed it, since it waited for nine connections in eight slots. It now waits for the newcomer itself, and passes if half of its slots are kept from strangers.
+
+**Why it was left** (reasoned). To reach a newcomer in the kernel's queue, a router with no file to spare must close a connection that it hasn't read. It could close only those of an address that has most of the slots, and only so many a second,
+which should avoid both harms of that wrong guess. But a load balancer's honest rush looks just the same. Such a router now serves all of that rush late, and would then close part of it. That wasn't built or measured.
 
 ## What an attack on the fix found
 

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -198,6 +199,15 @@ func TestOneAddressCannotKeepAnotherWaitingThoughFilesAreFew(t *testing.T) {
 	floodBesideAnotherAddress(t, 8)
 }
 
+func (s *site) hasPlace(client netip.Addr) bool {
+	for c := range s.roster.all {
+		if c.client.Unmap() == client && c.awaitsFirstTurn() {
+			return true
+		}
+	}
+	return false
+}
+
 func floodBesideAnotherAddress(t *testing.T, connections int) {
 	var turns atomic.Pointer[lane.Lane]
 	var served, place atomic.Int32
@@ -216,7 +226,8 @@ func floodBesideAnotherAddress(t *testing.T, connections int) {
 	for range 4 * limits.Strangers {
 		io.WriteString(s.dial(), post("flood")) // it may have been closed
 	}
-	awaitQueue(limits.Strangers)
+	places := min(limits.Strangers, connections/2) // that the flood has at least
+	awaitQueue(places)
 	socket, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}).Dial("tcp", s.address)
 	if err != nil {
 		leave()
@@ -224,7 +235,13 @@ func floodBesideAnotherAddress(t *testing.T, connections int) {
 	}
 	defer socket.Close()
 	other := (&client{socket, t, bufio.NewReader(socket)}).send(post("other"))
-	awaitQueue(limits.Strangers + 1)
+	for began := time.Now(); !s.hasPlace(netip.MustParseAddr("127.0.0.2")); time.Sleep(time.Millisecond) {
+		if time.Since(began) > patience {
+			t.Error("it was given no place while the flood waited")
+			break
+		}
+	}
+	awaitQueue(places + 1)
 	leave()
 	if other.expect(200, "other"); int(place.Load()) > limits.Strangers {
 		t.Errorf("it waited for %d of another address's connections", place.Load()-1)
