@@ -134,6 +134,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D37](bug-d37-two-updates-at-once.md) | of two changes to a table at the same moment, one was acknowledged and lost | fixed |
 | [D38](bug-d38-one-checkpoint-for-two-tables.md) | a finished import that was run again overwrote later writes | fixed |
 | [D39](bug-d39-a-repeated-restore-without-its-backup.md) | a restore that had been made was rejected when repeated | fixed |
+| [D40](bug-d40-splits-put-off-expiry.md) | items that were older than time to live didn't expire while their partition kept splitting | fixed |
 | [time to live's status](bug-disabled-too-soon.md) | it was `DISABLED` while items could still be deleted | fixed |
 
 **Hangs, crashes, and majorities that don't serve**

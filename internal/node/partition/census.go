@@ -28,7 +28,11 @@ func startCensus(st *wire.PartitionState, delayMs uint64) {
 
 // estimateCounts turns the counts that a piece inherited into its share of them.
 func estimateCounts(piece *wire.PartitionState, parent keyspace.Range) {
+	unfinished := piece.Census
 	startCensus(piece, censusDelayMs+piece.Desc.Id%censusDelayMs)
+	if unfinished != nil && piece.Expiry != nil { // items may be waiting for it to expire, so split after split must not put it off
+		piece.Census.NotBeforeMs = unfinished.NotBeforeMs
+	}
 	// Whole numbers, because floating point may round differently on another replica's processor.
 	piece.Items = portion(piece.Items, piece.Desc.Range(), parent)
 	piece.Bytes = portion(piece.Bytes, piece.Desc.Range(), parent)

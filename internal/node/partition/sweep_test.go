@@ -129,3 +129,22 @@ func TestCountsBecomeExactAfterASplitWhileWritesGoOn(t *testing.T) {
 	expect(t, tb.wait(time.Minute), true)
 	expect(t, tb.miscount(), nil)
 }
+
+// Only a census finds the items that are older than the setting.
+func TestOldItemsExpireThoughTheirPartitionKeepsSplitting(t *testing.T) {
+	tb := newTable()
+	for i := range 20 {
+		tb.do(put(keyOf(i, 0), expiring(-time.Minute)))
+	}
+	tb.setTTL("ttl")
+	tb.do(remove(keyOf(20, 0))) // any command makes the partition heed the setting
+	for range 5 {
+		tb.split(1 << 63)
+		tb.wait(2 * time.Second)
+		tb.merge(1 << 63)
+		tb.wait(2 * time.Second)
+	}
+	expect(t, len(tb.all()), 0)
+	tb.wait(time.Minute)
+	expect(t, tb.miscount(), nil)
+}
