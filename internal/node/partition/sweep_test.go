@@ -137,8 +137,8 @@ func TestOldItemsExpireThoughTheirPartitionKeepsSplitting(t *testing.T) {
 		tb.do(put(keyOf(i, 0), expiring(-time.Minute)))
 	}
 	tb.setTTL("ttl")
-	tb.do(remove(keyOf(20, 0))) // any command makes the partition heed the setting
 	for range 5 {
+		tb.do(remove(keyOf(20, 0))) // a command brings the partition's clock up to date, and makes it heed the setting
 		tb.split(1 << 63)
 		tb.wait(2 * time.Second)
 		tb.merge(1 << 63)
