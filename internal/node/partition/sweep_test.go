@@ -137,11 +137,11 @@ func TestOldItemsExpireThoughTheirPartitionKeepsSplitting(t *testing.T) {
 		tb.do(put(keyOf(i, 0), expiring(-time.Minute)))
 	}
 	tb.setTTL("ttl")
+	tb.do(put(keyOf(20, 0), expiring(-time.Minute))) // a write makes the partition heed the setting, and begin its census
 	for range 5 {
-		tb.do(remove(keyOf(20, 0))) // a command brings the partition's clock up to date, and makes it heed the setting
 		tb.split(1 << 63)
 		tb.wait(2 * time.Second)
-		tb.merge(1 << 63)
+		tb.merge(0)
 		tb.wait(2 * time.Second)
 	}
 	expect(t, len(tb.all()), 0)
