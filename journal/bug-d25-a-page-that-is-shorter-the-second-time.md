@@ -8,7 +8,7 @@ Found by a tester.
 botocore dropped them all and forgot the rest of N, so the next page repeated items. Each page and each `LastEvaluatedKey` was right.
 
 **Fix.** botocore's paginators name themselves in `User-Agent`, and they go on to the next page unasked. So they get *fixed pages*: the items that one read would return if the table had one partition.
-That is a quarter of a second of the read budget or the ceiling, whichever is lower, from 16 KiB to 1 MiB. It depends on the data and the settings alone. ([Most are now 16 KiB](#a-budget-that-is-lowered).)
+That is a quarter of a second of the read budget or the ceiling, whichever is lower, from 16 KiB to 1 MiB. It depends on the data and the settings alone.
 
 - A `Query`'s page is one read, which is admitted or refused whole. So is a `Scan`'s, unless it reaches the end of a partition.
 - A `Scan` then reads on to the same item, whatever has split or merged. If a read is refused for want of tokens, the router sends it again, for up to 3 s.
@@ -65,23 +65,23 @@ The first four columns have boto3's usual ten attempts. Refusal alone never serv
 Four paginators beside 28 other `Scan`s got 12,500 new items and none twice in six runs of a minute, against 10,000 and 579 before. In one run of the six, some of them got no page, both before and now.
 Admission is unchanged: each read is paid for as it is made. Only reasoned: letting a page's later reads go first, or into debt, would take tokens that are kept for bystanders.
 
-## Three more fixes
+## Two more fixes, and one that was undone
 
 The figures are from real processes, with boto3 1.43.11 and tables of 600 items of 900 bytes unless it says otherwise. Each is one run.
 
 ### A budget that is lowered
 
 A fixed page's size followed the budget. With `MaxItems` of 100, lowering that from 2,000 to 20 between two calls gave 78 items twice, in a `Query` and in a `Scan`.
-A paginator that sets no page size now gets pages of 16 KiB, which any budget can serve, and neither walk gives an item twice. On a large budget a page has one item more. That is safe, since botocore drops at most all but one of a page's items.
+We gave a paginator that sets no page size pages of 16 KiB, which any budget can serve. Neither walk then gave an item twice, and whole scans were 4 to 8 times as slow.
 
-**Cost.** It is large. On an ample budget a whole `Scan` of 18 MB takes 1,115 calls where it took 36, and 3.4 s where it took 0.8. With items of 9 KB it takes 2.7 s where it took 0.3. On a slow network it is worse.
-Each page is rounded up to whole units, so those scans cost 24% and 15% more of the budget. A caller that looks only at a paginator's first page gets less, and the CLI's `--output text` applies its `--query` to more pages. Setting a page size brings the large pages back.
+**That was undone**, since a tester showed that it broke plain use on any budget. With 200 items of 900 bytes, boto3's resource layer raised a `TypeError` for `MaxItems`, because botocore can't make a token of a `Decimal` key, and needs none for a first page.
+And `aws dynamodb scan --query Count --output text` printed twelve counts. DynamoDB's clients meet both past 1 MB, and ours past a quarter of a second of the budget.
 
 ### An older CLI
 
 It doesn't name its paginator, but it pages unless it is told not to. So a CLI that lists no features now gets fixed pages for every call. With release 2.9.19, on a budget of 100 beside two other `Scan`s, three walks gave 0, 22 and 150 items twice before, and none now.
 
-**Cost.** With `--no-paginate` or `--limit` it gets a quarter of a second of the budget, where it got about a second. That is why its pages aren't cut to 16 KiB as well.
+**Cost.** With `--no-paginate` or `--limit` it gets a quarter of a second of the budget, where it got about a second.
 
 ### Items that were skipped
 
@@ -93,13 +93,13 @@ If there is no filter and `MaxItems` is a multiple of `PageSize`, botocore now n
 
 **Cost.** That key has an attribute that isn't the table's, and there is up to one more call for each page size. Any caller may send the attribute back, or leave it out.
 
-Then 156 walks were made with random calls, filters, page sizes and `MaxItems`, while the budget went between 2,000 and 60 and partitions were split. All were exact. Before these fixes 6 of 61 were not.
+Then 156 walks were made with random calls, filters, page sizes and `MaxItems`, while the budget went between 2,000 and 60 and partitions were split. All were exact, but that was with the pages of 16 KiB. Before, 6 of 61 were not.
 
 ## What is open
 
 1. **A `Scan`'s page has reached its bound on partitions, and between the two calls one of them splits, or the budget is lowered.** That takes a table with little in each partition: the page spans 256 of them, or at least 7 on a read budget of 5.
 2. **An older boto3 gets ordinary pages**, so it can repeat items, and skip them as above. Release 1.29.27 of botocore doesn't name its paginator. Nor does a client whose `User-Agent` has been replaced.
-3. **The read budget or the ceiling is lowered between two calls that have a page size, or come from an older CLI.** So too for any paginator, if the ceiling goes below 4.
+3. **The read budget or the ceiling is lowered between two calls.**
 
 ### What a complete fix would take
 
@@ -124,15 +124,14 @@ Without the promise that walk ends, with 27 items twice. Every paginator's `Scan
 **For the second, fixed pages for all of an older boto3's calls.** Its paginator's test then passed. But on a budget of 100 a plain `query` or `scan` of 300 items returned 112 of them, where it returns all.
 Many applications don't follow `LastEvaluatedKey` for so little, and would silently lose the rest. Larger fixed pages take several reads, and are the row of the first table in which nobody got a page.
 
-**For the third, 16 KiB with a page size too** would do (reasoned). But a caller that sets `PageSize` and `MaxItems` to 50, and takes the one page that DynamoDB would give, would get 18 items of 900 bytes, on any budget and every time.
-There would also be no way left to ask for large pages.
+**For the third, pages of 16 KiB**, as [above](#a-budget-that-is-lowered). And with those a caller that sets `PageSize` and `MaxItems` to 50, and takes the one page that DynamoDB would give, would get 18 items of 900 bytes, on any budget and every time.
 
 Charging nothing for a page's later reads would remove the bound on partitions. But one unit could then buy thousands of reads on the nodes that other tables share (reasoned).
 
 **Tests.** `TestBotosPaginatorGetsEachItemOnceThoughReadsAreRefused`, `TestOnlyBotosPaginatorsGetFixedPages`, and `TestBotosPaginatorGetsTheSamePagesWhateverThePartitions`, which pages of one read fail. The tester's 15 walks are now all exact.
 For refusals: `TestBotosPaginatorGetsEachItemOnceThoughOthersKeepTheBudget`, `TestAFixedPageThatRunsOutOfTimeIsRefusedAndThenServedWhole`, `TestOnlyARetryOfTheSameCallGoesOnWithARefusedPage`,
 `TestAFixedPageSpansNoMorePartitionsThanCanBeReadInTime`, `TestAFixedPageDoesNotPayForALargeItemThatItLeavesOut` and `TestARouterKeepsOnlySoMuchOfRefusedPagesAndOnlySoLong`.
-For the last three fixes: `TestBotosPaginatorGetsEachItemOnceThoughTheBudgetIsLowered`, `TestBotosPaginatorGetsItsPageSizeIfTheBudgetAllows`, `TestAnOlderCLIGetsEachItemOnce`,
+For the last changes: `TestBotosPaginatorGetsASmallResultInOnePageIfTheBudgetAllows`, `TestBotosPaginatorGetsItsPageSizeIfTheBudgetAllows`, `TestAnOlderCLIGetsEachItemOnce`,
 `TestAShortPageAndThoseAfterItAddUpToThePageSize` and `TestTheRestOfALimitBindsOnlyAPaginatorThatStillHasALimit`.
-Marked as failing: `TestBotosPaginatorGetsEachItemOnceThoughASparseTableSplits`, `TestBotosPaginatorWithAPageSizeGetsEachItemOnceThoughTheBudgetIsLowered`,
+Marked as failing: `TestBotosPaginatorGetsEachItemOnceThoughTheBudgetIsLowered`, `TestBotosPaginatorGetsEachItemOnceThoughASparseTableSplits`, `TestBotosPaginatorWithAPageSizeGetsEachItemOnceThoughTheBudgetIsLowered`,
 `TestAPaginatorThatDoesNotNameItselfGetsEachItemOnce` and `TestAPaginatorThatDoesNotNameItselfSkipsNothingAfterAShortPage`.

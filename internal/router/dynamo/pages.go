@@ -18,9 +18,6 @@ const (
 	pageBytes = 1 << 20
 	// pageJSON also ends one, since an item's JSON can be 45 times the size that DynamoDB counts.
 	pageJSON = 4 * pageBytes
-	// leastPageBytes is what one read may return on any budget. The item that passes it is left out
-	// on a small budget and not on a large one, which does no harm: a paginator that asks again has yet to give out the page's last item.
-	leastPageBytes = 16 << 10
 	// pageTime is how long it goes on. A shorter page is better than a late one.
 	pageTime = time.Second
 	// fixedPageTime is how long a fixed page goes on before it is refused. It leaves the last read some of itemTimeout.
@@ -38,7 +35,7 @@ var errPageLate = &refusal{reason: wire.Refusal_BUSY, detail: "The page could no
 // its own, is kept small by its leader, and stays within one partition.
 //
 // A caller that may ask again gets a fixed page: the items that one read would return if the table had one partition.
-// That depends on the data and at most on the settings, and not on load, nor on splits short of fixedPageSeconds and fixedPageReads.
+// That depends on the data and the settings, and not on load, nor on splits short of fixedPageSeconds and fixedPageReads.
 // If any of its reads fails it is refused, and never cut short, and the SDK's retry goes on with it.
 // Other callers may not follow LastEvaluatedKey, and get as much as there is time for.
 type pager struct {
@@ -78,11 +75,6 @@ func (c *call) readPage(kind wire.Request_Kind) error {
 	p.page, err = c.params.Page(kind)
 	if err := c.opened(err); err != nil {
 		return err
-	}
-	// The budget may be lowered before the page is asked for again. But a caller that has set a Limit may count on
-	// getting that many in one page, as from DynamoDB. And of a page without items a paginator drops nothing.
-	if sure && p.page.Limit == 0 && !p.page.CountOnly {
-		p.size = leastPageBytes
 	}
 	if p.cursor, err = p.page.Start(p.table.schema, p.table.seed); err != nil {
 		return c.misfit(&c.table, err)
