@@ -11,3 +11,9 @@ Found by a tester.
 **Cost.** One more field, and a decision in the catalog for each restore of a backup that isn't there.
 
 **Test.** `TestARepeatedRestoreGetsItsTableThoughTheBackupHasBeenDeleted`.
+
+## A late copy got a deletion rejected
+
+The same tester's proxy delivered a copy of a finished restore just as its backup was being deleted. The deletion got a `BackupInUseException`, which SDKs don't retry: once in 325 cycles, and in 15 of 30 when it was aimed.
+A restore holds its backup from before it knows that it is a repeat, and a hold was a final rejection. It is now a refusal, which the router tries again until the restore has started or come to nothing.
+`TestNoTableIsRestoredFromABackupThatWasDeletedAsTheRestoreBegan` checks that.

@@ -210,8 +210,8 @@ func (m *Manager) Delete(ctx context.Context, origin *wire.Origin, request *wire
 			if problem != nil {
 				return nil, problem
 			}
-			if m.isHeld(name) {
-				return nil, status.Error(codes.FailedPrecondition, "a table is about to be restored from this backup")
+			if m.isHeld(name) { // this decides nothing, since that restore may be a late copy, or be rejected
+				return nil, status.Error(codes.Unavailable, "a table may be about to be restored from this backup")
 			}
 			found.Status, found.Problem = wire.Backup_DELETED, ""
 			return found, c.Backups.Delete(origin.Call, request.By, found)

@@ -9,6 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"heatsink/internal/backup/archive"
 	"heatsink/internal/control/controller"
 	"heatsink/internal/rpc/wire"
@@ -56,5 +59,9 @@ func TestNoTableIsRestoredFromABackupThatWasDeletedAsTheRestoreBegan(t *testing.
 	_, restore := m.Restore(ctx, &wire.Origin{Id: []byte("restore"), Call: 2}, 0, &wire.RestoreRequest{Backup: backup.FullName(), Table: "copy"})
 	if (restore == nil) == (deletion == nil) {
 		t.Errorf("just one must succeed. The restore: %v. The deletion: %v", restore, deletion)
+	}
+	// Such a restore may turn out to be a late copy, which starts nothing.
+	if status.Code(deletion) != codes.Unavailable {
+		t.Errorf("the deletion got %v, want a refusal that is tried again", deletion)
 	}
 }
