@@ -59,7 +59,7 @@ Full disks then cut their logs as if it had everything, and no log is kept for i
 That is not done if the majority needs it. Nor is it for a backlog of under 4 MiB, which a disk with room keeps anyway, unless that is over 16 KiB and larger than the partition.
 
 **Cost.** The member needs a snapshot where the log would have done. If its own disk is nearly full it refuses that, and the partition has two current copies until it is given room, or is needed and the snapshot fits ([H8](bug-h8-full-disk-and-a-crash.md)).
-On slightly larger disks the same happens once the limit is passed. A new leader begins the minute again.
+On slightly larger disks the same happens once the limit is passed. A new leader begins the minute again. Backlogs under those limits can still fill a disk together, so leave 4 MiB for each replica, as the logs need at any time.
 
 **Tests.** `TestFullDisksCutWhatTheyKeepForANodeThatStaysDown`, `TestWhenTheLogOfANodeThatTakesNothingIsCut`, `TestANodeThatFullDisksLeftBehindCatchesUpByOneSnapshot`, `TestALogThatWasCutForRoomDoesNotFillTheDisksAgain`
 and, on real disks, `TestWritesResumeThoughTheLogsForADeadNodeHadFilledTheDisks`.
@@ -70,8 +70,11 @@ and, on real disks, `TestWritesResumeThoughTheLogsForADeadNodeHadFilledTheDisks`
 
 **Cause.** A full follower is spared every entry while the others are a majority, whatever the entry does.
 
-**Fix.** Once a minute the leader weighs such a follower's backlog, and sends it if it is under 4 MiB and frees room: if the partition has shrunk by more than its size, or has forgotten IDs and not grown.
+**Fix.** Once such a follower has had nothing for a minute, the leader sends its backlog if that is under 4 MiB and frees room: if the partition has shrunk by more than its size, or has forgotten IDs and not grown.
 A disk that is too full for deletes is sent nothing, as before.
+
+At first a backlog's size was estimated from the log's mean entry. On real disks 400 deletes that followed large writes then passed for megabytes, and the disk stayed full in two runs of three. The reverse would have let a large backlog in.
+The leader now reads it, 256 KiB in a turn and 4 MiB at most (`TestABacklogIsJudgedByItsOwnSize`).
 
 **Cost.** Each such backlog takes some of the reserve until it has been applied and cut, and the records in it stay until they are forgotten in turn.
 The leader judges by the partition's size and its fence, so a split passes for deletes, and a change of time to live for forgetting. Each can let in one backlog that frees nothing (reasoned).

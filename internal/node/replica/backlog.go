@@ -6,8 +6,12 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// backlogPatience is time enough for a restart, or for a disk that is full only in passing.
-const backlogPatience = time.Minute
+const (
+	// backlogPatience is time enough for a restart, or for a disk that is full only in passing.
+	backlogPatience = time.Minute
+	// weighBytes of a backlog are read in one turn, since many partitions may have one at once.
+	weighBytes = 256 << 10
+)
 
 // A backlog is the applied entries that a follower lacks. One that stays untaken can keep disks full in two ways.
 // The others' logs hold it for a follower that is away, and their disks refuse writes for its sake.
@@ -20,6 +24,9 @@ type backlog struct {
 	// The partition's size and fence where the backlog begins. If this leader never saw the follower in step, they are later ones.
 	bytes int64
 	fence uint64
+
+	// The entries after one index and up to another have been found to take so many bytes.
+	weighedFrom, weighedTo, weight uint64
 }
 
 func (b *backlog) beginAt(st *wire.PartitionState) { b.bytes, b.fence = st.Bytes, st.Fence }
@@ -37,12 +44,10 @@ func (fs *followers) reviewBacklogs(now time.Duration) {
 			b.stuckSince = now
 		case now < b.stuckSince+backlogPatience:
 		case !fs.haveRoom(wire.Fullness_FULL):
-			b.stuckSince, b.leftBehind = now, b.leftBehind || fs.worthCutting(f)
-		case f.fullness == wire.Fullness_FULL:
-			if b.stuckSince = now; fs.wouldFree(f) {
-				b.freeingTo = fs.state.Applied
-				b.beginAt(fs.state)
-			}
+			b.leftBehind = b.leftBehind || fs.worthCutting(f)
+		case f.fullness == wire.Fullness_FULL && fs.wouldFree(f):
+			b.stuckSince, b.freeingTo = now, fs.state.Applied
+			b.beginAt(fs.state)
 		}
 	}
 }
@@ -50,23 +55,40 @@ func (fs *followers) reviewBacklogs(now time.Duration) {
 // worthCutting reports whether to make the follower need a snapshot, which its own disk may have no room for.
 // That is not done to one that the majority needs, nor for a backlog that is small, unless the snapshot is smaller.
 func (fs *followers) worthCutting(f *follower) bool {
-	return fs.quorum(fs.inStep) && fs.backlogBytes(f) >= min(cutBytes, uint64(max(fs.state.Bytes, shedBytes)))
+	if !fs.quorum(fs.inStep) {
+		return false
+	}
+	bytes, _ := fs.weigh(f)
+	return bytes >= min(cutBytes, uint64(max(fs.state.Bytes, shedBytes)))
 }
 
 // wouldFree reports whether a backlog is worth the reserve of the follower's disk: it is small, and it either deletes
 // more than it takes, or forgets request IDs and adds no items. Forgetting raises the fence, and little else does.
 func (fs *followers) wouldFree(f *follower) bool {
 	shrunk, forgot := f.backlog.bytes-fs.state.Bytes, f.backlog.fence != fs.state.Fence
-	if shrunk < 0 || shrunk == 0 && !forgot {
+	if shrunk < 0 || shrunk == 0 && !forgot || f.holds() < fs.log.record.Truncated {
 		return false
 	}
-	bytes := fs.backlogBytes(f)
-	return bytes < cutBytes && (forgot || uint64(shrunk) > bytes)
+	bytes, whole := fs.weigh(f)
+	return whole && bytes < cutBytes && (forgot || uint64(shrunk) > bytes)
 }
 
-// backlogBytes goes by the follower's commit index too, since a new leader never learns the match of one that it spares.
-func (fs *followers) backlogBytes(f *follower) uint64 {
-	return fs.log.bytesAfter(max(f.match, f.commit))
+// holds returns how far the follower's log is known to reach. A new leader never learns the match of one that it spares.
+func (f *follower) holds() uint64 { return max(f.match, f.commit) }
+
+// weigh reads a little more of the follower's backlog, up to cutBytes in all, and returns its size so far.
+// The log's own estimate is by its mean entry, and so far out for deletes that follow large writes, or the reverse.
+func (fs *followers) weigh(f *follower) (bytes uint64, whole bool) {
+	b := &f.backlog
+	if from := max(f.holds(), fs.log.record.Truncated); from != b.weighedFrom {
+		b.weighedFrom, b.weighedTo, b.weight = from, from, 0
+	}
+	if b.weight < cutBytes && b.weighedTo < fs.state.Applied {
+		run := entryRun{next: b.weighedTo + 1, maxBytes: weighBytes}
+		scanLog(fs.host.Reader(), fs.log.span(run.next, fs.state.Applied+1), false, run.take)
+		b.weighedTo, b.weight = run.next-1, b.weight+run.bytes
+	}
+	return b.weight, b.weighedTo >= fs.state.Applied
 }
 
 // sendsNothing reports whether the follower's disk is full, and neither it nor the group would gain by more entries.

@@ -177,18 +177,6 @@ func (l *raftLog) bytesPerEntry() uint64 { return l.bytes/max(l.last.index-l.rec
 // entriesIn returns about how many entries make up so many bytes.
 func (l *raftLog) entriesIn(bytes uint64) uint64 { return bytes / l.bytesPerEntry() }
 
-// bytesAfter estimates the size of the entries after an index. Those of an earlier run are judged by the first few.
-func (l *raftLog) bytesAfter(index uint64) uint64 {
-	index = max(index, l.record.Truncated)
-	perEntry := l.bytesPerEntry()
-	if index < min(l.inherited, l.last.index) {
-		sample := entryRun{next: index + 1, maxBytes: catchUpBytes}
-		scanLog(l.disk.Reader(), l.span(index+1, l.last.index+1), false, sample.take)
-		perEntry = max(perEntry, sample.bytes/uint64(max(len(sample.entries), 1)))
-	}
-	return (l.last.index - min(index, l.last.index)) * perEntry
-}
-
 // trim cuts the log if that is worthwhile. It keeps the entries after wanted.
 // The cut goes into the batch after what was applied, so no crash can keep the one without the other.
 func (l *raftLog) trim(applied, wanted uint64) {

@@ -378,6 +378,42 @@ func TestADiskThatAloneIsFullIsSentOnlyABacklogThatFreesIt(t *testing.T) {
 	}
 }
 
+// The log's mean entry says little about those that a follower lacks.
+func TestABacklogIsJudgedByItsOwnSize(t *testing.T) {
+	many := func(st *stage, n int, req func() *wire.Request) {
+		for range n {
+			st.do(req())
+			st.run(time.Second)
+		}
+	}
+	large := func(st *stage) { many(st, 50, func() *wire.Request { return st.putOf(1, 100) }) }
+	small := func(st *stage) { many(st, 800, func() *wire.Request { return st.deleteOf(2) }) }
+	start := func(before func(*stage)) *stage {
+		st := newStage(t, "a", "b", "c")
+		st.do(st.putOf(1, 100))
+		before(st)
+		return st
+	}
+	caughtUp := func(st *stage) bool {
+		return st.holder("c", 1).replica.State().Applied == st.holder("a", 1).replica.State().Applied
+	}
+
+	st := start(large)
+	st.tell(Conditions{Disk: wire.Fullness_FULL}, "c")
+	many(st, 300, func() *wire.Request { return st.deleteOf(2) })
+	st.do(st.deleteOf(1))
+	if st.run(2 * time.Minute); !caughtUp(st) {
+		t.Error("deletes that followed large writes were not sent to a full disk")
+	}
+
+	st = start(small)
+	st.tell(Conditions{Disk: wire.Fullness_FULL}, "c")
+	large(st)
+	if st.run(time.Hour); caughtUp(st) {
+		t.Error("5 MB that followed small writes were sent to a full disk")
+	}
+}
+
 // The entry that would free it is behind others that would take its reserve.
 func TestADiskThatAloneIsFullForgetsRequestIDsThoughItsPartitionHasGrown(t *testing.T) {
 	if knownbug.Fails(t, "H31") {
