@@ -72,6 +72,10 @@ Its two hundred coolest hot keys send 0.35 to 1 a second. At its second visit, s
 - Asking also that a key has had no more requests lately than a cold one did no better with 500 keys, and refused more players who return.
 - Taking a request as innocent if its key has come back quickly only once. In 6 seeds, refusals beside players who return and retry fell from 65 to 7. But with 500 keys they rose from 159 to 586, and at the ceiling from 126 to 271.
 - Letting such requests wait with the innocent, without counting them. That left 7 again, and 168 in the tournament for 229. But with 500 keys 325 were refused, and twice as many requests waited long, of bystanders and of hot keys. It is the most promising.
+- Letting them wait only while the innocent line is short, or letting wait all who ask for under half of what is usual. In 12 seeds the tournament's 533 refusals became 505 and 498, and the 246 with 500 keys became 257 and 366.
+- Never letting the innocent line stand for its age, but only for its growth. A trace had shown it standing after 3 s when it had nearly drained, and nobody in it had waited 0.2 s.
+  In 24 seeds, refusals fell from 562 to 328 with 500 keys, and from 2,858 to 2,246 with 700, where waits of over a second rose from 633 to 896. Players who return gained nothing.
+  Admission's tests passed. It was left out because it mends no case wholly, and was not run on the simulation's seeds or on real processes.
 
 **What is left.** A player who comes twice in a second has sent just what a hot key has at its second visit, and is refused with the suspects.
 And one visit's evidence drains in a second, so a key that comes once a second is often innocent. Five hundred such keys keep the innocent line from draining for 3 s, and it stands.

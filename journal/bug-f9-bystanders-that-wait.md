@@ -155,6 +155,34 @@ They wait until a second after the first of them came, and from then on are refu
 **Tests.** `TestAWriteWaitsForAFollowerWithRoomThatIsAboutToCatchUp`. Its limits are held by `TestWritesWaitOnlyOnceForASnapshotThatTakesLong`, `TestAHotKeysWriteDoesNotWaitForRoom`
 and `TestAWriteStopsWaitingForRoomThatIsNoLongerComing`. It was not run on real processes.
 
+## A player who returns as a surge crams its partition
+
+This is the first row of the table of causes, and it is still open.
+
+**How it showed.** In [a comparison of two commits](what-the-fixes-cost.md#the-last-set), bystanders' longest wait under `crammed` was 0.5 to 0.8 s in three runs of the older, and 0.5 to 1.5 s in three of the newer.
+
+**Wrong guess.** We took that for a cost of [F17's fix](bug-f17-a-router-that-keeps-stalling.md#bystanders-were-refused-with-no-stall). But that fix acts only on an innocent request that finds no room while a line stands.
+In this opening the long waits come in the first 2 s, and lines stand later, when there is room for the innocent.
+
+- In 48 simulated seeds, each had the same longest wait, to the millisecond, with that fix and without it. It was over a second in four, and 1.52 s at most. The same held for 240 seeds in which players return more or less often.
+- In five runs on real processes, we logged each request that found no room while its line stood. None of the 767 was innocent.
+- We ran both commits with 16 more seeds, on three nodes and four cores of a busy machine. No bystander was refused. The longest waits were 61 to 976 ms at `a34bdfb`, with a median of 357, and 85 to 1,458 ms at `6ef4a47`, with a median of 495.
+  The newer was the slower with 9 of the 16 seeds. That is within chance, though so few runs can't rule out a small difference.
+
+**Cause.** We traced three of those four simulated waits. For the first 2 s the surge's keys are only suspects. About 400 of their requests wait, and hold the ceiling's level near 0.1.
+A player who comes again within a second is a suspect too, with a watermark above that level. Its request is let off once its key has been quiet for 0.7 s, but each further visit starts that time again.
+The longest wait was that of a player who came four times in 1.2 s. The surge's coolest keys send 2.4 a second, so that is just what they had sent. A steady key that runs above its baseline for a moment waits in the same way.
+
+**What was tried.** Letting a suspect off after 0.8 s, even if its key has come again, only trades waits for refusals. These are sums of the 48 seeds:
+
+| who is let off | bystanders' requests that waited over a second | refused |
+|---|--:|--:|
+| nobody, as now | 4 | 0 |
+| suspects that aren't yet busy | 1 | 1 |
+| all suspects | 7 | 55 |
+
+**Test.** `TestNoReturningPlayerWaitsASecondAsASurgeCramsItsPartition` is marked as expected to fail. If players come two thirds more often than there, waits reach 2.2 s, and 3 requests were refused in 40 seeds.
+
 ## The rate at the end
 
 At `6ea5554`, 94 of 20,466 simulated runs with new seeds failed. In 81 a bystander waited over 1.5 s, and 78 of those were among the 900 runs that have a backlog. In 3 a bystander was refused. Three more were H14's.

@@ -134,7 +134,7 @@ The machine's CPUs waited for its host's for 82, 128 and 10 s in the old runs, a
 `f0dee7f`, which has the last fixes to the store, was compared with `a34bdfb` in the same way, with seeds 141, 142 and 143. Each cell has the three seeds in order.
 
 - **No bystander or other key that wasn't hot was refused in 27 openings of each**, no answer was wrong, and no table passed 104% of its budget. Hot keys got 95 to 102% of their room, within two points of before.
-- **Under `crammed` a bystander's longest wait doubled, and passed a second in two runs.** That wasn't traced. The likeliest cause is [F17's fix](bug-f17-a-router-that-keeps-stalling.md), which lets wait those who used to be refused.
+- **Under `crammed` a bystander's longest wait doubled, and passed a second in two runs.** We suspected F17's fix, but that takes no part in this opening. The wait is [an older bug's](bug-f9-bystanders-that-wait.md#a-player-who-returns-as-a-surge-crams-its-partition), and varies tenfold between runs of either commit.
 - The peak was 111,482, 108,720 and 113,946 a second, within the old runs' range of 102,674 to 121,035. A request took 118 µs of CPU, against 113 to 125.
 
 | opening | bystanders' longest wait, ms: old | new | hot keys', old | new |
