@@ -49,6 +49,7 @@ type sender struct {
 
 	mu        sync.Mutex
 	conns     map[string]*grpc.ClientConn
+	boots     map[string]uint64 // by address, as last reported
 	lanes     map[laneID]*lane
 	piggyback map[string]map[uint64]*wire.AdminOp // by address and table: the newest directory
 	running   sync.WaitGroup
@@ -57,7 +58,8 @@ type sender struct {
 func newSender(ctx context.Context, config *tls.Config, answer func([]controller.Command, []*wire.AdminResult)) *sender {
 	return &sender{
 		ctx: ctx, tls: config, answer: answer,
-		conns: map[string]*grpc.ClientConn{}, lanes: map[laneID]*lane{}, piggyback: map[string]map[uint64]*wire.AdminOp{},
+		conns: map[string]*grpc.ClientConn{}, boots: map[string]uint64{},
+		lanes: map[laneID]*lane{}, piggyback: map[string]map[uint64]*wire.AdminOp{},
 	}
 }
 
@@ -149,6 +151,19 @@ func (s *sender) conn(address string) (conn *grpc.ClientConn, err error) {
 	return conn, err
 }
 
+// heard takes the identity in a node's report. The connection to its last run may lead to an IP address
+// that its name no longer has, and where nothing says so. Only a keepalive would end that, much later.
+func (s *sender) heard(node *wire.Identity) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	last, known := s.boots[node.Address]
+	s.boots[node.Address] = node.Boot
+	if conn := s.conns[node.Address]; conn != nil && known && last != node.Boot {
+		delete(s.conns, node.Address)
+		go conn.Close() // which can wait for its peer
+	}
+}
+
 func (s *sender) backupAgent(address string) (wire.BackupAgentClient, error) {
 	conn, err := s.conn(address)
 	return wire.NewBackupAgentClient(conn), err
@@ -157,6 +172,8 @@ func (s *sender) backupAgent(address string) (wire.BackupAgentClient, error) {
 // close must follow the end of the context.
 func (s *sender) close() {
 	s.running.Wait()
+	s.mu.Lock() // a last report may still be heard
+	defer s.mu.Unlock()
 	for _, conn := range s.conns {
 		conn.Close()
 	}

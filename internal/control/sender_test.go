@@ -1,6 +1,7 @@
 package control
 
 import (
+	"crypto/tls"
 	"testing"
 
 	"heatsink/internal/control/controller"
@@ -18,5 +19,22 @@ func TestANodeCollectsOnlyTheNewestDirectoryAndOnlyOnce(t *testing.T) {
 	}
 	if left := len(c.collect("a")) + len(c.collect("b")); left > 0 {
 		t.Errorf("%d more were collected", left)
+	}
+}
+
+func TestANodeIsDialledAnewOnlyOnceItHasRestarted(t *testing.T) {
+	c := newSender(t.Context(), new(tls.Config), nil)
+	defer c.close()
+	node := &wire.Identity{Address: "node-0:1", Boot: 1}
+	first, err := c.conn(node.Address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, boot := range []uint64{1, 1, 2} {
+		node.Boot = boot
+		c.heard(node)
+		if conn, _ := c.conn(node.Address); (conn == first) != (boot == 1) {
+			t.Errorf("in run %d, the first connection is in use: %v", boot, conn == first)
+		}
 	}
 }

@@ -161,6 +161,7 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 	if report.GetNode().GetAddress() == "" {
 		return nil, status.Error(codes.InvalidArgument, "a report must name its node")
 	}
+	l.sender.heard(report.Node)
 	ack, voters := &wire.NodeReportAck{Ops: l.sender.collect(report.Node.Address)}, 0
 	l.with(func(st *controller.Controller, now time.Duration) {
 		ack.WantFull, ack.LostStores = st.Report(now, report), l.lost
