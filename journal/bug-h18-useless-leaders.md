@@ -112,6 +112,7 @@ After 300 ms the leader called the handover off, passed that follower over for 2
 
 **The other cause that the simulation showed** is [F9](bug-f9-bystanders-that-wait.md)'s stop on crowded machines, and is not fixed. If syncs take up to 80 ms, a candidate often polls again before its votes have come back.
 The election then takes several terms, and the old leader may win it and have to hand over again. Requests waited 2 to 4 s in about three such cuts in ten. With syncs of up to 20 ms, and turns up to 30 ms apart, none did.
+So the fix hardly shows in the sum: of about 1,500 cuts, 75 had a wait of over 2 s before it, and 72 after. With quick disks and turns up to 80 ms apart, the longest fell from 4.0 s to 2.7.
 
 ## What is left
 
