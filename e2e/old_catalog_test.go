@@ -16,6 +16,7 @@ import (
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 	. "heatsink/internal/lab/e2etest"
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/lab/workload"
 )
@@ -174,6 +175,16 @@ func TestTimeToLiveIsNotCalledDisabledWhileNoNodeReachesControl(t *testing.T) {
 	c.Machines.Heal()
 	c.awaitDisabled()
 	c.wantKept("kept")
+}
+
+func TestNothingExpiresByLostSettingsThoughNoNodeReachesControl(t *testing.T) {
+	if knownbug.FailsSlowly(t, "D23") {
+		return
+	}
+	c := startLostTTL(t, 3)
+	c.Machines.Separate(c.Machines.Members(cluster.Node), c.Machines.Members(cluster.Control))
+	c.goBack()
+	c.wantNoExpiry("kept")
 }
 
 func TestTimeToLiveIsNotCalledDisabledUntilAMovedPartitionHasBeenFound(t *testing.T) {

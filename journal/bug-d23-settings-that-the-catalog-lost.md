@@ -62,4 +62,4 @@ They go back by putting a copy of control's folder in its place. Of the parts: `
 A partition whose former nodes are gone still shows as leaderless, and keeps its other lost settings, such as its budgets (`TestAnOldCatalogFindsAPartitionWhoseFormerNodesAreGone`, expected to fail).
 Only an operator can tell the report from a thief's, by `heatsink rebuild-map`. The documented steps and control's warning say so. A partition whose leader can't reach control keeps its lost budgets too, for as long as that lasts.
 
-A lost time to live goes on deleting the items that are due by it until one of the partition's nodes has reached control. No fix is possible while expiry is to go on with control down, since the nodes see the same in both cases.
+A lost time to live goes on deleting the items that are due by it until one of the partition's nodes has reached control. No fix is possible while expiry is to go on with control down, since the nodes see the same in both cases (`TestNothingExpiresByLostSettingsThoughNoNodeReachesControl`, expected to fail).

@@ -81,7 +81,7 @@ And `aws dynamodb scan --query Count --output text` printed twelve counts. Dynam
 
 It doesn't name its paginator, but it pages unless it is told not to. So a CLI that lists no features now gets fixed pages for every call. With release 2.9.19, on a budget of 100 beside two other `Scan`s, three walks gave 0, 22 and 150 items twice before, and none now.
 
-**Cost.** With `--no-paginate` or `--limit` it gets a quarter of a second of the budget, where it got about a second.
+**Cost.** With `--no-paginate` or `--limit` it gets a quarter of a second of the budget, where it got about a second: 112 of 200 items of 900 bytes on a budget of 100, with a key to go on from. `--output text` then prints a `--query` once for each page.
 
 ### Items that were skipped
 
@@ -100,6 +100,8 @@ Then 156 walks were made with random calls, filters, page sizes and `MaxItems`, 
 1. **A `Scan`'s page has reached its bound on partitions, and between the two calls one of them splits, or the budget is lowered.** That takes a table with little in each partition: the page spans 256 of them, or at least 7 on a read budget of 5.
 2. **An older boto3 gets ordinary pages**, so it can repeat items, and skip them as above. Release 1.29.27 of botocore doesn't name its paginator. Nor does a client whose `User-Agent` has been replaced.
 3. **The read budget or the ceiling is lowered between two calls.**
+4. **A new paginator starts from a key that has `heatsink:rest`, and `MaxItems` cuts one of its pages.** Its count starts at nothing, while the router finishes the old paginator's. A tester's worker, stopped after a short page and resumed on a larger budget, skipped 18 of 300 items.
+   `heatsink:rest` brought this case. We kept it, since without it that worker skipped 14 to 56 items when it was never stopped. A router can't tell the new paginator from the old (`TestAPaginatorThatGoesOnFromAnothersShortPageSkipsNothing`, expected to fail).
 
 ### What a complete fix would take
 

@@ -10,4 +10,4 @@ Found by a tester.
 
 **Cost.** Calls that control has already made to the new run, before its first report, fail once and are repeated.
 
-**Test.** `TestANodeIsDialledAnewOnlyOnceItHasRestarted`, which checks the rule and not the network.
+**Test.** `TestANodeIsDialledAnewOnlyOnceItHasRestarted`, which checks the rule and not the network. The tester's script took 0.3 s for each of three nodes with the fix, and 1, 24 and 23 s without.

@@ -312,8 +312,12 @@ func TestBotosPaginatorGetsItsPageSizeIfTheBudgetAllows(t *testing.T) {
 
 // readByLastKeys reads as a caller that sets MaxItems and PageSize alike, and goes on from each chunk's last LastEvaluatedKey.
 // If a page goes past MaxItems, botocore drops the end of it and leaves that key as it is.
-func (d *door) readByLastKeys(agent, call, params string, pageSize int) (names []string) {
-	for start, room := json.RawMessage("null"), pageSize; start != nil; {
+func (d *door) readByLastKeys(agent, call, params string, pageSize int) []string {
+	return d.readByLastKeysFrom(json.RawMessage("null"), agent, call, params, pageSize)
+}
+
+func (d *door) readByLastKeysFrom(start json.RawMessage, agent, call, params string, pageSize int) (names []string) {
+	for room := pageSize; start != nil; {
 		var page pageAnswer
 		d.callWithRetries(agent, call, fmt.Sprintf(`{'TableName':'bags','Limit':%d,'ExclusiveStartKey':%s%s}`, pageSize, start, params)).decode(&page)
 		for _, it := range page.Items[:min(room, len(page.Items))] {
@@ -398,4 +402,18 @@ func TestAPaginatorThatDoesNotNameItselfSkipsNothingAfterAShortPage(t *testing.T
 	want := d.fill(1, 60, 3000)
 	d.with(func() { d.pageUnits, d.intercept = 4, refuseEveryOther(1) })
 	wantEachOnce(t, d.readByLastKeys("Boto3/1.26.27 Python/3.11.2 Botocore/1.29.27", "Query", ofKeyP0, 13), want)
+}
+
+// The new paginator counts from nothing, but the key still tells what the old one had left.
+func TestAPaginatorThatGoesOnFromAnothersShortPageSkipsNothing(t *testing.T) {
+	if knownbug.Fails(t, "D25") {
+		return
+	}
+	d := openDoor(t)
+	want := d.fill(1, 60, 3000)
+	d.with(func() { d.pageUnits = 4 })
+	var first pageAnswer
+	d.call("Query", `{'TableName':'bags','Limit':13`+ofKeyP0+`}`, "User-Agent", botoPaginator).decode(&first)
+	d.with(func() { d.pageUnits = 64 })
+	wantEachOnce(t, d.readByLastKeysFrom(first.LastEvaluatedKey, botoPaginator, "Query", ofKeyP0, 13), want[len(first.Items):])
 }
