@@ -57,6 +57,8 @@ After an election, `DescribeTimeToLive` waits about a second. If a partition has
 **Tests.** On real processes: `TestNothingExpiresByLostSettingsThoughOnlyAFollowerReachesControl`, `TestNothingExpiresByLostSettingsThoughTheFormerNodesAreGoneAndTheLeaderIsCutOff`, `TestTimeToLiveIsNotCalledDisabledWhileNoNodeReachesControl` and `TestTimeToLiveIsNotCalledDisabledUntilAMovedPartitionHasBeenFound`.
 They go back by putting a copy of control's folder in its place. Of the parts: `TestALeaderThatIsCutFromControlExpiresNothingByDisownedSettings`, `TestALeaderThatMissedAVerdictGetsItAgainAndKeepsIt` and `TestControlIsSureOfTimeToLiveOnceEveryLeaderHasBeenHeard`.
 
+A tester then tried to turn the lost time to live off, and was told that it was already disabled, while it went on deleting. That rejection describes it too, and is now refused in the same way (`TestTimeToLiveIsNotCalledDisabledWhileNoNodeReachesControl`).
+
 ## What is open
 
 A partition whose former nodes are gone still shows as leaderless, and keeps its other lost settings, such as its budgets (`TestAnOldCatalogFindsAPartitionWhoseFormerNodesAreGone`, expected to fail).
