@@ -174,6 +174,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [H32](bug-h32-the-way-back-during-a-refill.md) | the way back from two stores that were set aside left a partition waiting for an operator | **partly open** |
 | [H33](bug-h33-a-node-at-a-new-ip-address.md) | control couldn't command a node for up to 30 s after it came back at another IP address | fixed |
 | [a rebuilt map](bug-a-rebuilt-map-and-no-control.md) | a router that has dropped a map refuses its table if control then goes down | deliberate |
+| [H34](bug-h34-a-late-copy-made-a-router-forget.md) | a late copy of a call made a router forget a live table, which it couldn't serve with control down | fixed |
 | [H28](bug-h28-an-item-that-is-being-written.md) | time to live skipped an item that was being written | fixed |
 | [a batch's retry](bug-retry-of-a-batch-with-too-large-an-item.md) | it got a 500 for ever if an item was too large for the budget | fixed |
 
@@ -191,6 +192,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [S8](bug-s8-handshakes-and-forged-bodies.md) | nothing bounded the CPU of strangers' TLS handshakes, or of bodies sent under a known key's ID | fixed |
 | [S9](bug-s9-summing-a-keys-tables.md) | each change by a limited key summed all its tables, while every other key's calls waited | fixed |
 | [S10](bug-s10-forged-bodies-take-memory.md) | strangers' forged bodies take several times the router's memory for bodies | **partly open** |
+| [S11](bug-s11-a-revoked-key-made-another.md) | a revoked key could make itself a successor, and delete tables | fixed |
 
 **Bystanders, budgets and overload**
 

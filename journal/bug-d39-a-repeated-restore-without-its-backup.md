@@ -17,3 +17,8 @@ Found by a tester.
 The same tester's proxy delivered a copy of a finished restore just as its backup was being deleted. The deletion got a `BackupInUseException`, which SDKs don't retry: once in 325 cycles, and in 15 of 30 when it was aimed.
 A restore holds its backup from before it knows that it is a repeat, and a hold was a final rejection. It is now a refusal, which the router tries again until the restore has started or come to nothing.
 `TestNoTableIsRestoredFromABackupThatWasDeletedAsTheRestoreBegan` checks that.
+
+## So did a restore that had been given up
+
+Another tester deleted a table that was being restored, waited until it was gone, and deleted the backup. That was rejected for up to 2 s, since the restore's job had yet to notice.
+Only a restore whose table still stands now counts (`TestABackupCanBeDeletedAsSoonAsItsRestoreHasBeenGivenUp`).

@@ -280,3 +280,37 @@ func TestARetryThatIsSignedAfterABusyTablesRestoreDoesNotApplyAgain(t *testing.T
 		t.Errorf("%d ADDs of 1 have left %s", writes+1, gold)
 	}
 }
+
+func TestARouterServesATableWithControlDownThoughCopiesOfOldChangesHaveCome(t *testing.T) {
+	t.Parallel()
+	c, router, operator := lateCopyCluster(t)
+	ctx := Patiently(t)
+	const create = `{"TableName":"scores","KeySchema":[{"AttributeName":"pk","KeyType":"HASH"}],` +
+		`"AttributeDefinitions":[{"AttributeName":"pk","AttributeType":"S"}],"BillingMode":"PAY_PER_REQUEST"}`
+	send := func(call, id, body string) error {
+		if status, answer := lateCopySend(t, router, lateCopyText(c, router, client.Dynamo+call, id, body))(); status != http.StatusOK {
+			return fmt.Errorf("%s: %d %s", call, status, answer)
+		}
+		return nil
+	}
+	get := func() error { return send("GetItem", "get", `{"TableName":"scores","Key":{"pk":{"S":"ann"}}}`) }
+	for _, life := range []string{"second", "third"} {
+		Check(t, workload.Until(ctx, func() error { return send("DeleteTable", life, `{"TableName":"scores"}`) }))
+		Check(t, workload.Until(ctx, func() error {
+			if status, err := operator.TableStatus(ctx, Table); !client.IsType(err, "ResourceNotFoundException") {
+				return fmt.Errorf("the table is %s (%v)", status, err)
+			}
+			return nil
+		}))
+		Check(t, workload.Until(ctx, func() error { return send("CreateTable", life, create) }))
+		Check(t, workload.Until(ctx, get))
+	}
+	for _, life := range []string{"second", "third"} {
+		Check(t, workload.Until(ctx, func() error { return send("DeleteTable", life, `{"TableName":"scores"}`) }))
+		Check(t, workload.Until(ctx, func() error { return send("CreateTable", life, create) }))
+	}
+	for _, control := range c.Members(cluster.Control) {
+		control.Kill()
+	}
+	Check(t, workload.Until(ctx, get))
+}

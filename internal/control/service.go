@@ -409,6 +409,9 @@ func (s *service) RebuildMap(ctx context.Context, table *wire.TableName) (*wire.
 		return nil, err
 	}
 	rebuild, err := decide(ctx, l, func(st *controller.Controller, now time.Duration) (*controller.MapRebuild, error) {
+		if err := st.Keys.Admit(client.OriginOf(ctx)); err != nil {
+			return nil, err
+		}
 		return st.BeginMapRebuild(now, table.Name)
 	})
 	if err != nil {

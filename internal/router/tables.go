@@ -179,10 +179,12 @@ func gone(was, is *wire.Table, err error) bool {
 }
 
 // Forget implements dynamo.Backend.
-func (ts *tables) Forget(name string) {
+func (ts *tables) Forget(name string, id uint64) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	delete(ts.known, name)
+	if t := ts.known[name]; t != nil && t.meta.Id == id {
+		delete(ts.known, name)
+	}
 }
 
 // deleted takes control's announcement.

@@ -98,6 +98,16 @@ func (b *Backups) find(backup string, stages ...wire.BackupJob_Stage) *wire.Back
 	return nil
 }
 
+// isBeingRestored leaves out a restore whose table has been deleted, though its job has yet to notice.
+func (b *Backups) isBeingRestored(backup string) bool {
+	for _, job := range b.jobs {
+		if t := b.tables.byID[job.Id]; job.Backup.Id == backup && job.Stage == wire.BackupJob_RESTORING && t != nil && t.Table.Status != wire.Table_DELETING {
+			return true
+		}
+	}
+	return false
+}
+
 func (b *Backups) beingWritten(t *table) *wire.Backup {
 	for _, job := range b.jobs {
 		if job.Stage == wire.BackupJob_WRITING && job.Backup.Table.Id == t.Table.Id {
@@ -149,7 +159,7 @@ func (b *Backups) Seal(id uint64, sealed *wire.Backup) {
 
 // Delete starts to delete a backup, or gives up one that is being made.
 func (b *Backups) Delete(call uint64, by string, backup *wire.Backup) error {
-	if b.find(backup.Id, wire.BackupJob_RESTORING) != nil {
+	if b.isBeingRestored(backup.Id) {
 		return status.Error(codes.FailedPrecondition, "a table is being restored from this backup: wait for it, or delete it")
 	}
 	id := call

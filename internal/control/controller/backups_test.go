@@ -93,3 +93,16 @@ func TestNoAccessKeyTakesEveryPlaceForBackups(t *testing.T) {
 	w.run(5 * time.Second)
 	w.must(w.RestoreTable(w.clock, w.call(), 0, &wire.RestoreRequest{Table: "copy", By: "first"}, backup))
 }
+
+// The restore's job ends only when it next looks at its table.
+func TestABackupCanBeDeletedAsSoonAsItsRestoreHasBeenGivenUp(t *testing.T) {
+	w := newWorld(t, 3)
+	backup := &wire.Backup{Id: "b", Table: spec("players", 1)}
+	for _, name := range []string{"first", "second"} {
+		w.must(w.RestoreTable(w.clock, w.call(), 0, &wire.RestoreRequest{Table: name}, backup))
+	}
+	w.must(w.DeleteTable(w.clock, w.call(), "first"))
+	wantCode(t, "with one restore left", w.Backups.Delete(w.call(), "", backup), codes.FailedPrecondition)
+	w.must(w.DeleteTable(w.clock, w.call(), "second"))
+	wantCode(t, "with none", w.Backups.Delete(w.call(), "", backup), codes.OK)
+}

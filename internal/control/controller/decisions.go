@@ -54,7 +54,7 @@ func Once[T any](s *Controller, now time.Duration, origin *wire.Origin, change f
 	d := s.decisions
 	first := d.byName[string(origin.Id)]
 	if first == nil {
-		if err := cmp.Or(d.checkLate(now, origin), d.checkRoom(origin.By)); err != nil {
+		if err := cmp.Or(s.Keys.Admit(origin), d.checkLate(now, origin), d.checkRoom(origin.By)); err != nil {
 			return none, err
 		}
 		var answer T

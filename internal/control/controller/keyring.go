@@ -73,6 +73,14 @@ func (k *Keyring) Revoke(call uint64, id string) error {
 	return nil
 }
 
+// Admit rejects a call whose key has been revoked. Its router has checked that too, but may not have heard yet.
+func (k *Keyring) Admit(origin *wire.Origin) error {
+	if origin.Caller != "" && k.index(origin.Caller) < 0 {
+		return status.Errorf(codes.Unauthenticated, "the access key %s has been revoked", origin.Caller)
+	}
+	return nil
+}
+
 // List returns the keys without their secrets.
 func (k *Keyring) List() *wire.AccessKeyList {
 	list := &wire.AccessKeyList{}

@@ -25,8 +25,9 @@ type Backend interface {
 	KnownKey(id []byte) *wire.AccessKey
 	KnownTable(name []byte) Table
 
-	// Forget drops what is known of a table, because it has been deleted.
-	Forget(name string)
+	// Forget drops what is known of a table, because it has been deleted. Another table of its name stays
+	// known, since the news may be old, and control may be down when that one is next wanted.
+	Forget(name string, id uint64)
 
 	// Clock tells the date, against which signatures are checked.
 	Clock() *clock.Clock

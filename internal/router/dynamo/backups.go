@@ -102,7 +102,7 @@ func (b backupCalls) restore(ctx context.Context, scope Scope, in *request.Resto
 	if err != nil {
 		return nil, aboutBackup.explain(err)
 	}
-	b.Forget(table.Name) // an earlier table of this name
+	forgetEarlier(b, table)
 	return Object{"TableDescription": description(table)}, nil
 }
 

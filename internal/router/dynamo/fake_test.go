@@ -131,7 +131,7 @@ func (f *fakeCluster) Table(name string, _ time.Time) (Table, error) {
 	return nil, status.Error(codes.NotFound, "no such table")
 }
 
-func (f *fakeCluster) Forget(name string) { f.with(func() { f.forgotten(name) }) }
+func (f *fakeCluster) Forget(name string, _ uint64) { f.with(func() { f.forgotten(name) }) }
 
 func (f *fakeCluster) Control() wire.ControlClient { return wire.NewControlClient(controlDown{}) }
 

@@ -140,7 +140,7 @@ func (c *call) undone(t *table, reply *wire.Reply, write bool) error {
 	case reply.Status == wire.Reply_DONE:
 		return nil
 	case reply.Status == wire.Reply_NO_TABLE:
-		c.server.backend.Forget(t.name)
+		c.server.backend.Forget(t.name, t.id)
 		return errTableGone
 	case reply.Status != wire.Reply_REFUSED && write:
 		return errWriteUnknown

@@ -54,7 +54,7 @@ func UseTable(ctx context.Context, b Backend, name string, use func(Table) error
 		if err := use(table); !first || status.Code(err) != codes.NotFound {
 			return err
 		}
-		b.Forget(name)
+		b.Forget(name, table.Meta().Id)
 	}
 }
 

@@ -176,6 +176,7 @@ var statusKinds = map[codes.Code]string{
 	codes.FailedPrecondition: kindInUse,
 	codes.InvalidArgument:    kindValidation,
 	codes.ResourceExhausted:  kindLimitExceeded,
+	codes.Unauthenticated:    kindUnrecognizedClient,
 }
 
 func sentence(message string) string {

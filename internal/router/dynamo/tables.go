@@ -52,8 +52,15 @@ func (t tableCalls) create(ctx context.Context, scope Scope, in *request.CreateT
 	if table, err = t.Control().CreateTable(ctx, table); err != nil {
 		return nil, err
 	}
-	t.Forget(scope.Table) // an earlier table of this name
+	forgetEarlier(t, table)
 	return Object{"TableDescription": description(table)}, nil
+}
+
+// forgetEarlier drops whatever table had the name before this one was made. The answer to a late copy may be of one that is itself gone.
+func forgetEarlier(b Backend, made *wire.Table) {
+	if known := b.KnownTable([]byte(made.Name)); known != nil && known.Meta().Id != made.Id && made.Status != wire.Table_DELETING {
+		b.Forget(made.Name, known.Meta().Id)
+	}
 }
 
 // A change is a call whose effect depends on the table as it is.
@@ -102,7 +109,7 @@ func (t tableCalls) delete(ctx context.Context, scope Scope, _ *request.OnTable)
 	if err != nil {
 		return nil, err
 	}
-	t.Forget(scope.Table)
+	t.Forget(scope.Table, table.Id)
 	return Object{"TableDescription": description(table)}, nil
 }
 

@@ -243,7 +243,8 @@ type Origin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`                              // a digest of the contents and the request ID; absent if the client gave none
 	Contents      []byte                 `protobuf:"bytes,2,opt,name=contents,proto3" json:"contents,omitempty"`                  // a digest of the access key, the target and the body; present if the ID can't be relied on
-	By            string                 `protobuf:"bytes,3,opt,name=by,proto3" json:"by,omitempty"`                              // the access key
+	By            string                 `protobuf:"bytes,3,opt,name=by,proto3" json:"by,omitempty"`                              // the access key that is charged for it, if any is
+	Caller        string                 `protobuf:"bytes,7,opt,name=caller,proto3" json:"caller,omitempty"`                      // the access key that signed it
 	SignedMs      int64                  `protobuf:"varint,4,opt,name=signed_ms,json=signedMs,proto3" json:"signed_ms,omitempty"` // the date of the client's signature
 	Private       bool                   `protobuf:"varint,5,opt,name=private,proto3" json:"private,omitempty"`                   // nobody can have captured it
 	Call          uint64                 `protobuf:"fixed64,6,opt,name=call,proto3" json:"call,omitempty"`                        // the number that every try of one router's call repeats
@@ -298,6 +299,13 @@ func (x *Origin) GetContents() []byte {
 func (x *Origin) GetBy() string {
 	if x != nil {
 		return x.By
+	}
+	return ""
+}
+
+func (x *Origin) GetCaller() string {
+	if x != nil {
+		return x.Caller
 	}
 	return ""
 }
@@ -3049,11 +3057,12 @@ var File_control_proto protoreflect.FileDescriptor
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\fbackup.proto\x1a\n" +
-	"node.proto\x1a\rrequest.proto\x1a\rtraffic.proto\"\x8f\x01\n" +
+	"node.proto\x1a\rrequest.proto\x1a\rtraffic.proto\"\xa7\x01\n" +
 	"\x06Origin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bcontents\x18\x02 \x01(\fR\bcontents\x12\x0e\n" +
-	"\x02by\x18\x03 \x01(\tR\x02by\x12\x1b\n" +
+	"\x02by\x18\x03 \x01(\tR\x02by\x12\x16\n" +
+	"\x06caller\x18\a \x01(\tR\x06caller\x12\x1b\n" +
 	"\tsigned_ms\x18\x04 \x01(\x03R\bsignedMs\x12\x18\n" +
 	"\aprivate\x18\x05 \x01(\bR\aprivate\x12\x12\n" +
 	"\x04call\x18\x06 \x01(\x06R\x04call\"9\n" +
