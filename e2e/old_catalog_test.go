@@ -172,9 +172,9 @@ func TestTimeToLiveIsNotCalledDisabledWhileNoNodeReachesControl(t *testing.T) {
 	c.Machines.Separate(c.Machines.Members(cluster.Node), c.Machines.Members(cluster.Control))
 	c.goBack()
 	c.wantNoStatus()
-	turnOff := Fields{"TableName": Table, "TimeToLiveSpecification": Fields{"AttributeName": "a", "Enabled": false}}
-	if err := c.Operator.Call(Patiently(t), client.Dynamo+"UpdateTimeToLive", turnOff, nil); err == nil || client.IsType(err, "ValidationException") {
-		t.Errorf("turning it off got %v, want a refusal", err)
+	turnOff := fmt.Sprintf(`{"TableName":%q,"TimeToLiveSpecification":{"AttributeName":"a","Enabled":false}}`, Table)
+	if err := Send(c.Operator, 0, "UpdateTimeToLive", "off", turnOff).Err(); err == nil || client.IsType(err, "ValidationException") {
+		t.Errorf("turning it off got %v, want no final answer", err)
 	}
 	c.Machines.Heal()
 	c.awaitDisabled()

@@ -135,6 +135,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D38](bug-d38-one-checkpoint-for-two-tables.md) | a finished import that was run again overwrote later writes | fixed |
 | [D39](bug-d39-a-repeated-restore-without-its-backup.md) | a restore that had been made was rejected when repeated | fixed |
 | [D40](bug-d40-splits-put-off-expiry.md) | items that were older than time to live didn't expire while their partition kept splitting | fixed |
+| [D41](bug-d41-late-copies-of-merges-and-rejections.md) | a retried merge undid a later split, and a copy of a rejected call can take effect | **partly open** |
 | [time to live's status](bug-disabled-too-soon.md) | it was `DISABLED` while items could still be deleted | fixed |
 
 **Hangs, crashes, and majorities that don't serve**
@@ -193,6 +194,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [S9](bug-s9-summing-a-keys-tables.md) | each change by a limited key summed all its tables, while every other key's calls waited | fixed |
 | [S10](bug-s10-forged-bodies-take-memory.md) | strangers' forged bodies take several times the router's memory for bodies | **partly open** |
 | [S11](bug-s11-a-revoked-key-made-another.md) | a revoked key could make itself a successor, and delete tables | fixed |
+| [S12](bug-s12-two-raises-passed-a-limit.md) | a key passed its limit on partitions by raising a budget twice | fixed |
 
 **Bystanders, budgets and overload**
 

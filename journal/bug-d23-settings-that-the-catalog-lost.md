@@ -57,7 +57,8 @@ After an election, `DescribeTimeToLive` waits about a second. If a partition has
 **Tests.** On real processes: `TestNothingExpiresByLostSettingsThoughOnlyAFollowerReachesControl`, `TestNothingExpiresByLostSettingsThoughTheFormerNodesAreGoneAndTheLeaderIsCutOff`, `TestTimeToLiveIsNotCalledDisabledWhileNoNodeReachesControl` and `TestTimeToLiveIsNotCalledDisabledUntilAMovedPartitionHasBeenFound`.
 They go back by putting a copy of control's folder in its place. Of the parts: `TestALeaderThatIsCutFromControlExpiresNothingByDisownedSettings`, `TestALeaderThatMissedAVerdictGetsItAgainAndKeepsIt` and `TestControlIsSureOfTimeToLiveOnceEveryLeaderHasBeenHeard`.
 
-A tester then tried to turn the lost time to live off, and was told that it was already disabled, while it went on deleting. That rejection describes it too, and is now refused in the same way (`TestTimeToLiveIsNotCalledDisabledWhileNoNodeReachesControl`).
+A tester then tried to turn the lost time to live off, and was told that it was already disabled, while it went on deleting. That rejection describes it too, so control now holds it back until it is sure (`TestTimeToLiveIsNotCalledDisabledWhileNoNodeReachesControl`).
+At first the router did that, and another tester showed that a repeat of a change that had been made then didn't get its first answer.
 
 ## What is open
 

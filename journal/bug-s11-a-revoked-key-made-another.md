@@ -10,6 +10,6 @@ Calls that it left waiting at a router that was cut off were made when the cut h
 **Fix.** Every change names the key that signed it. Control checks that against its keyring in the same turn as it makes the change, so a change comes either before the revocation or not at all. A repeat of a change that was made before still gets its first answer.
 
 **Cost.** One more field. What needs no decision of control's is as before: until a router has heard, the key can use items there, split partitions and describe things.
-A merge that the key began may be finished though its call is rejected (reasoned).
+A merge that the key began takes no further step, but one that the nodes have been given may be finished, so its call gets a 500. At first that call was rejected though it had merged, as another tester showed.
 
 **Test.** `TestAKeyCannotMakeItselfASuccessorOnceItHasBeenRevoked`, on real processes.

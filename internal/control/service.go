@@ -439,7 +439,11 @@ func (s *service) MergePartitions(ctx context.Context, at *wire.PartitionBoundar
 		return answer, err
 	}
 	_, err = s.merge(ctx, at)
-	return s.changeCluster(ctx, func(*controller.Controller, time.Duration) error { return err })
+	answer, err = s.changeCluster(ctx, func(*controller.Controller, time.Duration) error { return err })
+	if status.Code(err) == codes.Unauthenticated { // a rejection would say that no step had been taken
+		err = status.Error(codes.Unknown, "the access key was revoked during the merge")
+	}
+	return answer, err
 }
 
 // merge asks the table's nodes before each step, since their reports would be a second late.
@@ -455,6 +459,9 @@ func (s *service) merge(ctx context.Context, at *wire.PartitionBoundary) (*wire.
 			return &wire.Empty{}, nil
 		}
 		_, err = call(ctx, s, func(st *controller.Controller, now time.Duration) (any, error) {
+			if err := st.MayStep(now, client.OriginOf(ctx)); err != nil {
+				return nil, err
+			}
 			return nil, st.MergePartitions(now, at)
 		})
 		if err != nil {

@@ -96,6 +96,15 @@ func (s *Controller) Begin(now time.Duration, origin *wire.Origin) error {
 	return nil
 }
 
+// MayStep must be asked in the same turn as each step of a change that has begun. Once another attempt has decided the call,
+// its client may go on to the next change, which a step would undo.
+func (s *Controller) MayStep(now time.Duration, origin *wire.Origin) error {
+	if s.decisions.byName[string(origin.Id)] != nil {
+		return status.Error(codes.Aborted, "another attempt has decided the call")
+	}
+	return cmp.Or(s.Keys.Admit(origin), s.decisions.checkLate(now, origin))
+}
+
 // decides reports whether the outcome is one that a client takes as final. It retries after any other, and must then get a new attempt.
 func decides(err error) bool {
 	switch status.Code(err) {

@@ -156,3 +156,20 @@ func TestACopyOfAnAttemptThatWasCutShortTakesNoStep(t *testing.T) {
 	w.pass(wire.LateCopyLife)
 	w.wantAttempt("a very late copy", signedAt("merge", time.Second), false, codes.InvalidArgument)
 }
+
+func TestAnAttemptTakesNoStepOnceItsCallIsDecidedOrItsKeyRevoked(t *testing.T) {
+	w := newWorld(t, 3)
+	for _, id := range []string{"key", "other"} {
+		if _, err := w.Keys.Create(w.call(), &wire.AccessKey{Id: id, Tables: []string{"*"}, Admin: true}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	slow, another := signedAt("merge", 0), signedAt("another", 0)
+	another.Caller = "key"
+	wantCode(t, "while it is undecided", w.MayStep(w.clock, slow), codes.OK)
+	w.wantAttempt("its retry", signedAt("merge", time.Second), true, codes.OK)
+	wantCode(t, "after that", w.MayStep(w.clock, slow), codes.Aborted)
+	wantCode(t, "another call", w.MayStep(w.clock, another), codes.OK)
+	wantCode(t, "revoking its key", w.Keys.Revoke(w.call(), "key"), codes.OK)
+	wantCode(t, "after that", w.MayStep(w.clock, another), codes.Unauthenticated)
+}

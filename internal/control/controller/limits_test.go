@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -207,5 +209,27 @@ func TestADeletedTableCountsOnlyWhileItsNodesMayYetDropIt(t *testing.T) {
 				t.Errorf("the next table waited for %v", waited)
 			}
 		})
+	}
+}
+
+// The first raise makes 32 partitions. The second would make 33 of one, but halves each of those.
+func TestAKeyCannotPassItsLimitByRaisingABudgetBeforeItsSplitsAreReported(t *testing.T) {
+	w := newTenant(t, &wire.Usage{Partitions: 40})
+	w.allowed(w.createTable("t.a", 10))
+	w.run(2 * time.Second)
+	w.allowed(w.setBudget("t.a", 4000))
+	wantCode(t, "the second raise", w.setBudget("t.a", 4100), codes.Unavailable)
+	_, err := w.UpdateTable(w.clock, &wire.TableUpdate{Name: "t.a", By: "tenant", SetTags: map[string]string{"stage": "trial"}})
+	w.allowed(err)
+}
+
+func TestALateCopyOfACallThatMetAKeysLimitHasNoEffect(t *testing.T) {
+	if knownbug.Fails(t, "D41") {
+		return
+	}
+	w := newWorld(t, 3)
+	w.attempt(signedAt("a", 0), status.Error(codes.ResourceExhausted, "the access key is limited"))
+	if made, _ := w.attempt(signedAt("a", 0), nil); made {
+		t.Error("a copy with the same date was made")
 	}
 }

@@ -119,7 +119,7 @@ func (s *Controller) mayCreate(now time.Duration, meta *wire.Table) error {
 
 // UpdateTable changes a table. An update may overtake another that is still on its way to the partitions.
 func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*wire.Table, error) {
-	if update.Rejection != nil {
+	if update.Rejection != nil && update.TtlAttributeWas == nil {
 		return nil, rejectionErr(update.Rejection)
 	}
 	t, err := s.tables.named(update.Name)
@@ -128,6 +128,12 @@ func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*
 	}
 	if overtaken(update, t.Table) {
 		return nil, status.Errorf(codes.FailedPrecondition, "Attempt to change a resource which is still in use: another call has just changed the same setting of table %s. This call had no effect", update.Name)
+	}
+	if update.Rejection != nil {
+		if t.unsureOfTimeToLive() {
+			return nil, status.Error(codes.Unavailable, "it can't be sure of the table's time to live until it has heard from the leader of each partition")
+		}
+		return nil, rejectionErr(update.Rejection)
 	}
 	meta := t.Table.CloneVT()
 	if n, set := update.SetTags[partitionsTag]; set && n != meta.Tags[partitionsTag] {
@@ -141,6 +147,9 @@ func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*
 		return nil, status.Errorf(codes.FailedPrecondition, "Attempt to change a resource which is still in use: Table %s is %s", meta.Name, t.describe().Status)
 	}
 	if err := s.Limits.allow(update.By, t.usage(t.Settings), t.usage(s.cfg.settings(meta))); err != nil {
+		return nil, err
+	}
+	if err := s.Limits.awaitSplits(update.By, t, s.cfg.settings(meta)); err != nil {
 		return nil, err
 	}
 	t.hold()
@@ -182,13 +191,20 @@ func (s *Controller) DescribeTable(name string) (*wire.Table, error) {
 		return nil, err
 	}
 	found := t.describe()
-	for p := range t.all() {
-		found.TtlUnsure = found.TtlUnsure || !p.settingsKnown
-	}
+	found.TtlUnsure = t.unsureOfTimeToLive()
 	if found.Restore != nil {
 		found.Restore.Problem = s.earlier.notice(found)
 	}
 	return found, nil
+}
+
+func (t *table) unsureOfTimeToLive() bool {
+	for p := range t.all() {
+		if !p.settingsKnown {
+			return true
+		}
+	}
+	return false
 }
 
 // DescribeDecided returns the table that a change was made to. By now it may be gone, and the name another's.

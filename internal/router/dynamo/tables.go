@@ -80,15 +80,15 @@ func (t tableCalls) change(ctx context.Context, scope Scope, in change) (*wire.T
 	}
 	// What is wrong now may not be when a late copy comes, and may be the first attempt's doing. So control has the last word.
 	if invalid, ok := errors.AsType[item.Invalid](err); ok {
-		if _, expiry := in.(*request.UpdateTimeToLive); expiry && table.GetTtlUnsure() { // "already disabled" would describe it
-			return nil, errTimeToLiveUnsure
-		}
 		err = status.Error(codes.InvalidArgument, string(invalid))
 	}
 	switch s := status.Convert(err); s.Code() {
 	case codes.OK:
 	case codes.NotFound, codes.InvalidArgument:
 		update = &wire.TableUpdate{Name: scope.Table, Rejection: &wire.Rejection{Code: uint32(s.Code()), Message: s.Message()}}
+		if _, expiry := in.(*request.UpdateTimeToLive); expiry && table != nil {
+			update.TtlAttributeWas = &table.TtlAttribute // "already disabled" describes it, which control may not be able to do yet
+		}
 	default:
 		return nil, err
 	}
@@ -178,8 +178,6 @@ func (t tableCalls) updateTimeToLive(ctx context.Context, scope Scope, in *reque
 	return Object{"TimeToLiveSpecification": in.TimeToLiveSpecification}, err
 }
 
-var errTimeToLiveUnsure = status.Error(codes.Unavailable, "control can't be sure of the table's time to live until it has heard from the leader of each partition")
-
 // describeTimeToLive gives no answer while items may be expiring by a time to live that the catalog has lost. Control can't tell
 // whether its catalog is an old copy, nor stop a partition that it doesn't hear. But nobody need be told that it has stopped.
 func (t tableCalls) describeTimeToLive(ctx context.Context, scope Scope, _ *request.OnTable) (any, error) {
@@ -192,7 +190,7 @@ func (t tableCalls) describeTimeToLive(ctx context.Context, scope Scope, _ *requ
 		}
 		wait.For(ctx, pause)
 	}
-	return nil, errTimeToLiveUnsure
+	return nil, status.Error(codes.Unavailable, "control can't be sure of the table's time to live until it has heard from the leader of each partition")
 }
 
 // timeToLive calls a change complete only once no item can expire by the earlier setting.

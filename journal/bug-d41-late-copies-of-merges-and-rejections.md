@@ -1,0 +1,21 @@
+# D41: a retried merge undid a later split, and copies of two rejected calls take effect
+
+Found by a tester.
+
+**How it showed.** While another partition had no leader, a `MergePartitions` was retried through a second router. After its 200 the client split the partition again, and that split was undone: 17 times in 120.
+
+**Cause.** A merge takes steps until the boundary is gone, and asked only before the first whether its call had been decided. The slower attempt saw the new boundary, and went on.
+
+**Fix.** Each step asks, in the same turn on the controller. **Cost.** None.
+
+**Test.** `TestAnAttemptTakesNoStepOnceItsCallIsDecidedOrItsKeyRevoked` checks the rule. The race itself was checked only by the tester's script, in which all 40 splits now stood.
+
+## What is open
+
+The same tester delivered late copies of rejected calls, and two took effect, in three runs of three.
+
+- **A call that met a key's limit.** Control doesn't record a `LimitExceededException`, since SDKs retry it under the same ID and must be able to succeed. It would have to record the date alone, and only for the limits that aren't there to bound its records.
+  `TestALateCopyOfACallThatMetAKeysLimitHasNoEffect` is marked as failing.
+- **A split of a table that didn't exist yet.** Splits work without control, so their IDs are kept by the table, and there was none to keep it. This case has no test.
+
+No fix was tried for either. The copy does just what its client had asked for, and touches no item.

@@ -1,0 +1,14 @@
+# S12: a key passed its limit on partitions by raising a budget twice
+
+Found by a tester.
+
+**How it showed.** A key with a limit of 40 partitions raised a table's budgets to 4,000, which makes 32, and within half a second to 4,100. It then had 64.
+
+**Cause.** Control counts what the new budgets would make of the partitions in its map, which is a second behind the nodes. One partition would have become 33. But the nodes had 32 by then, and halved each.
+
+**Fix.** For a key with such a limit, control holds back a change while splits that it has yet to hear of would add to the count. The router tries again by itself.
+Counting those splits in was considered, but control would forget them as soon as it had stored the new budgets.
+
+**Cost.** That change waits a second or two, and gets a 500 after 15 s if the table can't split.
+
+**Test.** `TestAKeyCannotPassItsLimitByRaisingABudgetBeforeItsSplitsAreReported`.
