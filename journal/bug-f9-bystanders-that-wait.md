@@ -186,4 +186,41 @@ The longest wait was that of a player who came four times in 1.2 s. The surge's 
 ## The rate at the end
 
 At `6ea5554`, 94 of 20,466 simulated runs with new seeds failed. In 81 a bystander waited over 1.5 s, and 78 of those were among the 900 runs that have a backlog. In 3 a bystander was refused. Three more were H14's.
-In 7 a key's writes stopped for 1.5 to 1.6 s after one fault; seed 1000620092 is marked for that. None was traced anew.
+In 7 a key's writes stopped for over 1.5 s after one fault. One of those, seed 1000620092, is traced below.
+
+## Seven seeds, traced
+
+The simulation found these. All are open, and marked in `knownSeeds`. They were traced at `582be5a3`, by logging each request's class and its place in the queue for tokens.
+
+### A key's writes stop after one fault
+
+**The gaps are longer than we had said.** The check looks every 100 ms, and stops writing at its first look past 1.5 s. So it always reports 1.5 to 1.6 s.
+The table has the gaps with a check that goes on writing. Its further writes can change what follows.
+
+In all five the election was on time: a new leader was admitting requests 1.0 to 1.2 s after the fault. It began with an empty ceiling of 120 units a second, and 50 to 190 requests were soon waiting.
+What is left of the 1.5 s pays for about 40 to 60 of them, and the key's write was not among those. The key sends 10 writes a second.
+
+| seed | gap | why the write was not among the first |
+|---|--:|---|
+| 661216, 661564 | 1.65 s, 1.81 s | It was ordinary, but not modest. Of the 71 and 77 requests that its node admitted first, 55 and 50 were modest ones of busy keys, up to 20 of one key. Only one old request of each key should keep its place by age, but `placeOf` exempts modest requests from that. And a key can be modest with many retries waiting, since that is judged against the mean of all who wait. The key's next writes were modest, but may not pass its first. |
+| 661265 | 2.05 s | Routers had held two retries of the key's earlier writes, which had already taken effect. The second was put half a second behind everything, as a key's second old request is. The new write may not pass it, and waited 0.94 s. |
+| 661292, 1000620092 | 2.01 s, 1.60 s | The key was a suspect, with the same watermark before the fault and after it: 0.37 and 0.06. Other busy keys, with less against them, took each token as it came. A busy key neither goes first at a new leader nor is cleared after probation. That the watermark came from a baseline with too short a past is reasoned. |
+
+**What was tried.** Two changes to `placeOf`, each on the same 700 new seeds, from 670001:
+
+| who loses a modest request's place | of the five, still failing | of the 700, failing | gaps over 1.2 s | over 1.4 s |
+|---|--:|--:|--:|--:|
+| nobody, as now | 5 | 1 | 8 | 2 |
+| one whose key has four waiting | 3 | 1 (another seed, in which a bystander waited) | 9 | 2 |
+| one that a router has held, if its key has one waiting | 2 | 1 | 6 | 2 |
+
+Both mend the table's first row. But neither shows a lower rate, and both would put a steady bystander's own retries further back (reasoned). A change of this order has been [undone before](#a-players-retry-waited-twice), for what it did on real processes. So both were left out.
+
+### A bystander waits behind a backlog
+
+Seeds 5000900016 and 5000900026 are [a player's retry that waits twice](#a-players-retry-waited-twice). About 2 s after an outage, a player had two writes waiting for the table's budget, and was faintly suspect.
+The second was cleared after half a second. The first was still waiting, so the second was put half a second behind all others, in a queue that was itself about 0.7 s long. They waited 1.72 and 1.64 s.
+
+In 5000900026 that write had been ordinary when it came, and had a place by its age. A third write made the key a suspect, and being cleared then cost the second its place.
+
+**What was tried.** Moving only those requests that wait among the suspects. Other bystanders then waited as long in that seed, and 20 of 200 seeds with a backlog failed, from 5000910001, where 21 do without it. It was left out.
