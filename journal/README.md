@@ -130,7 +130,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D34](bug-d34-mappers-trim-the-position.md) | a mapper's `Scan` started again after an empty page, and gave items twice | **partly open** |
 | [D35](bug-d35-a-new-key-at-a-router-that-is-out-of-touch.md) | a router that was out of touch with control rejected a new access key | fixed |
 | [D25](bug-d25-a-page-that-is-shorter-the-second-time.md) | boto3's paginators gave items twice | **partly open** |
-| [D36](bug-d36-a-process-that-was-missed-in-the-upgrade.md) | a control process that was missed in the upgrade made every copy of the catalog pass for damaged | fixed |
+| [D36](bug-d36-a-process-that-was-missed-in-the-upgrade.md) | a control process that was missed in the upgrade made every copy of the catalog pass for damaged | **partly open** |
 | [D37](bug-d37-two-updates-at-once.md) | of two changes to a table at the same moment, one was acknowledged and lost | fixed |
 | [D38](bug-d38-one-checkpoint-for-two-tables.md) | a finished import that was run again overwrote later writes | fixed |
 | [D39](bug-d39-a-repeated-restore-without-its-backup.md) | a restore that had been made was rejected when repeated | fixed |

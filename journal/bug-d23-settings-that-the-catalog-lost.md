@@ -59,9 +59,19 @@ They go back by putting a copy of control's folder in its place. Of the parts: `
 
 A tester then tried to turn the lost time to live off, and was told that it was already disabled, while it went on deleting. That rejection describes it too, and is now refused in the same way (`TestTimeToLiveIsNotCalledDisabledWhileNoNodeReachesControl`).
 
+## After `rebuild-map`
+
+A review suspected that a rebuilt map skipped the check for lost settings. In the usual case it didn't, since the nodes' answers are checked as they come.
+But if the old catalog's map was false too, with a generation ahead of the true one, the answers passed for out of date. Time to live then showed as `DISABLED`, with the lost settings still logged, until the leader's next report.
+The rebuild now makes the check itself, at no cost (`TestARebuildOfTheMapNoticesLostSettingsAtOnce`). This was shown only in the controller's tests, not on real processes.
+
 ## What is open
 
 A partition whose former nodes are gone still shows as leaderless, and keeps its other lost settings, such as its budgets (`TestAnOldCatalogFindsAPartitionWhoseFormerNodesAreGone`, expected to fail).
 Only an operator can tell the report from a thief's, by `heatsink rebuild-map`. The documented steps and control's warning say so. A partition whose leader can't reach control keeps its lost budgets too, for as long as that lasts.
 
 A lost time to live goes on deleting the items that are due by it until one of the partition's nodes has reached control. No fix is possible while expiry is to go on with control down, since the nodes see the same in both cases (`TestNothingExpiresByLostSettingsThoughNoNodeReachesControl`, expected to fail).
+
+A verdict that is taken back is passed on once or twice, and not again, as a review noticed. A leader that misses it, and can't reach control, expires nothing by those settings
+(`TestALeaderThatMissedTheTakingBackOfAVerdictHearsOfItAgain`, expected to fail). It goes on as soon as it reaches control (`TestALeaderThatMissedTheTakingBackOfAVerdictExpiresOnceItReachesControl`), so items are only late.
+That takes an old catalog, and then the same time to live turned on again. No fix was tried. Verdicts have no order, so a member that repeated an old taking back could undo a later disowning, and items would be deleted wrongly (reasoned).

@@ -1,6 +1,6 @@
 # D36: a control process that was missed in the upgrade made every copy of the catalog pass for damaged
 
-Found by a tester.
+Found by a tester. It is partly open: the damage is fixed, but [a wait is left](#what-is-open).
 
 **How it showed.** One control process was paused while the rest of the cluster was upgraded from 0.2. It woke as an ordinary voter, and won a later election. From then on each process, at its next start,
 said that its database lacked its last write. All three waited for a copy of the catalog to be put back, and there was none. That happened in 5 runs of 7.
@@ -59,9 +59,24 @@ Found by a tester, attacking the first fix.
 **Cause.** The first start removed 0.2's mark, and kept the proof only in memory.
 
 **Fix.** The mark is left for as long as it is true. The process removes it just before it pledges itself to a founding, or stops waiting in order to found or join.
-Until then it has promised nothing that a copy of its disk could lack. A process that dies during the founding itself still loses its proof, as in any founding.
+Until then it has promised nothing that a copy of its disk could lack. That leaves [a restart during the founding itself](#what-is-open).
 
 **Cost.** None.
 
 **Tests.** `TestAProcessKeepsItsProofThoughItIsRestartedAgainDuringAnUpgrade`, and `TestAMarkOfRelease02EndsWithTheFirstPromise` for the other side.
 In 9 of the runs above, one of only three upgraded processes had been started and killed twice, and they served. Before the fix they waited for the other two (one run).
+
+## What is open
+
+Found by a tester, attacking that fix. We had known of the gap, and had wrongly listed the bug as fixed.
+
+**How it shows.** A bare majority is upgraded, and the rest stay down. One process is restarted, by SIGKILL or SIGTERM, 0.3 to 0.8 s after the last has started (with five processes, 0.4 to 1.3 s).
+Control then waits for those that are down, in 9 runs of 9, which breaks promise 8. With the restart earlier or later it served, in 5 runs of 5. Starting the rest ends the wait, and so does `trust-disks`. No data was lost.
+
+**Cause.** A process's pledge ends 0.2's mark, and it gets no other until the new cluster has a majority and a leader. A restart in between looks like a reboot.
+
+**Why it isn't fixed** (reasoned; no fix was tried). Leaving the mark would vouch for a copy of the disk that lacks the pledge, and two foundings could then both succeed.
+Putting the pledge in the mark would cover only the start of the gap. For the rest the process has two logs, and its new member may have voted and taken entries. The mark would have to prove both, and yet let neither resume,
+since a founder that resumed alone could lead a second cluster. A mistake in that can lose changes to the catalog, which is worse than this wait.
+
+**Test.** `TestTwoOfThreeServeAfterAnUpgradeThoughOneIsRestartedDuringTheFounding`, on real processes, expected to fail.

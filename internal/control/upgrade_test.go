@@ -2,9 +2,12 @@ package control_test
 
 import (
 	"encoding/json"
+	"slices"
 	"testing"
+	"time"
 
 	"heatsink/internal/cli/cluster"
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/sys/mark"
 	"heatsink/internal/sys/secrets"
 )
@@ -49,5 +52,33 @@ func TestTwoOfThreeServeAfterAnUpgradeAndTheThirdJoinsLater(t *testing.T) {
 	r.must(r.controls[0].Start())
 	r.awaitReady(r.controls...)
 	r.controls[1].Kill()
+	r.wantAllTables()
+}
+
+// Its pledge has ended release 0.2's mark, and it gets no other until the new cluster has a majority.
+func TestTwoOfThreeServeAfterAnUpgradeThoughOneIsRestartedDuringTheFounding(t *testing.T) {
+	if knownbug.FailsSlowly(t, "D36") {
+		return
+	}
+	r := start(t, cluster.Config{Controls: 3})
+	r.create()
+	r.awaitReady(r.controls...)
+	cluster.Each(r.controls, (*cluster.Member).Kill)
+	up := r.controls[1:]
+	founder, _ := r.catchNextFounder(func() {
+		for _, m := range up {
+			if !r.markAsRelease02(m) {
+				t.Fatalf("%s was ready, and has no mark", m.Name)
+			}
+			r.must(m.Start())
+		}
+	})
+	pledged := up[1-slices.Index(up, founder)]
+	pledged.Kill()
+	r.must(pledged.Start())
+	if !r.becomeReadyIn(20*time.Second, up...) {
+		t.Errorf("two of three are up, and the one that restarted says: %s", r.complaint(pledged))
+		r.must(r.controls[0].Start())
+	}
 	r.wantAllTables()
 }

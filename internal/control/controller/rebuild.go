@@ -61,6 +61,7 @@ func (s *Controller) FinishMapRebuild(now time.Duration, r *MapRebuild) (*wire.T
 	}
 	s.partitions.replace(now, t, led)
 	for _, status := range led {
+		s.noticeLostChanges(t, status) // the old map may have made it pass for out of date when it came
 		for _, m := range status.Route.Desc.Members {
 			if n := s.nodes.byAddress[m.Address]; n != nil {
 				n.behind = true // what it has reported since it answered went with the old map

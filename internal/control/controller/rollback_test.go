@@ -2,8 +2,11 @@ package controller
 
 import (
 	"maps"
+	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/grpc/codes"
 
 	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
@@ -245,4 +248,38 @@ func TestControlIsSureOfTimeToLiveOnceEveryLeaderHasBeenHeard(t *testing.T) {
 	w.split(upper)
 	hear(upper, true)
 	wantSure(true, "in a later split")
+}
+
+// No node reports between the rebuild and the look at the table.
+func TestARebuildOfTheMapNoticesLostSettingsAtOnce(t *testing.T) {
+	for name, lose := range map[string]func(*testing.T) *world{
+		"the former nodes are gone": func(t *testing.T) *world { return loseAMove(t, false) },
+		"the old map is false too": func(t *testing.T) *world {
+			w := newWorld(t, 3)
+			w.activeTable("players", 1)
+			spoiled := w.groups[0].desc.CloneVT()
+			spoiled.Generation += 1000
+			for key := range w.records() {
+				if strings.HasPrefix(key, partitionPrefix) {
+					w.catalog[key], _ = spoiled.MarshalVT()
+				}
+			}
+			w.losing(func() { w.update(&wire.TableUpdate{TtlAttribute: new("expires")}) })
+			return w
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := lose(t)
+			r, err := w.BeginMapRebuild(w.clock, "players")
+			wantCode(t, "asking", err, codes.OK)
+			w.round()
+			<-r.Done
+			if table := w.must(w.FinishMapRebuild(w.clock, r)); !table.TtlUnsure && !table.TtlStopping {
+				t.Errorf("time to live is shown as disabled, and the partition goes by %v", w.groups[0].settings)
+			}
+			w.run(5 * time.Second)
+			w.wantStatus("players", wire.Table_ACTIVE)
+			w.wantPartitionFound()
+		})
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -79,4 +80,39 @@ func TestAFollowerPassesOnThatAVerdictIsTakenBack(t *testing.T) {
 	if claims := st.claims("c", false); len(claims) > 0 {
 		t.Errorf("it goes on reporting %v", claims)
 	}
+}
+
+func TestALeaderThatMissedTheTakingBackOfAVerdictHearsOfItAgain(t *testing.T) {
+	if knownbug.Fails(t, "D23") {
+		return
+	}
+	st := missATakingBack(t)
+	for range 3 {
+		st.judgeClaims("b", false)
+		st.judgeClaims("c", false)
+	}
+	st.run(30 * time.Second)
+	st.wantCount(1, 0)
+}
+
+func TestALeaderThatMissedTheTakingBackOfAVerdictExpiresOnceItReachesControl(t *testing.T) {
+	st := missATakingBack(t)
+	st.judgeClaims("a", false)
+	st.run(30 * time.Second)
+	st.wantCount(1, 0)
+}
+
+// missATakingBack returns a stage with an item that is due, and a leader that alone still takes its settings for disowned.
+func missATakingBack(t *testing.T) *stage {
+	st := withTimeToLive(t)
+	st.judgeClaims("c", true)
+	st.do(st.increment(1))
+	st.drop = func(_, _ string, m *wire.PeerMessage) bool { return m.GetVerdict() != nil }
+	for range 2 { // it reports a verdict that it has taken once more
+		st.judgeClaims("b", false)
+		st.judgeClaims("c", false)
+	}
+	st.drop = nil
+	st.wantCount(1, 1)
+	return st
 }
