@@ -74,9 +74,10 @@ Found by a tester, attacking that fix. We had known of the gap, and had wrongly 
 Control then waits for those that are down, in 9 runs of 9, which breaks promise 8. With the restart earlier or later it served, in 5 runs of 5. Starting the rest ends the wait, and so does `trust-disks`. No data was lost.
 
 **Cause.** A process's pledge ends 0.2's mark, and it gets no other until the new cluster has a majority and a leader. A restart in between looks like a reboot.
+A restarted process also no longer counts as pledged, so the founder doesn't let it in. Nor does the founder give up, since a process that is down might be pledged to it.
 
 **Why it isn't fixed** (reasoned; no fix was tried). Leaving the mark would vouch for a copy of the disk that lacks the pledge, and two foundings could then both succeed.
 Putting the pledge in the mark would cover only the start of the gap. For the rest the process has two logs, and its new member may have voted and taken entries. The mark would have to prove both, and yet let neither resume,
 since a founder that resumed alone could lead a second cluster. A mistake in that can lose changes to the catalog, which is worse than this wait.
 
-**Test.** `TestTwoOfThreeServeAfterAnUpgradeThoughOneIsRestartedDuringTheFounding`, on real processes, expected to fail.
+**Test.** `TestTwoOfThreeServeAfterAnUpgradeThoughOneIsRestartedDuringTheFounding`, on real processes, expected to fail. It showed the wait in 5 runs of 5.
