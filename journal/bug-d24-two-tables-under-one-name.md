@@ -15,4 +15,7 @@ We first took the founding from the header of etcd's answer, where it is always 
 
 **What remains**, by reasoning. A router that can't reach control serves what it knows, as it is promised to, and so serves a lost table until it can. So the documents say to wait until `status` shows every router before such a name is used again.
 
-**Tests.** `TestATableThatARefoundedCatalogHasLostIsNotServed` and `TestARouterIsToldWhenTheCatalogHasGoneBackToAnOldCopy`.
+**That wait was too short**, as another tester showed. `status` went by a router's report, which could come 0.3 s before it had forgotten the table, and a script that followed the steps lost 2 to 8 writes in 7 rounds of 24.
+A report now names the founding whose tables the router has checked, and control ignores it if that is an earlier one. So after a founding routers show a second or so later, and their traffic of that second isn't counted. The script then lost nothing in 18 rounds.
+
+**Tests.** `TestARouterIsNotShownWhileItMayServeTablesThatTheCatalogHasLost`, `TestATableThatARefoundedCatalogHasLostIsNotServed` and `TestARouterIsToldWhenTheCatalogHasGoneBackToAnOldCopy`.

@@ -192,6 +192,10 @@ func (s *service) ReportMember(ctx context.Context, report *wire.MemberReport) (
 	if report.GetMember().GetAddress() == "" {
 		return nil, status.Error(codes.InvalidArgument, "a report must name its sender")
 	}
+	// Such a router may still serve tables that the catalog has lost. Operators wait to see it before they use their names again.
+	if report.Founding != 0 && report.Founding != l.term.Founding() && !report.Stopping {
+		return &wire.Empty{}, nil
+	}
 	l.with(func(st *controller.Controller, now time.Duration) { st.ReportMember(now, report) })
 	return &wire.Empty{}, nil
 }

@@ -70,7 +70,9 @@ func (b *backend) watch(ctx context.Context) {
 			wait.For(ctx, watchPause)
 			continue
 		}
-		if founding != 0 && founding != changes.Founding {
+		if b.heardFounding.Store(changes.Founding); founding == 0 {
+			b.checkedFounding.Store(changes.Founding) // it knows no table yet
+		} else if founding != changes.Founding {
 			wait.Wake(b.refounded)
 		}
 		cursor, nodesDigest, founding = changes.Cursor, changes.NodesDigest, changes.Founding

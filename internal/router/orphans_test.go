@@ -49,8 +49,12 @@ func TestATableThatARefoundedCatalogHasLostIsNotServed(t *testing.T) {
 		change(func() { delete(c.tables, "lost"); c.down = true })
 		c.announce(&wire.Changes{Founding: 2, LostTrack: true})
 		time.Sleep(time.Minute)
+		unchecked := b.checkedFounding.Load()
 		change(func() { c.down = false })
 		time.Sleep(time.Second)
+		if checked := b.checkedFounding.Load(); unchecked != 1 || checked != 2 {
+			t.Errorf("it reports the founding %d before it has listed the tables, and %d after", unchecked, checked)
+		}
 
 		expect(t, b, "again", 7)
 		expect(t, b, "lost", codes.NotFound)

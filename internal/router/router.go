@@ -78,7 +78,10 @@ func Run(ctx context.Context, cfg Config) error {
 	address := nameOf(cmp.Or(cfg.Advertise, listener.Addr().String()))
 	var reporting sync.WaitGroup
 	reporting.Go(func() {
-		client.Reporter{Role: wire.Process_ROUTER, Address: address, Ready: ready, Traffic: backend.takeTraffic, OutOfReach: dispatcher.OutOfReach, BadLinks: dispatcher.BadLinks}.Run(behind, control)
+		client.Reporter{
+			Role: wire.Process_ROUTER, Address: address, Ready: ready, Traffic: backend.takeTraffic,
+			OutOfReach: dispatcher.OutOfReach, BadLinks: dispatcher.BadLinks, Founding: backend.checkedFounding.Load,
+		}.Run(behind, control)
 	})
 	defer func() { stop(); reporting.Wait() }()
 	slog.Info("router listening", "address", address)

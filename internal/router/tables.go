@@ -46,6 +46,9 @@ type tables struct {
 	refounded  chan struct{} // wakes forgetOrphans
 	meter      traffic.Meter
 
+	// The catalog's latest founding, and the last one after which the lost tables have been forgotten.
+	heardFounding, checkedFounding atomic.Uint64
+
 	mu    sync.RWMutex
 	known map[string]*table
 	loads map[string]*load
@@ -260,6 +263,7 @@ func (ts *tables) forgetOrphans(ctx context.Context) {
 			return
 		case <-ts.refounded:
 		}
+		founding := ts.heardFounding.Load()
 		ts.mu.RLock()
 		unlisted := maps.Clone(ts.known)
 		ts.mu.RUnlock()
@@ -283,6 +287,7 @@ func (ts *tables) forgetOrphans(ctx context.Context) {
 		for name, t := range unlisted {
 			ts.deleted(name, t.meta.Id)
 		}
+		ts.checkedFounding.Store(founding)
 	}
 }
 

@@ -109,6 +109,7 @@ func (m *MemberReport) CloneVT() *MemberReport {
 	r.Stopping = m.Stopping
 	r.SpanMs = m.SpanMs
 	r.Traffic = m.Traffic.CloneVT()
+	r.Founding = m.Founding
 	if rhs := m.OutOfReach; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -420,6 +421,9 @@ func (this *MemberReport) EqualVT(that *MemberReport) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Founding != that.Founding {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -843,6 +847,14 @@ func (m *MemberReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Founding != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Founding))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb1
 	}
 	if len(m.BadLinks) > 0 {
 		for iNdEx := len(m.BadLinks) - 1; iNdEx >= 0; iNdEx-- {
@@ -1361,6 +1373,9 @@ func (m *MemberReport) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Founding != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2186,6 +2201,16 @@ func (m *MemberReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.BadLinks = append(m.BadLinks, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 22:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Founding", wireType)
+			}
+			m.Founding = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Founding = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
