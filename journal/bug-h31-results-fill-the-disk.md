@@ -54,15 +54,17 @@ Failed deletes of smaller items still leave their records. It would take about 1
 
 **Cause.** The limit is for one partition, and is reached only by more writes, which full disks refuse.
 
-**Fix.** If a follower has logged nothing of its backlog for a minute, and the partition has no room for writes, the leader leaves it behind ([`backlog.go`](../internal/node/replica/backlog.go)).
-Full disks then cut their logs as if it had everything, and no log is kept for it until its snapshot begins.
-That is not done if the majority needs it. Nor is it for a backlog of under 4 MiB, which a disk with room keeps anyway, unless that is over 16 KiB and larger than the partition.
+**A fix that was undone.** If a follower had logged nothing for a minute, and the partition had no room for writes, the full disks cut a backlog of 4 MiB or more, or one that was larger than the partition. Writes resumed, and the follower then needed a snapshot.
 
-**Cost.** The member needs a snapshot where the log would have done. If its own disk is nearly full it refuses that, and the partition has two current copies until it is given room, or is needed and the snapshot fits ([H8](bug-h8-full-disk-and-a-crash.md)).
-On slightly larger disks the same happens once the limit is passed. A new leader begins the minute again. Backlogs under those limits can still fill a disk together, so leave 4 MiB for each replica, as the logs need at any time.
+A tester who attacked that found a worse bug, on real processes. Three equal disks held a partition of 130 MB. One node was killed and missed 6 MB, and something else filled the other two disks for 68 s and then went.
+The node came back, and its snapshot never fitted beside its old copy. When another node was killed, every write and delete failed, though both remaining disks were above their reserves. With all three disks full, deletes stopped likewise.
+Without the cut the node takes the 6 MB from the log, and all is served. We had thought of the cost as that of a disk that is nearly full, but with equal disks, two being full means that the third has little room too.
 
-**Tests.** `TestFullDisksCutWhatTheyKeepForANodeThatStaysDown`, `TestWhenTheLogOfANodeThatTakesNothingIsCut`, `TestANodeThatFullDisksLeftBehindCatchesUpByOneSnapshot`, `TestALogThatWasCutForRoomDoesNotFillTheDisksAgain`
-and, on real disks, `TestWritesResumeThoughTheLogsForADeadNodeHadFilledTheDisks`.
+The tester suggested cutting only a backlog that is at least as large as its partition, and that mended the first case. But the leader knows only the size of the items. A snapshot also carries the results of writes, which can be far larger, as at the top of this page.
+With that rule a partition of one item and 10 MB of results was still cut for 5 MB of log. And entries that a majority needs may use a disk's reserve, while a snapshot may only if the disk is already full as it begins (by reading).
+So the cut was taken out, with the three tests of how it worked. The old bug ends when the member is back, and deletes go on meanwhile. The new one lasted until somebody gave the disk room.
+
+**Tests.** `TestANodeWithNoRoomForASnapshotCatchesUpThoughTheOthersWereFullWhileItWasAway` fails with the cut, and its last case with the narrower rule too. The old bug is [open](#what-is-open).
 
 ## A disk that alone is full
 
@@ -82,6 +84,10 @@ The leader judges by the partition's size and its fence, so a split passes for d
 **Tests.** `TestADiskThatAloneIsFullForgetsRequestIDsInTime`, `TestADiskThatAloneIsFullIsSentOnlyABacklogThatFreesIt` and, on real disks, `TestItemsThatAreDeletedFreeADiskThatAloneIsFull`. Forgetting takes 26 minutes, and was not run on real processes.
 
 ## What is open
+
+Logs that are kept for a member that is down or behind can fill the other disks. Writes are then refused until it has caught up or been replaced, or the disks are given room
+(`TestFullDisksCutWhatTheyKeepForANodeThatStaysDown` and, on real disks, `TestWritesResumeThoughTheLogsForADeadNodeHadFilledTheDisks`).
+A safe cut would have to know that the snapshot fits on a disk that can't be asked. [One that didn't](#logs-for-a-node-that-stays-down) was undone.
 
 A disk that alone is full gets no backlog that is larger, or that has added items (`TestADiskThatAloneIsFullForgetsRequestIDsThoughItsPartitionHasGrown`). Nor does a new leader know what was freed before its term.
 Sending any backlog was rejected: the entries that free room come last, and those before could leave the disk too full even for deletes.

@@ -71,7 +71,9 @@ func TestDeletesThatReturnTheirItemsGoOnThoughTheReserveIsSmall(t *testing.T) {
 
 // The same few items are written again and again, so it is only the logs that fill the disks.
 func TestWritesResumeThoughTheLogsForADeadNodeHadFilledTheDisks(t *testing.T) {
-	atFullSize(t)
+	if knownbug.FailsSlowly(t, "H31") {
+		return
+	}
 	rig := startOnDisks(t, []int{192, 192, 192}, "--reserve", "96")
 	ctx, cancel := context.WithTimeout(t.Context(), 4*Patience)
 	defer cancel()

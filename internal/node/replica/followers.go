@@ -97,7 +97,7 @@ func (fs *followers) hear(f *follower, m *wire.RaftMessage) (logged bool) {
 	f.answered = max(f.answered, m.Round)
 	if logged = raftpb.MessageType(m.Type) == raftpb.MsgAppResp && !m.Reject && m.Index > f.match; logged {
 		f.match, f.progressed, f.stalled = m.Index, true, false
-		f.backlog.stuckSince, f.backlog.leftBehind = 0, false
+		f.backlog.stuckSince = 0
 		if f.rebuild.phase == snapshotQueued && f.match >= fs.log.record.Truncated { // the log reaches it after all
 			f.rebuild = rebuild{}
 		}
@@ -301,8 +301,6 @@ func (fs *followers) logWanted() uint64 {
 	for _, f := range fs.list {
 		if f.rebuild.underWay() && fs.host.Fullness() == wire.Fullness_ROOMY {
 			wanted = min(wanted, f.rebuild.from)
-		} else if f.needsNoLog() && f.match < fs.log.record.Truncated {
-			continue // or else the log would fill the disk again
 		} else if from := max(f.match, fs.log.record.Truncated); from+limit >= fs.log.last.index {
 			wanted = min(wanted, from)
 		}
@@ -310,13 +308,12 @@ func (fs *followers) logWanted() uint64 {
 	return wanted
 }
 
-// doneWith returns the index up to which a full disk need keep no entry: the leader has cut them off, or every member has logged them or been left behind.
+// doneWith returns the index up to which a full disk need keep no entry: the leader has cut them off, or every member has logged them.
+// It waits for one that is away however long, since that one may have no room for a snapshot.
 func (fs *followers) doneWith() uint64 {
 	logged := fs.state.Applied
 	for _, f := range fs.list {
-		if !f.needsNoLog() {
-			logged = min(logged, f.match)
-		}
+		logged = min(logged, f.match)
 	}
 	return max(logged, fs.log.record.Truncated)
 }

@@ -101,6 +101,9 @@ func TestFullDisksCutWhatTheyKeptForANodeOnceItHasCaughtUp(t *testing.T) {
 }
 
 func TestFullDisksCutWhatTheyKeepForANodeThatStaysDown(t *testing.T) {
+	if knownbug.Fails(t, "H31") {
+		return
+	}
 	st := fillWhileAway(t)
 	st.run(10 * time.Minute)
 	if n := st.stored("a", store.Log); n >= 300 {
@@ -114,100 +117,47 @@ func (st *stage) deleteOf(hash uint64) *wire.Request {
 	return req
 }
 
-func TestANodeThatFullDisksLeftBehindCatchesUpByOneSnapshot(t *testing.T) {
-	st := fillWhileAway(t)
-	st.run(2 * time.Minute)
-	st.actors["a"].slow = true
-	st.resume("c")
-	st.run(time.Second)
-	for hash := range uint64(300) { // these must be kept, though the disks are still full
-		st.do(st.deleteOf(1000 + hash))
-	}
-	st.actors["a"].slow = false
-	st.actors["a"].finishSnapshots()
-	st.run(10 * time.Second)
-	if n := st.actors["c"].shard.stats.Snapshots; n != 1 {
-		t.Errorf("it needed %d snapshots", n)
-	}
-	st.tell(Conditions{}, "a", "b")
-	st.wantSettled(1, "a", "b", "c")
-
-	st.kill("c") // and it is waited for again
-	st.write(300)
-	st.tell(Conditions{Disk: wire.Fullness_FULL}, "a", "b")
-	if st.run(30 * time.Second); st.stored("a", store.Log) < 300 {
-		t.Error("the log was cut at once")
-	}
-}
-
-func TestWhenTheLogOfANodeThatTakesNothingIsCut(t *testing.T) {
-	full, exhausted := Conditions{Disk: wire.Fullness_FULL}, Conditions{Disk: wire.Fullness_EXHAUSTED}
-	overwrite := func(st *stage, n, kib int) {
+// A snapshot must fit beside the copy that it replaces, and it carries the results of writes as well as the items.
+func TestANodeWithNoRoomForASnapshotCatchesUpThoughTheOthersWereFullWhileItWasAway(t *testing.T) {
+	overwrite := func(st *stage, n int, returns wire.Write_Returns) {
 		for range n {
-			st.do(st.putOf(1, kib))
-			st.run(100 * time.Millisecond)
+			req, w := st.putOf(1, 100), new(wire.Write)
+			must(w.UnmarshalVT(req.Body))
+			w.Returns = returns
+			req.Body, _ = w.MarshalVT()
+			st.do(req)
+			st.run(time.Second)
+		}
+	}
+	manyItems := func(st *stage) {
+		for hash := range uint64(100) {
+			st.do(st.putOf(1+hash, 100))
+			st.run(time.Second)
 		}
 	}
 	for name, c := range map[string]struct {
-		then    func(*stage)
-		cut     string // these no longer have what c lacks
-		andKept string
+		load  func(*stage)
+		after wire.Fullness // of every disk, once it is back
 	}{
-		"the leader has restarted": {func(st *stage) {
-			st.kill("c")
-			overwrite(st, 20, 10)
-			st.tell(full, "a", "b")
-			st.resume("a")
-			st.resume("b")
-			st.tell(full, "a", "b")
-		}, "ab", ""},
-		"only a follower is full": {func(st *stage) { st.kill("c"); overwrite(st, 20, 10); st.tell(full, "b"); st.do(st.deleteOf(2)) }, "b", "a"},
-		"it is up, with no room":  {func(st *stage) { st.tell(exhausted, "c"); overwrite(st, 20, 10); st.tell(full, "a", "b") }, "ab", ""},
-		"the others have room":    {func(st *stage) { st.tell(full, "c"); overwrite(st, 20, 10) }, "", "ab"},
-		"the majority needs it": {func(st *stage) {
-			st.tell(exhausted, "c")
-			overwrite(st, 20, 10)
-			st.kill("b")
-			st.tell(full, "a")
-		}, "", "a"},
-		"a snapshot would be larger": {func(st *stage) {
-			for hash := range uint64(30) {
-				st.do(st.putOf(100+hash, 10))
-				st.run(100 * time.Millisecond)
-			}
-			st.kill("c")
-			overwrite(st, 20, 10)
-			st.tell(full, "a", "b")
-		}, "", "ab"},
+		"many items":                   {manyItems, wire.Fullness_ROOMY},
+		"many items, and all are full": {manyItems, wire.Fullness_FULL},
+		"one item and many results":    {func(st *stage) { overwrite(st, 100, wire.Write_ALL_OLD) }, wire.Fullness_ROOMY},
 	} {
 		t.Run(name, func(t *testing.T) {
 			st := newStage(t, "a", "b", "c")
-			st.do(st.increment(2))
-			c.then(st)
-			st.run(10 * time.Minute)
-			for _, name := range c.cut {
-				if n := st.stored(string(name), store.Log); n > 2 {
-					t.Errorf("%c keeps %d entries", name, n)
-				}
-			}
-			for _, name := range c.andKept {
-				if n := st.stored(string(name), store.Log); n < 20 {
-					t.Errorf("%c keeps only %d entries", name, n)
-				}
-			}
+			c.load(st)
+			st.kill("c")
+			overwrite(st, 50, wire.Write_NONE)
+			st.tell(Conditions{Disk: wire.Fullness_FULL}, "a", "b")
+			st.run(5 * time.Minute)
+			st.resume("c")
+			st.actors["c"].cramped = true
+			st.tell(Conditions{Disk: c.after}, "a", "b", "c")
+			st.run(5 * time.Second)
+			st.kill("b")
+			st.run(5 * time.Second)
+			st.do(st.deleteOf(1))
 		})
-	}
-}
-
-func TestALogThatWasCutForRoomDoesNotFillTheDisksAgain(t *testing.T) {
-	st := fillWhileAway(t)
-	st.run(2 * time.Minute)
-	st.tell(Conditions{}, "a", "b")
-	st.write(3000)
-	for _, name := range []string{"a", "b"} {
-		if n := st.stored(name, store.Log); n > 1500 {
-			t.Errorf("%s keeps %d entries for a node that needs a snapshot anyway", name, n)
-		}
 	}
 }
 
