@@ -172,8 +172,10 @@ func TestTimeToLiveIsNotCalledDisabledWhileNoNodeReachesControl(t *testing.T) {
 	c.Machines.Separate(c.Machines.Members(cluster.Node), c.Machines.Members(cluster.Control))
 	c.goBack()
 	c.wantNoStatus()
-	turnOff := fmt.Sprintf(`{"TableName":%q,"TimeToLiveSpecification":{"AttributeName":"a","Enabled":false}}`, Table)
-	if err := Send(c.Operator, 0, "UpdateTimeToLive", "off", turnOff).Err(); err == nil || client.IsType(err, "ValidationException") {
+	turnOff := Fields{"TableName": Table, "TimeToLiveSpecification": Fields{"AttributeName": "a", "Enabled": false}}
+	ctx, cancel := context.WithTimeout(t.Context(), 25*time.Second) // past the 15 s after which a router answers
+	defer cancel()
+	if err := c.Operator.Call(ctx, client.Dynamo+"UpdateTimeToLive", turnOff, nil); err == nil || client.IsType(err, "ValidationException") {
 		t.Errorf("turning it off got %v, want no final answer", err)
 	}
 	c.Machines.Heal()

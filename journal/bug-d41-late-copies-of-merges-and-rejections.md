@@ -10,6 +10,9 @@ Found by a tester.
 
 **Test.** `TestAnAttemptTakesNoStepOnceItsCallIsDecidedOrItsKeyRevoked` checks the rule. The race itself was checked only by the tester's script, in which all 40 splits now stood.
 
+Another tester had a slow merge take effect though it was said to have had none: one with no request ID that followed its twin within a second, and one whose key was revoked as control failed over.
+Both now get a 500. `TestARevokedKeysMergeIsNotSaidToHaveHadNoEffect` shows the second; only the tester's script showed the first.
+
 ## What is open
 
 The same tester delivered late copies of rejected calls, and two took effect, in three runs of three.

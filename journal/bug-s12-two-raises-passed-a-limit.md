@@ -6,9 +6,10 @@ Found by a tester.
 
 **Cause.** Control counts what the new budgets would make of the partitions in its map, which is a second behind the nodes. One partition would have become 33. But the nodes had 32 by then, and halved each.
 
-**Fix.** For a key with such a limit, control holds back a change while splits that it has yet to hear of would add to the count. The router tries again by itself.
+**Fix.** For a key with such a limit, control holds back a change of budgets, or of `heatsink:reshape`, until its map shows the splits of the last one. The router tries again by itself.
+At first it did so only if those splits would add to the count. Another tester got 190 partitions for a limit of 130 with three raises, the second of which added nothing.
 Counting those splits in was considered, but control would forget them as soon as it had stored the new budgets.
 
-**Cost.** That change waits a second or two, and gets a 500 after 15 s if the table can't split.
+**Cost.** That change waits a second or two, and gets a 500 after 15 s if the table can't split, even if it lowers the budget.
 
-**Test.** `TestAKeyCannotPassItsLimitByRaisingABudgetBeforeItsSplitsAreReported`.
+**Tests.** `TestAKeyCannotPassItsLimitByRaisingABudgetBeforeItsSplitsAreReported` and `TestAKeysRaiseWaitsForItsLastSplitsThoughTheyAddNothingYet`.

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"heatsink/internal/cli/cluster"
+	"heatsink/internal/control/client"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -347,5 +348,15 @@ func TestARouterIsNotShownWhileItMayServeTablesThatTheCatalogHasLost(t *testing.
 		if shown != (founding == changes.Founding) {
 			t.Errorf("it has checked the founding %x, the catalog's is %x, and it is shown: %v", founding, changes.Founding, shown)
 		}
+	}
+}
+
+// It may be a further try of one that an earlier controller has begun, and that the nodes will finish.
+func TestARevokedKeysMergeIsNotSaidToHaveHadNoEffect(t *testing.T) {
+	t.Parallel()
+	r := start(t, cluster.Config{Controls: 1})
+	_, err := r.control.MergePartitions(client.WithOrigin(r.ctx, &wire.Origin{Caller: "revoked"}), &wire.PartitionBoundary{Table: "players"})
+	if status.Code(err) != codes.Unknown {
+		t.Errorf("it got %v", err)
 	}
 }

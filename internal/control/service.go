@@ -439,13 +439,14 @@ func (s *service) MergePartitions(ctx context.Context, at *wire.PartitionBoundar
 	answer, err := s.changeCluster(ctx, func(st *controller.Controller, now time.Duration) error {
 		return cmp.Or(st.Begin(now, client.OriginOf(ctx)), undecided)
 	})
-	if err != undecided {
-		return answer, err
+	begun := err == undecided
+	if begun {
+		_, outcome := s.merge(ctx, at)
+		answer, err = s.changeCluster(ctx, func(*controller.Controller, time.Duration) error { return outcome })
 	}
-	_, err = s.merge(ctx, at)
-	answer, err = s.changeCluster(ctx, func(*controller.Controller, time.Duration) error { return err })
-	if status.Code(err) == codes.Unauthenticated { // a rejection would say that no step had been taken
-		err = status.Error(codes.Unknown, "the access key was revoked during the merge")
+	// These would say that no step had been taken. A key may have been revoked since an earlier controller took one.
+	if code := status.Code(err); code == codes.Unauthenticated || begun && code == codes.Aborted {
+		err = status.Error(codes.Unknown, "the merge was cut short: its access key has been revoked, or it can't be told from another attempt")
 	}
 	return answer, err
 }

@@ -112,15 +112,16 @@ func (l *Limits) allow(id string, before, after *wire.Usage) error {
 	return notYet
 }
 
-// awaitSplits holds back a key's change while the table's last settings are still splitting it, if those splits would add to the count.
+// awaitSplits holds back a key's change of how a table is to split, while its last settings are still splitting it.
 // Usage goes by the map, which is a second behind the nodes, and pieces that split again come to more than one split of the whole would.
 func (l *Limits) awaitSplits(id string, t *table, next *wire.Settings) error {
-	if i := l.keys.index(id); i < 0 || l.keys.record.Keys[i].Limits.GetPartitions() == 0 {
+	last := t.Settings
+	same := next.ReadBudget+next.WriteBudget == last.ReadBudget+last.WriteBudget && next.ReshapeOff == last.ReshapeOff
+	if i := l.keys.index(id); same || i < 0 || l.keys.record.Keys[i].Limits.GetPartitions() == 0 {
 		return nil
 	}
 	for p := range t.all() {
-		share := p.span.Share()
-		if n := split.EventualPartitions(t.Settings, share); n*split.EventualPartitions(next, share/float64(n)) > split.EventualPartitions(next, share) {
+		if split.EventualPartitions(last, p.span.Share()) > 1 {
 			return status.Errorf(codes.Unavailable, "the access key %s has a limit on partitions, and the table has yet to finish splitting for its last budgets", id)
 		}
 	}

@@ -233,3 +233,12 @@ func TestALateCopyOfACallThatMetAKeysLimitHasNoEffect(t *testing.T) {
 		t.Error("a copy with the same date was made")
 	}
 }
+
+// The first raise makes 63 partitions, and the second 126. Counted from one partition it would make 128, and so would a third that makes 189.
+func TestAKeysRaiseWaitsForItsLastSplitsThoughTheyAddNothingYet(t *testing.T) {
+	w := newTenant(t, &wire.Usage{Partitions: 130})
+	w.allowed(w.createTable("t.a", 10))
+	w.run(2 * time.Second)
+	w.allowed(w.setBudget("t.a", 7875))
+	wantCode(t, "the second raise", w.setBudget("t.a", 15750), codes.Unavailable)
+}
