@@ -1,0 +1,25 @@
+# H35: a catch-up from the log can leave a disk spent, though much of what it holds is dead
+
+**Open.** Found by a tester. It is older than this release's last fixes.
+
+**How it showed.** Three equal disks were nearly full, with `--reserve 96`. One node was killed, and 48 MB were written until writes were refused. The node came back, and was too full to delete within a quarter of a second.
+It held 277 MiB, where a lucky run held 157. A compaction failed every second for the 160 s that it was watched, and the partitions stayed unhealthy. When another node was killed, every delete was refused. That was 4 runs of 12. No answer was wrong.
+
+**Cause.** Traced by logging the inputs of each failed compaction, and the live and stored sizes of logs and items.
+
+1. The other disks are full too, so the returning one is needed, and is sent entries until it is spent (`spares`, in `followers.go`). Each is written twice, to the log and as an item, faster than compactions drop the entries that have been cut.
+2. The flushes pile up in Pebble's top level, and it picks them as one compaction. In one run that was 194 files and 96 MiB, with 19 MiB available. A compaction frees nothing until it ends, so it is abandoned, and the same one is picked a second later.
+   The logs then took 158 MiB, of which 6 were live.
+3. The store's own compactions of cut logs don't help. They aren't tried on an exhausted disk (`cutlogs.go`), and would have to take the overlapping files of the top level with them (reasoned).
+
+**The default reserve is affected.** With `--reserve 256 --cache 256`, 80 partitions, 234 MiB missed and about 300 MiB free, a compaction of 232 MiB kept failing with 54 available, and deletes were refused.
+That was one run of four at the default; the others had more room or had missed less. A reserve of several times what a node can miss should be safe (reasoned). All runs were on tmpfs, where a catch-up is very fast.
+
+**What to do.** Give the disk room for the compaction, which is tried again by itself (reasoned).
+
+**Why it is open.** No fix was tried, since none is small and sure. To send a full disk less would stop the deletes that its majority needs it for ([H7](bug-h7-two-disks-fill-in-turn.md), [H8](bug-h8-full-disk-and-a-crash.md)).
+To let compactions take the last of the room would stall the log. A cure would pace a catch-up by the room that the waiting flushes need to be compacted in, or keep compactions smaller than the room that is left.
+
+**Test.** `TestDeletesGoOnAfterANodeHasCaughtUpOnANearlyFullDisk`, on real processes. It is a race, which 2 runs of 4 showed.
+
+**Not settled.** Whether the entries in flight when the disk fills can do the same alone. With room on the other two disks, two runs passed, but so did three with as small a backlog and full ones.
