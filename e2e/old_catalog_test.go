@@ -204,3 +204,26 @@ func TestTimeToLiveIsNotCalledDisabledUntilAMovedPartitionHasBeenFound(t *testin
 	c.awaitDisabled()
 	c.wantKept("once it is found")
 }
+
+// It goes on serving the tables that the catalog has lost, so an operator who can't see it may use their names too soon.
+func TestStatusShowsACutOffRouterThatAnOldCatalogNeverKnew(t *testing.T) {
+	if knownbug.FailsSlowly(t, "D24") {
+		return
+	}
+	rig := Start(t, cluster.Config{Controls: 1}, Roomy)
+	c := &lostTTL{rig, t, rig.Machines.Members(cluster.Control)[0], filepath.Join(t.TempDir(), "catalog")}
+	t.Cleanup(c.Machines.Heal)
+	late := c.Machines.Members(cluster.Router)[2]
+	Check(t, late.Stop())
+	time.Sleep(2 * time.Second) // the catalog forgets a router that has said goodbye
+	c.Machines.Down(c.control)
+	Check(t, errors.Join(c.control.CopyDisk(c.copy), c.Machines.Up(c.control), late.Start(), late.WaitReady(Patiently(t))))
+	c.Machines.Separate([]*cluster.Member{late}, c.Machines.Members(cluster.Control))
+	c.goBack()
+	time.Sleep(5 * time.Second)
+	var described struct{ Processes []struct{ Role string } }
+	Check(t, c.Operator.Call(Patiently(t), client.Operator+"DescribeCluster", struct{}{}, &described))
+	if len(described.Processes) != 4 {
+		t.Errorf("of control and three routers, it shows %v", described.Processes)
+	}
+}

@@ -118,7 +118,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D21](bug-d21-ids-of-the-sdk-for-java.md) | one in 64 writes of the SDK for Java was rejected | fixed |
 | [D22](bug-d22-a-leader-that-is-another-store.md) | `status` showed a leader for a partition that had lost its majority | fixed |
 | [D23](bug-d23-settings-that-the-catalog-lost.md) | settings that the catalog had lost stayed in force, and time to live deleted items while it was `DISABLED` | **partly open** |
-| [D24](bug-d24-two-tables-under-one-name.md) | after the catalog had lost a table, two routers served two tables under its name | fixed |
+| [D24](bug-d24-two-tables-under-one-name.md) | after the catalog had lost a table, two routers served two tables under its name | **partly open** |
 | [D26](bug-d26-a-peers-clock-after-a-pause.md) | sound UUIDv7s were rejected after a long pause of the nodes | fixed |
 | [D27](bug-d27-jobs-of-an-old-catalog.md) | an old catalog's jobs overwrote a restored table, and a finished backup | fixed |
 | [D28](bug-d28-a-folder-that-is-not-mounted.md) | while control's backup folder wasn't mounted, every backup was said not to exist | fixed |

@@ -19,3 +19,10 @@ We first took the founding from the header of etcd's answer, where it is always 
 A report now names the founding whose tables the router has checked, and control ignores it if that is an earlier one. So after a founding routers show a second or so later, and their traffic of that second isn't counted. The script then lost nothing in 18 rounds.
 
 **Tests.** `TestARouterIsNotShownWhileItMayServeTablesThatTheCatalogHasLost`, `TestATableThatARefoundedCatalogHasLostIsNotServed` and `TestARouterIsToldWhenTheCatalogHasGoneBackToAnOldCopy`.
+
+## What is open
+
+Found by a tester, attacking the last fix. The list of routers goes back with the catalog. One that started after the copy was made, and is cut from control, has no row in `status`, and `status --check` passes.
+A lost table's name was then used again, and all 40 writes through that router were lost, in three rounds of three. The operator's steps now say to count the routers (`TestStatusShowsACutOffRouterThatAnOldCatalogNeverKnew`, expected to fail).
+
+No fix was tried. Nodes could report the routers that use them, or refuse a table that control says it has lost, though that table may be one that an operator still wants to rescue.
