@@ -22,3 +22,5 @@ The same tester delivered late copies of rejected calls, and two took effect, in
 - **A split of a table that didn't exist yet.** Splits work without control, so their IDs are kept by the table, and there was none to keep it. This case has no test.
 
 No fix was tried for either. The copy does just what its client had asked for, and touches no item.
+
+And if a budget is raised 50 to 90 ms into a merge, and splits the partition again at the same hash, the merge is rejected though it was made: 10 times in 12, for another tester. Once a step has been taken, any rejection should be a 500. That wasn't tried, and has no test.

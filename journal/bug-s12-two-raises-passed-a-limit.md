@@ -13,3 +13,10 @@ Counting those splits in was considered, but control would forget them as soon a
 **Cost.** That change waits a second or two, and gets a 500 after 15 s if the table can't split, even if it lowers the budget.
 
 **Tests.** `TestAKeyCannotPassItsLimitByRaisingABudgetBeforeItsSplitsAreReported` and `TestAKeysRaiseWaitsForItsLastSplitsThoughTheyAddNothingYet`.
+
+## What is open
+
+A third tester passed a limit in two more ways, neither of them new. The map is just as far behind after a split by hand, or during a merge, and control waits for neither.
+A raise straight after a split gave 191 partitions for a limit of 130 (`TestAKeyCannotPassItsLimitByARaiseJustAfterASplitByHand`, expected to fail). One 50 to 100 ms into a merge gave 128 for 70, and has no test.
+
+No fix was tried. The count could cut the map's partitions at the splits that are reserved, and a change could wait for a merge that has been ordered.

@@ -242,3 +242,17 @@ func TestAKeysRaiseWaitsForItsLastSplitsThoughTheyAddNothingYet(t *testing.T) {
 	w.allowed(w.setBudget("t.a", 7875))
 	wantCode(t, "the second raise", w.setBudget("t.a", 15750), codes.Unavailable)
 }
+
+// The raise would make 128 partitions of one. Of the two pieces it makes 128 and 63.
+func TestAKeyCannotPassItsLimitByARaiseJustAfterASplitByHand(t *testing.T) {
+	if knownbug.Fails(t, "S12") {
+		return
+	}
+	w := newTenant(t, &wire.Usage{Partitions: 130})
+	w.allowed(w.createTable("t.a", 10))
+	w.run(2 * time.Second)
+	w.allowed(w.reserve("t.a", 0x82<<56))
+	if w.setBudget("t.a", 16000) == nil {
+		t.Error("the raise was allowed")
+	}
+}
