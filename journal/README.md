@@ -71,7 +71,8 @@ wrong answers don't suffer from that. Latencies do.
 - [promises-checked-after-the-fixes](promises-checked-after-the-fixes.md): 83 runs on real processes, and what each broke
 - [promises-checked-a-second-time](promises-checked-a-second-time.md): 88 more runs, after the second set of fixes
 - [promises-checked-a-third-time](promises-checked-a-third-time.md): 232 more, before and after the third set
-- [promises-checked-a-fourth-time](promises-checked-a-fourth-time.md): 155 more, before and after the last set
+- [promises-checked-a-fourth-time](promises-checked-a-fourth-time.md): 155 more, before and after the fourth set
+- [promises-checked-a-fifth-time](promises-checked-a-fifth-time.md): before and after the closing fixes
 - [what-the-fixes-cost](what-the-fixes-cost.md): the peak and the tournament, before and after the fixes of the bugs below
 
 **Finding bugs**

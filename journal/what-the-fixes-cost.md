@@ -2,7 +2,7 @@
 
 The [bugs found after 0.2](README.md#bugs) were fixed without regard to speed. This page compares the store before those fixes (`8412c88`, "old")
 with the store after nearly all of them (`0baf4e7`, "new"). It measures them all together, so it can't say which fix costs what.
-The fixes of F10 and H14 were narrowed afterwards, and that has not been measured. [The last set of fixes](#the-last-set), [a later, partial measurement](#a-later-partial-measurement) and [an earlier one](#the-earlier-measurement) are at the end.
+The fixes of F10 and H14 were narrowed afterwards, and that has not been measured. [The next set of fixes](#the-last-set), [the closing ones](#the-closing-fixes), [a later, partial measurement](#a-later-partial-measurement) and [an earlier one](#the-earlier-measurement) are at the end.
 
 - **No bystander was refused**, nor any other key that wasn't hot, in 36 openings of each commit. No answer was wrong.
 - **Hot keys are served about as much as before**: 94 to 107% of the old figure, for every preset and seed.
@@ -159,3 +159,26 @@ The machine's CPUs waited for its host's for 55, 15 and 52 s in the old runs, an
 - Hot keys' longest wait rose from 34 to 56 ms under `twice`, from 38 to 89 under `retries`, from 35 to 92 under `fixed,packed`, and from 62 to 97 under `sudden`. Under `packed` and `warm,packed` it stayed at 36.
 - Bystanders' longest wait under `shifting` rose from 9 to 96 ms. [Other runs](../docs/performance.md#a-hot-key-costs-only-itself), before the fixes, had one of 311 ms.
 - The peak fell from 119,328 to 114,368 a second, which was within the old runs' range. A request cost the router 4% more CPU.
+
+## The closing fixes
+
+`c3e84b6`, which has all of them but two small ones in control ("new"), was compared with `6ef4a47` ("old") in the same way, with seeds 171, 172 and 173. Each cell has the three seeds in order. There was no time for `warm,packed` or for noisy neighbours.
+
+- **No bystander or other key that wasn't hot was refused in 24 openings of each**, no answer was wrong, and no table passed 105% of its budget. Hot keys got 94.9 to 104% of their room, within two and a half points of before. The lowest, under `crammed`, just misses the target of 95%.
+- **Some waits were longer.** Under `twice` a bystander waited 80 ms in one new run, which misses the target of 50 ms, and hot keys as long. Under `sudden` hot keys' longest wait doubled in one run. Under `crammed` a bystander waited 793 ms with a seed that gave 4 before, though the old commit reached 949 with another. Each is a single request's wait, and none was traced.
+- Both commits keep bystanders waiting well over 50 ms in most runs of `small-table` and `crammed`. Under `small-table` the ratio of their p99 was 1.1, 13.9 and 10.6, against 1.1, 1.2 and 42.
+- The peak was 125,441, 113,464 and 113,899 a second, against 111,030, 108,437 and 115,656, so its median is within the old runs' range. A request took 101 to 108 µs of CPU, against 106 to 114. These runs were shorter and on fewer items than those above (`--parts peak --duration 4s --keys 20000`), so they can't be set beside them.
+- **Some requests were refused or failed at the peak, in two new runs (seeds 171 and 173) and one old (172)**, which misses the target that nothing is refused there. How many, and why, was not recorded. A trial of the new commit on four cores of a busy machine missed it too, with 793 of 59,612: 569 as `hot-key`, 157 as `unreachable` and 67 unknown.
+
+| opening | bystanders' longest wait, ms: old | new | hot keys', old | new |
+|---|--:|--:|--:|--:|
+| `packed` | 6, 16, 7 | 5, 5, 6 | 37, 37, 47 | 49, 36, 36 |
+| `twice` | 11, 13, 15 | 8, **80**, 10 | 40, 37, 38 | 37, **80**, 38 |
+| `retries` | 9, 13, 13 | 13, 16, 11 | 36, 50, 36 | 38, 36, 37 |
+| `sudden` | 12, 12, 11 | 11, 15, 12 | 35, 93, 114 | 36, **193**, 102 |
+| `shifting` | 76, 13, 13 | 15, 11, 12 | 543, 797, 598 | 583, 557, 597 |
+| `small-table` | 28, 173, 422 | 11, 167, 508 | 1,820, 2,313, 2,261 | 1,853, 2,299, 2,309 |
+| `large-items,packed` | 5, 15, 11 | 10, 8, 6 | 1,736, 2,648, 1,354 | 1,352, 2,150, 1,877 |
+| `crammed` | 949, 4, 336 | 987, **793**, 203 | 2,302, 2,007, 2,717 | 2,740, 2,064, 2,717 |
+
+The machine's CPUs waited for its host's for 15, 5 and 9 s in the old runs, and for 8, 8 and 3 s in the new, each of about 184 s. The generators sent late in every run of `retries`.
