@@ -59,7 +59,7 @@ func (c *watchedControl) Watch(ctx context.Context, request *wire.WatchRequest, 
 func withWatchedControl(t *testing.T, play func(*testing.T, *backend, *watchedControl)) {
 	synctest.Test(t, func(t *testing.T) {
 		control := new(watchedControl)
-		b := &backend{keys: newKeys(), control: control}
+		b := &backend{tables: new(tables), keys: newKeys(), control: control}
 		var watching sync.WaitGroup
 		watching.Go(func() { b.watch(t.Context()) })
 		t.Cleanup(watching.Wait)
