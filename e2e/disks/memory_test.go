@@ -4,9 +4,6 @@ import (
 	"bytes"
 	"crypto/rand"
 	"errors"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"strconv"
 	"sync"
 	"testing"
@@ -15,6 +12,7 @@ import (
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
+	"heatsink/internal/lab/clustertest"
 	. "heatsink/internal/lab/e2etest"
 	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/lab/torture"
@@ -26,12 +24,7 @@ func startReleased(t *testing.T, cacheMiB, partitions int) *torture.Rig {
 	if !Long {
 		t.Skip("it takes gigabytes, so it runs only at full size")
 	}
-	binary := filepath.Join(t.TempDir(), "heatsink")
-	build := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "heatsink/cmd/heatsink")
-	build.Env = append(os.Environ(), "CGO_ENABLED=0")
-	if out, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
-	}
+	binary := clustertest.Program(t, clustertest.Build{Name: "released", Env: []string{"CGO_ENABLED=0"}})
 	flags := map[cluster.Role][]string{cluster.Node: {"--cache", strconv.Itoa(cacheMiB)}}
 	return Start(t, cluster.Config{Binary: binary, Ceiling: 1_000_000, Flags: flags},
 		client.Table{ReadBudget: 1_000_000, WriteBudget: 1_000_000, Partitions: partitions, Fixed: true})

@@ -18,6 +18,7 @@ import (
 
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/control/client"
+	"heatsink/internal/lab/clustertest"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -271,7 +272,7 @@ func TestADeposedProcessGivesNoStaleAnswer(t *testing.T) {
 func TestNoTableIsLostWhileControlIsBattered(t *testing.T) {
 	t.Parallel()
 	blows := 12
-	if os.Getenv("HEATSINK_LONG_TESTS") != "" {
+	if clustertest.Long() {
 		blows = 100
 	}
 	r := start(t, cluster.Config{Controls: 3})
@@ -292,7 +293,7 @@ func TestNoTableIsLostWhileControlIsBattered(t *testing.T) {
 			r.tables = append(r.tables, name)
 		}
 	})
-	seed := rand.Uint64()
+	seed := clustertest.Seed()
 	t.Log("seed", seed)
 	r.batter(rand.New(rand.NewPCG(seed, 0)), rand.New(rand.NewPCG(seed, 1)), blows)
 	close(calm)

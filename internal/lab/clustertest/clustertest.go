@@ -4,16 +4,11 @@ package clustertest
 import (
 	"context"
 	"flag"
-	"fmt"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"slices"
 	"strconv"
-	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -23,21 +18,21 @@ import (
 // startTimeout is far above the usual two seconds, for small machines that run many tests at once.
 const startTimeout = 2 * time.Minute
 
-const program = "heatsink/cmd/heatsink"
-
-// binDir is set by Main.
-var binDir string
-
 // Main runs a package's tests, those that call t.Parallel a few at a time, and then removes
-// the binary that they shared:
+// the programs that they shared:
 //
 //	func TestMain(m *testing.M) { clustertest.Main(m) }
 func Main(m *testing.M) {
-	var err error
-	if binDir, err = os.MkdirTemp("", "heatsink-bin-"); err != nil {
-		panic(err)
+	if programs = os.Getenv(ProgramsVariable); programs == "" {
+		var err error
+		if programs, err = os.MkdirTemp("", "heatsink-bin-"); err != nil {
+			panic(err)
+		}
+		defer os.RemoveAll(programs)
 	}
-	defer os.RemoveAll(binDir)
+	if Raced() {
+		os.Setenv("GORACE", "halt_on_error=1") // so that a member's race fails the test, as a crash
+	}
 	_ = flag.Set("test.parallel", strconv.Itoa(sideBySide())) // a default: m.Run reads the command line
 	m.Run()
 }
@@ -54,50 +49,13 @@ func sideBySide() int { return max(1, runtime.GOMAXPROCS(0)/8) }
 // only this size showed.
 func Long() bool { return os.Getenv("HEATSINK_LONG_TESTS") != "" }
 
-// Binary returns the heatsink program, built once for the package's tests,
-// and with the race detector if they have it.
-func Binary(t testing.TB) string {
-	t.Helper()
-	if binDir == "" {
-		t.Fatal("this package's TestMain must call clustertest.Main")
+// Seed is what a test on real processes draws its requests and faults from. It is fixed, so that a change
+// is not blamed for an older bug that a new seed happens on. HEATSINK_SEED sets another, as .ci/explore does.
+func Seed() uint64 {
+	if n, err := strconv.ParseUint(os.Getenv("HEATSINK_SEED"), 10, 64); err == nil {
+		return n
 	}
-	path, err := build()
-	if err != nil {
-		t.Fatal(err)
-	}
-	return path
-}
-
-var build = sync.OnceValues(func() (string, error) {
-	path := filepath.Join(binDir, "heatsink")
-	args := []string{"build", "-buildvcs=false", "-o", path}
-	if Raced() {
-		args = append(args, "-race")
-		os.Setenv("GORACE", "halt_on_error=1") // so that a member's race fails the test, as a crash
-	}
-	if out, err := exec.Command("go", append(args, program)...).CombinedOutput(); err != nil {
-		return "", fmt.Errorf("building heatsink: %w\n%s", err, out)
-	}
-	return path, declareSources()
-})
-
-// declareSources keeps "go test" from reusing an earlier result once the program has changed.
-// It knows what a test imports and which files it looks at, but not what a child process compiles.
-func declareSources() error {
-	const format = `{{if and .Module .Module.Main}}{{println .Module.GoMod}}
-		{{- range .GoFiles}}{{$.Dir}}/{{println .}}{{end}}
-		{{- range .EmbedFiles}}{{$.Dir}}/{{println .}}{{end}}
-		{{- println .Dir}}{{end}}`
-	out, err := exec.Command("go", "list", "-buildvcs=false", "-deps", "-f", format, program).Output()
-	if err != nil {
-		return fmt.Errorf("listing heatsink's sources: %w", err)
-	}
-	for path := range strings.Lines(string(out)) {
-		if _, err := os.Stat(strings.TrimSuffix(path, "\n")); err != nil {
-			return err
-		}
-	}
-	return nil
+	return 1
 }
 
 // Start starts a cluster that ends with the test, filling in the Config's Binary and Dir.

@@ -8,10 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"os"
 	"slices"
-	"strconv"
 	"testing"
 	"time"
 
@@ -41,13 +39,8 @@ func Size[T any](light, full T) T {
 	return light
 }
 
-// Seed is new in each run, unless HEATSINK_SEED repeats an earlier one.
-func Seed() uint64 {
-	if n, err := strconv.ParseUint(os.Getenv("HEATSINK_SEED"), 10, 64); err == nil {
-		return n
-	}
-	return uint64(rand.Uint32()) + 1
-}
+// Seed is the same in every run, unless HEATSINK_SEED sets another.
+func Seed() uint64 { return clustertest.Seed() }
 
 // Evidence returns a folder that is kept if the test fails, or HEATSINK_KEEP is set.
 func Evidence(t *testing.T) string {
