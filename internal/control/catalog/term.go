@@ -39,6 +39,9 @@ type Term struct {
 // Founding tells apart the clusters that have been founded on the catalog's logs. Within one, nothing that was committed is ever lost.
 func (t *Term) Founding() uint64 { return uint64(t.etcd.Server.Cluster().ID()) }
 
+// FoundingNumber orders the foundings: it is above that of every log which this cluster was founded on.
+func (t *Term) FoundingNumber() uint64 { return t.etcd.founding() }
+
 // Lead calls serve for each term that this member leads, until the context ends. The
 // context that serve gets ends soon after its term does. The elected process is simply
 // etcd's leader: that needs no lease, and its reads and writes take no extra hop.

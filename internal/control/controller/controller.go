@@ -30,6 +30,7 @@ type Policy struct {
 type Config struct {
 	Policy
 	FirstKey *wire.AccessKey // for a new catalog
+	Founding uint64          // the number of the catalog's latest founding, which is higher than that of any copy it was founded on
 	Rand     *rand.Rand      // also draws hash seeds, so it must be unpredictable in production
 	Log      *slog.Logger
 	Controls []string     // the addresses of all control processes
@@ -93,7 +94,7 @@ func newController(cfg Config) *Controller {
 	s.directories = &directories{stale: map[*table]struct{}{}, tables: s.tables, nodes: s.nodes, placement: s.placement}
 	s.lifecycle = &lifecycle{
 		unsettled: map[*table]struct{}{}, due: map[*table]struct{}{},
-		policy: cfg.Policy, tables: s.tables, partitions: s.partitions, nodes: s.nodes, earlier: s.earlier, leftovers: s.leftovers, out: s.out,
+		policy: cfg.Policy, founding: cfg.Founding, tables: s.tables, partitions: s.partitions, nodes: s.nodes, earlier: s.earlier, leftovers: s.leftovers, out: s.out,
 	}
 	s.credit = &splitCredit{wanting: map[*table]struct{}{}, tables: s.tables, ask: s.lifecycle.ask}
 	s.merger = &merger{surplus: map[*table]struct{}{}, after: cfg.MergeAfter, tables: s.tables, placement: s.placement, out: s.out, take: s.takeStep}

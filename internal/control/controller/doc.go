@@ -27,7 +27,7 @@
 //   - leftovers: deleted tables that nodes have yet to drop, which still count against keys' limits.
 //   - partitionMap: each table's partitions. One that has split is a placeholder for pieces not yet heard of.
 //   - directories: the list of each table's nodes, by which they lend each other tokens.
-//   - lifecycle: creating, updating and deleting. A table is settled when it is ACTIVE or gone.
+//   - lifecycle: creating, updating and deleting. A table is settled when it is gone, or ACTIVE with its record logged (description.go).
 //   - splitCredit: how many more pieces each partition may make without asking.
 //   - merger: which neighbours have cooled, and the next step toward joining them.
 //   - confirmations: what reports have said that would change a record, until the table's nodes have been asked.

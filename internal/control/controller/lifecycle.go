@@ -37,14 +37,15 @@ func (p *progress) tried(now time.Duration) {
 	}
 }
 
-// The lifecycle brings each table that isn't ACTIVE to the state that its record calls for: every partition that
+// The lifecycle brings each table to the state that its record calls for: every partition that
 // hasn't got there is sent what it lacks, until all have. This needs nothing but the records, so any successor carries on.
 type lifecycle struct {
-	unsettled map[*table]struct{} // not ACTIVE
+	unsettled map[*table]struct{} // not ACTIVE, or with a partition that has yet to log its record
 	due       map[*table]struct{} // to be looked at by the next flush
 	nextRetry time.Duration
 
 	policy     Policy
+	founding   uint64
 	tables     *tableSet
 	partitions *partitionMap
 	nodes      *nodeSet
@@ -74,32 +75,56 @@ func (l *lifecycle) flush(now time.Duration) {
 	l.due = map[*table]struct{}{} // not clear: a map that was once large stays slow to walk
 }
 
-// revise replaces the table's description, and sends its partitions any new settings.
-func (l *lifecycle) revise(t *table, meta *wire.Table) {
-	if !l.policy.inForce(t, meta) {
-		l.renewSettings(t, meta)
+// unsettle has the table looked at until it is ACTIVE or gone, and all its partitions have logged its record.
+func (l *lifecycle) unsettle(t *table) {
+	l.unsettled[t] = struct{}{}
+	l.wake(t)
+}
+
+// hear takes a status that the map has taken.
+func (l *lifecycle) hear(t *table, status *wire.PartitionStatus) {
+	p, _ := t.partitions.Get(status.Route.Desc.First)
+	if _, unsettled := l.unsettled[t]; unsettled || status.Leading && p.settings < t.Settings.Version {
+		l.unsettle(t)
 	}
+}
+
+// revise replaces the table's description, and has its partitions log that.
+func (l *lifecycle) revise(t *table, meta *wire.Table) {
 	t.Table = meta
+	l.renewSettings(t)
 	l.tables.announce(t)
 }
 
-func (l *lifecycle) renewSettings(t *table, meta *wire.Table) {
-	settings := l.policy.settings(meta)
-	settings.Version = t.Settings.Version + 1
+// renewSettings issues the next version of the table's record, if one is due. The table is UPDATING only if nodes must act on it.
+// One that is being created keeps its first version, since all the replicas of a partition must start alike.
+func (l *lifecycle) renewSettings(t *table) (renewed bool) {
+	inForce := l.policy.inForce(t, t.Table)
+	if inForce && t.described() || t.Table.Status == wire.Table_CREATING {
+		return false
+	}
+	last, next := t.Settings, l.record(t.Settings, t.Table)
 	for p := range t.all() {
-		settings.Version = max(settings.Version, p.settings+1) // in case the catalog was ever rolled back
+		next.Version = max(next.Version, p.settings+1)
 		p.tries, p.notBefore = 0, 0
 	}
-	t.Lowered = t.Lowered || settings.ReadBudget < t.Settings.ReadBudget || settings.WriteBudget < t.Settings.WriteBudget
-	t.loggedAt = 0
-	if was := t.Settings.TtlAttribute; was != "" && was != settings.TtlAttribute {
-		meta.TtlStopping = true
+	if t.Settings = next; !inForce {
+		t.beginUpdate(last)
 	}
-	if t.Settings = settings; meta.Status == wire.Table_ACTIVE {
-		meta.Status = wire.Table_UPDATING
+	l.unsettle(t)
+	return true
+}
+
+// beginUpdate notes that some partitions may still go by earlier settings.
+func (t *table) beginUpdate(earlier *wire.Settings) {
+	t.Lowered = t.Lowered || t.Settings.ReadBudget < earlier.ReadBudget || t.Settings.WriteBudget < earlier.WriteBudget
+	t.loggedAt, t.Table = 0, t.Table.CloneVT()
+	if was := earlier.TtlAttribute; was != "" && was != t.Settings.TtlAttribute {
+		t.Table.TtlStopping = true
 	}
-	l.unsettled[t] = struct{}{}
-	l.wake(t)
+	if t.Table.Status == wire.Table_ACTIVE {
+		t.Table.Status = wire.Table_UPDATING
+	}
 }
 
 // overrule is for a table whose partitions have logged settings that the catalog has lost, and reports whether it had time to live.
@@ -110,7 +135,9 @@ func (l *lifecycle) overrule(t *table, logged uint64) (hadTTL bool) {
 	hadTTL, meta.TtlAttribute, meta.TtlStopping, t.Lowered = meta.TtlAttribute != "", "", true, true
 	t.Settings = t.Settings.CloneVT()
 	t.Settings.Version = logged + versionsApart
-	l.renewSettings(t, meta)
+	t.Settings.Description = nil
+	t.beginUpdate(t.Settings)
+	meta.Status = t.Table.Status
 	l.revise(t, meta)
 	return hadTTL
 }
@@ -119,24 +146,36 @@ func (l *lifecycle) advance(now time.Duration, t *table) {
 	if l.tables.byID[t.Table.Id] != t {
 		return
 	}
-	if t.Table.Status != wire.Table_ACTIVE {
-		step, arrived := l.configure, true
-		switch t.Table.Status {
-		case wire.Table_CREATING:
-			step = l.create
-		case wire.Table_DELETING:
-			step = l.delete
-		}
-		for p := range t.all() {
-			arrived = step(now, p) && arrived
-		}
-		if !arrived {
-			return
-		}
+	if _, unsettled := l.unsettled[t]; unsettled && l.arrived(now, t) {
 		if t.Table.Status == wire.Table_DELETING {
 			l.finishDeleting(now, t)
 			return
 		}
+		l.activate(now, t)
+	}
+	if t.Table.Status == wire.Table_ACTIVE && l.renewSettings(t) { // control's flags or its release have changed, or the table has just opened
+		l.tables.save(t)
+	}
+}
+
+// arrived reports whether every partition has got to the table's state, and otherwise asks for what they lack.
+func (l *lifecycle) arrived(now time.Duration, t *table) bool {
+	step, arrived := l.configure, true
+	switch t.Table.Status {
+	case wire.Table_CREATING:
+		step = l.create
+	case wire.Table_DELETING:
+		step = l.delete
+	}
+	for p := range t.all() {
+		arrived = step(now, p) && arrived
+	}
+	return arrived
+}
+
+// activate settles a table whose partitions have arrived, unless it must wait for time to pass.
+func (l *lifecycle) activate(now time.Duration, t *table) {
+	if t.Table.Status != wire.Table_ACTIVE {
 		if !t.oldTokensExpired(now) || t.opening() && l.earlier.holdsBack(t.Table.Name) {
 			return
 		}
@@ -145,12 +184,9 @@ func (l *lifecycle) advance(now time.Duration, t *table) {
 		if restore := t.Table.Restore; restore.GetStage() == wire.Restore_OPENING {
 			restore.Stage = wire.Restore_DONE
 		}
-		l.settle(t)
 		l.tables.save(t)
 	}
-	if !l.policy.inForce(t, t.Table) { // control's flags have changed
-		l.revise(t, t.Table.CloneVT())
-	}
+	l.settle(t)
 }
 
 // opening reports whether clients will see the table as ACTIVE for the first time once it has settled.

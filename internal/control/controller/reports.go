@@ -89,8 +89,8 @@ func (s *Controller) observe(now time.Duration, t *table, status *wire.Partition
 	if seen.current {
 		s.noticeLostChanges(t, status)
 	}
-	if seen.current && t.Table.Status != wire.Table_ACTIVE {
-		s.lifecycle.wake(t)
+	if seen.current {
+		s.lifecycle.hear(t, status)
 	}
 	if seen.membersChanged {
 		s.directories.invalidate(t)

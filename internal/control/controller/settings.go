@@ -43,7 +43,7 @@ func invalid(format string, args ...any) error {
 	return status.Errorf(codes.InvalidArgument, format, args...)
 }
 
-// settings returns what the table's partitions must log, but for its version.
+// settings returns what the table's nodes must act on.
 func (p Policy) settings(t *wire.Table) *wire.Settings {
 	return &wire.Settings{
 		ReadBudget:   cmp.Or(t.Billing.ReadUnits, p.DefaultBudget),
@@ -61,7 +61,8 @@ func (p Policy) settings(t *wire.Table) *wire.Settings {
 // inForce reports whether the table's settings are those that meta and the flags call for.
 func (p Policy) inForce(t *table, meta *wire.Table) bool {
 	wanted := p.settings(meta)
-	wanted.Version = t.Settings.Version
+	wanted.Version, wanted.Description = t.Settings.Version, t.Settings.Description
+	wanted.ProtoReflect().SetUnknown(t.Settings.ProtoReflect().GetUnknown())
 	return wanted.EqualVT(t.Settings)
 }
 

@@ -32,8 +32,7 @@ func (s *Controller) CreateTable(now time.Duration, call uint64, wallMs int64, r
 	if err := s.mayCreate(now, meta); err != nil {
 		return nil, err
 	}
-	t := &table{TableRecord: &wire.TableRecord{Table: meta, Settings: s.cfg.settings(meta)}}
-	t.Settings.Version = 1
+	t := &table{TableRecord: &wire.TableRecord{Table: meta, Settings: s.lifecycle.record(nil, meta)}}
 	if err := s.Limits.allow(meta.CreatedBy, &wire.Usage{}, initialUsage(t, request.Bytes)); err != nil {
 		return nil, err
 	}

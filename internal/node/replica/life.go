@@ -24,9 +24,10 @@ const (
 
 // The records that a replica keeps, in the order of their keys.
 const (
-	kindRecord    = 'r'
-	kindState     = 's'
-	kindTombstone = 'x'
+	kindRecord      = 'r'
+	kindState       = 's'
+	kindDescription = 't'
+	kindTombstone   = 'x'
 )
 
 func recordKey(table, partition uint64, kind byte) []byte {
@@ -64,6 +65,8 @@ func Find(disk store.Reader, chosen func(table uint64) bool) []Stored {
 			state := new(wire.PartitionState)
 			must(state.UnmarshalVT(value))
 			found[len(found)-1].state = state
+		case kind == kindDescription: // likewise
+			loadDescription(found[len(found)-1].state, value)
 		}
 		return true
 	})
@@ -169,7 +172,7 @@ func (r *Replica) Dissolve(batch store.Writer, tombstone *wire.Tombstone) {
 	}
 	batch.DeleteSpan(r.log.span(0, math.MaxUint64))
 	batch.Delete(recordKey(r.name.Table, r.name.Partition, kindRecord))
-	batch.Delete(recordKey(r.name.Table, r.name.Partition, kindState))
+	deleteState(batch, r.name)
 	batch.Set(recordKey(r.name.Table, r.name.Partition, kindTombstone), marshal(tombstone))
 	r.removal, r.lead = tombstone, nil
 }

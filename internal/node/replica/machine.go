@@ -16,6 +16,8 @@ type stateMachine struct {
 	// state is nil while the replica is uninitialized: it knows that it is a member, and
 	// may vote, but waits for a snapshot or a split to give it data.
 	state *wire.PartitionState
+	// stored is its settings without their description, once this run has stored that: see saveState.
+	stored *wire.Settings
 }
 
 // applyCommand checks a command against the state as it is now, which may not be as it was when proposed.
@@ -83,10 +85,6 @@ func (s *stateMachine) applyMerge(batch store.ReadWriter, cmd *wire.Command) boo
 	partition.Join(batch, st, right, merge.After(step, st.Desc, right.Desc))
 	s.owner.Merged(step.Merge)
 	return true
-}
-
-func (s *stateMachine) saveState(w store.Writer) {
-	w.Set(recordKey(s.state.Desc.Table, s.state.Desc.Id, kindState), marshal(s.state))
 }
 
 // loggedClock is the date of the last command applied.

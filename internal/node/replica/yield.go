@@ -36,7 +36,7 @@ func (r *Replica) Yield(now time.Duration, to *wire.Descriptor) (yielded bool) {
 	batch := r.host.Batch()
 	Discard(batch, r.state)
 	batch.DeleteSpan(r.log.span(0, math.MaxUint64))
-	batch.Delete(recordKey(r.name.Table, r.name.Partition, kindState))
+	deleteState(batch, r.name)
 	r.core = newCore(r.host, r.owner, r.name, record, nil)
 	r.log.saveRecord(batch)
 	r.unsynced.await(now, r.host.Sync(), nil) // its last vote may be on its way to the disk, and must not be repeated sooner

@@ -238,7 +238,7 @@ func TestSplitsAndMergesLeaveNoRecordsBehind(t *testing.T) {
 	st.collectTombstones("b")
 	b, records := st.actors["b"], 0
 	b.disk.Scan(store.Under(store.Replicas.Key()), false, func(_, _ []byte) bool { records++; return true })
-	if ranges := b.shard.collector.ranges(testTable); records != 2 || len(ranges) != 1 {
+	if ranges := b.shard.collector.ranges(testTable); records != 3 || len(ranges) != 1 {
 		t.Fatalf("one replica has %d records, and there are %d range tombstones", records, len(ranges))
 	}
 }

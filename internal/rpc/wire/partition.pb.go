@@ -559,10 +559,11 @@ func (x *Member) GetReplaces() uint64 {
 	return 0
 }
 
-// Settings are what every partition of a table logs about it.
+// Settings are the table's record, which every one of its partitions logs.
 type Settings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`                         // only a higher version applies
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`                         // only a higher version applies. Its upper bits number the founding of the catalog that issued it
+	Description   []byte                 `protobuf:"bytes,100,opt,name=description,proto3" json:"description,omitempty"`                // a Table, which nodes keep for control and don't read; absent if release 0.2 issued this version
 	ReadBudget    uint64                 `protobuf:"varint,2,opt,name=read_budget,json=readBudget,proto3" json:"read_budget,omitempty"` // units a second, for the whole table
 	WriteBudget   uint64                 `protobuf:"varint,3,opt,name=write_budget,json=writeBudget,proto3" json:"write_budget,omitempty"`
 	Ceiling       uint64                 `protobuf:"varint,4,opt,name=ceiling,proto3" json:"ceiling,omitempty"` // units a second, for one partition
@@ -611,6 +612,13 @@ func (x *Settings) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *Settings) GetDescription() []byte {
+	if x != nil {
+		return x.Description
+	}
+	return nil
 }
 
 func (x *Settings) GetReadBudget() uint64 {
@@ -2414,9 +2422,10 @@ const file_partition_proto_rawDesc = "" +
 	"\x05VOTER\x10\x00\x12\v\n" +
 	"\aLEARNER\x10\x01\x12\f\n" +
 	"\bINCOMING\x10\x02\x12\f\n" +
-	"\bOUTGOING\x10\x03\"\xc2\x02\n" +
+	"\bOUTGOING\x10\x03\"\xe4\x02\n" +
 	"\bSettings\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12 \n" +
+	"\vdescription\x18d \x01(\fR\vdescription\x12\x1f\n" +
 	"\vread_budget\x18\x02 \x01(\x04R\n" +
 	"readBudget\x12!\n" +
 	"\fwrite_budget\x18\x03 \x01(\x04R\vwriteBudget\x12\x18\n" +

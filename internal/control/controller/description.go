@@ -1,0 +1,39 @@
+package controller
+
+import "heatsink/internal/rpc/wire"
+
+// A table's partitions log its whole record: the Settings that nodes act on, and inside them the table's description,
+// which nodes only keep. So a catalog that has gone back to an old copy can learn from them what it has missed.
+
+// versionShift makes the number of the catalog's founding the upper part of each version of a record.
+// An old copy of the catalog is always founded anew, so what it issues outranks whatever it has lost.
+const versionShift = 28
+
+// logged returns the part of a table that its partitions keep. It is everything, including the fields of later releases,
+// but for what only says how far the partitions have got.
+func logged(meta *wire.Table) *wire.Table {
+	meta = meta.CloneVT()
+	meta.Status, meta.TtlStopping = 0, false
+	return meta
+}
+
+// describedIn returns the table that the settings describe, or nil. Those of release 0.2 describe none.
+func describedIn(settings *wire.Settings) *wire.Table {
+	meta := new(wire.Table)
+	if meta.UnmarshalVT(settings.GetDescription()) != nil || meta.Id == 0 {
+		return nil
+	}
+	return meta
+}
+
+// described reports whether the table's settings describe it as it is now.
+func (t *table) described() bool { return logged(t.Table).EqualVT(describedIn(t.Settings)) }
+
+// record returns the next version of a table's settings. Fields that this release doesn't know are passed on.
+func (l *lifecycle) record(last *wire.Settings, meta *wire.Table) *wire.Settings {
+	next := l.policy.settings(meta)
+	next.Version = max(last.GetVersion(), l.founding<<versionShift) + 1
+	next.Description, _ = logged(meta).MarshalVT() // generated code, which can't fail
+	next.ProtoReflect().SetUnknown(last.ProtoReflect().GetUnknown())
+	return next
+}

@@ -1,0 +1,34 @@
+package replica
+
+import (
+	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/wire"
+)
+
+// saveState is called for every batch of entries. The table's description can be tens of kilobytes, and
+// seldom changes, so it has a key of its own.
+func (s *stateMachine) saveState(w store.Writer) {
+	st, whole := s.state, s.state.Settings
+	if s.stored == nil || s.stored.Version != whole.Version {
+		described := &wire.Settings{Version: whole.Version, Description: whole.Description}
+		w.Set(recordKey(st.Desc.Table, st.Desc.Id, kindDescription), marshal(described))
+		s.stored = whole.CloneVT()
+		s.stored.Description = nil
+	}
+	st.Settings = s.stored
+	w.Set(recordKey(st.Desc.Table, st.Desc.Id, kindState), marshal(st))
+	st.Settings = whole
+}
+
+func loadDescription(st *wire.PartitionState, value []byte) {
+	described := new(wire.Settings)
+	must(described.UnmarshalVT(value))
+	if st != nil && st.Settings.Version == described.Version {
+		st.Settings.Description = described.Description
+	}
+}
+
+func deleteState(w store.Writer, name Name) {
+	w.Delete(recordKey(name.Table, name.Partition, kindState))
+	w.Delete(recordKey(name.Table, name.Partition, kindDescription))
+}
