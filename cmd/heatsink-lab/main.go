@@ -10,6 +10,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"heatsink/internal/lab/scorecard"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/sys/observe"
 )
@@ -19,7 +20,8 @@ import (
 type cli struct {
 	observe.Logging `embed:""`
 
-	Torture tortureCmd `cmd:"" help:"Break a cluster under load, and check what its clients saw against every promise."`
+	Torture   tortureCmd   `cmd:"" help:"Break a cluster under load, and check what its clients saw against every promise."`
+	Scorecard scorecardCmd `cmd:"" help:"Play many shapes of surge in the simulation, and show what each does to bystanders."`
 }
 
 type tortureCmd struct {
@@ -27,6 +29,12 @@ type tortureCmd struct {
 }
 
 func (c *tortureCmd) Run(ctx context.Context) error { return torture.Run(ctx, c.Config, os.Stdout) }
+
+type scorecardCmd struct {
+	scorecard.Config `embed:""`
+}
+
+func (c *scorecardCmd) Run(ctx context.Context) error { return scorecard.Run(ctx, c.Config, os.Stdout) }
 
 func main() {
 	var commands cli

@@ -4,7 +4,6 @@ package sim
 
 import (
 	"testing"
-	"time"
 
 	"heatsink/internal/lab/knownbug"
 )
@@ -49,25 +48,6 @@ func TestACrowdOfKeysThatComeOnceASecondGetsNoPlayerRefused(t *testing.T) {
 	}
 	t.Parallel()
 	wantNoBystanderRefused(t, slowCrowd(500), OpenBug("F17", NotKeptWaiting))
-}
-
-// smallOpening is the tournament under laptop and twice, with a budget of 500. Most of its 300 hot keys come less than once a second.
-func smallOpening() Scenario {
-	return Scenario{
-		Cluster: Cluster{Nodes: 3, Routers: 1, Ceiling: 500}, ReadBudget: 308, WriteBudget: 192, Partitions: 2,
-		Traffic: Traffic{
-			Duration: 17 * time.Second, Writes: 0.3, Cold: 245, Crowd: 41, BurstShare: 0.2, BurstSize: 8, SteadyKeys: 6, ColdUnits: []uint32{1, 1, 1, 1, 1, 1, 1, 1, 2, 6},
-			SurgeAt: 7 * time.Second, Ramp: 2 * time.Second, Hot: 651, HotKeys: 300, Skew: 1,
-		},
-	}
-}
-
-// slowCrowd spreads 500 writes a second over so many keys, on a budget of 200.
-func slowCrowd(keys int) Scenario {
-	return Scenario{
-		Cluster: Cluster{Nodes: 3, Routers: 3, Ceiling: 500}, ReadBudget: 200, WriteBudget: 200, Partitions: 4,
-		Traffic: Traffic{Duration: 18 * time.Second, Writes: 1, Cold: 66, BurstShare: 0.55, BurstSize: 3, SurgeAt: 6 * time.Second, Hot: 500, HotKeys: keys},
-	}
 }
 
 // wantNoBystanderRefused plays three seeds.

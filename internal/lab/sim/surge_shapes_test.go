@@ -229,16 +229,6 @@ func TestKeysThatAreHotInSmallTicksRefuseNobodyWhoComesAlone(t *testing.T) {
 	}
 }
 
-// A surge of large writes lands on 150 keys. Some bystanders' items are large too, and all together they ask for two thirds of the budget.
-func surgeOfLargeWrites() Scenario {
-	s := scriptedTable(400, 4, 14*time.Second)
-	s.Traffic = Traffic{
-		Duration: 14 * time.Second, Writes: 1, Cold: 35, ColdUnits: []uint32{1, 1, 4, 24},
-		SurgeAt: 6 * time.Second, Ramp: time.Second, Hot: 1200, HotKeys: 150, HotUnits: 16,
-	}
-	return s
-}
-
 // Promise 6.
 func TestASurgeOfLargeWritesRefusesNoBystanderWithALargeItem(t *testing.T) {
 	t.Parallel()

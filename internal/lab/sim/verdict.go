@@ -36,6 +36,9 @@ func Play(t Tester, s Scenario, excuses ...Excuse) *Record {
 	return r
 }
 
+// Observe is Play for a caller that judges the record itself, its broken promises included.
+func Observe(s Scenario) *Record { return play(s, nil) }
+
 func (r Result) check(t Tester, excuses ...Excuse) {
 	t.Helper()
 	report := *r.Report

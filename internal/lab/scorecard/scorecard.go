@@ -1,0 +1,130 @@
+// Package scorecard plays many shapes of surge in the simulation, and says what each did to bystanders and to hot keys.
+//
+// A rule that mends one shape often harms another, so a change to the rules of fairness is judged by all of them,
+// on seeds that it wasn't tuned on. journal/scorecard.md has the baseline.
+package scorecard
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"regexp"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"heatsink/internal/lab/sim"
+)
+
+// Config says what to play, and what to do with the result.
+type Config struct {
+	Seeds   int            `default:"5" help:"How many seeds of each shape to play."`
+	First   uint64         `help:"The first seed. By default a fresh one."`
+	Shapes  *regexp.Regexp `placeholder:"REGEXP" help:"Only the shapes whose names match."`
+	Save    string         `type:"path" placeholder:"FILE" help:"Save the scores, for a later --compare."`
+	Compare string         `type:"existingfile" placeholder:"FILE" help:"Play the seeds of this saved run, and show what has changed."`
+}
+
+// A Card holds the scores of one run.
+type Card struct {
+	First uint64
+	Seeds int
+	Rows  []Row
+}
+
+// A Row is one shape's score.
+type Row struct {
+	Shape string
+	Score
+}
+
+// Run plays the shapes on all the cores that it may use, and prints the card. It fails if a run broke a promise of safety or a limit.
+func Run(ctx context.Context, cfg Config, out io.Writer) error {
+	debug.SetGCPercent(400) // the runs keep little and allocate much
+	card, before := Card{First: cmp.Or(cfg.First, 1000+rand.Uint64N(1e6)), Seeds: cfg.Seeds}, Card{}
+	if cfg.Compare != "" {
+		if err := before.load(cfg.Compare); err != nil {
+			return err
+		}
+		card.First, card.Seeds = before.First, before.Seeds
+	}
+	shapes := slices.DeleteFunc(sim.Shapes(), func(o sim.Opening) bool { return cfg.Shapes != nil && !cfg.Shapes.MatchString(o.Name) })
+	if len(shapes) == 0 || card.Seeds < 1 {
+		return errors.New("there is nothing to play: check --shapes and --seeds")
+	}
+	broken := card.play(ctx, shapes)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	card.print(out, before)
+	if cfg.Save != "" {
+		return errors.Join(broken, card.save(cfg.Save))
+	}
+	return broken
+}
+
+// play fills in the card's rows. The error names the runs that broke a promise.
+func (c *Card) play(ctx context.Context, shapes []sim.Opening) error {
+	var (
+		runs    errgroup.Group
+		mu      sync.Mutex
+		tallies = make([]tally, len(shapes))
+		broken  []error
+	)
+	runs.SetLimit(runtime.GOMAXPROCS(0))
+	for n := 0; n < c.Seeds*len(shapes) && ctx.Err() == nil; n++ {
+		runs.Go(func() error {
+			i := n / c.Seeds
+			s := shapes[i].Scenario
+			s.Seed = c.First + uint64(n%c.Seeds)
+			r := sim.Observe(s)
+			mu.Lock()
+			defer mu.Unlock()
+			tallies[i].add(r)
+			for _, promise := range brokenPromises(r) {
+				broken = append(broken, fmt.Errorf("%s, seed %d, broke the promise that %s", shapes[i].Name, s.Seed, promise))
+			}
+			return nil
+		})
+	}
+	_ = runs.Wait() // no run returns an error
+	for i, shape := range shapes {
+		c.Rows = append(c.Rows, Row{shape.Name, tallies[i].score()})
+	}
+	return errors.Join(broken...)
+}
+
+func (c *Card) find(like Row) (Row, bool) {
+	i := slices.IndexFunc(c.Rows, func(r Row) bool { return r.Shape == like.Shape })
+	if i < 0 {
+		return Row{}, false
+	}
+	return c.Rows[i], true
+}
+
+func (c *Card) load(path string) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(text, c); err != nil {
+		return fmt.Errorf("%s is not a saved scorecard: %w", path, err)
+	}
+	return nil
+}
+
+func (c *Card) save(path string) error {
+	text, err := json.MarshalIndent(c, "", "\t")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, text, 0o644)
+}
