@@ -69,7 +69,7 @@ func (s *Shedder) Shed(now time.Duration, table, hash uint64, write bool) bool {
 // It returns the key's rank.
 func (s *Shedder) Stamp(now time.Duration, req *wire.Request) Rank {
 	p, ok := s.stripes[req.Hash%stripes].get(now, tableKey{req.Table, req.Hash})
-	if !ok || req.Kind == wire.Request_SCAN {
+	if !ok || req.Kind == wire.Request_SCAN || req.PageStep != wire.PageStep_FIRST_READ {
 		return Rank{}
 	}
 	share := p.share(now, req.Kind == wire.Request_WRITE)
