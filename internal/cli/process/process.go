@@ -6,6 +6,7 @@
 package process
 
 import (
+	"errors"
 	"os/exec"
 	"runtime"
 	"slices"
@@ -133,6 +134,20 @@ func UsageOf(pid int) (Usage, error) {
 		return Usage{}, err
 	}
 	return Usage{CPU: time.Duration(stat.CPUTime() * float64(time.Second)), Memory: stat.ResidentMemory()}, nil
+}
+
+// DiskUse is what a process has asked of the disk since it started, in bytes, and the most memory that it has held.
+type DiskUse struct{ Read, Written, PeakMemory uint64 }
+
+// DiskUseOf reads the kernel's counts. What a process finds in the kernel's cache is not counted as read.
+func DiskUseOf(pid int) (DiskUse, error) {
+	proc, err := procfs.NewProc(pid)
+	if err != nil {
+		return DiskUse{}, err
+	}
+	io, ioErr := proc.IO()
+	status, statusErr := proc.NewStatus()
+	return DiskUse{Read: io.ReadBytes, Written: io.WriteBytes, PeakMemory: status.VmHWM}, errors.Join(ioErr, statusErr)
 }
 
 // MachineCPU returns the time that all of the machine's CPUs have spent on any process.

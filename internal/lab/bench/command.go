@@ -34,6 +34,7 @@ type Commands struct {
 	Budget     Budget     `cmd:"" help:"Offer a table more than its budget, and see how much is admitted."`
 	Failover   Failover   `kong:"cmd,help='Take down the leader of a hot partition while clients retry.',set='pin=roles',set='pack=1',set='retries=9',set='patience=100ms',set='reshape=off',set='calm=1s',set='surge=18s'"`
 	Peak       Peak       `kong:"cmd,help='Measure peak throughput, and the CPU that a request and a refusal cost.',set='nodes=3',set='routers=1',set='ceiling=10000000'"`
+	Disk       Disk       `kong:"cmd,help='Store many times more than fits in memory, and measure what that costs the disk and the requests.',set='nodes=3',set='routers=1',set='controls=1',set='ceiling=20000',set='warmup=3s',set='calm=15s',set='surge=15s'"`
 	Scale      Scale      `kong:"cmd,help='Hold a tournament among many tables, nodes and routers.',set='nodes=30',set='routers=10'"`
 	Fleet      Fleet      `kong:"cmd,help='Hold a long tournament on a running cluster at full load, while you break it.',set='retries=9',set='warmup=40s',set='surge=80s'"`
 	Overload   Overload   `kong:"cmd,help='Fill the links or the machines, and see what is served then and afterwards.',set='pin=roles',set='nodes=12',set='routers=16',set='controls=1',set='procs=1',set='ceiling=10000'"`
@@ -53,7 +54,7 @@ type benchmark interface {
 func (c *Commands) byName(name string) benchmark {
 	return map[string]benchmark{
 		"tournament": &c.Tournament, "neighbour": &c.Neighbour, "shared": &c.Shared, "season": &c.Season,
-		"budget": &c.Budget, "failover": &c.Failover, "peak": &c.Peak, "scale": &c.Scale, "fleet": &c.Fleet, "overload": &c.Overload,
+		"budget": &c.Budget, "failover": &c.Failover, "peak": &c.Peak, "disk": &c.Disk, "scale": &c.Scale, "fleet": &c.Fleet, "overload": &c.Overload,
 	}[name]
 }
 

@@ -253,7 +253,7 @@ func (r *rig) launch(t *trial, start time.Time, shared string) ([]*load.Child, e
 			}
 			child, err := load.Launch(cmd, cpus, load.Job{
 				Plan: plan, Target: r.Target, Start: start, Streams: streams, Shared: shared,
-				Number: uint32(len(children)*r.flags.Machines + r.flags.Machine + 1), Share: 1 / float64(size*r.flags.Machines),
+				Number: t.generatorsBefore + uint32(len(children)*r.flags.Machines+r.flags.Machine+1), Share: 1 / float64(size*r.flags.Machines),
 			})
 			if err != nil {
 				return err

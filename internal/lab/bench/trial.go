@@ -22,6 +22,8 @@ type trial struct {
 	Baseline bool           // the disturbance never comes
 	filled   bool
 	stalls   bool // every request may take as long as it is allowed
+	// generatorsBefore keeps this trial's versions apart from those of earlier trials on the same tables.
+	generatorsBefore uint32
 
 	Samples    samples
 	Digest     digest // in their place, if they are too many to keep

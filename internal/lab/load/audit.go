@@ -18,6 +18,24 @@ type itemID struct{ table, key uint32 }
 // A span holds the moment at which a write took effect, if it did.
 type span struct{ sent, acknowledged time.Duration }
 
+// everyGenerator is no generator's number.
+const everyGenerator = 0
+
+// AuditSeries checks the reads of runs that followed one another on the same tables against all the writes before them.
+// No two of their generators may have had the same number, and no two in one run may have used the same key.
+func AuditSeries(runs [][]Sample, condemn func(*Sample, error)) {
+	var all []Sample
+	var start, end time.Duration
+	for _, run := range runs {
+		for _, s := range run {
+			s.Sent, s.Done = start+s.Sent, start+s.Done
+			all, end = append(all, s), max(end, s.Done)
+		}
+		start = end + time.Second
+	}
+	audit(all, everyGenerator, condemn)
+}
+
 // audit condemns each read that one generator's own writes prove wrong: it returned
 // a write that was refused or not yet sent, or one that had been replaced before it began.
 //
@@ -32,7 +50,7 @@ func audit(samples []Sample, generator uint32, condemn func(*Sample, error)) {
 		}
 		saw := span{-never, -never} // nothing, or what was filled
 		if s.Version > filledVersion {
-			if s.Version>>32 != uint64(generator) {
+			if generator != everyGenerator && s.Version>>32 != uint64(generator) {
 				continue
 			}
 			var ok bool

@@ -209,3 +209,18 @@ func TestItemsHaveTheSizeThatIsCharged(t *testing.T) {
 		t.Errorf("the item has %d bytes, and costs %d units", size, Write.Units(size))
 	}
 }
+
+func TestASeriesOfRunsIsAuditedAsOne(t *testing.T) {
+	const first, second = 1<<32 | 1, 2<<32 | 1
+	for version, allowed := range map[uint64]bool{filledVersion: false, first: false, second: true} {
+		condemned := false
+		AuditSeries([][]Sample{
+			{{Kind: Write, Version: first, Sent: 50, Done: 60, Outcome: client.Done}},
+			{{Kind: Write, Version: second, Sent: 10, Done: 20, Outcome: client.Done}},
+			{{Kind: Read, Version: version, Outcome: client.Done}},
+		}, func(*Sample, error) { condemned = true })
+		if condemned == allowed {
+			t.Errorf("a read of %x: condemned is %v", version, condemned)
+		}
+	}
+}

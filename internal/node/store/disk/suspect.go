@@ -10,6 +10,8 @@ import (
 	"regexp"
 	"syscall"
 	"time"
+
+	"heatsink/internal/sys/pagecache"
 )
 
 // A failed read may come from a bad sector, which lasts, or from a path to the disk that was lost for a while.
@@ -83,7 +85,7 @@ func (e *Engine) readWhole(path string) error {
 		return err
 	}
 	defer file.Close()
-	uncache(file)
+	pagecache.Drop(file.Fd())
 	_, err = io.Copy(io.Discard, io.NewSectionReader(file, 0, max(info.Size(), 1)))
 	return err
 }
