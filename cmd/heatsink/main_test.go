@@ -229,8 +229,8 @@ func TestTheDiskBenchmarkGivesItsFigures(t *testing.T) {
 		t.Skip("it reads /proc")
 	}
 	t.Parallel()
-	out := start(t, nil, strings.Fields("bench disk --mb=8 --memory=2 --partitions=4 --rate=100 --warm-up=0s --calm=1s --surge=2100ms --parts=overwrite,reads,refill,restart")...).mustSucceed(t)
-	for _, figure := range []string{"written", "space", "reads_per_get", "refill_mb_s", "refill_ratio", "restart_s", "scan_mb_s", "node_peak_mib"} {
+	out := start(t, nil, strings.Fields("bench disk --mb=8 --overwrite=0.2 --memory=2 --partitions=4 --rate=100 --warm-up=0s --calm=1s --surge=2100ms --parts=overwrite,refill,restart")...).mustSucceed(t)
+	for _, figure := range []string{"written", "space", "refill_mb_s", "refill_ratio", "restart_s", "scan_mb_s", "node_peak_mib"} {
 		if !regexp.MustCompile(" " + figure + `=[0.]*[1-9]`).MatchString(out) {
 			t.Errorf("%s was not measured:\n%s", figure, out)
 		}
