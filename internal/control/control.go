@@ -101,7 +101,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer elected.Close()
 
-	s := &service{cfg: cfg, secrets: keys, member: member, backups: store}
+	s := &service{cfg: cfg, secrets: keys, member: member, backups: store, level: client.KeepLevel(keys.Folder(cfg.Dir))}
 	relay.service, relay.peers = s, elected
 	wire.RegisterControlServer(server, s)
 	wire.RegisterRelayServer(server, relay)
@@ -120,16 +120,18 @@ func Run(ctx context.Context, cfg Config) error {
 	running.Go(func() { member.Lead(run, s.serveTerm) })
 	running.Go(func() { rotated = awaitRotation(run, cfg, keys); stop() })
 	running.Go(func() {
-		client.Reporter{Role: wire.Process_CONTROL, Address: cfg.Advertise, Ready: ready}.Run(run, elected)
+		client.Reporter{Role: wire.Process_CONTROL, Address: cfg.Advertise, Ready: ready, Level: s.level}.Run(run, elected)
 	})
-	member.Run(run)
+	running.Go(func() { s.level.Run(run) })
+	outgrown := s.level.While(run, func(ctx context.Context) error { member.Run(ctx); return nil })
+	stop()
 	server.Stop()
 	running.Wait()
 	if rotated && ctx.Err() == nil {
 		slog.Info("starting afresh, with the new certificates")
 		return startAfresh()
 	}
-	return err
+	return cmp.Or(outgrown, err)
 }
 
 // restartGap keeps apart the restarts of control processes whose secrets change at the same moment.

@@ -10,6 +10,7 @@ import (
 	"heatsink/internal/control/client"
 	"heatsink/internal/control/controller"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 	"heatsink/internal/sys/wait"
 )
 
@@ -33,6 +34,7 @@ type leader struct {
 	sender  *sender
 	backups *backups.Manager
 	metrics *metrics
+	level   *level.Gate // the process's, which hears of a level only once that is committed
 	wake    chan struct{}
 	surveys chan struct{} // a semaphore
 
@@ -119,6 +121,9 @@ func (l *leader) run() error {
 			l.metrics.commands.Add(float64(len(out.Commands)))
 		}
 		l.with(func(*controller.Controller, time.Duration) { l.lost = lost })
+		if err := l.level.Raise(out.Level); err != nil {
+			return err
+		}
 		l.sender.dispatch(out.Commands)
 		for _, event := range waiting {
 			close(event)

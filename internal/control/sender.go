@@ -10,9 +10,11 @@ import (
 
 	"google.golang.org/grpc"
 
+	"heatsink/internal/control/client"
 	"heatsink/internal/control/controller"
 	"heatsink/internal/rpc/link"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 const (
@@ -45,6 +47,7 @@ type lane struct {
 type sender struct {
 	ctx    context.Context
 	tls    *tls.Config
+	level  *level.Gate
 	answer func([]controller.Command, []*wire.AdminResult)
 
 	mu        sync.Mutex
@@ -130,7 +133,7 @@ func (s *sender) call(address string, batch []controller.Command) []*wire.AdminR
 	if err != nil {
 		return nil
 	}
-	request := &wire.AdminRequest{}
+	request := &wire.AdminRequest{Levels: client.LevelsAt(s.level.Level())}
 	for _, command := range batch {
 		request.Ops = append(request.Ops, command.Op)
 	}

@@ -56,6 +56,7 @@ type service struct {
 	secrets *secrets.Secrets
 	member  *catalog.Member
 	metrics *metrics
+	level   *client.LevelKeeper
 	backups *backups.Store // nil without --backups
 	leader  atomic.Pointer[leader]
 	time    timekeeper
@@ -68,15 +69,17 @@ func (s *service) serveTerm(ctx context.Context, term *catalog.Term) {
 	st, err := s.openController(ctx, term)
 	if err != nil {
 		slog.Error("elected, but can't read the catalog", "err", err)
+		s.level.StopIfUnknown(err)
 		wait.For(ctx, reopenAfter)
 		return
 	}
 	l := &leader{
-		ctx: ctx, term: term, metrics: s.metrics, controller: st, lastTick: time.Now(), lost: st.Lost(),
+		ctx: ctx, term: term, metrics: s.metrics, level: s.level.Gate, controller: st, lastTick: time.Now(), lost: st.Lost(),
 		wake: make(chan struct{}, 1), changed: make(chan struct{}), settling: map[uint64]chan struct{}{},
 		surveys: make(chan struct{}, maxSurveys),
 	}
 	l.sender = newSender(ctx, s.secrets.TLS(secrets.Node), l.answer)
+	l.sender.level = s.level.Gate
 	l.backups = backups.NewManager(s.backups, l.decide, l.sender.backupAgent)
 	var managing sync.WaitGroup
 	managing.Go(func() { l.backups.Run(ctx) })
@@ -98,7 +101,7 @@ func (s *service) openController(ctx context.Context, term *catalog.Term) (*cont
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	return controller.Open(controller.Config{
-		Policy: s.cfg.Policy, Rand: rand.New(rand.NewChaCha8(seed)), Log: slog.Default(), Controls: s.cfg.Control, Date: s.time.date,
+		Policy: s.cfg.Policy, Rand: rand.New(rand.NewChaCha8(seed)), Log: slog.Default(), Controls: s.cfg.Control, Date: s.time.date, Level: s.level.Gate,
 		FirstKey: &wire.AccessKey{
 			Id: s.secrets.AccessKey, Secret: string(s.secrets.SecretKey), Tables: []string{"*"}, Read: true, Write: true, Admin: true,
 			Comment: "made by heatsink init", CreatedMs: s.time.date(),
@@ -161,6 +164,9 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 	if report.GetNode().GetAddress() == "" {
 		return nil, status.Error(codes.InvalidArgument, "a report must name its node")
 	}
+	if s.tooOld(report.Node.Address, report.Levels) {
+		return &wire.NodeReportAck{Level: uint32(s.level.Level())}, nil
+	}
 	l.sender.heard(report.Node)
 	ack, voters := &wire.NodeReportAck{Ops: l.sender.collect(report.Node.Address)}, 0
 	l.with(func(st *controller.Controller, now time.Duration) {
@@ -174,6 +180,7 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 			ack.Nodes = &wire.NodeList{Addresses: addresses, Digest: digest}
 		}
 	})
+	ack.Level = uint32(s.level.Level())
 	s.time.hearNode(report, voters, ack)
 	s.metrics.reports.Inc()
 	s.metrics.reported.Add(float64(len(report.Led) + len(report.Leaderless)))
@@ -181,7 +188,7 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 }
 
 // ReportMember doesn't wait for a commit either.
-func (s *service) ReportMember(ctx context.Context, report *wire.MemberReport) (*wire.Empty, error) {
+func (s *service) ReportMember(ctx context.Context, report *wire.MemberReport) (*wire.ClusterLevel, error) {
 	if report.GetMember().GetRole() == wire.Process_ROUTER {
 		s.member.Routers.Heard(report.GetMember().GetAddress())
 	}
@@ -192,12 +199,16 @@ func (s *service) ReportMember(ctx context.Context, report *wire.MemberReport) (
 	if report.GetMember().GetAddress() == "" {
 		return nil, status.Error(codes.InvalidArgument, "a report must name its sender")
 	}
+	answer := &wire.ClusterLevel{Level: uint32(s.level.Level())}
+	if s.tooOld(report.Member.Address, report.Member.Levels) {
+		return answer, nil
+	}
 	// Such a router may still serve tables that the catalog has lost. Operators wait to see it before they use their names again.
 	if report.Founding != 0 && report.Founding != l.term.Founding() && !report.Stopping {
-		return &wire.Empty{}, nil
+		return answer, nil
 	}
 	l.with(func(st *controller.Controller, now time.Duration) { st.ReportMember(now, report) })
-	return &wire.Empty{}, nil
+	return answer, nil
 }
 
 // changeTable makes a change, and gives the table's partitions a moment to follow.

@@ -12,6 +12,7 @@ import (
 	"heatsink/internal/rpc/liveness"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/clock"
+	"heatsink/internal/sys/level"
 	"heatsink/internal/sys/version"
 	"heatsink/internal/sys/wait"
 )
@@ -28,6 +29,9 @@ const (
 // Admin carries out operations for control or a router, all at once, so that they share syncs.
 func (n *node) Admin(ctx context.Context, req *wire.AdminRequest) (*wire.AdminResponse, error) {
 	if err := link.MayOrder(ctx, req.Ops); err != nil {
+		return nil, err
+	}
+	if err := n.level.Meet(level.Level(req.Levels.GetCurrent()), level.Level(req.Levels.GetNewest())); err != nil {
 		return nil, err
 	}
 	response := &wire.AdminResponse{Results: n.administer(ctx, req.Ops)}
@@ -100,6 +104,7 @@ func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAc
 	report := &wire.NodeReport{Node: n.self, Zone: n.cfg.Zone, Full: full, Stopping: c.Stopping, DiskFull: c.DiskFull()}
 	report.PaceNs, report.Slow = int64(liveness.Pace(n.mesh.lateness())), c.Slow
 	report.QueueingNs, report.Version = int64(n.congestion.Queueing(n.now())), version.String()
+	report.Levels = n.level.Report()
 	report.AsksIfReplicated = !n.replicated.Load() && n.ready() == nil
 	report.NodesDigest = n.allNodes.latest.Load().GetDigest()
 	report.CrowdedBySetAside = n.disk.CrowdedBySetAside()
@@ -131,6 +136,9 @@ func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAc
 }
 
 func (n *node) acknowledged(ack *wire.NodeReportAck, afterFailure bool) {
+	if !n.level.Hear(ack.Level) {
+		return
+	}
 	n.refillsToBegin.Store(ack.RefillsToBegin)
 	if ack.Nodes != nil {
 		n.allNodes.set(ack.Nodes)

@@ -10,6 +10,7 @@ import (
 	"heatsink/internal/rpc/link"
 	"heatsink/internal/rpc/outbox"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 	"heatsink/internal/sys/wait"
 )
 
@@ -59,6 +60,9 @@ func (n *node) readRequests(stream requestStream, r *routerStream) error {
 	for {
 		batch, err := stream.Recv()
 		if err != nil {
+			return err
+		}
+		if err := n.level.Meet(level.Level(batch.Level), level.Level(batch.NewestLevel)); err != nil {
 			return err
 		}
 		now := n.now()

@@ -53,7 +53,8 @@ func Run(ctx context.Context, cfg Config) error {
 	behind, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	go cluster.Follow(behind)
-	dispatcher := dispatch.New(behind, dispatch.NewNetwork(behind, cluster.TLS(secrets.Node)), obs.Registry)
+	keeper := client.KeepLevel(nil)
+	dispatcher := dispatch.New(behind, levelled{dispatch.NewNetwork(behind, cluster.TLS(secrets.Node)), keeper}, obs.Registry)
 	backend := newBackend(behind, control, dispatcher)
 	backend.keys.explain = control.Explain
 	door, err := dynamo.NewServer(cfg.Door, backend, obs.Registry)
@@ -79,11 +80,11 @@ func Run(ctx context.Context, cfg Config) error {
 	var reporting sync.WaitGroup
 	reporting.Go(func() {
 		client.Reporter{
-			Role: wire.Process_ROUTER, Address: address, Ready: ready, Traffic: backend.takeTraffic,
+			Role: wire.Process_ROUTER, Address: address, Ready: ready, Level: keeper, Traffic: backend.takeTraffic,
 			OutOfReach: dispatcher.OutOfReach, BadLinks: dispatcher.BadLinks, Founding: backend.checkedFounding.Load,
 		}.Run(behind, control)
 	})
 	defer func() { stop(); reporting.Wait() }()
 	slog.Info("router listening", "address", address)
-	return door.Serve(ctx, listener)
+	return keeper.While(ctx, func(ctx context.Context) error { return door.Serve(ctx, listener) })
 }

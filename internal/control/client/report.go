@@ -24,6 +24,7 @@ type Reporter struct {
 	Role       wire.Process_Role
 	Address    string
 	Ready      func() error
+	Level      *LevelKeeper
 	Traffic    func() *wire.Traffic // since it was last called; nil for control
 	OutOfReach func() []string      // the nodes that a router can't use; nil for control
 	BadLinks   func() []string      // those of them that are only behind a bad link; nil if OutOfReach is
@@ -44,7 +45,7 @@ func (r Reporter) Run(ctx context.Context, control wire.ControlClient) {
 }
 
 func (r Reporter) report(since *time.Time) *wire.MemberReport {
-	report := &wire.MemberReport{Member: &wire.Process{Role: r.Role, Address: r.Address, Version: version.String()}}
+	report := &wire.MemberReport{Member: &wire.Process{Role: r.Role, Address: r.Address, Version: version.String(), Levels: r.Level.Report()}}
 	if err := r.Ready(); err != nil {
 		report.Member.Waiting = err.Error()
 	}
@@ -60,8 +61,9 @@ func (r Reporter) report(since *time.Time) *wire.MemberReport {
 	return report
 }
 
-func (Reporter) send(ctx context.Context, control wire.ControlClient, timeout time.Duration, report *wire.MemberReport) {
+func (r Reporter) send(ctx context.Context, control wire.ControlClient, timeout time.Duration, report *wire.MemberReport) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	_, _ = control.ReportMember(ctx, report) // control notices the silence
+	answer, _ := control.ReportMember(ctx, report) // control notices the silence
+	r.Level.Hear(answer.GetLevel())
 }

@@ -8,6 +8,7 @@ import (
 
 	"heatsink/internal/control/placement"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 const (
@@ -32,6 +33,7 @@ type Config struct {
 	FirstKey *wire.AccessKey // for a new catalog
 	Rand     *rand.Rand      // also draws hash seeds, so it must be unpredictable in production
 	Log      *slog.Logger
+	Level    *level.Gate  // the process's, which an old catalog may be behind
 	Controls []string     // the addresses of all control processes
 	Date     func() int64 // milliseconds since 1970, for the history and for the dates of signatures; nil stops that clock
 }
@@ -42,6 +44,7 @@ type Controller struct {
 	Keys    *Keyring
 	Backups *Backups
 	Limits  *Limits
+	Levels  *Levels
 
 	cfg           Config
 	out           *outbox
@@ -83,6 +86,7 @@ func newController(cfg Config) *Controller {
 		s.processes.byAddress[address] = &process{Process: &wire.Process{Role: wire.Process_CONTROL, Address: address}}
 	}
 	s.nodes = &nodeSet{history: s.history, byAddress: map[string]*node{}, grace: cfg.Grace, placement: s.placement, out: s.out, log: cfg.Log}
+	s.Levels = &Levels{current: cfg.Level.Level(), nodes: s.nodes, processes: s.processes, history: s.history, out: s.out}
 	s.tables = newTableSet(s.out, s.changes)
 	s.leftovers = &leftovers{nodes: s.nodes, out: s.out}
 	s.Limits = &Limits{
@@ -111,7 +115,9 @@ func (s *Controller) Flush(now time.Duration) Output {
 	s.directories.flush(now)
 	s.lifecycle.flush(now)
 	s.decisions.flush(now)
-	return s.out.take()
+	out := s.out.take()
+	out.Level = s.Levels.current
+	return out
 }
 
 func (s *Controller) review(now time.Duration) {
@@ -119,6 +125,7 @@ func (s *Controller) review(now time.Duration) {
 	s.allowances.review(now)
 	s.processes.review(now)
 	s.nodes.review(now)
+	s.Levels.review(now)
 	s.leftovers.review(now)
 	s.Limits.review(now)
 	s.recordOutages(now)

@@ -22,6 +22,7 @@
 //   - history: a day of refusals, hot keys and events, by the minute.
 //   - processSet: the routers and control processes, and the traffic that routers last reported.
 //   - nodeSet: the nodes, and which are alive. It is warm once they have had time to report.
+//   - Levels: the cluster's level, and who keeps it from rising.
 //   - tableSet: the tables, and the tombstones of deleted ones.
 //   - tallies: what each limited key's tables take, kept up as they change.
 //   - leftovers: deleted tables that nodes have yet to drop, which still count against keys' limits.

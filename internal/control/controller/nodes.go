@@ -39,6 +39,7 @@ type node struct {
 	refillsDue  time.Duration // by when they should have begun, if its store has changed
 	returnedAt  time.Duration // of its first full report after a restart or a silence, which lists all that it leads
 	version     string
+	levels      *wire.Levels // nil until it has reported
 	condition   placement.Condition
 	// Every report of this run since then has asked whether its partitions are healthy.
 	asksIfReplicated bool
@@ -200,7 +201,7 @@ func (ns *nodeSet) heard(now time.Duration, report *wire.NodeReport) *node {
 	}
 	n.synced = n.synced && n.up(now)
 	n.heard, n.unreachable, n.stopping, n.diskFull = now, false, report.Stopping, report.DiskFull
-	n.version = report.Version
+	n.version, n.levels = report.Version, report.Levels
 	if report.Full && !n.synced {
 		n.returnedAt = now
 	}

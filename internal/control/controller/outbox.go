@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // An Command is an operation for a node. Pass it back to Answer exactly once, unless it sets a directory.
@@ -21,6 +22,7 @@ func succeeded(result *wire.AdminResult) bool { return result.GetStatus() == wir
 // Output is what Flush leaves for the owner to do, in this order.
 type Output struct {
 	Records  map[string][]byte // to commit together; nil deletes
+	Level    level.Level       // the cluster's, of which others may then be told
 	Commands []Command
 	Settled  []uint64 // tables that have become active, or are gone
 }

@@ -11,12 +11,14 @@ import (
 	"heatsink/internal/control/placement"
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // The catalog's keys. Each partition has a record of its own, so that a split or
 // a move costs the same however large its table is.
 const (
 	keyringKey           = "keys"
+	levelKey             = "level"
 	lostKey              = "lost"
 	archiveKey           = "archive"
 	forgottenKey         = "forgotten"
@@ -80,6 +82,8 @@ func (s *Controller) load(key string, value []byte) (err error) {
 	case key == keyringKey:
 		s.Keys.record = new(wire.Keyring)
 		return s.Keys.record.UnmarshalVT(value)
+	case key == levelKey:
+		return s.Levels.load(value)
 	case key == lostKey:
 		var lost wire.LostStores
 		err, s.nodes.lost = lost.UnmarshalVT(value), lost.Stores
@@ -134,7 +138,7 @@ func (s *Controller) load(key string, value []byte) (err error) {
 	case prefix+"/" == partitionPrefix:
 		return s.loadPartition(rest, value)
 	default:
-		return errors.New("it was written by a later version of Heatsink")
+		return level.ErrUnknown
 	}
 	return err
 }

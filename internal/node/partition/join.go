@@ -27,6 +27,7 @@ func Join(w store.Writer, left, right *wire.PartitionState, joined *wire.Descrip
 		left.Census = &wire.Census{Next: familySpan(store.Items, right.Desc).Start, Items: left.Items, Bytes: left.Bytes}
 	}
 	left.Desc, left.Items, left.Bytes = joined, left.Items+right.Items, left.Bytes+right.Bytes
+	left.Level = max(left.Level, right.Level)
 	left.Pledge = wire.JoinPledges(left.Pledge, right.Pledge)
 }
 

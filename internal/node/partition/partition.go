@@ -44,10 +44,13 @@ type Outcome struct {
 }
 
 // Apply runs a command, changes the state in place, and reports whether the command took effect.
-// Every command must pass through it to advance the clock, but it acts only on writes, sweeps, loads and pledges.
+// Every command must pass through it to advance the clock and the level, but it acts only on writes, sweeps, loads and pledges.
 // The caller has checked that a write's hash lies in the partition.
 func Apply(w store.Writer, st *wire.PartitionState, cmd *wire.Command) (took bool) {
-	st.ClockMs = max(st.ClockMs, cmd.ClockMs)
+	if cmd.Kind == nil && len(cmd.ProtoReflect().GetUnknown()) > 0 { // a later release's, on which the replica stops
+		return false
+	}
+	st.ClockMs, st.Level = max(st.ClockMs, cmd.ClockMs), max(st.Level, cmd.Level)
 	switch kind := cmd.Kind.(type) {
 	case *wire.Command_Write:
 		catchUp(w, st)

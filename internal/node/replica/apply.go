@@ -9,6 +9,7 @@ import (
 
 	"heatsink/internal/node/partition"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // apply carries out committed entries. Their effects and the applied index go into one batch.
@@ -20,8 +21,8 @@ func (r *Replica) apply(now time.Duration, entries []*raftpb.Entry) {
 		case e.GetType() != raftpb.EntryNormal:
 			r.applyMembership(now, e)
 		case len(e.Data) > 0:
-			cmd := new(wire.Command)
-			must(cmd.UnmarshalVTUnsafe(e.Data)) // it shares the entry's bytes, which never change
+			cmd := decodeCommand(e.Data)
+			must(r.host.Level().Raise(level.Level(cmd.Level)))
 			took := r.applyCommand(r.host.Batch(), cmd)
 			if !took {
 				partition.Skipped(r.state, cmd)

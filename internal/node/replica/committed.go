@@ -103,11 +103,10 @@ func (c *core) mustSplitFirst(later *wire.Descriptor) (must bool) {
 
 // splitIn returns the split that an entry holds, or nil.
 func splitIn(e *raftpb.Entry) *wire.SplitCommand {
-	var cmd wire.Command
-	if e.GetType() == raftpb.EntryNormal {
-		must(cmd.UnmarshalVTUnsafe(e.Data))
+	if e.GetType() != raftpb.EntryNormal {
+		return nil
 	}
-	return cmd.GetSplit()
+	return decodeCommand(e.Data).GetSplit()
 }
 
 // Settled reports whether the replica shows a piece of this generation, with one of its hashes, to be settled (package lineage).

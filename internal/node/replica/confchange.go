@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // A move takes four entries, and the descriptor says which comes next, so whoever leads can carry it on:
@@ -60,7 +61,7 @@ func change(kind raftpb.ConfChangeType, replica uint64) *raftpb.ConfChangeSingle
 
 func descriptorIn(cc *raftpb.ConfChangeV2) *wire.Descriptor {
 	next := new(wire.Descriptor)
-	must(next.UnmarshalVT(cc.Context))
+	must(level.Unmarshal(cc.Context, next))
 	return next
 }
 

@@ -10,6 +10,7 @@ import (
 	"heatsink/internal/node/store"
 	"heatsink/internal/node/store/memory"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // fakeHost is node a, with a disk of its own. The other nodes are alive unless a test says otherwise.
@@ -18,6 +19,7 @@ type fakeHost struct {
 	batch    store.Batch
 	limits   LogLimits
 	fullness wire.Fullness
+	gate     *level.Gate
 	dead     map[string]bool
 	epoch    uint64
 	leases   map[string]time.Duration
@@ -41,6 +43,7 @@ func (h *fakeHost) Remembers(uint64) bool                        { return true }
 func (h *fakeHost) Rand() *rand.Rand                             { return rand.New(rand.NewPCG(1, 2)) }
 func (h *fakeHost) Delay() time.Duration                         { return 0 }
 func (h *fakeHost) AnswerTimer(string) *AnswerTimer              { return new(AnswerTimer) }
+func (h *fakeHost) Level() *level.Gate                           { return h.gate }
 func (h *fakeHost) MayLead() bool                                { return true }
 func (h *fakeHost) Fullness() wire.Fullness                      { return h.fullness }
 func (h *fakeHost) Send(_ string, m *wire.PeerMessage)           { h.sent = append(h.sent, m) }

@@ -10,6 +10,7 @@ import (
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // Every group's history starts here, and not at zero, so that a replica with no
@@ -58,11 +59,11 @@ func Find(disk store.Reader, chosen func(table uint64) bool) []Stored {
 		case !chosen(table):
 		case kind == kindRecord:
 			record := new(wire.ReplicaRecord)
-			must(record.UnmarshalVT(value))
+			must(level.Unmarshal(value, record))
 			found = append(found, Stored{Name: Name{table, numberAt(key, 1), record.Replica}, record: record})
 		case kind == kindState: // always written with a record, and sorted just after it
 			state := new(wire.PartitionState)
-			must(state.UnmarshalVT(value))
+			must(level.Unmarshal(value, state))
 			found[len(found)-1].state = state
 		}
 		return true
@@ -195,7 +196,7 @@ func FindTombstone(disk store.Reader, name Name) *wire.Tombstone {
 		return nil
 	}
 	tombstone := new(wire.Tombstone)
-	must(tombstone.UnmarshalVT(value))
+	must(level.Unmarshal(value, tombstone))
 	if name.Replica >= tombstone.NextReplica {
 		return nil
 	}
@@ -207,7 +208,7 @@ func Tombstones(disk store.Reader, table uint64) (proofs []*wire.Descriptor) {
 	disk.Scan(store.Under(store.Replicas.Key(table)), false, func(key, value []byte) bool {
 		if key[len(key)-1] == kindTombstone {
 			tombstone := new(wire.Tombstone)
-			must(tombstone.UnmarshalVT(value))
+			must(level.Unmarshal(value, tombstone))
 			proofs = append(proofs, tombstone.Proof)
 		}
 		return true

@@ -11,6 +11,7 @@ import (
 
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // LogLimits say when a log is cut, and how fast it is sent. Only a simulation has reason to differ from DefaultLogLimits.
@@ -94,7 +95,7 @@ func (l *raftLog) span(from, to uint64) store.Span {
 func scanLog(disk store.Reader, span store.Span, reverse bool, visit func(*raftpb.Entry) bool) {
 	disk.Scan(span, reverse, func(key, value []byte) bool {
 		var e wire.LogEntry
-		must(e.UnmarshalVT(value))
+		must(level.Unmarshal(value, &e))
 		return visit(entryFromWire(&e, numberAt(key, 2)))
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // A Host is what the replicas of one shard share.
@@ -25,6 +26,8 @@ type Host interface {
 	// MayLead is false while the node is stopping, or otherwise unfit.
 	MayLead() bool
 	Fullness() wire.Fullness
+	// Level is never below that of any replica's state.
+	Level() *level.Gate
 	Send(address string, m *wire.PeerMessage)
 	// Sync asks for the batch to be made durable, and returns the ticket that Synced will reach.
 	Sync() uint64
@@ -64,6 +67,7 @@ type Replica struct {
 }
 
 func start(host Host, owner Owner, name Name, record *wire.ReplicaRecord, state *wire.PartitionState) *Replica {
+	must(host.Level().Raise(level.Level(state.GetLevel())))
 	r := &Replica{core: newCore(host, owner, name, record, state)}
 	r.contacts = contacts{self: name, descriptor: r.Descriptor, post: host.Send}
 	r.election = election{core: r.core, contacts: &r.contacts}

@@ -9,6 +9,7 @@ import (
 
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // incoming is a snapshot that Raft is deciding on.
@@ -75,6 +76,8 @@ func (l *Leader) SlowsHotKeys(now time.Duration) bool {
 
 // WantsSnapshot returns why the snapshot can't be taken, or nil. The caller must Flush in either case.
 func (r *Replica) WantsSnapshot(h *wire.SnapshotHeader) error {
+	must(level.Known(marshal(h.State), h.State))
+	must(r.host.Level().Raise(level.Level(h.State.Level)))
 	switch {
 	case r.recovery.blocks():
 		return errors.New("the replica has yet to rule out that its disk is an old copy")

@@ -43,9 +43,7 @@ func (u *Undecided) add(e *raftpb.Entry) {
 		u.anything = true
 		return
 	}
-	var cmd wire.Command
-	must(cmd.UnmarshalVTUnsafe(e.Data))
-	switch kind := cmd.Kind.(type) {
+	switch kind := decodeCommand(e.Data).Kind.(type) {
 	case nil, *wire.Command_Settle, *wire.Command_Credit: // nil is a leader's first entry
 	case *wire.Command_Pledge:
 		u.pledge = wire.JoinPledges(u.pledge, kind.Pledge.Pledge)

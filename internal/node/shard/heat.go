@@ -7,6 +7,7 @@ import (
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/fairness/heatmap"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 const (
@@ -115,7 +116,7 @@ func addToSplitLog(h *host, table uint64, record *wire.SplitRecord) {
 func splitLog(h *host, table uint64) *wire.SplitLog {
 	log := new(wire.SplitLog)
 	if value, ok := h.Reader().Get(tableKey(table, kindSplits)); ok {
-		must(log.UnmarshalVT(value))
+		must(level.Unmarshal(value, log))
 	}
 	return log
 }

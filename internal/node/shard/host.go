@@ -12,6 +12,7 @@ import (
 	"heatsink/internal/node/store/cached"
 	"heatsink/internal/rpc/liveness"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // host is what a shard's replicas share: one batch and one sync for each Flush, and one view of each peer.
@@ -40,6 +41,7 @@ func newHost(cfg *Config) *host {
 
 func (h *host) Self() *wire.Identity                     { return h.cfg.Self }
 func (h *host) Rand() *rand.Rand                         { return h.cfg.Rand }
+func (h *host) Level() *level.Gate                       { return h.cfg.Level }
 func (h *host) MayLead() bool                            { return h.conditions.fitToLead() }
 func (h *host) Fullness() wire.Fullness                  { return h.conditions.Disk }
 func (h *host) Lost(store uint64) bool                   { return slices.Contains(h.conditions.LostStores, store) }

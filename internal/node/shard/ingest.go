@@ -9,6 +9,7 @@ import (
 	"heatsink/internal/node/replica"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // An Ingestion puts a snapshot's data in place ahead of its installation, on another goroutine than the shard's.
@@ -72,7 +73,7 @@ func undoIngestions(h *host, mine func(table uint64) bool) {
 	h.cfg.Engine.Scan(store.Under(store.Tables.Key()), false, func(key, value []byte) bool {
 		if key[len(key)-1] == kindIngestion && mine(binary.BigEndian.Uint64(key[1:])) {
 			state := new(wire.PartitionState)
-			must(state.UnmarshalVT(value))
+			must(level.Unmarshal(value, state))
 			replica.Discard(h.Batch(), state)
 			h.Batch().Delete(key)
 		}

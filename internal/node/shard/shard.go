@@ -13,6 +13,7 @@ import (
 	"heatsink/internal/node/replica"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // An Env carries out a Shard's decisions. No method may block, or call the Shard.
@@ -59,6 +60,7 @@ type Config struct {
 	Engine          store.Engine
 	Env             Env
 	Hints           *heat.Bulletin // shared by the node's shards
+	Level           *level.Gate    // likewise
 	Rand            *rand.Rand
 	Log             *slog.Logger
 	FirstBoot       uint64            // of the incarnation: every run since that one has proved its disk the latest

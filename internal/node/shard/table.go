@@ -12,6 +12,7 @@ import (
 	"heatsink/internal/fairness/heatmap"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // The records that a node keeps of a whole table.
@@ -119,7 +120,7 @@ func (ts *tableSet) loadRecords(mine func(table uint64) bool) {
 		if id := binary.BigEndian.Uint64(key[1:]); key[len(key)-1] == kindDirectory && mine(id) {
 			t := ts.open(id)
 			t.directory = new(wire.Directory)
-			must(t.directory.UnmarshalVT(value))
+			must(level.Unmarshal(value, t.directory))
 			t.admission.SetDirectory(t.directory)
 		} else if key[len(key)-1] == kindDisowned && mine(id) {
 			t := ts.open(id)

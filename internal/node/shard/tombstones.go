@@ -10,6 +10,7 @@ import (
 	"heatsink/internal/node/merge"
 	"heatsink/internal/node/replica"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 const (
@@ -95,7 +96,7 @@ func uncovered(descs []*wire.Descriptor) []*wire.Descriptor {
 func (c *collector) ranges(table uint64) []*wire.Descriptor {
 	var stored wire.RangeTombstones
 	value, _ := c.host.Reader().Get(tableKey(table, kindRangeTombstones))
-	must(stored.UnmarshalVT(value))
+	must(level.Unmarshal(value, &stored))
 	return stored.Ranges
 }
 

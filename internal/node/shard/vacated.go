@@ -5,6 +5,7 @@ import (
 
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // A replica that has recovered knows of every split from before the node's incarnation. So a partition that begins in its
@@ -41,7 +42,7 @@ func (g *group) vacate(old, later *wire.Descriptor) {
 func (g *group) vacated() *wire.VacatedRanges {
 	stored := new(wire.VacatedRanges)
 	value, found := g.s.host.Reader().Get(tableKey(g.name.Table, kindVacated))
-	must(stored.UnmarshalVT(value))
+	must(level.Unmarshal(value, stored))
 	if !found || !g.s.host.Remembers(stored.Boot) {
 		return &wire.VacatedRanges{Boot: g.s.cfg.Self.Boot}
 	}

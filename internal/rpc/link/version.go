@@ -12,15 +12,9 @@ import (
 	"google.golang.org/grpc/tap"
 )
 
-// Version numbers the meaning of the messages in package wire. A field that an older
-// process may safely ignore needs no new version. Anything else does, and takes two
-// releases if clusters are to be upgraded while they serve: the first only widens what
-// is understood, and the second speaks it.
-const (
-	Version = 4
-
-	oldestUnderstood, newestUnderstood = 4, 4
-)
+// Version numbers the framing of streams and calls, and the way in which processes agree on a level. What the messages
+// may hold goes by that level (package level), so a release that raises the version can't run beside the one before it.
+const Version = 5
 
 // versionHeader goes with every call.
 const versionHeader = "heatsink-wire"
@@ -47,11 +41,11 @@ func checkVersion(call *tap.Info) error {
 	if values := call.Header.Get(versionHeader); len(values) == 1 {
 		version, _ = strconv.Atoi(values[0])
 	}
-	if oldestUnderstood <= version && version <= newestUnderstood {
+	if version == Version {
 		return nil
 	}
-	err := status.Errorf(codes.Unavailable, "the caller speaks version %d of Heatsink's wire format, and the callee understands %d to %d: upgrade the older one",
-		version, oldestUnderstood, newestUnderstood)
+	err := status.Errorf(codes.Unavailable, "the caller speaks version %d of Heatsink's wire format, and the callee understands only %d: upgrade the older one",
+		version, Version)
 	complaints.Do(func() { slog.Warn("refused a call", "call", call.FullMethodName, "err", err) })
 	return err
 }

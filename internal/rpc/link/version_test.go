@@ -17,9 +17,9 @@ func TestOtherVersionsAreTurnedAway(t *testing.T) {
 	config := newCluster(t)
 	_, address := serve(t, config)
 	for version, want := range map[spoken]codes.Code{
-		oldestUnderstood - 1: codes.Unavailable,
-		Version:              codes.Unimplemented, // it got through to the echo, which has no such call
-		newestUnderstood + 1: codes.Unavailable,
+		Version - 1: codes.Unavailable,
+		Version:     codes.Unimplemented, // it got through to the echo, which has no such call
+		Version + 1: codes.Unavailable,
 	} {
 		conn := must(grpc.NewClient(address, grpc.WithTransportCredentials(credentials.NewTLS(config)), grpc.WithPerRPCCredentials(version)))
 		defer conn.Close()
@@ -37,9 +37,9 @@ func TestOtherVersionsAreTurnedAway(t *testing.T) {
 	}
 }
 
-// Builds that write the formats of release 0.2, and can't read this one's, speak versions 2 and 3.
+// Builds without levels speak versions up to 4. They would skip commands that they don't know.
 func TestNoBuildWithTheOldFormatsIsUnderstood(t *testing.T) {
-	if oldestUnderstood <= 3 {
-		t.Errorf("version %d is understood", oldestUnderstood)
+	if Version <= 4 {
+		t.Errorf("version %d is understood", Version)
 	}
 }

@@ -3056,7 +3056,7 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\fbackup.proto\x1a\n" +
+	"\rcontrol.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\fbackup.proto\x1a\vlevel.proto\x1a\n" +
 	"node.proto\x1a\rrequest.proto\x1a\rtraffic.proto\"\xa7\x01\n" +
 	"\x06Origin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
@@ -3347,10 +3347,10 @@ const file_control_proto_rawDesc = "" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\"+\n" +
 	"\rRelayedAnswer\x12\x1a\n" +
-	"\bresponse\x18\x01 \x01(\fR\bresponse2\xdb\f\n" +
+	"\bresponse\x18\x01 \x01(\fR\bresponse2\xa6\r\n" +
 	"\aControl\x12=\n" +
-	"\x06Report\x12\x17.heatsink.v1.NodeReport\x1a\x1a.heatsink.v1.NodeReportAck\x12=\n" +
-	"\fReportMember\x12\x19.heatsink.v1.MemberReport\x1a\x12.heatsink.v1.Empty\x125\n" +
+	"\x06Report\x12\x17.heatsink.v1.NodeReport\x1a\x1a.heatsink.v1.NodeReportAck\x12D\n" +
+	"\fReportMember\x12\x19.heatsink.v1.MemberReport\x1a\x19.heatsink.v1.ClusterLevel\x125\n" +
 	"\vCreateTable\x12\x12.heatsink.v1.Table\x1a\x12.heatsink.v1.Table\x12;\n" +
 	"\vUpdateTable\x12\x18.heatsink.v1.TableUpdate\x1a\x12.heatsink.v1.Table\x129\n" +
 	"\vDeleteTable\x12\x16.heatsink.v1.TableName\x1a\x12.heatsink.v1.Table\x12;\n" +
@@ -3369,7 +3369,8 @@ const file_control_proto_rawDesc = "" +
 	"\fDeleteBackup\x12\x1b.heatsink.v1.BackupDeletion\x1a\x13.heatsink.v1.Backup\x12@\n" +
 	"\rRestoreBackup\x12\x1b.heatsink.v1.RestoreRequest\x1a\x12.heatsink.v1.Table\x12A\n" +
 	"\x0fDescribeCluster\x12\x12.heatsink.v1.Empty\x1a\x1a.heatsink.v1.ClusterStatus\x12D\n" +
-	"\x0fDescribeHistory\x12\x1b.heatsink.v1.HistoryRequest\x1a\x14.heatsink.v1.History\x12>\n" +
+	"\x0fDescribeHistory\x12\x1b.heatsink.v1.HistoryRequest\x1a\x14.heatsink.v1.History\x12B\n" +
+	"\aUpgrade\x12\x1b.heatsink.v1.UpgradeRequest\x1a\x1a.heatsink.v1.UpgradeStatus\x12>\n" +
 	"\n" +
 	"ChangeNode\x12\x17.heatsink.v1.NodeChange\x1a\x17.heatsink.v1.NodeStatus\x12?\n" +
 	"\rMovePartition\x12\x1a.heatsink.v1.PartitionMove\x1a\x12.heatsink.v1.Empty\x12E\n" +
@@ -3449,8 +3450,11 @@ var file_control_proto_goTypes = []any{
 	(*MemberReport)(nil),       // 51: heatsink.v1.MemberReport
 	(*Empty)(nil),              // 52: heatsink.v1.Empty
 	(*HistoryRequest)(nil),     // 53: heatsink.v1.HistoryRequest
-	(*NodeReportAck)(nil),      // 54: heatsink.v1.NodeReportAck
-	(*History)(nil),            // 55: heatsink.v1.History
+	(*UpgradeRequest)(nil),     // 54: heatsink.v1.UpgradeRequest
+	(*NodeReportAck)(nil),      // 55: heatsink.v1.NodeReportAck
+	(*ClusterLevel)(nil),       // 56: heatsink.v1.ClusterLevel
+	(*History)(nil),            // 57: heatsink.v1.History
+	(*UpgradeStatus)(nil),      // 58: heatsink.v1.UpgradeStatus
 }
 var file_control_proto_depIdxs = []int32{
 	7,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
@@ -3510,40 +3514,42 @@ var file_control_proto_depIdxs = []int32{
 	27, // 54: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
 	52, // 55: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
 	53, // 56: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	35, // 57: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	36, // 58: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	37, // 59: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	9,  // 60: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	37, // 61: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	38, // 62: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	54, // 63: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	52, // 64: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.Empty
-	6,  // 65: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	6,  // 66: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	6,  // 67: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	6,  // 68: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	12, // 69: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	14, // 70: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	17, // 71: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	19, // 72: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	29, // 73: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	32, // 74: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	52, // 75: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	24, // 76: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	24, // 77: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	26, // 78: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	24, // 79: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	6,  // 80: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	33, // 81: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	55, // 82: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	34, // 83: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	52, // 84: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	52, // 85: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	6,  // 86: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	52, // 87: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	39, // 88: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	63, // [63:89] is the sub-list for method output_type
-	37, // [37:63] is the sub-list for method input_type
+	54, // 57: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
+	35, // 58: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	36, // 59: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	37, // 60: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	9,  // 61: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	37, // 62: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	38, // 63: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	55, // 64: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	56, // 65: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
+	6,  // 66: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	6,  // 67: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	6,  // 68: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	6,  // 69: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	12, // 70: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	14, // 71: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	17, // 72: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	19, // 73: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	29, // 74: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	32, // 75: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	52, // 76: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	24, // 77: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	24, // 78: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	26, // 79: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	24, // 80: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	6,  // 81: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	33, // 82: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	57, // 83: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	58, // 84: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
+	34, // 85: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	52, // 86: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	52, // 87: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	6,  // 88: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	52, // 89: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	39, // 90: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	64, // [64:91] is the sub-list for method output_type
+	37, // [37:64] is the sub-list for method input_type
 	37, // [37:37] is the sub-list for extension type_name
 	37, // [37:37] is the sub-list for extension extendee
 	0,  // [0:37] is the sub-list for field type_name
@@ -3556,6 +3562,7 @@ func file_control_proto_init() {
 	}
 	file_partition_proto_init()
 	file_backup_proto_init()
+	file_level_proto_init()
 	file_node_proto_init()
 	file_request_proto_init()
 	file_traffic_proto_init()

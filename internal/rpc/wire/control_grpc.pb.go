@@ -51,6 +51,7 @@ const (
 	Control_RestoreBackup_FullMethodName      = "/heatsink.v1.Control/RestoreBackup"
 	Control_DescribeCluster_FullMethodName    = "/heatsink.v1.Control/DescribeCluster"
 	Control_DescribeHistory_FullMethodName    = "/heatsink.v1.Control/DescribeHistory"
+	Control_Upgrade_FullMethodName            = "/heatsink.v1.Control/Upgrade"
 	Control_ChangeNode_FullMethodName         = "/heatsink.v1.Control/ChangeNode"
 	Control_MovePartition_FullMethodName      = "/heatsink.v1.Control/MovePartition"
 	Control_MergePartitions_FullMethodName    = "/heatsink.v1.Control/MergePartitions"
@@ -63,7 +64,7 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 type ControlClient interface {
 	Report(ctx context.Context, in *NodeReport, opts ...grpc.CallOption) (*NodeReportAck, error)
-	ReportMember(ctx context.Context, in *MemberReport, opts ...grpc.CallOption) (*Empty, error)
+	ReportMember(ctx context.Context, in *MemberReport, opts ...grpc.CallOption) (*ClusterLevel, error)
 	// These three wait a moment for every partition to follow, and return the table
 	// as it was when the change was accepted: CREATING, UPDATING or DELETING.
 	CreateTable(ctx context.Context, in *Table, opts ...grpc.CallOption) (*Table, error)
@@ -88,6 +89,8 @@ type ControlClient interface {
 	RestoreBackup(ctx context.Context, in *RestoreRequest, opts ...grpc.CallOption) (*Table, error)
 	DescribeCluster(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ClusterStatus, error)
 	DescribeHistory(ctx context.Context, in *HistoryRequest, opts ...grpc.CallOption) (*History, error)
+	// Upgrade says who runs what, and raises the level if asked to.
+	Upgrade(ctx context.Context, in *UpgradeRequest, opts ...grpc.CallOption) (*UpgradeStatus, error)
 	ChangeNode(ctx context.Context, in *NodeChange, opts ...grpc.CallOption) (*NodeStatus, error)
 	// MovePartition starts a move and doesn't wait for it. Balancing may undo it a minute later.
 	MovePartition(ctx context.Context, in *PartitionMove, opts ...grpc.CallOption) (*Empty, error)
@@ -117,9 +120,9 @@ func (c *controlClient) Report(ctx context.Context, in *NodeReport, opts ...grpc
 	return out, nil
 }
 
-func (c *controlClient) ReportMember(ctx context.Context, in *MemberReport, opts ...grpc.CallOption) (*Empty, error) {
+func (c *controlClient) ReportMember(ctx context.Context, in *MemberReport, opts ...grpc.CallOption) (*ClusterLevel, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Empty)
+	out := new(ClusterLevel)
 	err := c.cc.Invoke(ctx, Control_ReportMember_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -307,6 +310,16 @@ func (c *controlClient) DescribeHistory(ctx context.Context, in *HistoryRequest,
 	return out, nil
 }
 
+func (c *controlClient) Upgrade(ctx context.Context, in *UpgradeRequest, opts ...grpc.CallOption) (*UpgradeStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(UpgradeStatus)
+	err := c.cc.Invoke(ctx, Control_Upgrade_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *controlClient) ChangeNode(ctx context.Context, in *NodeChange, opts ...grpc.CallOption) (*NodeStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(NodeStatus)
@@ -362,7 +375,7 @@ func (c *controlClient) ReserveSplit(ctx context.Context, in *PartitionBoundary,
 // for forward compatibility.
 type ControlServer interface {
 	Report(context.Context, *NodeReport) (*NodeReportAck, error)
-	ReportMember(context.Context, *MemberReport) (*Empty, error)
+	ReportMember(context.Context, *MemberReport) (*ClusterLevel, error)
 	// These three wait a moment for every partition to follow, and return the table
 	// as it was when the change was accepted: CREATING, UPDATING or DELETING.
 	CreateTable(context.Context, *Table) (*Table, error)
@@ -387,6 +400,8 @@ type ControlServer interface {
 	RestoreBackup(context.Context, *RestoreRequest) (*Table, error)
 	DescribeCluster(context.Context, *Empty) (*ClusterStatus, error)
 	DescribeHistory(context.Context, *HistoryRequest) (*History, error)
+	// Upgrade says who runs what, and raises the level if asked to.
+	Upgrade(context.Context, *UpgradeRequest) (*UpgradeStatus, error)
 	ChangeNode(context.Context, *NodeChange) (*NodeStatus, error)
 	// MovePartition starts a move and doesn't wait for it. Balancing may undo it a minute later.
 	MovePartition(context.Context, *PartitionMove) (*Empty, error)
@@ -409,7 +424,7 @@ type UnimplementedControlServer struct{}
 func (UnimplementedControlServer) Report(context.Context, *NodeReport) (*NodeReportAck, error) {
 	return nil, status.Error(codes.Unimplemented, "method Report not implemented")
 }
-func (UnimplementedControlServer) ReportMember(context.Context, *MemberReport) (*Empty, error) {
+func (UnimplementedControlServer) ReportMember(context.Context, *MemberReport) (*ClusterLevel, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportMember not implemented")
 }
 func (UnimplementedControlServer) CreateTable(context.Context, *Table) (*Table, error) {
@@ -465,6 +480,9 @@ func (UnimplementedControlServer) DescribeCluster(context.Context, *Empty) (*Clu
 }
 func (UnimplementedControlServer) DescribeHistory(context.Context, *HistoryRequest) (*History, error) {
 	return nil, status.Error(codes.Unimplemented, "method DescribeHistory not implemented")
+}
+func (UnimplementedControlServer) Upgrade(context.Context, *UpgradeRequest) (*UpgradeStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method Upgrade not implemented")
 }
 func (UnimplementedControlServer) ChangeNode(context.Context, *NodeChange) (*NodeStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChangeNode not implemented")
@@ -862,6 +880,24 @@ func _Control_DescribeHistory_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Control_Upgrade_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UpgradeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).Upgrade(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_Upgrade_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).Upgrade(ctx, req.(*UpgradeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Control_ChangeNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(NodeChange)
 	if err := dec(in); err != nil {
@@ -1038,6 +1074,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DescribeHistory",
 			Handler:    _Control_DescribeHistory_Handler,
+		},
+		{
+			MethodName: "Upgrade",
+			Handler:    _Control_Upgrade_Handler,
 		},
 		{
 			MethodName: "ChangeNode",

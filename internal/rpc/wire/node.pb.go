@@ -1068,6 +1068,7 @@ type AdminRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ops           []*AdminOp             `protobuf:"bytes,1,rep,name=ops,proto3" json:"ops,omitempty"`
 	ListNodes     bool                   `protobuf:"varint,96,opt,name=list_nodes,json=listNodes,proto3" json:"list_nodes,omitempty"`
+	Levels        *Levels                `protobuf:"bytes,130,opt,name=levels,proto3" json:"levels,omitempty"` // the caller's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1114,6 +1115,13 @@ func (x *AdminRequest) GetListNodes() bool {
 		return x.ListNodes
 	}
 	return false
+}
+
+func (x *AdminRequest) GetLevels() *Levels {
+	if x != nil {
+		return x.Levels
+	}
+	return nil
 }
 
 type AdminResponse struct {
@@ -2186,6 +2194,7 @@ type NodeReport struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Node              *Identity              `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Zone              string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	Levels            *Levels                `protobuf:"bytes,130,opt,name=levels,proto3" json:"levels,omitempty"`
 	Full              bool                   `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`
 	Led               []*PartitionStatus     `protobuf:"bytes,4,rep,name=led,proto3" json:"led,omitempty"`
 	Leaderless        []*PartitionStatus     `protobuf:"bytes,5,rep,name=leaderless,proto3" json:"leaderless,omitempty"`                                                                                // for some seconds: waiting, or removed without knowing
@@ -2250,6 +2259,13 @@ func (x *NodeReport) GetZone() string {
 		return x.Zone
 	}
 	return ""
+}
+
+func (x *NodeReport) GetLevels() *Levels {
+	if x != nil {
+		return x.Levels
+	}
+	return nil
 }
 
 func (x *NodeReport) GetFull() bool {
@@ -2380,6 +2396,7 @@ func (x *NodeReport) GetNodesDigest() uint64 {
 
 type NodeReportAck struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
+	Level            uint32                 `protobuf:"varint,130,opt,name=level,proto3" json:"level,omitempty"`                                          // the cluster's
 	RefillsToBegin   bool                   `protobuf:"varint,92,opt,name=refills_to_begin,json=refillsToBegin,proto3" json:"refills_to_begin,omitempty"` // its store has just taken the place of another, and some partition has yet to begin replacing what that held
 	Replicated       bool                   `protobuf:"varint,91,opt,name=replicated,proto3" json:"replicated,omitempty"`                                 // every partition that names the node has been healthy since it began to ask
 	WantFull         bool                   `protobuf:"varint,1,opt,name=want_full,json=wantFull,proto3" json:"want_full,omitempty"`
@@ -2423,6 +2440,13 @@ func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
 // Deprecated: Use NodeReportAck.ProtoReflect.Descriptor instead.
 func (*NodeReportAck) Descriptor() ([]byte, []int) {
 	return file_node_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *NodeReportAck) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
 }
 
 func (x *NodeReportAck) GetRefillsToBegin() bool {
@@ -2560,7 +2584,7 @@ var File_node_proto protoreflect.FileDescriptor
 const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"node.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\rrequest.proto\x1a\x0fadmission.proto\x1a\rreplica.proto\x1a\rheatmap.proto\"N\n" +
+	"node.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\rrequest.proto\x1a\x0fadmission.proto\x1a\rreplica.proto\x1a\rheatmap.proto\x1a\vlevel.proto\"N\n" +
 	"\bIdentity\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x06R\x05store\x12\x12\n" +
@@ -2647,11 +2671,12 @@ const file_node_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\v2\x1b.heatsink.v1.SnapshotHeaderR\x06header\x12\x14\n" +
 	"\x05pairs\x18\x02 \x03(\fR\x05pairs\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\bR\x04last\"\r\n" +
-	"\vSnapshotAck\"U\n" +
+	"\vSnapshotAck\"\x83\x01\n" +
 	"\fAdminRequest\x12&\n" +
 	"\x03ops\x18\x01 \x03(\v2\x14.heatsink.v1.AdminOpR\x03ops\x12\x1d\n" +
 	"\n" +
-	"list_nodes\x18` \x01(\bR\tlistNodes\"Y\n" +
+	"list_nodes\x18` \x01(\bR\tlistNodes\x12,\n" +
+	"\x06levels\x18\x82\x01 \x01(\v2\x13.heatsink.v1.LevelsR\x06levels\"Y\n" +
 	"\rAdminResponse\x122\n" +
 	"\aresults\x18\x01 \x03(\v2\x18.heatsink.v1.AdminResultR\aresults\x12\x14\n" +
 	"\x05nodes\x18` \x03(\tR\x05nodes\"\x92\a\n" +
@@ -2749,11 +2774,12 @@ const file_node_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12#\n" +
 	"\rttl_attribute\x18\x03 \x01(\tR\fttlAttribute\x12\x1a\n" +
-	"\bdisowned\x18\x04 \x01(\bR\bdisowned\"\xc2\x06\n" +
+	"\bdisowned\x18\x04 \x01(\bR\bdisowned\"\xf0\x06\n" +
 	"\n" +
 	"NodeReport\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +
-	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x12\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zone\x12,\n" +
+	"\x06levels\x18\x82\x01 \x01(\v2\x13.heatsink.v1.LevelsR\x06levels\x12\x12\n" +
 	"\x04full\x18\x03 \x01(\bR\x04full\x12.\n" +
 	"\x03led\x18\x04 \x03(\v2\x1c.heatsink.v1.PartitionStatusR\x03led\x12<\n" +
 	"\n" +
@@ -2780,8 +2806,9 @@ const file_node_proto_rawDesc = "" +
 	"\fnodes_digest\x18` \x01(\x06R\vnodesDigest\x1a>\n" +
 	"\x10DirectoriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xae\x03\n" +
-	"\rNodeReportAck\x12(\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc5\x03\n" +
+	"\rNodeReportAck\x12\x15\n" +
+	"\x05level\x18\x82\x01 \x01(\rR\x05level\x12(\n" +
 	"\x10refills_to_begin\x18\\ \x01(\bR\x0erefillsToBegin\x12\x1e\n" +
 	"\n" +
 	"replicated\x18[ \x01(\bR\n" +
@@ -2851,11 +2878,12 @@ var file_node_proto_goTypes = []any{
 	(*Descriptor)(nil),       // 30: heatsink.v1.Descriptor
 	(*PartitionState)(nil),   // 31: heatsink.v1.PartitionState
 	(*Directory)(nil),        // 32: heatsink.v1.Directory
-	(*Settings)(nil),         // 33: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 34: heatsink.v1.HeatQuestion
-	(*HeatReport)(nil),       // 35: heatsink.v1.HeatReport
-	(*DateRange)(nil),        // 36: heatsink.v1.DateRange
-	(*Route)(nil),            // 37: heatsink.v1.Route
+	(*Levels)(nil),           // 33: heatsink.v1.Levels
+	(*Settings)(nil),         // 34: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 35: heatsink.v1.HeatQuestion
+	(*HeatReport)(nil),       // 36: heatsink.v1.HeatReport
+	(*DateRange)(nil),        // 37: heatsink.v1.DateRange
+	(*Route)(nil),            // 38: heatsink.v1.Route
 }
 var file_node_proto_depIdxs = []int32{
 	1,  // 0: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
@@ -2878,45 +2906,47 @@ var file_node_proto_depIdxs = []int32{
 	32, // 17: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
 	8,  // 18: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
 	13, // 19: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	19, // 20: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
-	16, // 21: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	33, // 22: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
-	14, // 23: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	18, // 24: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
-	14, // 25: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
-	14, // 26: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	32, // 27: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
-	14, // 28: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	30, // 29: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	15, // 30: heatsink.v1.AdminOp.judge_settings:type_name -> heatsink.v1.SettingsVerdict
-	34, // 31: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	17, // 32: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	30, // 33: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	33, // 34: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	32, // 35: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 36: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 37: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	21, // 38: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	35, // 39: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	20, // 40: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	36, // 41: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	36, // 42: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	37, // 43: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	1,  // 44: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	21, // 45: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	21, // 46: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	26, // 47: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	30, // 48: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	22, // 49: heatsink.v1.NodeReport.expiry:type_name -> heatsink.v1.ExpiryClaim
-	13, // 50: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	25, // 51: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	11, // 52: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	12, // 53: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	53, // [53:54] is the sub-list for method output_type
-	52, // [52:53] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	33, // 20: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
+	19, // 21: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	16, // 22: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
+	34, // 23: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	14, // 24: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
+	18, // 25: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	14, // 26: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
+	14, // 27: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
+	32, // 28: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	14, // 29: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
+	30, // 30: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	15, // 31: heatsink.v1.AdminOp.judge_settings:type_name -> heatsink.v1.SettingsVerdict
+	35, // 32: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	17, // 33: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	30, // 34: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	34, // 35: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	32, // 36: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	1,  // 37: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 38: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	21, // 39: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	36, // 40: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	20, // 41: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	37, // 42: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	37, // 43: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	38, // 44: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	1,  // 45: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	33, // 46: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
+	21, // 47: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	21, // 48: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	26, // 49: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	30, // 50: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	22, // 51: heatsink.v1.NodeReport.expiry:type_name -> heatsink.v1.ExpiryClaim
+	13, // 52: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	25, // 53: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	11, // 54: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	12, // 55: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	55, // [55:56] is the sub-list for method output_type
+	54, // [54:55] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -2929,6 +2959,7 @@ func file_node_proto_init() {
 	file_admission_proto_init()
 	file_replica_proto_init()
 	file_heatmap_proto_init()
+	file_level_proto_init()
 	file_node_proto_msgTypes[4].OneofWrappers = []any{
 		(*PeerMessage_Raft)(nil),
 		(*PeerMessage_RecoveryRequest)(nil),

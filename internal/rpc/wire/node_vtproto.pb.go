@@ -347,6 +347,7 @@ func (m *AdminRequest) CloneVT() *AdminRequest {
 	}
 	r := new(AdminRequest)
 	r.ListNodes = m.ListNodes
+	r.Levels = m.Levels.CloneVT()
 	if rhs := m.Ops; rhs != nil {
 		tmpContainer := make([]*AdminOp, len(rhs))
 		for k, v := range rhs {
@@ -773,6 +774,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r := new(NodeReport)
 	r.Node = m.Node.CloneVT()
 	r.Zone = m.Zone
+	r.Levels = m.Levels.CloneVT()
 	r.Full = m.Full
 	r.Stopping = m.Stopping
 	r.DiskFull = m.DiskFull
@@ -837,6 +839,7 @@ func (m *NodeReportAck) CloneVT() *NodeReportAck {
 		return (*NodeReportAck)(nil)
 	}
 	r := new(NodeReportAck)
+	r.Level = m.Level
 	r.RefillsToBegin = m.RefillsToBegin
 	r.Replicated = m.Replicated
 	r.WantFull = m.WantFull
@@ -1494,6 +1497,9 @@ func (this *AdminRequest) EqualVT(that *AdminRequest) bool {
 		}
 	}
 	if this.ListNodes != that.ListNodes {
+		return false
+	}
+	if !this.Levels.EqualVT(that.Levels) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2401,6 +2407,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 	if this.NodesDigest != that.NodesDigest {
 		return false
 	}
+	if !this.Levels.EqualVT(that.Levels) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2468,6 +2477,9 @@ func (this *NodeReportAck) EqualVT(that *NodeReportAck) bool {
 		return false
 	}
 	if !this.Nodes.EqualVT(that.Nodes) {
+		return false
+	}
+	if this.Level != that.Level {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3481,6 +3493,18 @@ func (m *AdminRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Levels != nil {
+		size, err := m.Levels.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.ListNodes {
 		i--
@@ -4602,6 +4626,18 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Levels != nil {
+		size, err := m.Levels.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.NodesDigest != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NodesDigest))
@@ -4829,6 +4865,13 @@ func (m *NodeReportAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Level != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Level))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Nodes != nil {
 		size, err := m.Nodes.MarshalToSizedBufferVT(dAtA[:i])
@@ -5398,6 +5441,10 @@ func (m *AdminRequest) SizeVT() (n int) {
 	if m.ListNodes {
 		n += 3
 	}
+	if m.Levels != nil {
+		l = m.Levels.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5952,6 +5999,10 @@ func (m *NodeReport) SizeVT() (n int) {
 	if m.NodesDigest != 0 {
 		n += 10
 	}
+	if m.Levels != nil {
+		l = m.Levels.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5998,6 +6049,9 @@ func (m *NodeReportAck) SizeVT() (n int) {
 	if m.Nodes != nil {
 		l = m.Nodes.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Level != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Level))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8207,6 +8261,42 @@ func (m *AdminRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ListNodes = bool(v != 0)
+		case 130:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Levels", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Levels == nil {
+				m.Levels = &Levels{}
+			}
+			if err := m.Levels.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11118,6 +11208,42 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NodesDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 130:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Levels", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Levels == nil {
+				m.Levels = &Levels{}
+			}
+			if err := m.Levels.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11447,6 +11573,25 @@ func (m *NodeReportAck) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Level", wireType)
+			}
+			m.Level = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Level |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -751,6 +751,7 @@ type PartitionState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Desc          *Descriptor            `protobuf:"bytes,1,opt,name=desc,proto3" json:"desc,omitempty"`
 	Settings      *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	Level         uint32                 `protobuf:"varint,130,opt,name=level,proto3" json:"level,omitempty"` // the highest that its log has held: see package level
 	Applied       uint64                 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
 	AppliedTerm   uint64                 `protobuf:"varint,4,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	ClockMs       uint64                 `protobuf:"varint,5,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"` // time elapsed under this partition's leaders, and its ancestors'
@@ -808,6 +809,13 @@ func (x *PartitionState) GetSettings() *Settings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *PartitionState) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
 }
 
 func (x *PartitionState) GetApplied() uint64 {
@@ -1307,6 +1315,7 @@ type Command struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Proposal uint64                 `protobuf:"varint,1,opt,name=proposal,proto3" json:"proposal,omitempty"`              // lets the proposer find who waits; unique within a term
 	ClockMs  uint64                 `protobuf:"varint,2,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"` // the partition's clock when this was proposed
+	Level    uint32                 `protobuf:"varint,130,opt,name=level,proto3" json:"level,omitempty"`                  // the cluster's, until the partition has applied that
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_Write
@@ -1363,6 +1372,13 @@ func (x *Command) GetProposal() uint64 {
 func (x *Command) GetClockMs() uint64 {
 	if x != nil {
 		return x.ClockMs
+	}
+	return 0
+}
+
+func (x *Command) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
 	}
 	return 0
 }
@@ -2435,10 +2451,11 @@ const file_partition_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05hosts\x18\x03 \x03(\tR\x05hosts\x12\x1d\n" +
 	"\n" +
-	"pool_homes\x18\x04 \x03(\tR\tpoolHomes\"\xf0\x03\n" +
+	"pool_homes\x18\x04 \x03(\tR\tpoolHomes\"\x87\x04\n" +
 	"\x0ePartitionState\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x121\n" +
-	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x12\x18\n" +
+	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x12\x15\n" +
+	"\x05level\x18\x82\x01 \x01(\rR\x05level\x12\x18\n" +
 	"\aapplied\x18\x03 \x01(\x04R\aapplied\x12!\n" +
 	"\fapplied_term\x18\x04 \x01(\x04R\vappliedTerm\x12\x19\n" +
 	"\bclock_ms\x18\x05 \x01(\x04R\aclockMs\x12\x14\n" +
@@ -2489,10 +2506,11 @@ const file_partition_proto_rawDesc = "" +
 	"\rrest_until_ms\x18\x03 \x01(\x04R\vrestUntilMs\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\fR\x04next\x12'\n" +
 	"\x0fearliest_passed\x18\x05 \x01(\x03R\x0eearliestPassed\x12\x16\n" +
-	"\x06passed\x18\x06 \x01(\x04R\x06passed\"\xff\x03\n" +
+	"\x06passed\x18\x06 \x01(\x04R\x06passed\"\x96\x04\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\x04R\bproposal\x12\x19\n" +
-	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x121\n" +
+	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12\x15\n" +
+	"\x05level\x18\x82\x01 \x01(\rR\x05level\x121\n" +
 	"\x05write\x18\x03 \x01(\v2\x19.heatsink.v1.WriteCommandH\x00R\x05write\x121\n" +
 	"\x05split\x18\x04 \x01(\v2\x19.heatsink.v1.SplitCommandH\x00R\x05split\x123\n" +
 	"\bsettings\x18\x05 \x01(\v2\x15.heatsink.v1.SettingsH\x00R\bsettings\x124\n" +

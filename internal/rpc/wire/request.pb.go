@@ -138,6 +138,8 @@ func (Reply_Status) EnumDescriptor() ([]byte, []int) {
 
 type RequestBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Level         uint32                 `protobuf:"varint,130,opt,name=level,proto3" json:"level,omitempty"`                                // the cluster's, as far as the router knows
+	NewestLevel   uint32                 `protobuf:"varint,131,opt,name=newest_level,json=newestLevel,proto3" json:"newest_level,omitempty"` // that the router supports
 	Requests      []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
 	StampNs       int64                  `protobuf:"varint,3,opt,name=stamp_ns,json=stampNs,proto3" json:"stamp_ns,omitempty"`          // the router's clock, for the next ReplyBatch to echo
 	Ping          bool                   `protobuf:"varint,4,opt,name=ping,proto3" json:"ping,omitempty"`                               // send one at once
@@ -176,6 +178,20 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
 	return file_request_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *RequestBatch) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *RequestBatch) GetNewestLevel() uint32 {
+	if x != nil {
+		return x.NewestLevel
+	}
+	return 0
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -937,8 +953,10 @@ var File_request_proto protoreflect.FileDescriptor
 
 const file_request_proto_rawDesc = "" +
 	"\n" +
-	"\rrequest.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x0fadmission.proto\"\xd8\x01\n" +
-	"\fRequestBatch\x120\n" +
+	"\rrequest.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x0fadmission.proto\"\x93\x02\n" +
+	"\fRequestBatch\x12\x15\n" +
+	"\x05level\x18\x82\x01 \x01(\rR\x05level\x12\"\n" +
+	"\fnewest_level\x18\x83\x01 \x01(\rR\vnewestLevel\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.heatsink.v1.RequestR\brequests\x12\x19\n" +
 	"\bstamp_ns\x18\x03 \x01(\x03R\astampNs\x12\x12\n" +
 	"\x04ping\x18\x04 \x01(\bR\x04ping\x12\x1f\n" +

@@ -26,6 +26,8 @@ func (m *RequestBatch) CloneVT() *RequestBatch {
 		return (*RequestBatch)(nil)
 	}
 	r := new(RequestBatch)
+	r.Level = m.Level
+	r.NewestLevel = m.NewestLevel
 	r.StampNs = m.StampNs
 	r.Ping = m.Ping
 	r.LatenessNs = m.LatenessNs
@@ -296,6 +298,12 @@ func (this *RequestBatch) EqualVT(that *RequestBatch) bool {
 		}
 	}
 	if this.EchoNs != that.EchoNs {
+		return false
+	}
+	if this.Level != that.Level {
+		return false
+	}
+	if this.NewestLevel != that.NewestLevel {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -658,6 +666,20 @@ func (m *RequestBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NewestLevel != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestLevel))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.Level != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Level))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.EchoNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoNs))
@@ -1380,6 +1402,12 @@ func (m *RequestBatch) SizeVT() (n int) {
 	if m.EchoNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EchoNs))
 	}
+	if m.Level != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Level))
+	}
+	if m.NewestLevel != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NewestLevel))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1812,6 +1840,44 @@ func (m *RequestBatch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EchoNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Level", wireType)
+			}
+			m.Level = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Level |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestLevel", wireType)
+			}
+			m.NewestLevel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewestLevel |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

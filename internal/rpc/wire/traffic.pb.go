@@ -418,6 +418,7 @@ type Process struct {
 	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	Version string                 `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
 	Waiting string                 `protobuf:"bytes,4,opt,name=waiting,proto3" json:"waiting,omitempty"` // why it isn't ready
+	Levels  *Levels                `protobuf:"bytes,130,opt,name=levels,proto3" json:"levels,omitempty"`
 	// Filled in by control.
 	Up            bool   `protobuf:"varint,5,opt,name=up,proto3" json:"up,omitempty"`
 	SilentMs      uint64 `protobuf:"varint,6,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"`
@@ -481,6 +482,13 @@ func (x *Process) GetWaiting() string {
 		return x.Waiting
 	}
 	return ""
+}
+
+func (x *Process) GetLevels() *Levels {
+	if x != nil {
+		return x.Levels
+	}
+	return nil
 }
 
 func (x *Process) GetUp() bool {
@@ -811,7 +819,7 @@ var File_traffic_proto protoreflect.FileDescriptor
 
 const file_traffic_proto_rawDesc = "" +
 	"\n" +
-	"\rtraffic.proto\x12\vheatsink.v1\"\x85\x01\n" +
+	"\rtraffic.proto\x12\vheatsink.v1\x1a\vlevel.proto\"\x85\x01\n" +
 	"\aTraffic\x12\x1a\n" +
 	"\boutcomes\x18\x01 \x03(\x01R\boutcomes\x121\n" +
 	"\x06tables\x18\x02 \x03(\v2\x19.heatsink.v1.TableTrafficR\x06tables\x12+\n" +
@@ -837,12 +845,13 @@ const file_traffic_proto_rawDesc = "" +
 	"\fout_of_reach\x18\x14 \x03(\tR\n" +
 	"outOfReach\x12\x1b\n" +
 	"\tbad_links\x18\x15 \x03(\tR\bbadLinks\x12\x1a\n" +
-	"\bfounding\x18\x16 \x01(\x06R\bfounding\"\xd4\x01\n" +
+	"\bfounding\x18\x16 \x01(\x06R\bfounding\"\x82\x02\n" +
 	"\aProcess\x12-\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x19.heatsink.v1.Process.RoleR\x04role\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\tR\aversion\x12\x18\n" +
-	"\awaiting\x18\x04 \x01(\tR\awaiting\x12\x0e\n" +
+	"\awaiting\x18\x04 \x01(\tR\awaiting\x12,\n" +
+	"\x06levels\x18\x82\x01 \x01(\v2\x13.heatsink.v1.LevelsR\x06levels\x12\x0e\n" +
 	"\x02up\x18\x05 \x01(\bR\x02up\x12\x1b\n" +
 	"\tsilent_ms\x18\x06 \x01(\x04R\bsilentMs\"\x1f\n" +
 	"\x04Role\x12\n" +
@@ -904,6 +913,7 @@ var file_traffic_proto_goTypes = []any{
 	(*HistoryRequest)(nil), // 9: heatsink.v1.HistoryRequest
 	(*History)(nil),        // 10: heatsink.v1.History
 	(*MinuteTotals)(nil),   // 11: heatsink.v1.MinuteTotals
+	(*Levels)(nil),         // 12: heatsink.v1.Levels
 }
 var file_traffic_proto_depIdxs = []int32{
 	3,  // 0: heatsink.v1.Traffic.tables:type_name -> heatsink.v1.TableTraffic
@@ -911,16 +921,17 @@ var file_traffic_proto_depIdxs = []int32{
 	6,  // 2: heatsink.v1.MemberReport.member:type_name -> heatsink.v1.Process
 	2,  // 3: heatsink.v1.MemberReport.traffic:type_name -> heatsink.v1.Traffic
 	0,  // 4: heatsink.v1.Process.role:type_name -> heatsink.v1.Process.Role
-	2,  // 5: heatsink.v1.Minute.traffic:type_name -> heatsink.v1.Traffic
-	8,  // 6: heatsink.v1.Minute.events:type_name -> heatsink.v1.Event
-	1,  // 7: heatsink.v1.Event.kind:type_name -> heatsink.v1.Event.Kind
-	7,  // 8: heatsink.v1.History.sum:type_name -> heatsink.v1.Minute
-	11, // 9: heatsink.v1.History.minutes:type_name -> heatsink.v1.MinuteTotals
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 5: heatsink.v1.Process.levels:type_name -> heatsink.v1.Levels
+	2,  // 6: heatsink.v1.Minute.traffic:type_name -> heatsink.v1.Traffic
+	8,  // 7: heatsink.v1.Minute.events:type_name -> heatsink.v1.Event
+	1,  // 8: heatsink.v1.Event.kind:type_name -> heatsink.v1.Event.Kind
+	7,  // 9: heatsink.v1.History.sum:type_name -> heatsink.v1.Minute
+	11, // 10: heatsink.v1.History.minutes:type_name -> heatsink.v1.MinuteTotals
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_traffic_proto_init() }
@@ -928,6 +939,7 @@ func file_traffic_proto_init() {
 	if File_traffic_proto != nil {
 		return
 	}
+	file_level_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -140,6 +140,7 @@ func (m *Process) CloneVT() *Process {
 	r.Address = m.Address
 	r.Version = m.Version
 	r.Waiting = m.Waiting
+	r.Levels = m.Levels.CloneVT()
 	r.Up = m.Up
 	r.SilentMs = m.SilentMs
 	if len(m.unknownFields) > 0 {
@@ -457,6 +458,9 @@ func (this *Process) EqualVT(that *Process) bool {
 		return false
 	}
 	if this.SilentMs != that.SilentMs {
+		return false
+	}
+	if !this.Levels.EqualVT(that.Levels) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -946,6 +950,18 @@ func (m *Process) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Levels != nil {
+		size, err := m.Levels.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.SilentMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilentMs))
 		i--
@@ -1407,6 +1423,10 @@ func (m *Process) SizeVT() (n int) {
 	}
 	if m.SilentMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SilentMs))
+	}
+	if m.Levels != nil {
+		l = m.Levels.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2416,6 +2436,42 @@ func (m *Process) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 130:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Levels", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Levels == nil {
+				m.Levels = &Levels{}
+			}
+			if err := m.Levels.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

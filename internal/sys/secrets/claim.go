@@ -1,6 +1,7 @@
 package secrets
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -8,53 +9,107 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
+
+	"heatsink/internal/sys/level"
 )
 
 const (
 	claimFile = "HEATSINK"
 	// A data folder of an earlier format is marked with this one, so that the release which made it refuses it.
-	oldestFormat, formatVersion = 1, 2
+	// From format 3 on, a folder is marked with the cluster's level instead.
+	oldestFormat, formatVersion = 1, 3
 )
 
 // A claim says whose a data folder is. Its file has it twice, so that damage to one line can't pass for another cluster's claim.
-var claimLine = regexp.MustCompile(`\w+ data of cluster \w+, format \d+`)
+var (
+	claimLine   = regexp.MustCompile(`\w+ data of cluster \w+, format \d+`)
+	levelInLine = regexp.MustCompile(`, level (\d+)`)
+)
 
 func (s *Secrets) claim(format int) string {
 	return fmt.Sprintf("%s data of cluster %s, format %d", s.role, s.ClusterID, format)
 }
 
-// Claim makes sure that a data folder belongs to this cluster and this role. It refuses
-// anyone else's, and creates and marks a folder that has no mark, or none that can be read.
+func (s *Secrets) wholeClaim(l level.Level) string {
+	return strings.Repeat(fmt.Sprintf("%s, level %d\n", s.claim(formatVersion), l), 2)
+}
+
+// Claim makes sure that a data folder belongs to this cluster and this role, and that this build supports its level.
+// It refuses any other, and creates and marks a folder that has no mark, or none that can be read.
 // Witnesses are folders inside it that have been claimed too. Their marks count only if its own is gone.
 func (s *Secrets) Claim(dir string, witnesses ...string) error {
-	path := filepath.Join(dir, claimFile)
-	text, err := os.ReadFile(path)
-	if errors.Is(err, syscall.EIO) { // it may pass, and if it lasts it mustn't stop every start
-		text, err = os.ReadFile(path)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
+	text, err := readClaim(dir)
+	if err != nil {
 		return err
-	}
-	ours := s.claim(formatVersion)
-	whole := strings.Repeat(ours+"\n", 2)
-	if string(text) == whole {
-		return nil
 	}
 	found := claimLine.FindAllString(string(text), -1)
 	if len(found) == 0 {
 		found = claimsIn(witnesses)
 	}
-	old := s.claim(oldestFormat)
-	isOurs := slices.Contains(found, ours) || slices.Contains(found, old) || differsInOneByte(text, old+"\n")
+	isOurs := differsInOneByte(text, s.claim(oldestFormat)+"\n")
+	for format := oldestFormat; format <= formatVersion; format++ {
+		isOurs = isOurs || slices.Contains(found, s.claim(format))
+	}
 	if len(found) > 0 && !isOurs {
-		return fmt.Errorf("%s holds %s, but this process needs %s: check --dir and --secrets", dir, found[0], ours)
+		return fmt.Errorf("%s holds %s, but this process needs %s: check --dir and --secrets", dir, found[0], s.claim(formatVersion))
+	}
+	at := levelIn(text)
+	if err := level.Supported(at); err != nil {
+		return fmt.Errorf("%s: %w", dir, err)
+	}
+	if string(text) == s.wholeClaim(at) {
+		return nil
 	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	return WriteFile(path, []byte(whole))
+	return s.Folder(dir).SetLevel(at)
+}
+
+// readClaim returns nothing for a file that is missing or can't be read.
+func readClaim(dir string) ([]byte, error) {
+	path := filepath.Join(dir, claimFile)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, syscall.EIO) { // it may pass, and if it lasts it mustn't stop every start
+		text, err = os.ReadFile(path)
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+		err = nil
+	}
+	return text, err
+}
+
+// levelIn returns the level that a claim's two lines agree on, or zero. A level that is lost is heard again, but one that damage had raised would spread.
+func levelIn(text []byte) level.Level {
+	found := levelInLine.FindAllSubmatch(text, -1)
+	if len(found) != 2 || !bytes.Equal(found[0][1], found[1][1]) {
+		return 0
+	}
+	n, _ := strconv.ParseUint(string(found[0][1]), 10, 32) // too large a number gives the largest
+	return level.Level(n)
+}
+
+// A Folder is a data folder that has been claimed.
+type Folder struct {
+	secrets *Secrets
+	dir     string
+}
+
+// Folder names a data folder. It doesn't claim it.
+func (s *Secrets) Folder(dir string) Folder { return Folder{s, dir} }
+
+// Level returns the level that the folder is marked with, or zero.
+func (f Folder) Level() level.Level {
+	text, _ := readClaim(f.dir) // it will be heard again
+	return levelIn(text)
+}
+
+// SetLevel marks the folder, durably.
+func (f Folder) SetLevel(l level.Level) error {
+	return WriteFile(filepath.Join(f.dir, claimFile), []byte(f.secrets.wholeClaim(l)))
 }
 
 func claimsIn(dirs []string) (found []string) {

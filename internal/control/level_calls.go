@@ -1,0 +1,34 @@
+package control
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"heatsink/internal/control/controller"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
+)
+
+// Upgrade may be repeated, since it names the level that it asks for.
+func (s *service) Upgrade(ctx context.Context, request *wire.UpgradeRequest) (*wire.UpgradeStatus, error) {
+	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.UpgradeStatus, error) {
+		if err := st.Levels.Finish(now, level.Level(request.Finish)); err != nil {
+			return nil, err
+		}
+		return st.Levels.Describe(now), nil
+	})
+}
+
+var stragglers = rate.Sometimes{Interval: 10 * time.Second}
+
+// tooOld reports whether a process doesn't support the cluster's level. It is then told that level, on which it stops, and is given nothing to do.
+func (s *service) tooOld(address string, theirs *wire.Levels) bool {
+	err := s.level.Meet(0, level.Level(theirs.GetNewest()))
+	if err != nil {
+		stragglers.Do(func() { slog.Warn("turned a process away", "address", address, "err", err) })
+	}
+	return err != nil
+}

@@ -1,0 +1,60 @@
+// Package level lets two releases run side by side.
+//
+// A cluster has a level, which says what its processes may write and send. A build supports the levels from [Oldest] to
+// [Newest]. The level only rises, and only control raises it, once every process supports the next. So whoever hears
+// of a level, from anyone, may use it, and until then a newer build does nothing that an older one can't read.
+//
+// To add a feature that an older build would misread or ignore:
+//
+//  1. Give it a constant below, one above the newest level of the last release, and make that the value of latest.
+//  2. List its new fields and enum values in [introduced].
+//  3. Ask where the feature enters the cluster: [Gate.Allows] in a router or a node, or Levels.Require in the controller.
+//
+// A test fails for a field that has no level, and a leader panics sooner than log one that the cluster's level doesn't allow.
+package level
+
+import (
+	"fmt"
+	"strconv"
+)
+
+// A Level numbers a set of commands, messages and formats. Zero means that none has been heard of, and allows what Oldest does.
+type Level uint32
+
+// The levels, under the names of the features that need them.
+const (
+	// Oldest is the lowest level at which this build can take part in a cluster.
+	Oldest Level = 1
+
+	PrepareTable    Level = 2
+	LocalIndexes    Level = 2
+	SeparatedValues Level = 2 // Pebble keeps large values in files of their own
+
+	latest Level = 2
+)
+
+// introduced lists the fields and enum values of package wire that came with each level after the oldest, as "Message.field" or
+// "Message.VALUE". A field's own fields need no entry. Nor does a field that an older build may ignore, if it is never stored.
+var introduced = map[Level][]string{
+	2: {},
+}
+
+// newest can be set by the linker, to make a build that behaves like an earlier release:
+// -ldflags "-X heatsink/internal/sys/level.newest=1". The test of upgrades needs one.
+var newest string
+
+// Newest is the highest level that this build supports.
+var Newest = func() Level {
+	if n, err := strconv.ParseUint(newest, 10, 32); err == nil {
+		return min(Level(n), latest)
+	}
+	return latest
+}()
+
+// Supported returns an [ErrUnknown] if the level is above Newest.
+func Supported(l Level) error {
+	if l > Newest {
+		return fmt.Errorf("%w: the cluster has been upgraded to level %d, and this build supports levels up to %d", ErrUnknown, l, Newest)
+	}
+	return nil
+}
