@@ -3,7 +3,6 @@ package e2e
 import (
 	"context"
 	"errors"
-	"os"
 	"sync"
 	"testing"
 	"time"
@@ -117,29 +116,6 @@ func TestARollingRestartRefusesNothing(t *testing.T) {
 	rig.Under(t.Context(), Crowd(workload.Keys("player", 500), Size(100.0, 2000), workload.Sessions), func(ctx context.Context) error {
 		wait.For(ctx, time.Second)
 		return rig.Inflict(ctx, "rolling-restart")
-	})
-	ServedThroughout(t, Verdict(t, rig))
-}
-
-// HEATSINK_EARLIER names the program of an earlier release. Its nodes are upgraded one by one, and then put back.
-func TestAnUpgradeRefusesNothing(t *testing.T) {
-	t.Parallel()
-	// This shows whether two builds can serve side by side, a gain that was not measured. It is off by default because it needs the
-	// other build. Turn it on before a release that is to be rolled out node by node. journal/bug-d18-going-back-to-0-2.md says why
-	// 0.2 can't be put back.
-	earlier := os.Getenv("HEATSINK_EARLIER")
-	if earlier == "" {
-		t.Skip("HEATSINK_EARLIER is not set")
-	}
-	rig := Start(t, cluster.Config{Binary: earlier, Ceiling: RoomyCeiling}, client.Table{ReadBudget: 10_000, WriteBudget: 10_000, Partitions: 12})
-	rig.Under(t.Context(), Crowd(workload.Keys("player", 500), Size(100.0, 2000), workload.Sessions), func(ctx context.Context) (err error) {
-		for _, program := range []string{clustertest.Binary(t), earlier} {
-			for _, m := range rig.Machines.Members(cluster.Node) {
-				m.Argv[0] = program
-			}
-			err = errors.Join(err, rig.Inflict(ctx, "rolling-restart"))
-		}
-		return err
 	})
 	ServedThroughout(t, Verdict(t, rig))
 }

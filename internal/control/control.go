@@ -85,7 +85,7 @@ func Run(ctx context.Context, cfg Config) error {
 	server := link.NewServer(link.AsOneOf(cfg.Control, cfg.Advertise, keys.TLS(secrets.Roles...)), grpc.UnaryInterceptor(relay.intercept))
 	member, err := catalog.New(catalog.Config{
 		Dir: cfg.Dir, Listen: cfg.Listen, Advertise: cfg.Advertise, Controls: cfg.Control, Secrets: keys, TrustDisk: cfg.TrustDisk,
-		Mark: cfg.Mark.Path(keys.ClusterID, cfg.Advertise), Remedy: wire.TrustAdvice(cfg.Secrets, cfg.Advertise), OutOfRoom: outOfRoom,
+		Mark: cfg.Mark.Path(keys.ClusterID, cfg.Advertise), Remedy: func() string { return link.Remedy(cfg.Secrets, cfg.Advertise) }, OutOfRoom: outOfRoom,
 	}, server)
 	if err != nil {
 		return err

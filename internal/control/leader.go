@@ -113,6 +113,9 @@ func (l *leader) run() error {
 			waiting = l.takeWaiting(out.Settled, cursor != s.Cursor())
 			cursor = s.Cursor()
 		})
+		if err := level.Supported(out.Level); err != nil {
+			return err
+		}
 		if len(out.Records)+len(out.Commands)+len(waiting) > 0 {
 			if err := l.term.Commit(l.ctx, out.Records); err != nil {
 				return err
@@ -121,9 +124,7 @@ func (l *leader) run() error {
 			l.metrics.commands.Add(float64(len(out.Commands)))
 		}
 		l.with(func(*controller.Controller, time.Duration) { l.lost = lost })
-		if err := l.level.Raise(out.Level); err != nil {
-			return err
-		}
+		_ = l.level.Raise(out.Level) // it is supported
 		l.sender.dispatch(out.Commands)
 		for _, event := range waiting {
 			close(event)

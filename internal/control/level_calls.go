@@ -12,12 +12,14 @@ import (
 	"heatsink/internal/sys/level"
 )
 
-// Upgrade may be repeated, since it names the level that it asks for.
+// Upgrade records a refusal to finish, like any change's, so that a late copy can't end the way back.
 func (s *service) Upgrade(ctx context.Context, request *wire.UpgradeRequest) (*wire.UpgradeStatus, error) {
-	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.UpgradeStatus, error) {
-		if err := st.Levels.Finish(now, level.Level(request.Finish)); err != nil {
+	if to := level.Level(request.Finish); to > 0 {
+		if _, err := s.changeCluster(ctx, func(st *controller.Controller, now time.Duration) error { return st.Levels.Finish(now, to) }); err != nil {
 			return nil, err
 		}
+	}
+	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.UpgradeStatus, error) {
 		return st.Levels.Describe(now), nil
 	})
 }

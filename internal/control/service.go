@@ -86,6 +86,7 @@ func (s *service) serveTerm(ctx context.Context, term *catalog.Term) {
 	s.leader.Store(l)
 	slog.Info("elected", "loaded_in", time.Since(began))
 	err = l.run()
+	s.level.StopIfUnknown(err)
 	s.leader.Store(nil)
 	end()
 	managing.Wait()

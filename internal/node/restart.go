@@ -14,6 +14,7 @@ import (
 	"heatsink/internal/node/shard"
 	"heatsink/internal/node/store"
 	"heatsink/internal/node/store/disk"
+	"heatsink/internal/rpc/link"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/mark"
 	"heatsink/internal/sys/wait"
@@ -99,7 +100,7 @@ func (n *node) TrustDisk(ctx context.Context, _ *wire.Empty) (*wire.DiskTrusted,
 }
 
 // remedy follows the reason why a replica waits.
-func (n *node) remedy() string { return wire.TrustAdvice(n.cfg.Secrets, n.self.Address) }
+func (n *node) remedy() string { return link.Remedy(n.cfg.Secrets, n.self.Address) }
 
 // tellOfWait logs a recovery that takes too long to be the usual one, since control may be down and show nothing.
 func (n *node) tellOfWait() {

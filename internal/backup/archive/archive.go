@@ -29,6 +29,7 @@ import (
 
 	"heatsink/internal/backup/bucket"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 const (
@@ -242,12 +243,16 @@ func (a *Archive) Manifest(ctx context.Context, backup *wire.Backup) (*wire.Back
 	if backup.Format != format {
 		return nil, damaged("it is in format %d, and this version of Heatsink reads %d", backup.Format, format)
 	}
+	summary, _ := backup.MarshalVT()                     // generated code, which can't fail
+	if err := level.Known(summary, backup); err != nil { // the table would be restored without some feature of its own
+		return nil, damaged("a later release made it: %v", err)
+	}
 	data, err := a.get(ctx, backup.Id, backup.Manifest)
 	if err != nil {
 		return nil, err
 	}
 	manifest := new(wire.BackupManifest)
-	if err := manifest.UnmarshalVT(data); err != nil {
+	if err := level.Unmarshal(data, manifest); err != nil {
 		return nil, damaged("its manifest: %v", err)
 	}
 	return manifest, a.checkWhole(ctx, backup.Id, manifest)

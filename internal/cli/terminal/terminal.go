@@ -39,6 +39,7 @@ type Commands struct {
 	Remove      Remove      `cmd:"" help:"Forget a node that is empty and stopped, or a router that has died."`
 	DeclareLost DeclareLost `cmd:"" help:"Declare that a node's disk will never return."`
 	TrustDisks  TrustDisks  `cmd:"" help:"Vouch that no disk is an old copy, so that nothing waits for a process that is down."`
+	Upgrade     Upgrade     `cmd:"" help:"Show which release each process runs, and finish an upgrade."`
 	Keys        Keys        `cmd:"" help:"Create, list and revoke access keys."`
 	Backups     Backups     `cmd:"" help:"List backups, and what holds up one that is being made or restored."`
 	Import      Import      `cmd:"" help:"Load the files of a DynamoDB export into a table."`

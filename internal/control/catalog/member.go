@@ -67,8 +67,8 @@ type Config struct {
 	Advertise string
 	Controls  []string // every member's advertised address
 	Secrets   *secrets.Secrets
-	Mark      string // the file for it
-	Remedy    string // tells an operator how to end a wait for a process that is down
+	Mark      string        // the file for it
+	Remedy    func() string // tells an operator how to end a wait for a process that is down
 	// TrustDisk vouches for every process that takes part in its first wait, whenever that is started, and even for empty disks.
 	TrustDisk bool
 	// OutOfRoom is called when a write of etcd's finds the disk full. etcd can neither
@@ -280,8 +280,11 @@ func (m *Member) adviceOnAbsent(v view) string {
 	if len(absent) == 0 {
 		return ""
 	}
-	return "waiting for " + strings.Join(absent, " and ") +
-		", which may hold the latest changes, or may have another --control or --secrets. " + m.cfg.Remedy
+	advice := "waiting for " + strings.Join(absent, " and ") + ", which may hold the latest changes, or may have another --control or --secrets"
+	if m.cfg.Remedy != nil {
+		advice += ". " + m.cfg.Remedy()
+	}
+	return advice
 }
 
 func (m *Member) run(e *etcd) {

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"google.golang.org/grpc/status"
+
+	"heatsink/internal/rpc/link"
 )
 
 // ErrWrongSecrets means that a control process was reached, and that one side didn't accept the other's certificate.
@@ -30,8 +32,11 @@ func (f *failover) noteHandshake(i int, err error) {
 	}
 }
 
-// Explain returns an ErrWrongSecrets in place of a reason for waiting, if that is what the latest tries met with.
+// Explain puts another version, or an ErrWrongSecrets, ahead of a reason for waiting, if that is what the latest tries met with.
 func (f *failover) Explain(waiting error) error {
+	if other := link.OtherVersion(); other != nil && waiting != nil {
+		return fmt.Errorf("%w. Meanwhile: %w", other, waiting)
+	}
 	for i := range f.mismatches {
 		if mismatch := f.mismatches[i].Load(); mismatch != nil && waiting != nil {
 			return fmt.Errorf("%w. Meanwhile: %w", *mismatch, waiting)

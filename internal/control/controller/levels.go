@@ -103,7 +103,7 @@ func (ls *Levels) members(now time.Duration, to level.Level) (members []*wire.Up
 	for address, p := range ls.processes.byAddress {
 		role, ifDown := "control", "is down: start it"
 		if p.Role == wire.Process_ROUTER {
-			role, ifDown = "router", `is down: start it, or remove it with "heatsink nodes remove"`
+			role, ifDown = "router", `is down: start it, or remove it with "heatsink remove"`
 		}
 		add(&wire.UpgradeStatus_Member{Role: role, Address: address, Version: p.Version, Levels: p.Levels, Up: p.up(now)}, ifDown)
 	}
@@ -113,32 +113,43 @@ func (ls *Levels) members(now time.Duration, to level.Level) (members []*wire.Up
 	return members
 }
 
-// review makes the two raises that need no operator. Neither passes what any member that is up
-// supports, so one false report can't end an upgrade early, and stop those that it has yet to reach.
+// review makes the two raises that need no operator. One false report must not end an upgrade early, and stop the members that
+// it has yet to reach. So a level that some member doesn't support is taken only from most of the nodes.
 func (ls *Levels) review(now time.Duration) {
-	if ls.current == level.Newest || !ls.nodes.warm(now) {
+	if !ls.nodes.warm(now) {
 		return
 	}
-	marked, supported, anyNode := level.Level(0), level.Newest, false
+	marked, supported := level.Level(0), level.Newest
+	var ofNodes []level.Level
 	for _, m := range ls.members(now, 0) {
-		if m.Up {
-			marked, supported = max(marked, level.Level(m.Levels.Current)), min(supported, level.Level(m.Levels.Newest))
-			anyNode = anyNode || m.Role == "node"
+		if !m.Up {
+			continue
+		}
+		marked, supported = max(marked, level.Level(m.Levels.Current)), min(supported, level.Level(m.Levels.Newest))
+		if m.Role == "node" {
+			ofNodes = append(ofNodes, level.Level(m.Levels.Current))
 		}
 	}
-	switch {
+	slices.Sort(ofNodes)
+	switch majority := len(ls.nodes.byAddress)/2 + 1; {
+	case len(ofNodes) >= majority && ls.current < ofNodes[len(ofNodes)-majority]:
+		ls.raise(ofNodes[len(ofNodes)-majority])
 	case ls.current < marked && marked <= supported:
 		ls.raise(marked)
-	case ls.current == 0 && marked == 0 && anyNode:
+	case ls.current == 0 && marked == 0 && len(ofNodes) > 0:
 		ls.raise(supported)
 	}
 }
 
+// raise records no level that this build doesn't support. The process stops on seeing that in the Output.
 func (ls *Levels) raise(to level.Level) {
-	if ls.current > 0 {
-		ls.history.note(wire.Event_MEMBER, "", "the cluster has been upgraded from level %d to %d", ls.current, to)
+	was := ls.current
+	if ls.current = to; to > level.Newest {
+		return
 	}
-	ls.current = to
+	if was > 0 {
+		ls.history.note(wire.Event_MEMBER, "", "the cluster has been upgraded from level %d to %d", was, to)
+	}
 	ls.out.put(levelKey, &wire.ClusterLevel{Level: uint32(to)})
 }
 

@@ -1,5 +1,5 @@
-// Package inspect holds the operator calls that only look: at the cluster and its history, at its list
-// of tables, and at one table's heat. The console and the terminal show what they return.
+// Package inspect holds the operator calls that look at the cluster and its history, at its list of tables,
+// at one table's heat and at an upgrade, and the one that finishes that. The console and the terminal show what they return.
 package inspect
 
 import (
@@ -30,6 +30,7 @@ const defaultTables, defaultKeys = 100, 20
 // AddCalls adds the calls to a front door.
 func AddCalls(door *dynamo.Server, backend dynamo.Backend) {
 	c := calls{backend}
+	c.addUpgradeCalls(door)
 	dynamo.Handle(door, dynamo.Operation{Target: DescribeCluster, Needs: dynamo.Cluster}, c.describeCluster)
 	dynamo.Handle(door, dynamo.Operation{Target: FindTables, Needs: dynamo.Anyone}, c.findTables)
 	dynamo.Handle(door, dynamo.Operation{Target: DescribeHeat, Needs: dynamo.Admin}, c.describeHeat)

@@ -74,6 +74,7 @@ func Dial(address string, config *tls.Config, more ...grpc.DialOption) (*grpc.Cl
 		grpc.WithStaticConnWindowSize(windowBytes),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnect, MinConnectTimeout: connectTimeout}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveEvery, Timeout: keepaliveTimeout}),
+		notingMismatches(address),
 		grpc.WithNoProxy(),
 		grpc.WithDisableRetry(),
 	}

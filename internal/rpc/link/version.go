@@ -2,11 +2,15 @@ package link
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"strconv"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
@@ -44,8 +48,54 @@ func checkVersion(call *tap.Info) error {
 	if version == Version {
 		return nil
 	}
-	err := status.Errorf(codes.Unavailable, "the caller speaks version %d of Heatsink's wire format, and the callee understands only %d: upgrade the older one",
-		version, Version)
+	err := status.Errorf(codes.Unavailable, "the caller speaks version %d of %s, and the callee understands only %d: upgrade the older one",
+		version, wireFormat, Version)
 	complaints.Do(func() { slog.Warn("refused a call", "call", call.FullMethodName, "err", err) })
 	return err
+}
+
+// wireFormat is in every release's refusal of a call of another version.
+const wireFormat = "Heatsink's wire format"
+
+// mismatchLasts outlasts the pause between two tries to reach a process.
+const mismatchLasts = 5 * time.Second
+
+// A mismatch is a process of another version that this one has tried to reach.
+type mismatch struct {
+	address string
+	at      time.Time
+}
+
+var lastMismatch atomic.Pointer[mismatch]
+
+// noteMismatch takes the end of a call or a handshake. Both keep only the text of the other side's refusal.
+func noteMismatch(address string, err error) {
+	if err != nil && (strings.Contains(err.Error(), wireFormat) || strings.Contains(err.Error(), "tls: no application protocol")) {
+		lastMismatch.Store(&mismatch{address, time.Now()})
+	}
+}
+
+func notingMismatches(address string) grpc.DialOption {
+	return grpc.WithChainUnaryInterceptor(func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		err := invoke(ctx, method, request, reply, conn, options...)
+		noteMismatch(address, err)
+		return err
+	})
+}
+
+// OtherVersion returns an error if this process has just been turned away by one that speaks another Version.
+func OtherVersion() error {
+	if m := lastMismatch.Load(); m != nil && time.Since(m.at) < mismatchLasts {
+		return fmt.Errorf("the process at %s runs a release that can't serve beside this one, which speaks version %d of %s", m.address, Version, wireFormat)
+	}
+	return nil
+}
+
+// Remedy says how to end a wait for a peer that doesn't answer. One of another version may
+// well hold the latest changes, so vouching for the other disks would be the wrong thing to do.
+func Remedy(secrets, address string) string {
+	if OtherVersion() != nil {
+		return "Start the newer release on every process"
+	}
+	return fmt.Sprintf("If no process was started on an old copy of its disk, this ends the wait: heatsink trust-disks --secrets %s %s", secrets, address)
 }

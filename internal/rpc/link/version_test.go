@@ -43,3 +43,35 @@ func TestNoBuildWithTheOldFormatsIsUnderstood(t *testing.T) {
 		t.Errorf("version %d is understood", Version)
 	}
 }
+
+func TestAProcessOfAnotherVersionIsNoReasonToTrustDisks(t *testing.T) {
+	config := newCluster(t)
+	_, ours := serve(t, config)
+	listener := must(tls.Listen("tcp", "127.0.0.1:0", offering(config, versioned(Peer.name, Version-1))))
+	defer listener.Close()
+	go func() {
+		if conn, err := listener.Accept(); err == nil {
+			_ = conn.(*tls.Conn).Handshake()
+			conn.Close()
+		}
+	}()
+	theirs := listener.Addr().String()
+	defer lastMismatch.Store(nil)
+	for address, meet := range map[string]func(){
+		theirs: func() { _, _ = Peer.Open(t.Context(), theirs, config) },
+		ours: func() {
+			conn := must(grpc.NewClient(ours, grpc.WithTransportCredentials(credentials.NewTLS(config)), grpc.WithPerRPCCredentials(spoken(Version+1)), notingMismatches(ours)))
+			defer conn.Close()
+			_, _ = wire.NewNodeClient(conn).Admin(t.Context(), &wire.AdminRequest{})
+		},
+	} {
+		lastMismatch.Store(nil)
+		if remedy := Remedy("secrets", "here"); !strings.Contains(remedy, "trust-disks") {
+			t.Errorf("before any such meeting, the remedy is: %s", remedy)
+		}
+		meet()
+		if err, remedy := OtherVersion(), Remedy("secrets", "here"); err == nil || !strings.Contains(err.Error(), address) || strings.Contains(remedy, "trust-disks") {
+			t.Errorf("%s: %v. %s", address, err, remedy)
+		}
+	}
+}

@@ -1,0 +1,115 @@
+package upgrade
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"heatsink/internal/cli/client"
+	"heatsink/internal/cli/cluster"
+	. "heatsink/internal/lab/e2etest"
+	"heatsink/internal/lab/history"
+	"heatsink/internal/lab/workload"
+	"heatsink/internal/sys/level"
+	"heatsink/internal/sys/wait"
+)
+
+const zones = 3
+
+// zone returns a third of every role. For nodes that is the zone which they name.
+func (s site) zone(n int) (members []*cluster.Member) {
+	for _, role := range cluster.Roles {
+		for i, m := range s.Machines.Members(role) {
+			if i%zones == n {
+				members = append(members, m)
+			}
+		}
+	}
+	return members
+}
+
+// HEATSINK_EARLIER may name the program of the last release, to take the place of the build that stands in for it.
+func TestAnUpgradeUnderLoadRefusesNothingAndCanBeTakenBack(t *testing.T) {
+	t.Parallel()
+	older := os.Getenv("HEATSINK_EARLIER")
+	if older == "" {
+		older = olderBuild(t)
+	}
+	s := start(t, older, cluster.Config{Controls: 3, Nodes: 6}, 12)
+	splits := 0
+	roll := func(ctx context.Context, program string, zones ...int) error {
+		for _, n := range zones {
+			splits++ // so that logs hold more than writes
+			if err := errors.Join(s.restart(ctx, program, s.zone(n)...), Split(ctx, s.Rig, client.Hash(splits)<<60+1)); err != nil {
+				return fmt.Errorf("zone %d: %w", n, err)
+			}
+		}
+		return nil
+	}
+	s.Under(t.Context(), Crowd(workload.Keys("player", 500), Size(100.0, 2000), workload.Sessions), func(ctx context.Context) error {
+		for i, step := range []func() error{
+			func() error { return roll(ctx, s.newer, 0, 1) },
+			func() error { return s.wantObstacle(ctx, "upgrade it") },
+			func() error { return s.killLeader(ctx) },
+			func() error { return roll(ctx, s.newer, 2) },
+			func() error { return s.wantFeatures(ctx, false) },
+			func() error { return roll(ctx, s.older, 2, 1, 0) },
+			func() error { return roll(ctx, s.newer, 0, 1, 2) },
+			func() error { return s.finish(ctx) },
+			func() error { return s.wantFeatures(ctx, true) },
+		} {
+			if err := step(); err != nil {
+				return fmt.Errorf("step %d: %w", i+1, err)
+			}
+		}
+		wait.For(ctx, time.Second)
+		return nil
+	})
+	Verdict(t, s.Rig)
+	wantAllServed(t, s.History())
+}
+
+// killLeader crashes a node that leads, and starts it again on the build that it had.
+func (s site) killLeader(ctx context.Context) error {
+	leader, _ := LeaderOf(s.t, s.Rig)
+	defer s.Begin(history.Fault{Kind: "kill-leader", Itemized: true})()
+	s.Machines.Down(leader)
+	wait.For(ctx, time.Second)
+	return s.up(ctx, leader.Argv[0], leader)
+}
+
+// wantAllServed allows only what a load balancer would hide: a connection to a router that is being restarted may fail.
+func wantAllServed(t *testing.T, h *history.History) {
+	failed := slices.DeleteFunc(h.Attempts, func(a history.Attempt) bool {
+		lost := a.Outcome == history.Unsent || a.Outcome == history.Unanswered
+		return a.Outcome.Decided() || lost && slices.ContainsFunc(h.Faults, func(f history.Fault) bool {
+			return slices.Contains(f.Targets, a.Router) && a.Sent <= f.To && f.From <= a.Ended
+		})
+	})
+	for _, a := range failed[:min(len(failed), 10)] {
+		t.Errorf("one of %d attempts that were not served: %v: %s", len(failed), &a, cmp.Or(a.Detail, "no reason"))
+	}
+}
+
+// features are calls that need the newest level.
+var features = map[string]Fields{}
+
+// wantFeatures makes each of those calls, which must work, or else say what the operator has to do.
+func (s site) wantFeatures(ctx context.Context, on bool) error {
+	for target, in := range features {
+		err := s.Operator.Call(ctx, target, in, nil)
+		if on && err != nil || !on && !client.IsType(err, "ValidationException") {
+			return fmt.Errorf("%s, with the upgrade finished: %t: %v", target, on, err)
+		}
+	}
+	u, err := s.describe()
+	if err == nil && (level.Level(u.Level) == level.Newest) != on {
+		err = fmt.Errorf("the cluster is at level %d", u.Level)
+	}
+	return err
+}

@@ -1,0 +1,143 @@
+package controller
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
+)
+
+// An upgrade is a controller that hears only of its members' levels.
+type upgrade struct {
+	*Controller
+	now     time.Duration
+	records map[string][]byte
+}
+
+// open elects a controller whose own folder has no level.
+func (u *upgrade) open() (err error) {
+	u.now = 0
+	u.Controller, err = Open(Config{
+		Policy: Policy{Grace: time.Hour}, Rand: rand.New(rand.NewPCG(1, 2)), Log: slog.New(slog.DiscardHandler),
+		Level: level.NewGate(0), FirstKey: &wire.AccessKey{Id: "root"},
+	}, u.records)
+	return err
+}
+
+func newUpgrade(t *testing.T) *upgrade {
+	u := &upgrade{records: map[string][]byte{}}
+	if err := u.open(); err != nil {
+		t.Fatal(err)
+	}
+	return u
+}
+
+func levels(current, newest level.Level) *wire.Levels {
+	return &wire.Levels{Current: uint32(current), Newest: uint32(newest)}
+}
+
+// hear lets a second pass, in which each node reports. It returns the level that others may then be told.
+func (u *upgrade) hear(nodes ...*wire.Levels) level.Level {
+	u.now += time.Second
+	for i, l := range nodes {
+		u.Report(u.now, &wire.NodeReport{Node: &wire.Identity{Address: fmt.Sprint("node-", i), Store: uint64(i + 1)}, Full: true, Levels: l})
+	}
+	out := u.Flush(u.now)
+	maps.Copy(u.records, out.Records)
+	return out.Level
+}
+
+const older = level.Oldest
+
+func TestAClusterWithNoLevelTakesTheNewestThatAllSupport(t *testing.T) {
+	for _, least := range []level.Level{older, level.Newest} {
+		u := newUpgrade(t)
+		if got := u.hear(); got != 0 {
+			t.Errorf("it took level %d before it had heard of a node", got)
+		}
+		if got := u.hear(levels(0, level.Newest), levels(0, least)); got != least {
+			t.Errorf("it took level %d, not %d", got, least)
+		}
+		if err := u.Levels.Require(u.now, level.Newest); (err == nil) != (least == level.Newest) {
+			t.Errorf("at level %d: %v", least, err)
+		}
+	}
+}
+
+func TestOnlyAnOperatorFinishesAnUpgradeAndOnlyOnceAllCan(t *testing.T) {
+	u, before, after := newUpgrade(t), levels(older, older), levels(older, level.Newest)
+	wantObstacle := func(reason string) {
+		t.Helper()
+		if err := u.Levels.Finish(u.now, level.Newest); err == nil || !strings.Contains(err.Error(), reason) {
+			t.Fatalf("want %q: %v", reason, err)
+		}
+	}
+	u.hear(before, before, before)
+	u.hear(after, after, before)
+	wantObstacle("node-2 supports levels up to")
+	u.ReportMember(u.now, &wire.MemberReport{Member: &wire.Process{Address: "router-0", Levels: after}})
+	for range 5 {
+		if got := u.hear(after, after, after); got != older {
+			t.Fatalf("it went to level %d by itself", got)
+		}
+	}
+	wantObstacle("router-0 is down")
+	if err := u.open(); err != nil {
+		t.Fatal(err)
+	}
+	wantObstacle("node-0 is down") // a successor has yet to hear from it
+	u.hear(after, after, after)
+	u.ReportMember(u.now, &wire.MemberReport{Member: &wire.Process{Address: "router-0", Levels: after}})
+	if err := u.Levels.Finish(u.now, level.Newest+1); err == nil {
+		t.Error("it went to a level that nobody supports")
+	}
+	if err := u.Levels.Finish(u.now, level.Newest); err != nil || u.hear() != level.Newest {
+		t.Fatal(err)
+	}
+	if err := u.open(); err != nil || u.hear() != level.Newest {
+		t.Errorf("a successor has lost the level: %v", err)
+	}
+}
+
+func TestACatalogThatIsBehindTakesItsLevelFromTheFolders(t *testing.T) {
+	before, after, finished, later := levels(older, older), levels(older, level.Newest), levels(level.Newest, level.Newest), levels(level.Newest+1, level.Newest+1)
+	for name, c := range map[string]struct {
+		nodes []*wire.Levels
+		want  level.Level
+	}{
+		"an upgrade that isn't finished":    {[]*wire.Levels{after, after, after}, older},
+		"one has heard that it is":          {[]*wire.Levels{finished, after, after}, level.Newest},
+		"one says so, and would stop two":   {[]*wire.Levels{finished, before, before}, older},
+		"most say so, beside a straggler":   {[]*wire.Levels{finished, finished, before}, level.Newest},
+		"one says that control is too old":  {[]*wire.Levels{later, after, after}, older},
+		"most say that control is too old ": {[]*wire.Levels{later, later, after}, level.Newest + 1},
+	} {
+		u := newUpgrade(t)
+		u.hear(before, before, before)
+		if got := u.hear(c.nodes...); got != c.want {
+			t.Errorf("%s: level %d, not %d", name, got, c.want)
+		}
+		if err := u.open(); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	if got := newUpgrade(t).hear(after, after, after); got != older {
+		t.Errorf("a catalog that was lost during an upgrade finished it, at level %d", got)
+	}
+}
+
+func TestACatalogOfALaterReleaseIsRefused(t *testing.T) {
+	later, _ := (&wire.ClusterLevel{Level: uint32(level.Newest + 1)}).MarshalVT()
+	for key, value := range map[string][]byte{levelKey: later, "streams/1": nil} {
+		if err := (&upgrade{records: map[string][]byte{key: value}}).open(); !errors.Is(err, level.ErrUnknown) {
+			t.Errorf("%s: %v", key, err)
+		}
+	}
+}
