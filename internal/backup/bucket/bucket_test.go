@@ -53,7 +53,8 @@ func TestNoNameLeadsOutOfAFolder(t *testing.T) {
 }
 
 func TestBadLocations(t *testing.T) {
-	for _, location := range []string{"/plain/path", "file://relative/path", "s3://", "gs://bucket", "s3://bucket?secret=hunter2", "s3://id:hunter2@bucket"} {
+	for _, location := range []string{"/plain/path", "file://relative/path", "s3://", "gs://bucket", "s3://bucket?secret=hunter2", "s3://id:hunter2@bucket",
+		"s3://bucket?region=a&region=b", "s3://bucket?region=a;endpoint=http://127.0.0.1", "s3://bucket?endpoint=127.0.0.1:9000"} {
 		if _, err := Open(t.Context(), location); err == nil || strings.Contains(fmt.Sprint(err), "hunter2") {
 			t.Errorf("%s: %v", location, err)
 		}

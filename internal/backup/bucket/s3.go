@@ -2,63 +2,78 @@ package bucket
 
 import (
 	"bytes"
-	"cmp"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"net/url"
 	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
-	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
 )
 
 type s3Bucket struct {
-	client *s3.Client
-	name   *string
-	prefix string // empty, or ends in a slash
+	client      *s3.Client
+	credentials *aws.CredentialsCache
+	name        *string
+	prefix      string // empty, or ends in a slash
 }
 
-// openS3 finds credentials wherever AWS's tools do: in the environment, in ~/.aws, or in the machine's role.
 func openS3(ctx context.Context, u *url.URL) (Bucket, error) {
-	query := u.Query()
-	for name := range query {
-		if name != "endpoint" && name != "region" {
-			return nil, fmt.Errorf("an s3:// location takes endpoint and region, and not %s", name)
-		}
-	}
-	cfg, err := config.LoadDefaultConfig(ctx, config.WithRegion(query.Get("region")),
-		config.WithHTTPClient(awshttp.NewBuildableClient().WithTimeout(transferTimeout)))
+	options, err := parseS3Options(u.RawQuery)
 	if err != nil {
 		return nil, err
 	}
-	client := s3.NewFromConfig(cfg, func(o *s3.Options) {
-		o.Region = cmp.Or(o.Region, "us-east-1")
-		if endpoint := query.Get("endpoint"); endpoint != "" {
-			o.BaseEndpoint = &endpoint
+	client, credentials, err := options.newClient(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &s3Bucket{client, credentials, &u.Host, strings.TrimLeft(strings.TrimRight(u.Path, "/")+"/", "/")}, nil
+}
+
+// signed makes a call. If the store turns it down, its key may have been replaced, so it is made once more with the credentials read afresh.
+func signed[Out any](b *s3Bucket, call func() (Out, error)) (Out, error) {
+	out, err := call()
+	if response, ok := errors.AsType[*awshttp.ResponseError](err); ok {
+		switch response.HTTPStatusCode() {
+		case http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden: // an expired token gets the first
+			b.credentials.Invalidate()
+			return call()
 		}
-		o.DisableLogOutputChecksumValidationSkipped = true
-		if o.BaseEndpoint != nil { // many other stores have neither AWS's host names nor its newer checksums
-			o.UsePathStyle, o.RequestChecksumCalculation = true, aws.RequestChecksumCalculationWhenRequired
-		}
-	})
-	return &s3Bucket{client, &u.Host, strings.TrimLeft(strings.TrimRight(u.Path, "/")+"/", "/")}, nil
+	}
+	return out, err
+}
+
+// noSuchKey goes by the store's own code. A bare 404 may be of the bucket or of a proxy, and so proves nothing.
+func noSuchKey(err error) bool {
+	answer, ok := errors.AsType[smithy.APIError](err)
+	return ok && answer.ErrorCode() == "NoSuchKey"
 }
 
 func (b *s3Bucket) Put(ctx context.Context, name string, data []byte) error {
-	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: b.name, Key: new(b.prefix + name), Body: bytes.NewReader(data)})
+	// MD5 is the one checksum that every store takes, and a bucket with a retention period insists on one.
+	sum := md5.Sum(data)
+	_, err := signed(b, func() (*s3.PutObjectOutput, error) {
+		return b.client.PutObject(ctx, &s3.PutObjectInput{
+			Bucket: b.name, Key: new(b.prefix + name), Body: bytes.NewReader(data), ContentMD5: new(base64.StdEncoding.EncodeToString(sum[:])),
+		})
+	})
 	return err
 }
 
 func (b *s3Bucket) Get(ctx context.Context, name string) ([]byte, error) {
-	out, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: b.name, Key: new(b.prefix + name)})
-	if _, missing := errors.AsType[*types.NoSuchKey](err); missing {
+	out, err := signed(b, func() (*s3.GetObjectOutput, error) {
+		return b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: b.name, Key: new(b.prefix + name)})
+	})
+	if noSuchKey(err) {
 		return nil, fmt.Errorf("%s: %w", b.prefix+name, fs.ErrNotExist)
 	} else if err != nil {
 		return nil, err
@@ -68,29 +83,49 @@ func (b *s3Bucket) Get(ctx context.Context, name string) ([]byte, error) {
 }
 
 func (b *s3Bucket) Modified(ctx context.Context, name string) (time.Time, error) {
-	out, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: b.name, Key: new(b.prefix + name)})
+	out, err := signed(b, func() (*s3.HeadObjectOutput, error) {
+		return b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: b.name, Key: new(b.prefix + name)})
+	})
 	if err != nil {
 		return time.Time{}, err
 	}
-	return aws.ToTime(out.LastModified), nil
+	if out.LastModified == nil {
+		return time.Time{}, fmt.Errorf("%s: the store gave no Last-Modified", b.prefix+name)
+	}
+	return *out.LastModified, nil
 }
 
 func (b *s3Bucket) List(ctx context.Context, folder string) (map[string]int64, error) {
 	sizes := map[string]int64{}
-	pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{Bucket: b.name, Prefix: new(b.prefix + folder + "/")})
-	for pages.HasMorePages() {
-		page, err := pages.NextPage(ctx)
+	next := &s3.ListObjectsV2Input{Bucket: b.name, Prefix: new(b.prefix + folder + "/")}
+	for {
+		page, err := signed(b, func() (*s3.ListObjectsV2Output, error) { return b.client.ListObjectsV2(ctx, next) })
 		if err != nil {
 			return nil, err
 		}
 		for _, object := range page.Contents {
-			sizes[strings.TrimPrefix(aws.ToString(object.Key), b.prefix)] = aws.ToInt64(object.Size)
+			// Stores that are built on a file system list their folders too.
+			if key := aws.ToString(object.Key); !strings.HasSuffix(key, "/") {
+				sizes[strings.TrimPrefix(key, b.prefix)] = aws.ToInt64(object.Size)
+			}
 		}
+		if !aws.ToBool(page.IsTruncated) {
+			return sizes, nil
+		}
+		// The SDK's paginator would take a missing token for the end, and a part of the list for the whole.
+		if token := aws.ToString(page.NextContinuationToken); token == "" || token == aws.ToString(next.ContinuationToken) {
+			return nil, fmt.Errorf("%s: the store cut its list short and gave no way to go on; it must support ListObjectsV2", *next.Prefix)
+		}
+		next.ContinuationToken = page.NextContinuationToken
 	}
-	return sizes, nil
 }
 
 func (b *s3Bucket) Delete(ctx context.Context, name string) error {
-	_, err := b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: b.name, Key: new(b.prefix + name)})
+	_, err := signed(b, func() (*s3.DeleteObjectOutput, error) {
+		return b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: b.name, Key: new(b.prefix + name)})
+	})
+	if noSuchKey(err) { // Amazon answers with success, but not every store does
+		return nil
+	}
 	return err
 }

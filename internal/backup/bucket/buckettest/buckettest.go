@@ -10,7 +10,7 @@ import (
 )
 
 // Credentials are for the environment of whoever uses the server, which accepts any.
-var Credentials = map[string]string{"AWS_ACCESS_KEY_ID": "any", "AWS_SECRET_ACCESS_KEY": "any"}
+var Credentials = map[string]string{"AWS_ACCESS_KEY_ID": "any", "AWS_SECRET_ACCESS_KEY": "any", "AWS_EC2_METADATA_DISABLED": "true"}
 
 // S3 starts a server that ends with the test, and returns the location of an empty bucket on it.
 func S3(t testing.TB) string {
