@@ -10,6 +10,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"heatsink/internal/cli/flags"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/sys/observe"
 )
@@ -17,6 +18,7 @@ import (
 // cli takes nothing from the environment: an operator's shell names the cluster
 // that they look after, and that must not aim faults or a flood at it.
 type cli struct {
+	flags.Once
 	observe.Logging `embed:""`
 
 	Torture tortureCmd `cmd:"" help:"Break a cluster under load, and check what its clients saw against every promise."`

@@ -10,6 +10,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"heatsink/internal/cli/flags"
 	"heatsink/internal/cli/terminal"
 	"heatsink/internal/lab/bench"
 	"heatsink/internal/sys/observe"
@@ -22,6 +23,7 @@ Most flags can also be set in the environment: --access-key is HEATSINK_ACCESS_K
 
 // cli is the whole command line. Each command's flags are the Config of the package that runs it.
 type cli struct {
+	flags.Once
 	observe.Logging `embed:""`
 
 	Dev     devCmd         `cmd:"" help:"Run a whole cluster on this machine."`

@@ -57,7 +57,10 @@ func TestFindingAHotKeyAndWhatWasDoneAboutIt(t *testing.T) {
 func TestReshapingAndRetiringByHand(t *testing.T) {
 	t.Parallel()
 	s := start(t, cluster.Config{Nodes: 4}, "players")
-	s.run("split", "players", "--around", "ada")
+	s.run("split", "players", "--around", "ada", "--around", "last, first")
+	if list := s.partitions("players"); len(slices.DeleteFunc(list, func(p dynamo.Partition) bool { return p.FirstHash != p.LastHash })) != 2 {
+		t.Fatal("not just two keys have a partition to themselves")
+	}
 	where := ask[struct {
 		Locations []struct {
 			PartitionID string
@@ -129,6 +132,7 @@ func TestErrorsSayWhatToDo(t *testing.T) {
 	s := start(t, cluster.Config{})
 	s.wantFailure("heatsink tables", "partitions", "nowhere")
 	s.wantFailure("--at HASH", "split", "nowhere")
+	s.wantFailure("--at is given twice", "merge", "nowhere", "--at", "4000000000000000", "--at", "8000000000000000")
 	s.wantFailure("Is a router listening at 127.0.0.1:1?", "status", "--endpoints", "127.0.0.1:1")
 
 	file := filepath.Join(t.TempDir(), "secret")

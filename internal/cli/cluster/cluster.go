@@ -16,6 +16,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"heatsink/internal/cli/flags"
 )
 
 // zones is as many as a partition has replicas, so that each has one in every zone.
@@ -180,7 +182,7 @@ func (c *Cluster) commandLine(m *Member) []string {
 	case Router:
 		argv = append(argv, "--private-network") // it listens on loopback, or in a namespace of its own
 	}
-	return append(argv, c.cfg.Flags[m.Role]...)
+	return flags.Override(argv, c.cfg.Flags[m.Role])
 }
 
 func (c *Cluster) initSecrets() error {

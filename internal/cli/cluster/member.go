@@ -10,13 +10,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
 
+	"heatsink/internal/cli/flags"
 	"heatsink/internal/cli/process"
 	"heatsink/internal/sys/mark"
 	"heatsink/internal/sys/secrets"
@@ -64,7 +64,7 @@ type Member struct {
 
 // Start starts a member that isn't running, with extra flags for this run only.
 // It doesn't wait for it to be ready.
-func (m *Member) Start(flags ...string) error {
+func (m *Member) Start(more ...string) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.process != nil && m.process.Running() {
@@ -75,7 +75,7 @@ func (m *Member) Start(flags ...string) error {
 		return err
 	}
 	defer log.Close()
-	cmd := exec.Command(m.Argv[0], slices.Concat(m.Argv[1:], flags)...)
+	cmd := exec.Command(m.Argv[0], flags.Override(m.Argv[1:], more)...)
 	cmd.Env, cmd.Stdout, cmd.Stderr = m.Env, log, log
 	started, err := process.Start(cmd, m.CPUs, m.Prepare...)
 	if err != nil {
@@ -92,18 +92,18 @@ func (m *Member) Kill() { m.end().Kill() }
 func (m *Member) Stop() error { return m.end().Stop(stopGrace) }
 
 // Restart crashes the member if it is running, and starts it again.
-func (m *Member) Restart(flags ...string) error {
+func (m *Member) Restart(more ...string) error {
 	m.Kill()
-	return m.Start(flags...)
+	return m.Start(more...)
 }
 
 // Reboot is Restart as after a power cut: the member has no proof that its disk is the latest.
-func (m *Member) Reboot(flags ...string) error {
+func (m *Member) Reboot(more ...string) error {
 	m.Kill()
 	if err := m.LoseMark(); err != nil {
 		return err
 	}
-	return m.Start(flags...)
+	return m.Start(more...)
 }
 
 // LoseMark takes from a stopped member what it keeps in the machine's memory, as a reboot would.

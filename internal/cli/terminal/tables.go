@@ -159,8 +159,8 @@ func (c *Locate) Run(ctx context.Context) error {
 // Split splits a partition.
 type Split struct {
 	OnTable `embed:""`
-	At      string `help:"Start a partition at this hash, of 16 hex digits." xor:"where" placeholder:"HASH" env:"-"`
-	Around  string `help:"Give this key a partition to itself." xor:"where" placeholder:"KEY" env:"-"`
+	At      []string `help:"Start a partition at this hash, of 16 hex digits. Repeat it for more." placeholder:"HASH" env:"-"`
+	Around  []string `help:"Give this key a partition to itself. Repeat it for more." sep:"none" placeholder:"KEY" env:"-"`
 }
 
 // Help is shown by --help.
@@ -186,20 +186,35 @@ func (c *Split) Run(ctx context.Context) error {
 	})
 }
 
+// starts checks every hash and key, so that a bad one leaves the table as it was.
 func (c *Split) starts(ctx context.Context) ([]string, error) {
-	if c.At != "" {
-		return []string{c.At}, nil
-	}
-	if c.Around == "" {
+	if len(c.At)+len(c.Around) == 0 {
 		return nil, errors.New("say where: --at HASH, or --around KEY")
 	}
-	locations, err := c.hashes(ctx, c.Around)
+	var starts []string
+	for _, text := range c.At {
+		hash, err := keyspace.Parse(text)
+		if err != nil {
+			return nil, fmt.Errorf("--at: %w", err)
+		}
+		starts = append(starts, keyspace.Format(hash))
+	}
+	if len(c.Around) == 0 {
+		return starts, nil
+	}
+	locations, err := c.hashes(ctx, c.Around...)
 	if err != nil {
 		return nil, err
 	}
-	hash, err := keyspace.Parse(locations[0].Hash)
-	// After the last hash comes the first, where a partition starts anyway.
-	return []string{keyspace.Format(hash), keyspace.Format(hash + 1)}, err
+	for _, l := range locations {
+		hash, err := keyspace.Parse(l.Hash)
+		if err != nil {
+			return nil, err
+		}
+		// After the last hash comes the first, where a partition starts anyway.
+		starts = append(starts, keyspace.Format(hash), keyspace.Format(hash+1))
+	}
+	return starts, nil
 }
 
 // Merge merges two partitions.
