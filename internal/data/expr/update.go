@@ -72,10 +72,43 @@ func (e Expr) Apply(it item.Item) (item.Item, error) {
 	}
 	sortEdits(edits)
 	v, err := rewrite(item.Map(it), edits, 0)
-	if err == nil && v.Attributes().Size() > item.MaxSize {
+	if err == nil && e.tooLarge(v.Attributes()) {
 		return nil, ErrTooLarge
 	}
 	return v.Attributes(), err
+}
+
+// tooLarge applies DynamoDB's two limits to an update's result. One is on the item. The other is on the
+// top-level attributes that the update touches, with some bytes for each action, and binds first if the rest of the item is tiny.
+func (e Expr) tooLarge(result item.Item) bool {
+	const updateBytes, writeBytes, removeBytes, listIndexBytes = 3, 19, 2, 1
+	size, overhead := result.Size(), updateBytes
+	for _, action := range e.args {
+		if action.op == Remove {
+			overhead += removeBytes
+			continue
+		}
+		overhead += writeBytes
+		for _, step := range action.arg(0).path {
+			if step.inList() {
+				overhead += listIndexBytes
+			}
+		}
+	}
+	if size > item.MaxSize || size+overhead <= item.MaxSize {
+		return size > item.MaxSize
+	}
+	touched := map[string]bool{}
+	for _, path := range e.targets() {
+		touched[path[0].name] = true
+	}
+	written := 0
+	for name, value := range result.All() {
+		if touched[string(name)] {
+			written += len(name) + value.Size()
+		}
+	}
+	return written+overhead > item.MaxSize
 }
 
 type updater struct {
