@@ -49,6 +49,7 @@ wrong answers don't suffer from that. Latencies do.
 
 **Around it**
 
+- [api-model](api-model.md): what the API model, OpenTofu and other stores' habits showed that our own clients never had
 - [protocol](protocol.md), [routing](routing.md)
 - [catalog](catalog.md), [control-recovery](control-recovery.md), [placement](placement.md)
 - [client-limits](client-limits.md): whom to evict when connections or memory run short

@@ -32,6 +32,8 @@ func TestTheSDKForGo(t *testing.T) {
 	defer operator.Close()
 	for name, test := range map[string]func(application){
 		"tables":       application.managesTables,
+		"on demand":    application.staysAsWarmOnDemand,
+		"errors":       application.getsTheModelsErrors,
 		"items":        application.keepsEveryType,
 		"paging":       application.pagesAcrossSplits,
 		"throttling":   application.isToldWhyItIsRefused,
@@ -66,7 +68,7 @@ func slot(player string, n int) attributes {
 
 func (a application) connect(router int, id, secret string) *dynamodb.Client {
 	return dynamodb.New(dynamodb.Options{
-		Region: "anywhere", BaseEndpoint: new("http://" + a.routers[router]),
+		Region: "anywhere", BaseEndpoint: new("http://" + a.routers[router]), HTTPClient: modelChecker{a.t},
 		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
 			return aws.Credentials{AccessKeyID: id, SecretAccessKey: secret}, nil
 		}),

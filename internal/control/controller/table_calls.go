@@ -55,7 +55,9 @@ func (s *Controller) RestoreTable(now time.Duration, call uint64, wallMs int64, 
 	if err := s.Backups.mayRestore(request.By, backup); err != nil {
 		return nil, err
 	}
-	table, err := s.CreateTable(now, call, wallMs, restoredTable(request, backup, s.date()))
+	restored := restoredTable(request, backup, s.date())
+	restored.Billing = s.cfg.noLower(backup.Table.Billing, restored.Billing)
+	table, err := s.CreateTable(now, call, wallMs, restored)
 	if err != nil {
 		return nil, err
 	}
@@ -140,6 +142,7 @@ func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*
 		return nil, invalid("the tag %s can be set only when a table is created", partitionsTag)
 	}
 	apply(update, meta)
+	meta.Billing = s.cfg.noLower(t.Table.Billing, meta.Billing)
 	if err := s.cfg.check(meta); err != nil {
 		return nil, err
 	}

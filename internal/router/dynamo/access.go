@@ -3,7 +3,6 @@ package dynamo
 import (
 	"cmp"
 	"errors"
-	"net/http"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -21,8 +20,6 @@ func (c *call) authenticate() (err error) {
 	}
 	if c.caller, err = c.findSigner(); err == nil {
 		c.http.Trust(xxhash.Sum64String(c.caller.Id))
-	} else if err != errMustWait {
-		c.tellDate()
 	}
 	return err
 }
@@ -97,13 +94,6 @@ func (c *call) checkDate(signedAt time.Time) error {
 		return errDateUnknown
 	}
 	return signatureFailure(err)
-}
-
-// tellDate lets an SDK that failed to authenticate set its clock and try again. No other response has a date.
-func (c *call) tellDate() {
-	if now := c.server.backend.Clock().Read(clock.Now()); now.Checked {
-		httpd.AddField(c.http, "Date", now.Best.UTC().Format(http.TimeFormat))
-	}
 }
 
 var errNoSuchKey = rejection(kindUnrecognizedClient, "The security token included in the request is invalid: there is no such access key, or it was revoked")

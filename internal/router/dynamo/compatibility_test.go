@@ -31,6 +31,8 @@ func TestWhatDynamoDBRejects(t *testing.T) {
 	d := openDoor(t)
 	const query = `'TableName':'bags','KeyConditionExpression':'pk = :p','ExpressionAttributeValues':{':p':{'S':'a'}}`
 	const arn = `'ResourceArn':'arn:aws:dynamodb:local:0:table/players'`
+	const newTable = `'TableName':'arn:aws:dynamodb:local:0:table/new','BillingMode':'PAY_PER_REQUEST',` +
+		`'KeySchema':[{'AttributeName':'a','KeyType':'HASH'}],'AttributeDefinitions':[{'AttributeName':'a','AttributeType':'S'}]`
 	long := strings.Repeat("n", item.MaxNameBytes+1)
 	for _, c := range []struct{ call, params, mention string }{
 		{"UpdateItem", ann + `,'ConditionExpression':'attribute_type(a, b)'`, "attribute_type"},
@@ -48,6 +50,11 @@ func TestWhatDynamoDBRejects(t *testing.T) {
 		{"TagResource", arn + `,'Tags':[{'Key':'a!','Value':''}]`, "only letters"},
 		{"TagResource", arn + `,'Tags':[{'Key':'é 1','Value':'50%'}]`, "only letters"},
 		{"TagResource", arn + `,'Tags':[{'Key':'aws:a','Value':'b'}]`, "aws:"},
+		{"UntagResource", arn, "tagKeys"},
+		{"UntagResource", arn + `,'TagKeys':['']`, "tagKeys.1.member"},
+		{"BatchGetItem", `'RequestItems':{'players':{'Keys':[{'pk':{'S':'a'}}],'ProjectionExpression':'a'},'bags':{'Keys':[{'pk':{'S':'a'},'sk':{'N':'1'}}],'AttributesToGet':['a']}}`, "both expression and non-expression"},
+		{"CreateTable", newTable + `,'StreamSpecification':{'StreamEnabled':false,'StreamViewType':'KEYS_ONLY'}`, "stream disabled"},
+		{"CreateTable", newTable + `,'SSESpecification':{'KMSMasterKeyId':'mine'}`, "encryption"},
 		{"ListTables", `'ExclusiveStartTableName':'a;b'`, "exclusiveStartTableName"},
 		{"ListTables", `'ExclusiveStartTableName':''`, "exclusiveStartTableName"},
 		{"GetItem", `'TableName':'ab','Key':{}`, "greater than or equal to 3"},

@@ -18,6 +18,7 @@ import (
 	"heatsink/internal/router/httpd"
 	"heatsink/internal/rpc/sigv4"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/clock"
 )
 
 // An outcome is what became of a request. A refusal's is its wire.Refusal.
@@ -145,6 +146,7 @@ func (c *call) respond(err error) outcome {
 	case *failure:
 		result = c.fail(e)
 	}
+	c.server.stamper.stamp(c.http, c.server.backend.Clock().Read(clock.Now()))
 	httpd.AddField(c.http, "Content-Type", sigv4.ContentType)
 	addNumber(c.http, "X-Amz-Crc32", crc32.ChecksumIEEE(c.out))
 	c.http.Out = c.out

@@ -107,6 +107,7 @@ type Server struct {
 	waste    waste
 	metrics  metrics
 	auditor  auditor
+	stamper  stamper
 	routes   map[string]*route            // by X-Amz-Target
 	unrouted *route                       // for every other target
 	views    map[string]func(*call) error // the operations that change nothing

@@ -160,6 +160,9 @@ func (t tableCalls) untag(ctx context.Context, scope Scope, in *struct {
 	request.OnResource
 	TagKeys []string
 }) (any, error) {
+	if err := request.CheckTagKeys(in.TagKeys); err != nil {
+		return nil, err
+	}
 	_, err := t.Control().UpdateTable(ctx, &wire.TableUpdate{Name: scope.Table, RemoveTags: in.TagKeys, By: scope.Caller.Id})
 	return Object{}, err
 }
@@ -208,11 +211,11 @@ func timeToLive(table *wire.Table) Object {
 
 // describeBackups says that there are no continuous ones. Tools that manage tables ask this of every one.
 func (t tableCalls) describeBackups(ctx context.Context, scope Scope, _ *request.OnTable) (any, error) {
-	_, err := t.find(ctx, scope.Table)
+	_, err := t.Control().DescribeTable(ctx, &wire.TableName{Name: scope.Table})
 	return Object{"ContinuousBackupsDescription": Object{
 		"ContinuousBackupsStatus":        "DISABLED",
 		"PointInTimeRecoveryDescription": Object{"PointInTimeRecoveryStatus": "DISABLED"},
-	}}, err
+	}}, aboutTable.explain(err)
 }
 
 // description returns DynamoDB's TableDescription.
@@ -240,7 +243,13 @@ func description(table *wire.Table) Object {
 	mode, read, write := request.Provisioned, table.Billing.GetReadUnits(), table.Billing.GetWriteUnits()
 	if table.Billing.GetPayPerRequest() {
 		mode, read, write = request.PayPerRequest, 0, 0
-		d["OnDemandThroughput"] = Object{"MaxReadRequestUnits": table.ReadBudget, "MaxWriteRequestUnits": table.WriteBudget}
+		// Tools that manage tables take a limit that their owner never set for one to remove, again and again.
+		if limits := request.LimitsOf(table.Billing); limits != (request.OnDemandThroughput{}) {
+			d["OnDemandThroughput"] = limits
+		}
+	}
+	if table.ReadBudget > 0 { // the record of one that is gone has none
+		d["WarmThroughput"] = Object{"ReadUnitsPerSecond": table.ReadBudget, "WriteUnitsPerSecond": table.WriteBudget, "Status": table.Status.String()}
 	}
 	if table.Restore != nil {
 		d["RestoreSummary"] = restoreSummary(table)

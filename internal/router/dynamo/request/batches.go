@@ -50,8 +50,15 @@ func (p *Params) BatchOutline() (table []byte, entries int) {
 
 // BatchGet decodes a BatchGetItem.
 func (p *Params) BatchGet() (Batch, error) {
+	var modern, legacy bool // all tables must keep to one style
 	return p.batch("BatchGetItem", maxBatchGets, func(part *Part, text []byte) {
-		p.within(text, func(inner *Params) { inner.keysAndAttributes(part) })
+		p.within(text, func(inner *Params) {
+			inner.keysAndAttributes(part)
+			modern, legacy = modern || inner.has("ProjectionExpression"), legacy || inner.has("AttributesToGet")
+		})
+		if modern && legacy {
+			p.fail(errBothStyles("AttributesToGet", "ProjectionExpression"))
+		}
 	})
 }
 
@@ -64,7 +71,9 @@ func (p *Params) BatchWrite() (Batch, error) {
 func (p *Params) batch(call string, most int, read func(*Part, []byte)) (Batch, error) {
 	batch := Batch{Capacity: p.capacity()}
 	tables := p.entries(p.raw("RequestItems"))
-	if len(tables) == 0 {
+	if len(tables) == 0 && call == "BatchGetItem" && p.has("RequestItems") {
+		p.broken.note("", "RequestItems", "Member must have length greater than or equal to 1")
+	} else if len(tables) == 0 {
 		p.fail(item.Invalid("The requestItems parameter is required for " + call))
 	}
 	total, seen := 0, map[string]bool{}

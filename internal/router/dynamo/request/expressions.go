@@ -56,13 +56,17 @@ func (p *Params) expressions(s style) expressions {
 		return e
 	}
 	if slices.ContainsFunc(s.legacy, p.has) {
-		p.fail(item.Invalidf("Can not use both expression and non-expression parameters in the same request: "+
-			"Non-expression parameters: {%s} Expression parameters: {%s}", p.present(s.legacy), p.present(s.modern)))
+		p.fail(errBothStyles(p.present(s.legacy), p.present(s.modern)))
 	}
 	var err error
 	e.parser, err = expr.NewParser(p.placeholderNames(), p.placeholderValues())
 	p.fail(err)
 	return e
+}
+
+func errBothStyles(legacy, modern string) error {
+	return item.Invalidf("Can not use both expression and non-expression parameters in the same request: "+
+		"Non-expression parameters: {%s} Expression parameters: {%s}", legacy, modern)
 }
 
 func (p *Params) present(names []string) string {

@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/go-faster/jx"
 
@@ -104,6 +105,17 @@ func (e KeySchemaElement) String() string {
 	return fmt.Sprintf("KeySchemaElement(attributeName=%s, keyType=%s)", e.AttributeName, e.KeyType)
 }
 
+// LimitsOf returns the limits that a PAY_PER_REQUEST table has of its own.
+func LimitsOf(billing *wire.Billing) OnDemandThroughput {
+	limit := func(units uint64) *int64 {
+		if units == 0 {
+			return nil
+		}
+		return new(int64(units))
+	}
+	return OnDemandThroughput{limit(billing.ReadUnits), limit(billing.WriteUnits)}
+}
+
 // The values of BillingMode.
 const (
 	Provisioned   = "PROVISIONED"
@@ -143,7 +155,9 @@ func (s *settings) supported() error {
 	switch {
 	case s.StreamSpecification.StreamEnabled:
 		return Unsupported("streams (StreamSpecification)")
-	case s.SSESpecification.Enabled:
+	case s.StreamSpecification.StreamViewType != "":
+		return item.BadParameter("Table is being created with a stream disabled, UpdateViewType should not be specified")
+	case s.SSESpecification.Enabled || s.SSESpecification.SSEType != "" || s.SSESpecification.KMSMasterKeyId != "":
 		return Unsupported("encryption at rest (SSESpecification)")
 	case s.TableClass != "" && s.TableClass != "STANDARD":
 		return Unsupported("the TableClass " + s.TableClass)
@@ -205,6 +219,9 @@ type CreateTable struct {
 func (r *CreateTable) Table() (string, error) {
 	if r.TableName == nil {
 		return "", errNoTableName
+	}
+	if name, ok := nameInARN(*r.TableName); ok {
+		return name, checkTableName(name)
 	}
 	return *r.TableName, checkTableName(*r.TableName)
 }
@@ -349,6 +366,19 @@ func Tags(list []Tag) (map[string]string, error) {
 		return nil, item.BadParameter("Duplicate tag keys are not allowed")
 	}
 	return tags, nil
+}
+
+// CheckTagKeys checks the keys of an UntagResource.
+func CheckTagKeys(keys []string) error {
+	const maxTagKey = 128
+	var broken violations
+	if keys == nil {
+		broken.missing("TagKeys")
+	}
+	for i, key := range keys {
+		broken.length(fmt.Sprintf("tagKeys.%d.member", i+1), key, utf8.RuneCountInString(key), 1, maxTagKey)
+	}
+	return broken.err()
 }
 
 // ListTables is the call of that name.

@@ -1,0 +1,59 @@
+# Two tables, managed by OpenTofu or Terraform. Only the provider's block differs from what DynamoDB would need.
+# The access key comes from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
+
+terraform {
+  required_providers {
+    aws = { source = "registry.terraform.io/hashicorp/aws" }
+  }
+}
+
+variable "endpoint" { default = "http://127.0.0.1:8000" }
+variable "event" {
+  description = "Whether a tournament is on."
+  default     = false
+}
+
+provider "aws" {
+  region                      = "us-east-1"
+  skip_credentials_validation = true
+  skip_requesting_account_id  = true
+  skip_metadata_api_check     = true
+  endpoints { dynamodb = var.endpoint }
+}
+
+resource "aws_dynamodb_table" "matches" {
+  name           = "matches"
+  hash_key       = "cup"
+  range_key      = "round"
+  read_capacity  = var.event ? 400 : 100
+  write_capacity = var.event ? 200 : 50
+  tags           = { "heatsink:share-reads" = var.event ? "on" : "off" }
+
+  attribute {
+    name = "cup"
+    type = "S"
+  }
+  attribute {
+    name = "round"
+    type = "N"
+  }
+}
+
+resource "aws_dynamodb_table" "logins" {
+  name         = "logins"
+  hash_key     = "player"
+  billing_mode = "PAY_PER_REQUEST"
+
+  attribute {
+    name = "player"
+    type = "S"
+  }
+  ttl {
+    attribute_name = "expires"
+    enabled        = true
+  }
+  dynamic "on_demand_throughput" {
+    for_each = var.event ? [1] : []
+    content { max_read_request_units = 1500 }
+  }
+}
