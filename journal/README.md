@@ -29,6 +29,7 @@ wrong answers don't suffer from that. Latencies do.
 
 **Keeping data**
 
+- [change](change.md): what a leader logs of an item, for indexes, combined writes and transactions alike
 - [consensus](consensus.md): Raft without its clock, one thread for a table, splits without elections
 - [liveness](liveness.md): nodes ping, groups sleep
 - [minting](minting.md): no token is minted twice, even behind a firewall

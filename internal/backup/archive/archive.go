@@ -113,6 +113,7 @@ func (a *Archive) Seal(ctx context.Context, backup *wire.Backup, segments []*wir
 		return nil, err
 	}
 	sealed.Status, sealed.Format, sealed.Table.Items, sealed.Table.Bytes = wire.Backup_AVAILABLE, format, 0, 0
+	sealed.Table.IndexCounts = nil // a backup holds no entries: a restore makes them from the items
 	for _, segment := range segments {
 		sealed.Table.Items += segment.Items
 		sealed.Table.Bytes += segment.Bytes

@@ -77,6 +77,9 @@ func showSummary(p *page, s inspect.Cluster) {
 	p.line("Health:      %s", health)
 	p.line("Control:     %s is elected, of %s", s.Elected, strings.Join(s.Controls, ", "))
 	p.line("Tables:      %d, of which %d unavailable and %d with requests refused", s.Tables, s.UnavailableTables, s.RefusedTables)
+	if s.Indexes > 0 {
+		p.line("Indexes:     %d, all local and so never behind; \"heatsink tables\" lists them", s.Indexes)
+	}
 	p.line("Requests:    %.0f served, %.0f refused and %.0f unavailable a second", s.Traffic.Served, s.Traffic.Refused, s.Traffic.Unavailable)
 	p.line("Partitions:  %d, of which %d unhealthy and %d leaderless; %d replicas moving", s.Partitions, s.UnhealthyPartitions, s.LeaderlessPartitions, s.Moves)
 	if s.Zones < 3 {

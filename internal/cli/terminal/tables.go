@@ -37,7 +37,19 @@ func (c *Tables) Run(ctx context.Context) error {
 		if list.More {
 			p.line("There are more. Give part of a name, or a higher --limit.")
 		}
+		showIndexes(p, list.Tables)
 	})
+}
+
+func showIndexes(p *page, tables []inspect.Table) {
+	if slices.ContainsFunc(tables, func(t inspect.Table) bool { return len(t.Indexes) > 0 }) {
+		p.line("\nTABLE\tLOCAL INDEX\tSORT KEY\tPROJECTION\tITEMS\tSIZE")
+	}
+	for _, t := range tables {
+		for _, x := range t.Indexes {
+			p.row(t.Name, x.Name, x.SortKey, x.Projection, x.Items, size(x.Bytes))
+		}
+	}
 }
 
 func (c *Tables) find(ctx context.Context) (inspect.Tables, error) {

@@ -190,9 +190,12 @@ func restoredTable(request *wire.RestoreRequest, backup *wire.Backup, dateMs int
 	}
 	tags := maps.Clone(old.Tags)
 	maps.DeleteFunc(tags, func(key, _ string) bool { return !strings.HasPrefix(key, ownTagPrefix) })
+	indexes := slices.DeleteFunc(slices.Clone(old.Indexes), func(x *wire.Index) bool {
+		return request.Indexes != nil && !slices.Contains(request.Indexes.Names, x.Name)
+	})
 	return &wire.Table{
 		Name: request.Table, PartitionKey: old.PartitionKey, SortKey: old.SortKey, Billing: cmp.Or(request.Billing, old.Billing),
-		CreatedBy: request.By, Tags: tags, Seed: old.Seed, Bytes: old.Bytes, Restore: restore,
+		CreatedBy: request.By, Tags: tags, Seed: old.Seed, Bytes: old.Bytes, Restore: restore, Indexes: indexes,
 	}
 }
 

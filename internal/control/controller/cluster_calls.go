@@ -129,6 +129,9 @@ func (s *Controller) DescribeCluster(now time.Duration) *wire.ClusterStatus {
 			c.Waiting = append(c.Waiting, n.waiting)
 		}
 	}
+	for _, t := range s.tables.byID {
+		c.Indexes += uint32(len(t.Table.Indexes))
+	}
 	s.addTrouble(now, c)
 	return c
 }

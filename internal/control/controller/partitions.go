@@ -38,6 +38,7 @@ type figures struct {
 	healthy, wantsCredit bool
 	bytes, items         int64
 	load                 float32
+	indexes              []*wire.IndexCount // never changed in place
 }
 
 func (p *partition) id() placement.ID {
@@ -102,7 +103,7 @@ func (m *partitionMap) observe(now time.Duration, t *table, status *wire.Partiti
 		p.settings, seen.current = max(p.settings, status.SettingsVersion), true
 		p.settingsKnown = p.settingsKnown || status.Leading
 		if status.Leading && status.Route.Term == p.route.Term && (reported || newer) && !p.isPlaceholder() {
-			p.figures = figures{status.Healthy, status.WantsCredit, status.Bytes, status.Items, status.Load}
+			p.figures = figures{status.Healthy, status.WantsCredit, status.Bytes, status.Items, status.Load, status.Indexes}
 			p.history.Note(now, m.window, float64(p.load))
 			seen.wantsCredit = seen.wantsCredit || p.wantsCredit
 		}
@@ -164,6 +165,7 @@ func (m *partitionMap) join(now time.Duration, p, next *partition) *partition {
 	p.span.Last, p.settings = next.span.Last, max(p.settings, next.settings)
 	p.listed, p.settingsKnown = p.listed && next.listed, p.settingsKnown && next.settingsKnown
 	p.bytes, p.items = p.bytes+next.bytes, p.items+next.items
+	p.indexes = wire.AddCounts(wire.AddCounts(nil, p.indexes), next.indexes)
 	p.history.Join(now, m.window, next.history)
 	p.table.partitions.Set(p.span, p)
 	m.tables.touch(p.table)

@@ -51,6 +51,7 @@ func (p Policy) settings(t *wire.Table) *wire.Settings {
 		Ceiling:      p.Ceiling,
 		ReshapeOff:   t.Tags[reshapeTag] == "off",
 		ShareReads:   t.Tags[shareReadsTag] == "on",
+		Indexed:      t.Indexed(),
 		SplitBytes:   p.SplitBytes,
 		TtlAttribute: t.TtlAttribute,
 		Deleted:      t.Status == wire.Table_DELETING,

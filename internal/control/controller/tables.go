@@ -46,6 +46,7 @@ func (t *table) describe() *wire.Table {
 	for p := range t.all() {
 		d.Bytes += p.bytes
 		d.Items += p.items
+		d.IndexCounts = wire.AddCounts(d.IndexCounts, p.indexes)
 	}
 	d.Load = t.load()
 	if d.Restoring() && d.Status != wire.Table_DELETING {

@@ -47,6 +47,22 @@ func (it Item) Get(name string) Value {
 	return Value{}
 }
 
+// Only returns the attributes that have these names, which must be in order.
+func (it Item) Only(names []string) (picked Item) {
+	for name, v := range it.All() {
+		for len(names) > 0 && names[0] < string(name) {
+			names = names[1:]
+		}
+		if len(names) == 0 {
+			break
+		}
+		if names[0] == string(name) {
+			picked = appendAttribute(picked, name, v)
+		}
+	}
+	return picked
+}
+
 // Len returns the number of attributes.
 func (it Item) Len() int {
 	n := 0

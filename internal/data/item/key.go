@@ -9,7 +9,7 @@ import (
 // DynamoDB's limits on a key's attributes.
 const (
 	maxPartitionKeyBytes = 2048
-	maxSortKeyBytes      = 1024
+	MaxSortKeyBytes      = 1024
 )
 
 // ErrKeyMismatch is the error of a key with other attributes than its table's.
@@ -95,18 +95,26 @@ func (s Schema) KeyOf(partition, sort Value) (Key, error) {
 	case len(partition.payload) > maxPartitionKeyBytes:
 		// The missing space is DynamoDB's.
 		return nil, BadParameter("Size of hashkey has exceeded the maximum size limit of%d bytes", maxPartitionKeyBytes)
-	case len(sort.payload) > maxSortKeyBytes:
-		return nil, BadParameter("Aggregated size of all range keys has exceeded the size limit of %d bytes", maxSortKeyBytes)
+	case len(sort.payload) > MaxSortKeyBytes:
+		return nil, BadParameter("Aggregated size of all range keys has exceeded the size limit of %d bytes", MaxSortKeyBytes)
 	}
 	return NewKey(partition, sort), nil
 }
 
-func (a KeyAttribute) errEmpty() error {
+// IsEmpty reports whether a value has the attribute's type and no bytes, which no key may.
+func (a KeyAttribute) IsEmpty(v Value) bool { return v.Type == a.Type && len(v.payload) == 0 }
+
+// NotEmpty returns the sentence in which DynamoDB says so.
+func (a KeyAttribute) NotEmpty() string {
 	kind := "string"
 	if a.Type == B {
 		kind = "binary"
 	}
-	return Invalidf("One or more parameter values are not valid. The AttributeValue for a key attribute cannot contain an empty %s value. Key: %s", kind, a.Name)
+	return "The AttributeValue for a key attribute cannot contain an empty " + kind + " value."
+}
+
+func (a KeyAttribute) errEmpty() error {
+	return Invalidf("One or more parameter values are not valid. %s Key: %s", a.NotEmpty(), a.Name)
 }
 
 // Attributes is the inverse of Key.

@@ -69,8 +69,9 @@ func applyLoad(w store.Writer, st *wire.PartitionState, cmd *wire.LoadCommand) b
 	if hashes := st.Desc.Range(); !st.Settings.Restoring || !hashes.Contains(cmd.First) || !hashes.Contains(cmd.Last) {
 		return false
 	}
+	derived := layout{indexes: layoutOf(st).indexes} // the census will file the expiry entries
 	for e, rest, ok := item.Packed(cmd.Items).Cut(); ok; e, rest, ok = rest.Cut() {
-		replace(w, st, placeOf(st.Desc.Table, e.Hash, e.Key), &wire.Change{Row: rowOf(e.Item).encode()})
+		replace(w, st, placeOf(st.Desc.Table, e.Hash, e.Key), derived.change(e.Key, row{}, rowOf(e.Item)))
 	}
 	if cmd.Dedup != nil {
 		loadRecords(w, st, cmd)

@@ -37,8 +37,16 @@ func (b bar) later(other bar) bar {
 	return other
 }
 
-// written stands for a success that returned no item. That result is empty, and so would say that the bar had been logged.
-var written = marshal(&wire.WriteResult{Status: wire.WriteResult_WRITTEN})
+// asWritten returns what a bar is told of a success that returned no item, or false for any other result.
+// That result may be empty, and so would say that the bar had been logged.
+func asWritten(body []byte) ([]byte, bool) {
+	var result wire.WriteResult
+	if result.UnmarshalVT(body) != nil || result.Status != wire.WriteResult_OK || len(result.Item) > 0 {
+		return nil, false
+	}
+	result.Status = wire.WriteResult_WRITTEN
+	return marshal(&result), true
+}
 
 // evaluateBar works out a probe that asks for a bar. The outcome has a body if the ID has, or may have had, a result.
 // A bar that is there already is logged again, since only the log shows that no other leader has recorded a result.
@@ -46,7 +54,7 @@ var written = marshal(&wire.WriteResult{Status: wire.WriteResult_WRITTEN})
 func (b Basis) evaluateBar(disk store.Reader, req *wire.Request) Evaluation {
 	q := identify(req.Hash, req.Key, req.RequestId, req.Digest)
 	first, found, old := q.recall(disk, b)
-	if found && len(first.Body) == 0 {
+	if written, ok := asWritten(first.Body); found && ok {
 		e := b.replay(disk, q, req, first)
 		e.Body = written
 		return e

@@ -36,6 +36,9 @@ func estimateCounts(piece *wire.PartitionState, parent keyspace.Range) {
 	// Whole numbers, because floating point may round differently on another replica's processor.
 	piece.Items = portion(piece.Items, piece.Desc.Range(), parent)
 	piece.Bytes = portion(piece.Bytes, piece.Desc.Range(), parent)
+	for _, c := range piece.Indexes {
+		c.Items, c.Bytes = portion(c.Items, piece.Desc.Range(), parent), portion(c.Bytes, piece.Desc.Range(), parent)
+	}
 }
 
 // portion scales n by the part's share of the whole.
@@ -48,19 +51,32 @@ func portion(n int64, part, whole keyspace.Range) int64 {
 	return scaled.Div(scaled.Mul(scaled, width(part)), width(whole)).Int64()
 }
 
-func adjustCounts(st *wire.PartitionState, at place, oldSize, newSize int) {
-	var items int64
-	if newSize > 0 {
-		items++
-	}
-	if oldSize > 0 {
-		items--
-	}
-	size := int64(newSize - oldSize)
+func adjustCounts(st *wire.PartitionState, at place, change *wire.Change) {
+	items, size := added(change.OldSize > 0, len(change.Row) > 0), int64(growth(change))
 	st.Items, st.Bytes = max(0, st.Items+items), max(0, st.Bytes+size) // an estimate may have been too low
+	st.Indexes = countEntries(st.Indexes, change)
 	if c := st.Census; c != nil && bytes.Compare(at, c.Next) < 0 {
-		c.Items, c.Bytes = c.Items+items, c.Bytes+size
+		c.Items, c.Bytes, c.Indexes = c.Items+items, c.Bytes+size, countEntries(c.Indexes, change)
 	}
+}
+
+func countEntries(counts []*wire.IndexCount, change *wire.Change) []*wire.IndexCount {
+	for _, e := range change.Entries {
+		size := decodeRow(entryRow(change, e)).size
+		counts = wire.AddCount(counts, int(e.Index), added(e.OldSize > 0, size > 0), int64(size)-int64(e.OldSize))
+	}
+	return counts
+}
+
+// added returns the change in a count, given whether something was there and whether it is now.
+func added(was, is bool) int64 {
+	switch {
+	case was == is:
+		return 0
+	case is:
+		return 1
+	}
+	return -1
 }
 
 // A censusStep is a stretch of items being counted.
@@ -69,10 +85,10 @@ type censusStep struct {
 	found []*wire.SweptItem
 }
 
-func (c *censusStep) read(disk store.Reader, st *wire.PartitionState) {
+func (c *censusStep) read(disk store.Reader, st *wire.PartitionState, derived layout) {
 	c.stretch = walk(disk, familySpan(store.Items, st.Desc), st.Census.Next, func(key, value []byte) int {
 		r := decodeRow(value)
-		found := &wire.SweptItem{Place: bytes.Clone(key), Size: uint32(r.size), Expiry: expiryOf(st.Expiry.GetAttribute(), r.item)}
+		found := derived.swept(bytes.Clone(key), r, expiryOf(derived.ttlAttribute, r.item))
 		if c.found = append(c.found, found); found.Expiry != never {
 			return writeWork + len(value)
 		}
@@ -88,8 +104,11 @@ func (c *censusStep) command(written writtenItems) *wire.CensusStep {
 		if it.Size > 0 {
 			step.Items, step.Bytes = step.Items+1, step.Bytes+int64(it.Size)
 		}
+		for _, e := range it.Entries {
+			step.Bytes, step.Indexes = step.Bytes+int64(e.OldSize), wire.AddCount(step.Indexes, int(e.Index), 1, int64(e.OldSize))
+		}
 		if it.Expiry != never {
-			step.Expiring = append(step.Expiring, it)
+			step.Expiring = append(step.Expiring, &wire.SweptItem{Place: it.Place, Expiry: it.Expiry})
 		}
 	}
 	return step
@@ -98,10 +117,11 @@ func (c *censusStep) command(written writtenItems) *wire.CensusStep {
 func applyCensus(w store.Writer, st *wire.PartitionState, step *wire.CensusStep) {
 	census := st.Census
 	census.Next, census.Items, census.Bytes = step.Next, census.Items+step.Items, census.Bytes+step.Bytes
+	census.Indexes = wire.AddCounts(census.Indexes, step.Indexes)
 	for _, it := range step.Expiring {
 		fileExpiry(w, st.Expiry, it.Place, it.Expiry)
 	}
 	if len(census.Next) == 0 {
-		st.Items, st.Bytes, st.Census = census.Items, census.Bytes, nil
+		st.Items, st.Bytes, st.Indexes, st.Census = census.Items, census.Bytes, census.Indexes, nil
 	}
 }

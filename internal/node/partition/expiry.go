@@ -112,7 +112,7 @@ func (p *passStep) deletes(date int64) bool {
 	return date != never && dueMs(date) <= p.wallMs && max(p.wallMs, p.guessMs) < dueMs(date+maxOverdue)
 }
 
-func (p *passStep) read(disk store.Reader, st *wire.PartitionState) {
+func (p *passStep) read(disk store.Reader, st *wire.PartitionState, derived layout) {
 	wallMs, guessMs := p.wallMs, p.guessMs
 	p.stretch = walk(disk, familySpan(store.Expiries, st.Desc), st.Expiry.Next, func(key, value []byte) int {
 		date := int64(binary.BigEndian.Uint64(value))
@@ -136,9 +136,9 @@ func (p *passStep) read(disk store.Reader, st *wire.PartitionState) {
 		// If the item itself doesn't agree that it is due, only its entry goes.
 		old := load(disk, it.Place)
 		if p.deletes(expiryOf(st.Expiry.Attribute, old.item)) {
-			it.Size = uint32(old.size)
+			it.Size, it.Entries = uint32(old.size), derived.entryChanges(place(it.Place).key(), old, row{})
 		}
-		work += old.size
+		work += old.size + len(it.Entries)*writeWork
 	}
 }
 
@@ -168,7 +168,7 @@ func applyPass(w store.Writer, st *wire.PartitionState, step *wire.PassStep) {
 	x.Next, x.Passed, x.EarliestPassed = step.Next, x.Passed+step.Passed, earlier(x.EarliestPassed, step.EarliestPassed)
 	for _, it := range step.Due {
 		if it.Size > 0 {
-			replace(w, st, it.Place, &wire.Change{OldSize: it.Size, OldExpiry: it.Expiry})
+			replace(w, st, it.Place, &wire.Change{OldSize: it.Size, OldExpiry: it.Expiry, Entries: it.Entries})
 		} else {
 			w.Delete(refiled(it.Place, store.Expiries))
 		}

@@ -24,9 +24,10 @@ func Join(w store.Writer, left, right *wire.PartitionState, joined *wire.Descrip
 	}
 	// The left's own census will walk on into the right's items.
 	if left.Census == nil && right.Census != nil {
-		left.Census = &wire.Census{Next: familySpan(store.Items, right.Desc).Start, Items: left.Items, Bytes: left.Bytes}
+		left.Census = &wire.Census{Next: familySpan(store.Items, right.Desc).Start, Items: left.Items, Bytes: left.Bytes, Indexes: wire.AddCounts(nil, left.Indexes)}
 	}
 	left.Desc, left.Items, left.Bytes = joined, left.Items+right.Items, left.Bytes+right.Bytes
+	left.Indexes = wire.AddCounts(left.Indexes, right.Indexes)
 	left.Pledge = wire.JoinPledges(left.Pledge, right.Pledge)
 }
 

@@ -18,6 +18,7 @@
 //
 //	Items     table hash key           → size, item
 //	Expiries  table hash key           → date                    (expiry.go)
+//	Indexes   table index hash key     → size, projected item    (indexes.go)
 //	Requests  table volume hash name   → digest, units, result   (dedup.go)
 //
 // Request IDs are recorded for deduplication. A sweep is a command that does one short
@@ -81,9 +82,12 @@ func catchUp(w store.Writer, st *wire.PartitionState) {
 }
 
 // Spans returns, in order, where all the data of the partition lies.
-// They depend only on its table and range.
+// They depend only on its table, its range and the number of its indexes.
 func Spans(st *wire.PartitionState) []store.Span {
 	spans := []store.Span{familySpan(store.Items, st.Desc), familySpan(store.Expiries, st.Desc)}
+	for i := range st.Settings.GetIndexed().GetIndexes() {
+		spans = append(spans, indexSpan(st.Desc, uint32(i)))
+	}
 	for volume := range uint32(volumes) {
 		spans = append(spans, volumeSpan(st.Desc, volume))
 	}
@@ -153,17 +157,6 @@ func decodeRow(value []byte) row {
 func load(r store.Reader, at place) row {
 	value, _ := r.Get(at)
 	return decodeRow(value)
-}
-
-// replace is the only way in which an item changes. It keeps the counts and the expiry entries true.
-func replace(w store.Writer, st *wire.PartitionState, at place, c *wire.Change) {
-	if len(c.Row) > 0 {
-		w.Set(at, c.Row)
-	} else {
-		w.Delete(at)
-	}
-	adjustCounts(st, at, int(c.OldSize), decodeRow(c.Row).size)
-	refileExpiry(w, st, at, c.OldExpiry, c.Expiry)
 }
 
 // marshal can't fail: these messages have no required fields, and their strings aren't checked.

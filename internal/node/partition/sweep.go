@@ -46,7 +46,7 @@ func (s *Sweeper) Next(st *wire.PartitionState, clockMs uint64, wallMs, guessMs 
 		return nil, time.Duration(waitMs) * time.Millisecond
 	}
 	s.notBeforeMs = clockMs + stepGapMs
-	return &Step{state: st.CloneVT(), clockMs: clockMs, wallMs: wallMs, guessMs: guessMs, written: writtenItems{}}, stepGapMs * time.Millisecond
+	return &Step{state: st.CloneVT(), clockMs: clockMs, wallMs: wallMs, guessMs: guessMs, layout: layoutOf(st), written: writtenItems{}}, stepGapMs * time.Millisecond
 }
 
 // Forget returns a step that only lets old request IDs be forgotten, or nil if none are old enough. It adds nothing to a disk but its own entry.
@@ -84,6 +84,7 @@ func untilSweep(st *wire.PartitionState, clockMs uint64, wallMs int64) (ms int64
 // A Step is one sweep being worked out while writes go on. A leader has one at a time, until it has applied.
 type Step struct {
 	state   *wire.PartitionState // a copy
+	layout  layout
 	clockMs uint64
 	wallMs  int64
 	guessMs int64
@@ -99,11 +100,11 @@ func (s *Step) Read(disk store.Reader) {
 	st := s.state
 	if st.Census != nil && s.clockMs >= st.Census.NotBeforeMs {
 		s.census = new(censusStep)
-		s.census.read(disk, st)
+		s.census.read(disk, st, s.layout)
 	}
 	if wait, ok := untilPass(st.Expiry, s.clockMs, s.wallMs); ok && wait <= 0 {
 		s.pass = &passStep{wallMs: s.wallMs, guessMs: s.guessMs}
-		s.pass.read(disk, st)
+		s.pass.read(disk, st, s.layout)
 	}
 }
 
@@ -112,7 +113,7 @@ func (s *Step) Read(disk store.Reader) {
 func (s *Step) Wrote(w *wire.WriteCommand) {
 	if w.Change != nil && w.Fence == s.state.Fence {
 		at := placeOf(s.state.Desc.Table, w.Hash, w.Key)
-		s.written[string(at)] = &wire.SweptItem{Place: at, Size: uint32(decodeRow(w.Change.Row).size), Expiry: w.Change.Expiry}
+		s.written[string(at)] = s.layout.swept(at, decodeRow(w.Change.Row), w.Change.Expiry)
 	}
 }
 
@@ -145,6 +146,11 @@ func applySweep(w store.Writer, st *wire.PartitionState, cmd *wire.SweepCommand)
 		applyPass(w, st, cmd.Pass)
 	}
 	return true
+}
+
+// swept returns what a step needs to know of an item, whether to count it or to delete it.
+func (l layout) swept(at place, r row, expiry int64) *wire.SweptItem {
+	return &wire.SweptItem{Place: at, Size: uint32(r.size), Expiry: expiry, Entries: l.entryChanges(at.key(), r, row{})}
 }
 
 // writtenItems holds items by their places, as the log will leave them. A deleted one has no size.

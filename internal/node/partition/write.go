@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"heatsink/internal/data/expr"
+	"heatsink/internal/data/index"
 	"heatsink/internal/data/item"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
@@ -23,7 +24,8 @@ type Basis struct {
 	signed          [volumes]signedDates
 	forgottenUUIDMs uint64
 	forgottenSigned []*wire.DateRange
-	ttlAttribute    string
+	layout          layout
+	collection      collection
 	wallMs          int64
 }
 
@@ -31,7 +33,10 @@ type Basis struct {
 func BasisOf(st *wire.PartitionState, wallMs int64) Basis {
 	b := Basis{
 		Fence: st.Fence, table: st.Desc.Table, forgottenUUIDMs: st.Dedup.GetForgottenUuidMs(),
-		forgottenSigned: st.Dedup.GetForgottenSigned(), ttlAttribute: st.Expiry.GetAttribute(), wallMs: wallMs,
+		forgottenSigned: st.Dedup.GetForgottenSigned(), layout: layoutOf(st), wallMs: wallMs,
+	}
+	if b.layout.indexes != nil {
+		b.collection = collectionIn(st)
 	}
 	for i, volume := range st.Dedup.GetVolumes() {
 		b.inUse[i], b.signed[i] = volume.KeepUntilMs != 0, copyDates(volume.Signed)
@@ -74,13 +79,13 @@ func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, pai
 	if err := cmp.Or(b.checkDate(req), b.checkSigned(req.SignedMs)); err != nil {
 		return Evaluation{Outcome: Outcome{Body: marshal(invalid(err))}, Effort: lookupEffort}
 	}
-	// A write costs the largest of its request, its item before and its item after, whatever its result.
+	// A write costs the largest of its request, its item before and its item after, whatever its result. The entries that it changes cost more.
 	old := decodeRow(stored)
 	units := max(req.Units, item.WriteUnits(old.size))
 	if units > paid {
 		return Evaluation{Outcome: Outcome{Underpaid: true, Units: units}, Effort: lookupEffort}
 	}
-	effort := lookupEffort + (len(stored)+len(req.Body))/bytesPerEffort
+	effort := lookupEffort + (len(stored)+len(req.Body))*(1+len(b.layout.indexes))/bytesPerEffort
 	if effort > maxEffort {
 		return Evaluation{Effort: effort}
 	}
@@ -88,8 +93,17 @@ func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, pai
 	if effort += w.effort(old, maxEffort-effort); effort > maxEffort {
 		return Evaluation{Effort: effort}
 	}
-	result, next := w.decide(old, err)
-	if units = max(units, item.WriteUnits(next.size)); units > paid {
+	result, next := w.decide(old, b.layout.indexes, err)
+	var change *wire.Change
+	if result.Status == wire.WriteResult_OK {
+		change = b.layout.change(req.Key, old, next)
+	}
+	if !b.collection.admits(change) {
+		result, change = &wire.WriteResult{Status: wire.WriteResult_COLLECTION_FULL}, nil
+	}
+	each, forIndexes := indexUnits(change)
+	result.IndexUnits, result.CollectionLeastGb, result.CollectionMostGb = each, b.collection.leastGB, b.collection.mostGB
+	if units = max(units, item.WriteUnits(next.size)) + forIndexes; units > paid {
 		return Evaluation{Outcome: Outcome{Underpaid: true, Units: units}, Effort: effort}
 	}
 	if b.DisksFull && result.Status != wire.WriteResult_OK && len(result.Item) > item.WriteUnitBytes {
@@ -98,12 +112,7 @@ func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, pai
 	// A rejection is logged and recorded like any result. Otherwise a second copy of the
 	// request could succeed on a changed item, after the client was told that nothing happened.
 	cmd := b.command(q, req, units, marshal(result))
-	if result.Status == wire.WriteResult_OK && (old.exists() || next.exists()) {
-		cmd.Change = &wire.Change{
-			Row: next.encode(), OldSize: uint32(old.size),
-			OldExpiry: expiryOf(b.ttlAttribute, old.item), Expiry: expiryOf(b.ttlAttribute, next.item),
-		}
-	}
+	cmd.Change = change
 	return Evaluation{Outcome{Body: cmd.Result, Units: units}, cmd, effort}
 }
 
@@ -162,7 +171,7 @@ func (w *loadedWrite) effort(old row, limit int) int {
 }
 
 // decide returns the write's result and, if that is OK, the item that it leaves. Err is that of loadWrite.
-func (w *loadedWrite) decide(old row, err error) (*wire.WriteResult, row) {
+func (w *loadedWrite) decide(old row, indexes []index.Index, err error) (*wire.WriteResult, row) {
 	if err := cmp.Or(err, expr.CheckEffort(old.item, w.condition, w.update)); err != nil {
 		return invalid(err), row{}
 	}
@@ -174,7 +183,11 @@ func (w *loadedWrite) decide(old row, err error) (*wire.WriteResult, row) {
 		return result, row{}
 	}
 	next, err := successor(&w.Write, w.update, old)
-	if err != nil {
+	check := index.CheckPut
+	if w.Kind == wire.Write_UPDATE {
+		check = index.CheckUpdated
+	}
+	if err := cmp.Or(err, check(indexes, next.item)); err != nil {
 		return invalid(err), row{}
 	}
 	return &wire.WriteResult{Item: returned(w.Returns, w.update, old.item, next.item)}, next

@@ -182,9 +182,9 @@ func Discard(w store.Writer, state *wire.PartitionState) {
 }
 
 // DiscardBeyond deletes the data of an old range that lies above a new one.
-func DiscardBeyond(w store.Writer, old, kept *wire.Descriptor) {
-	if kept.Last < old.GetLast() {
-		Discard(w, &wire.PartitionState{Desc: &wire.Descriptor{Table: old.Table, First: kept.Last + 1, Last: old.Last}})
+func DiscardBeyond(w store.Writer, old *wire.PartitionState, kept *wire.Descriptor) {
+	if desc := old.GetDesc(); kept.Last < desc.GetLast() {
+		Discard(w, &wire.PartitionState{Desc: &wire.Descriptor{Table: desc.Table, First: kept.Last + 1, Last: desc.Last}, Settings: old.Settings})
 	}
 }
 

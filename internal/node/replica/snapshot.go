@@ -110,7 +110,7 @@ func (r *Replica) install() {
 	r.state, r.incoming = in.state, nil
 	in.data.Install(func(w store.Writer) {
 		// The snapshot may skip splits, whose pieces will come in snapshots of their own, and merges.
-		DiscardBeyond(w, old.GetDesc(), r.state.Desc)
+		DiscardBeyond(w, old, r.state.Desc)
 		r.owner.Displace(w, r.state.Desc)
 		r.log.restart(w, position{r.state.AppliedTerm, r.state.Applied})
 		r.saveState(w)

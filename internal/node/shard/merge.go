@@ -170,7 +170,7 @@ func (m *merger) Merged(plan *wire.Merge) {
 func (m *merger) Displace(w store.Writer, snapshot *wire.Descriptor) {
 	for _, other := range m.g.table.othersIn(snapshot) {
 		other.vacate(other.applied(), snapshot)
-		replica.DiscardBeyond(w, other.applied(), snapshot)
+		replica.DiscardBeyond(w, other.replica.State(), snapshot)
 		other.dissolve(w, other.ended)
 	}
 }

@@ -47,7 +47,7 @@ func (e *reportEntry) pressing(now time.Duration, status *wire.PartitionStatus) 
 	}
 	moved := func(was, is, noise float64) bool { return math.Abs(is-was) > noise+min(was, is)/4 }
 	rest := status.CloneVT()
-	rest.Load, rest.Bytes, rest.Items = e.last.Load, e.last.Bytes, e.last.Items
+	rest.Load, rest.Bytes, rest.Items, rest.Indexes = e.last.Load, e.last.Bytes, e.last.Items, e.last.Indexes
 	return !rest.EqualVT(e.last) ||
 		moved(float64(e.last.Load), float64(status.Load), loadNoise) || moved(float64(e.last.Bytes), float64(status.Bytes), 0)
 }
@@ -167,7 +167,7 @@ func (g *group) status() *wire.PartitionStatus {
 	st, wait := g.replica.State(), g.replica.Wait()
 	status := &wire.PartitionStatus{
 		Route: g.route(), Leading: g.leads(), WaitingFor: wait.For, NeedsControl: wait.NeedsControl, Recovering: wait.Recovering,
-		SettingsVersion: st.GetSettings().GetVersion(), Bytes: st.GetBytes(), Items: st.GetItems(),
+		SettingsVersion: st.GetSettings().GetVersion(), Bytes: st.GetBytes(), Items: st.GetItems(), Indexes: wire.AddCounts(nil, st.GetIndexes()),
 		Opened: st.GetSettings().GetVersion() > 0 && !st.Settings.Restoring, SettingsDigest: st.GetSettings().Digest(),
 	}
 	if status.Leading {

@@ -17,6 +17,7 @@ type Family byte
 const (
 	Items    Family = 'd' // table, hash, encoded primary key
 	Expiries Family = 'e' // table, hash, …: when items expire
+	Indexes  Family = 'i' // table, one byte for the index, hash, the entry's key
 	Log      Family = 'l' // table, partition, index
 	Node     Family = 'n' // a name: the store's own identity
 	Replicas Family = 'p' // table, partition, one byte: a replica's records
@@ -61,7 +62,7 @@ func (s Span) Contains(key []byte) bool {
 // TableSpans returns the spans of a table's data and replicas: all of it but its family of Tables.
 func TableSpans(table uint64) []Span {
 	var spans []Span
-	for _, f := range []Family{Items, Expiries, Log, Replicas, Requests} {
+	for _, f := range []Family{Items, Expiries, Indexes, Log, Replicas, Requests} {
 		spans = append(spans, Under(f.Key(table)))
 	}
 	return spans

@@ -58,6 +58,8 @@ type Engine interface {
 
 // A View is a frozen copy of some spans.
 type View interface {
+	// Reader reads that moment, within the spans or not.
+	Reader
 	// Each visits every pair in order, until visit returns false.
 	Each(visit func(key, value []byte) bool)
 	Close()

@@ -93,6 +93,9 @@ func (b backupCalls) restore(ctx context.Context, scope Scope, in *request.Resto
 		if restore.Billing, err = in.Billing(backup.Table.Billing); err != nil {
 			return nil, err
 		}
+		if restore.Indexes, err = in.Indexes(backup.Table); err != nil {
+			return nil, err
+		}
 	case codes.NotFound: // an earlier attempt may have restored it before it was deleted, so control has the last word
 		restore.Rejection = &wire.Rejection{Code: uint32(s.Code()), Message: s.Message()}
 	default:
@@ -122,7 +125,7 @@ func backupDetails(backup *wire.Backup) Object {
 		"BackupName":             backup.Name,
 		"BackupStatus":           backup.Status.String(),
 		"BackupType":             "USER",
-		"BackupSizeBytes":        backup.Table.Bytes,
+		"BackupSizeBytes":        backup.Table.ItemBytes(),
 		"BackupCreationDateTime": epochSeconds(backup.CreatedMs),
 	}
 	if backup.Problem != "" {
@@ -138,10 +141,14 @@ func backupDescription(backup *wire.Backup, err error) (any, error) {
 	table := description(backup.Table)
 	source := with(Object{"TableCreationDateTime": table["CreationDateTime"], "BillingMode": table["BillingModeSummary"].(Object)["BillingMode"]},
 		table, "TableName", "TableArn", "TableId", "TableSizeBytes", "ItemCount", "KeySchema", "ProvisionedThroughput", "OnDemandThroughput")
+	features := Object{"TimeToLiveDescription": timeToLive(backup.Table)}
+	if len(backup.Table.Indexes) > 0 {
+		features["LocalSecondaryIndexes"] = request.Definitions(backup.Table)
+	}
 	return Object{"BackupDescription": Object{
 		"BackupDetails":             backupDetails(backup),
 		"SourceTableDetails":        source,
-		"SourceTableFeatureDetails": Object{"TimeToLiveDescription": timeToLive(backup.Table)},
+		"SourceTableFeatureDetails": features,
 	}}, nil
 }
 

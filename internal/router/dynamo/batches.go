@@ -31,7 +31,7 @@ type part struct {
 	request.Part
 	table   table
 	entries []*entry
-	units   uint32
+	cost    price
 }
 
 // An entry is one item of a batch.
@@ -50,7 +50,7 @@ func (c *call) prepare(batch request.Batch, right Right, id []byte) ([]*part, er
 		if err != nil {
 			return nil, err
 		}
-		requests, err := asked.Compile(t.schema)
+		requests, err := asked.Compile(t.schema, t.indexes())
 		if err != nil {
 			return nil, c.misfit(&t, err)
 		}
@@ -157,7 +157,7 @@ func (c *call) batchGet() error {
 			if e.err = c.read(&p.table, e.reply, &result); e.err != nil {
 				continue
 			}
-			p.units += e.reply.Units
+			p.cost.units += e.reply.Units
 			if returned += result.Bytes; returned > maxBatchBytes || len(c.out) > maxBatchJSON {
 				e.err = errTooLarge
 			} else if len(result.Items) > 0 {
@@ -229,12 +229,15 @@ func (c *call) batchWrite() error {
 	for _, p := range parts {
 		for _, e := range p.entries {
 			if e.err == nil {
-				p.units += e.reply.Units
+				p.cost.add(priceOf(e.reply.Units, e.result().IndexUnits))
 			}
 		}
 	}
 	c.put("{")
 	c.putUnprocessed("UnprocessedItems", parts, func(*part) { c.put("[") }, "],")
+	if batch.Metrics {
+		c.out = appendCollections(c.out, parts)
+	}
 	c.finishBatch(batch.Capacity, parts)
 	return nil
 }
@@ -361,7 +364,7 @@ func (c *call) finishBatch(detail request.Capacity, parts []*part) {
 	if detail != request.NoCapacity {
 		c.put(`"ConsumedCapacity":[`)
 		for _, p := range parts {
-			c.putCapacity(detail, p.Table, p.units)
+			c.putCapacity(detail, &p.table, p.cost)
 		}
 		c.putEnd("],")
 	}

@@ -47,6 +47,7 @@ type call struct {
 	// A call for one item keeps these for its second step.
 	table      table
 	capacity   request.Capacity
+	metrics    bool
 	projection expr.Projection
 	sent       *wire.Request // no longer its own, and only to be read
 	reply      *wire.Reply

@@ -64,7 +64,7 @@ func (c *call) open(name string, right Right) (table, error) {
 
 func tableOf(found Table) table {
 	meta := found.Meta()
-	return table{found, meta.Id, meta.Name, request.Schema(meta), keyspace.Seed(meta.Seed)}
+	return table{found, meta.Id, meta.Name, wire.SchemaOf(meta), keyspace.Seed(meta.Seed)}
 }
 
 func (t *table) hash(key item.Key) uint64 { return t.seed.Hash(key.Partition()) }
@@ -191,6 +191,8 @@ func (c *call) written(t *table, reply *wire.Reply, result *wire.WriteResult) er
 		return nil
 	case wire.WriteResult_INVALID:
 		return rejection(kindValidation, result.Message)
+	case wire.WriteResult_COLLECTION_FULL:
+		return rejection(kindCollectionFull, "Collection size exceeded.")
 	case wire.WriteResult_MISMATCH:
 		return rejection(kindMismatch, "The request ID was already used for a different write to this item")
 	}
@@ -223,7 +225,7 @@ func (c *call) gotItem() error {
 	if len(result.Items) > 0 {
 		c.putItem(`"Item":`, c.projection.Apply(result.Items[0]))
 	}
-	c.finish(c.capacity, c.table.name, c.reply.Units)
+	c.finish(c.capacity, &c.table, price{units: c.reply.Units})
 	return nil
 }
 
@@ -240,7 +242,9 @@ func (c *call) writeItem(kind wire.Write_Kind) error {
 			return err
 		}
 	}
-	compiled, err := write.Compile(c.table.schema)
+	indexes := c.table.indexes()
+	c.metrics = write.Metrics && indexes != nil
+	compiled, err := write.Compile(c.table.schema, indexes)
 	if err != nil {
 		return c.misfit(&c.table, err)
 	}
@@ -269,7 +273,10 @@ func (c *call) wroteItem() error {
 	if len(result.Item) > 0 {
 		c.putItem(`"Attributes":`, result.Item)
 	}
-	c.finish(c.capacity, c.table.name, c.reply.Units)
+	if c.metrics {
+		c.out = c.table.appendCollection(append(c.out, `"ItemCollectionMetrics":`...), c.sent.Key, &result)
+	}
+	c.finish(c.capacity, &c.table, priceOf(c.reply.Units, result.IndexUnits))
 	return nil
 }
 

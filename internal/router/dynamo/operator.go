@@ -121,7 +121,7 @@ func (o operatorCalls) locateKeys(ctx context.Context, scope Scope, in *struct {
 		partitions.Set(p.Route.Desc.Range(), p.Route.Desc.Id)
 	}
 	// A sort key may be given, but has no say in where an item lives.
-	schema, seed := item.Schema{Partition: request.Schema(table.Meta()).Partition}, keyspace.Seed(table.Meta().Seed)
+	schema, seed := item.Schema{Partition: wire.SchemaOf(table.Meta()).Partition}, keyspace.Seed(table.Meta().Seed)
 	locations := []Object{}
 	for _, text := range in.Keys {
 		attributes, err := item.ParseItem(text)

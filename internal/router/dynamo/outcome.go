@@ -53,6 +53,7 @@ const (
 	kindMismatch            = ofDynamoDB + "IdempotentParameterMismatchException"
 	kindNotFound            = ofDynamoDB + "ResourceNotFoundException"
 	kindInUse               = ofDynamoDB + "ResourceInUseException"
+	kindCollectionFull      = ofDynamoDB + "ItemCollectionSizeLimitExceededException"
 	kindLimitExceeded       = ofDynamoDB + "LimitExceededException"
 	kindValidation          = "com.amazon.coral.validate#ValidationException"
 	kindSerialization       = ofService + "SerializationException"

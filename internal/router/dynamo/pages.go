@@ -293,7 +293,7 @@ func (p *pager) putSummary() {
 	if !p.ended {
 		p.putItem(`"LastEvaluatedKey":`, p.position())
 	}
-	p.finish(p.page.Capacity, p.table.name, p.units)
+	p.finish(p.page.Capacity, &p.table, price{units: p.units})
 }
 
 // position returns where the next page begins.

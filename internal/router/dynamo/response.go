@@ -30,20 +30,19 @@ func (c *call) putEnd(closer string) {
 }
 
 // putCapacity writes a ConsumedCapacity, and a comma.
-func (c *call) putCapacity(detail request.Capacity, table string, units uint32) {
-	count := strconv.FormatUint(uint64(units), 10)
-	c.put(`{"TableName":"`, table, `","CapacityUnits":`, count)
+func (c *call) putCapacity(detail request.Capacity, t *table, cost price) {
+	c.put(`{"TableName":"`, t.name, `","CapacityUnits":`, strconv.FormatUint(uint64(cost.units), 10))
 	if detail == request.CapacityByIndex {
-		c.put(`,"Table":{"CapacityUnits":`, count, "}")
+		c.out = cost.appendParts(c.out, t.Meta())
 	}
 	c.put("},")
 }
 
 // finish closes the response of a call on one table.
-func (c *call) finish(detail request.Capacity, table string, units uint32) {
+func (c *call) finish(detail request.Capacity, t *table, cost price) {
 	if detail != request.NoCapacity {
 		c.put(`"ConsumedCapacity":`)
-		c.putCapacity(detail, table, units)
+		c.putCapacity(detail, t, cost)
 	}
 	c.putEnd("}")
 }

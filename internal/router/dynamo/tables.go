@@ -218,11 +218,9 @@ func (t tableCalls) describeBackups(ctx context.Context, scope Scope, _ *request
 // description returns DynamoDB's TableDescription.
 func description(table *wire.Table) Object {
 	var keys []request.KeySchemaElement
-	var definitions []request.AttributeDefinition
 	for i, key := range []*wire.KeyAttribute{table.PartitionKey, table.SortKey} {
 		if key != nil {
 			keys = append(keys, request.KeySchemaElement{AttributeName: key.Name, KeyType: [...]string{"HASH", "RANGE"}[i]})
-			definitions = append(definitions, request.AttributeDefinition{AttributeName: key.Name, AttributeType: key.Type})
 		}
 	}
 	d := Object{
@@ -232,15 +230,18 @@ func description(table *wire.Table) Object {
 		"TableStatus":               table.Status.String(),
 		"CreationDateTime":          epochSeconds(table.CreatedMs),
 		"KeySchema":                 keys,
-		"AttributeDefinitions":      definitions,
+		"AttributeDefinitions":      request.AttributeDefinitions(table),
 		"ItemCount":                 table.Items,
-		"TableSizeBytes":            table.Bytes,
+		"TableSizeBytes":            table.ItemBytes(),
 		"DeletionProtectionEnabled": table.DeletionProtection,
 	}
 	mode, read, write := request.Provisioned, table.Billing.GetReadUnits(), table.Billing.GetWriteUnits()
 	if table.Billing.GetPayPerRequest() {
 		mode, read, write = request.PayPerRequest, 0, 0
 		d["OnDemandThroughput"] = Object{"MaxReadRequestUnits": table.ReadBudget, "MaxWriteRequestUnits": table.WriteBudget}
+	}
+	if len(table.Indexes) > 0 {
+		d["LocalSecondaryIndexes"] = describeIndexes(table)
 	}
 	if table.Restore != nil {
 		d["RestoreSummary"] = restoreSummary(table)

@@ -45,7 +45,7 @@ type Cluster struct {
 	Ceiling         uint64
 	CanCreateTables bool
 
-	Tables, Partitions                        uint32
+	Tables, Indexes, Partitions               uint32
 	UnhealthyPartitions, LeaderlessPartitions uint32
 	Moves                                     uint32
 
@@ -88,7 +88,7 @@ func (c calls) describeCluster(ctx context.Context, scope dynamo.Scope, _ *struc
 	}
 	cluster := Cluster{
 		Elected: s.Elected, Controls: s.Controls, Ceiling: s.Ceiling, CanCreateTables: s.CanCreateTables,
-		Tables: s.Tables, Partitions: s.Partitions, UnhealthyPartitions: s.UnhealthyPartitions,
+		Tables: s.Tables, Indexes: s.Indexes, Partitions: s.Partitions, UnhealthyPartitions: s.UnhealthyPartitions,
 		LeaderlessPartitions: s.LeaderlessPartitions, Moves: s.Moves, Nodes: []Node{}, Waiting: append([]string{}, s.Waiting...),
 		Traffic: showTraffic(s.Traffic, scope.Caller), UnavailableTables: s.UnavailableTables, RefusedTables: s.RefusedTables,
 		Zones: s.Zones, PartitionsInOneZone: s.PartitionsInOneZone, BackupsHeldUp: append([]string{}, s.BackupsHeldUp...),
@@ -142,7 +142,8 @@ type Table struct {
 	Name, Status            string
 	ReadBudget, WriteBudget uint64
 	Partitions              uint32
-	Items, Bytes            int64
+	Items, Bytes            int64 // the bytes include those of its indexes
+	Indexes                 []Index
 	Load                    float32
 
 	Requests                                  Outcomes // a second
@@ -161,7 +162,7 @@ func (c calls) findTables(ctx context.Context, scope dynamo.Scope, in *Search) (
 	for _, t := range list.GetTables() {
 		page.Tables = append(page.Tables, Table{
 			Name: t.Name, Status: t.Status.String(), ReadBudget: t.ReadBudget, WriteBudget: t.WriteBudget,
-			Partitions: t.Partitions, Items: t.Items, Bytes: t.Bytes, Load: t.Load,
+			Partitions: t.Partitions, Items: t.Items, Bytes: t.Bytes, Indexes: showIndexes(t), Load: t.Load,
 			Requests: showOutcomes(t.Traffic.GetOutcomes()), UnhealthyPartitions: t.UnhealthyPartitions, LeaderlessPartitions: t.Traffic.GetLeaderless(),
 		})
 	}
@@ -182,6 +183,7 @@ type Heat struct {
 	TableID string `json:"TableId"`
 	heatmap.Picture
 	Partitions []dynamo.Partition
+	Indexes    []Index
 	Silent     []string // nodes that didn't answer, and whose traffic is missing
 }
 
@@ -197,7 +199,7 @@ func (c calls) describeHeat(ctx context.Context, scope dynamo.Scope, in *Look) (
 	reports, silent := table.Heat(ctx, q)
 	heat := Heat{
 		TableID: keyspace.Format(table.Meta().Id), Picture: heatmap.Merge(q, reports),
-		Partitions: dynamo.ShowPartitions(statuses), Silent: append([]string{}, silent...),
+		Partitions: dynamo.ShowPartitions(statuses), Indexes: showSurveyed(table.Meta(), statuses), Silent: append([]string{}, silent...),
 	}
 	if !scope.Caller.Read {
 		for i := range heat.Keys {

@@ -134,7 +134,7 @@ func (x Backup_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Backup_Status.Descriptor instead.
 func (Backup_Status) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20, 0}
+	return file_control_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type Restore_Stage int32
@@ -183,7 +183,7 @@ func (x Restore_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Restore_Stage.Descriptor instead.
 func (Restore_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24, 0}
+	return file_control_proto_rawDescGZIP(), []int{23, 0}
 }
 
 type NodeChange_Action int32
@@ -235,7 +235,7 @@ func (x NodeChange_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeChange_Action.Descriptor instead.
 func (NodeChange_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31, 0}
+	return file_control_proto_rawDescGZIP(), []int{30, 0}
 }
 
 // An Origin goes in the metadata of a call that a router makes for a client. By it control makes each change at most once.
@@ -395,21 +395,23 @@ type Table struct {
 	TtlAttribute       string            `protobuf:"bytes,6,opt,name=ttl_attribute,json=ttlAttribute,proto3" json:"ttl_attribute,omitempty"` // empty: items never expire
 	DeletionProtection bool              `protobuf:"varint,7,opt,name=deletion_protection,json=deletionProtection,proto3" json:"deletion_protection,omitempty"`
 	CreatedBy          string            `protobuf:"bytes,80,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"` // an access key, whose limits apply
+	Indexes            []*Index          `protobuf:"bytes,150,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	// Filled in by control.
-	Id          uint64       `protobuf:"fixed64,8,opt,name=id,proto3" json:"id,omitempty"`   // a name that is used again gets another ID
-	Seed        []byte       `protobuf:"bytes,9,opt,name=seed,proto3" json:"seed,omitempty"` // a keyspace.Seed; never shown to clients
-	Status      Table_Status `protobuf:"varint,10,opt,name=status,proto3,enum=heatsink.v1.Table_Status" json:"status,omitempty"`
-	CreatedMs   int64        `protobuf:"varint,11,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`    // since 1970
-	ReadBudget  uint64       `protobuf:"varint,12,opt,name=read_budget,json=readBudget,proto3" json:"read_budget,omitempty"` // in force, in units a second
-	WriteBudget uint64       `protobuf:"varint,13,opt,name=write_budget,json=writeBudget,proto3" json:"write_budget,omitempty"`
-	Bytes       int64        `protobuf:"varint,14,opt,name=bytes,proto3" json:"bytes,omitempty"` // as last reported
-	Items       int64        `protobuf:"varint,15,opt,name=items,proto3" json:"items,omitempty"`
-	Partitions  uint32       `protobuf:"varint,16,opt,name=partitions,proto3" json:"partitions,omitempty"`
-	Load        float32      `protobuf:"fixed32,30,opt,name=load,proto3" json:"load,omitempty"`                                 // units admitted a second
-	TtlStopping bool         `protobuf:"varint,18,opt,name=ttl_stopping,json=ttlStopping,proto3" json:"ttl_stopping,omitempty"` // some partitions may still delete items by an earlier ttl_attribute
-	TtlUnsure   bool         `protobuf:"varint,24,opt,name=ttl_unsure,json=ttlUnsure,proto3" json:"ttl_unsure,omitempty"`       // only from DescribeTable: a partition that control has yet to hear from may go by one that the catalog has lost
-	Restore     *Restore     `protobuf:"bytes,70,opt,name=restore,proto3" json:"restore,omitempty"`                             // if it was made from a backup
-	MapVersion  uint64       `protobuf:"varint,17,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`    // raised by RebuildMap: routes of an earlier version may be false, whatever their generation
+	Id          uint64        `protobuf:"fixed64,8,opt,name=id,proto3" json:"id,omitempty"`   // a name that is used again gets another ID
+	Seed        []byte        `protobuf:"bytes,9,opt,name=seed,proto3" json:"seed,omitempty"` // a keyspace.Seed; never shown to clients
+	Status      Table_Status  `protobuf:"varint,10,opt,name=status,proto3,enum=heatsink.v1.Table_Status" json:"status,omitempty"`
+	CreatedMs   int64         `protobuf:"varint,11,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`    // since 1970
+	ReadBudget  uint64        `protobuf:"varint,12,opt,name=read_budget,json=readBudget,proto3" json:"read_budget,omitempty"` // in force, in units a second
+	WriteBudget uint64        `protobuf:"varint,13,opt,name=write_budget,json=writeBudget,proto3" json:"write_budget,omitempty"`
+	Bytes       int64         `protobuf:"varint,14,opt,name=bytes,proto3" json:"bytes,omitempty"` // as last reported, with its indexes' entries
+	Items       int64         `protobuf:"varint,15,opt,name=items,proto3" json:"items,omitempty"`
+	IndexCounts []*IndexCount `protobuf:"bytes,151,rep,name=index_counts,json=indexCounts,proto3" json:"index_counts,omitempty"` // as in PartitionState
+	Partitions  uint32        `protobuf:"varint,16,opt,name=partitions,proto3" json:"partitions,omitempty"`
+	Load        float32       `protobuf:"fixed32,30,opt,name=load,proto3" json:"load,omitempty"`                                 // units admitted a second
+	TtlStopping bool          `protobuf:"varint,18,opt,name=ttl_stopping,json=ttlStopping,proto3" json:"ttl_stopping,omitempty"` // some partitions may still delete items by an earlier ttl_attribute
+	TtlUnsure   bool          `protobuf:"varint,24,opt,name=ttl_unsure,json=ttlUnsure,proto3" json:"ttl_unsure,omitempty"`       // only from DescribeTable: a partition that control has yet to hear from may go by one that the catalog has lost
+	Restore     *Restore      `protobuf:"bytes,70,opt,name=restore,proto3" json:"restore,omitempty"`                             // if it was made from a backup
+	MapVersion  uint64        `protobuf:"varint,17,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`    // raised by RebuildMap: routes of an earlier version may be false, whatever their generation
 	// Only in a list that asked for health.
 	Traffic             *TableTraffic `protobuf:"bytes,90,opt,name=traffic,proto3" json:"traffic,omitempty"` // a second
 	UnhealthyPartitions uint32        `protobuf:"varint,91,opt,name=unhealthy_partitions,json=unhealthyPartitions,proto3" json:"unhealthy_partitions,omitempty"`
@@ -503,6 +505,13 @@ func (x *Table) GetCreatedBy() string {
 	return ""
 }
 
+func (x *Table) GetIndexes() []*Index {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
 func (x *Table) GetId() uint64 {
 	if x != nil {
 		return x.Id
@@ -557,6 +566,13 @@ func (x *Table) GetItems() int64 {
 		return x.Items
 	}
 	return 0
+}
+
+func (x *Table) GetIndexCounts() []*IndexCount {
+	if x != nil {
+		return x.IndexCounts
+	}
+	return nil
 }
 
 func (x *Table) GetPartitions() uint32 {
@@ -615,59 +631,6 @@ func (x *Table) GetUnhealthyPartitions() uint32 {
 	return 0
 }
 
-// A KeyAttribute is an element of the key schema together with its definition.
-type KeyAttribute struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Type          string                 `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"` // S, N or B
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *KeyAttribute) Reset() {
-	*x = KeyAttribute{}
-	mi := &file_control_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *KeyAttribute) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*KeyAttribute) ProtoMessage() {}
-
-func (x *KeyAttribute) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use KeyAttribute.ProtoReflect.Descriptor instead.
-func (*KeyAttribute) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *KeyAttribute) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *KeyAttribute) GetType() string {
-	if x != nil {
-		return x.Type
-	}
-	return ""
-}
-
 type Billing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	PayPerRequest bool                   `protobuf:"varint,1,opt,name=pay_per_request,json=payPerRequest,proto3" json:"pay_per_request,omitempty"`
@@ -680,7 +643,7 @@ type Billing struct {
 
 func (x *Billing) Reset() {
 	*x = Billing{}
-	mi := &file_control_proto_msgTypes[4]
+	mi := &file_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +655,7 @@ func (x *Billing) String() string {
 func (*Billing) ProtoMessage() {}
 
 func (x *Billing) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[4]
+	mi := &file_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +668,7 @@ func (x *Billing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Billing.ProtoReflect.Descriptor instead.
 func (*Billing) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{4}
+	return file_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Billing) GetPayPerRequest() bool {
@@ -738,7 +701,7 @@ type TableName struct {
 
 func (x *TableName) Reset() {
 	*x = TableName{}
-	mi := &file_control_proto_msgTypes[5]
+	mi := &file_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +713,7 @@ func (x *TableName) String() string {
 func (*TableName) ProtoMessage() {}
 
 func (x *TableName) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[5]
+	mi := &file_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +726,7 @@ func (x *TableName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableName.ProtoReflect.Descriptor instead.
 func (*TableName) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{5}
+	return file_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TableName) GetName() string {
@@ -794,7 +757,7 @@ type TableUpdate struct {
 
 func (x *TableUpdate) Reset() {
 	*x = TableUpdate{}
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +769,7 @@ func (x *TableUpdate) String() string {
 func (*TableUpdate) ProtoMessage() {}
 
 func (x *TableUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +782,7 @@ func (x *TableUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableUpdate.ProtoReflect.Descriptor instead.
 func (*TableUpdate) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{6}
+	return file_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TableUpdate) GetName() string {
@@ -906,7 +869,7 @@ type ListTablesRequest struct {
 
 func (x *ListTablesRequest) Reset() {
 	*x = ListTablesRequest{}
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +881,7 @@ func (x *ListTablesRequest) String() string {
 func (*ListTablesRequest) ProtoMessage() {}
 
 func (x *ListTablesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +894,7 @@ func (x *ListTablesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTablesRequest.ProtoReflect.Descriptor instead.
 func (*ListTablesRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7}
+	return file_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListTablesRequest) GetAfter() string {
@@ -986,7 +949,7 @@ type TableList struct {
 
 func (x *TableList) Reset() {
 	*x = TableList{}
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +961,7 @@ func (x *TableList) String() string {
 func (*TableList) ProtoMessage() {}
 
 func (x *TableList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +974,7 @@ func (x *TableList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableList.ProtoReflect.Descriptor instead.
 func (*TableList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{8}
+	return file_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TableList) GetTables() []*Table {
@@ -1037,7 +1000,7 @@ type TableNames struct {
 
 func (x *TableNames) Reset() {
 	*x = TableNames{}
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1012,7 @@ func (x *TableNames) String() string {
 func (*TableNames) ProtoMessage() {}
 
 func (x *TableNames) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1025,7 @@ func (x *TableNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableNames.ProtoReflect.Descriptor instead.
 func (*TableNames) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{9}
+	return file_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TableNames) GetNames() []string {
@@ -1082,7 +1045,7 @@ type RoutesList struct {
 
 func (x *RoutesList) Reset() {
 	*x = RoutesList{}
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1057,7 @@ func (x *RoutesList) String() string {
 func (*RoutesList) ProtoMessage() {}
 
 func (x *RoutesList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1070,7 @@ func (x *RoutesList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesList.ProtoReflect.Descriptor instead.
 func (*RoutesList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{10}
+	return file_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RoutesList) GetTables() []*TableRoutes {
@@ -1131,7 +1094,7 @@ type TableRoutes struct {
 
 func (x *TableRoutes) Reset() {
 	*x = TableRoutes{}
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1106,7 @@ func (x *TableRoutes) String() string {
 func (*TableRoutes) ProtoMessage() {}
 
 func (x *TableRoutes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1119,7 @@ func (x *TableRoutes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableRoutes.ProtoReflect.Descriptor instead.
 func (*TableRoutes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{11}
+	return file_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TableRoutes) GetTable() *Table {
@@ -1198,7 +1161,7 @@ type EarlierWrites struct {
 
 func (x *EarlierWrites) Reset() {
 	*x = EarlierWrites{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1173,7 @@ func (x *EarlierWrites) String() string {
 func (*EarlierWrites) ProtoMessage() {}
 
 func (x *EarlierWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1186,7 @@ func (x *EarlierWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierWrites.ProtoReflect.Descriptor instead.
 func (*EarlierWrites) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{12}
+	return file_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EarlierWrites) GetAllUntilMs() int64 {
@@ -1298,7 +1261,7 @@ type PartitionList struct {
 
 func (x *PartitionList) Reset() {
 	*x = PartitionList{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1273,7 @@ func (x *PartitionList) String() string {
 func (*PartitionList) ProtoMessage() {}
 
 func (x *PartitionList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1286,7 @@ func (x *PartitionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionList.ProtoReflect.Descriptor instead.
 func (*PartitionList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PartitionList) GetPartitions() []*PartitionStatus {
@@ -1348,7 +1311,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1323,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1336,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WatchRequest) GetCursor() uint64 {
@@ -1447,7 +1410,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1422,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1435,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Changes) GetCursor() uint64 {
@@ -1557,7 +1520,7 @@ type TableChange struct {
 
 func (x *TableChange) Reset() {
 	*x = TableChange{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1532,7 @@ func (x *TableChange) String() string {
 func (*TableChange) ProtoMessage() {}
 
 func (x *TableChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1545,7 @@ func (x *TableChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableChange.ProtoReflect.Descriptor instead.
 func (*TableChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TableChange) GetName() string {
@@ -1624,7 +1587,7 @@ type NewBackup struct {
 
 func (x *NewBackup) Reset() {
 	*x = NewBackup{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1599,7 @@ func (x *NewBackup) String() string {
 func (*NewBackup) ProtoMessage() {}
 
 func (x *NewBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1612,7 @@ func (x *NewBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewBackup.ProtoReflect.Descriptor instead.
 func (*NewBackup) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NewBackup) GetTable() string {
@@ -1683,7 +1646,7 @@ type BackupName struct {
 
 func (x *BackupName) Reset() {
 	*x = BackupName{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1658,7 @@ func (x *BackupName) String() string {
 func (*BackupName) ProtoMessage() {}
 
 func (x *BackupName) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1671,7 @@ func (x *BackupName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupName.ProtoReflect.Descriptor instead.
 func (*BackupName) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BackupName) GetTable() string {
@@ -1737,7 +1700,7 @@ type BackupDeletion struct {
 
 func (x *BackupDeletion) Reset() {
 	*x = BackupDeletion{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1749,7 +1712,7 @@ func (x *BackupDeletion) String() string {
 func (*BackupDeletion) ProtoMessage() {}
 
 func (x *BackupDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1762,7 +1725,7 @@ func (x *BackupDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupDeletion.ProtoReflect.Descriptor instead.
 func (*BackupDeletion) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BackupDeletion) GetTable() string {
@@ -1805,7 +1768,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1780,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1793,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Backup) GetId() string {
@@ -1917,7 +1880,7 @@ type ListBackupsRequest struct {
 
 func (x *ListBackupsRequest) Reset() {
 	*x = ListBackupsRequest{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +1892,7 @@ func (x *ListBackupsRequest) String() string {
 func (*ListBackupsRequest) ProtoMessage() {}
 
 func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +1905,7 @@ func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBackupsRequest.ProtoReflect.Descriptor instead.
 func (*ListBackupsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListBackupsRequest) GetTable() string {
@@ -1997,7 +1960,7 @@ type BackupList struct {
 
 func (x *BackupList) Reset() {
 	*x = BackupList{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +1972,7 @@ func (x *BackupList) String() string {
 func (*BackupList) ProtoMessage() {}
 
 func (x *BackupList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +1985,7 @@ func (x *BackupList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupList.ProtoReflect.Descriptor instead.
 func (*BackupList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BackupList) GetBackups() []*Backup {
@@ -2045,6 +2008,7 @@ type RestoreRequest struct {
 	Table         string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`         // the new table's name
 	Billing       *Billing               `protobuf:"bytes,3,opt,name=billing,proto3" json:"billing,omitempty"`     // absent to keep the backup's
 	Rejection     *Rejection             `protobuf:"bytes,4,opt,name=rejection,proto3" json:"rejection,omitempty"` // the router has found no such backup; as in TableUpdate
+	Indexes       *IndexChoice           `protobuf:"bytes,150,opt,name=indexes,proto3" json:"indexes,omitempty"`   // absent to keep them all
 	By            string                 `protobuf:"bytes,80,opt,name=by,proto3" json:"by,omitempty"`              // an access key, whose limits apply
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2052,7 +2016,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +2028,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +2041,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RestoreRequest) GetBackup() *BackupName {
@@ -2108,6 +2072,13 @@ func (x *RestoreRequest) GetRejection() *Rejection {
 	return nil
 }
 
+func (x *RestoreRequest) GetIndexes() *IndexChoice {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
 func (x *RestoreRequest) GetBy() string {
 	if x != nil {
 		return x.By
@@ -2129,7 +2100,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2112,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2125,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Restore) GetStage() Restore_Stage {
@@ -2216,7 +2187,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2199,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2212,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AccessKey) GetId() string {
@@ -2319,7 +2290,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +2302,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2315,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Usage) GetTables() uint64 {
@@ -2377,7 +2348,7 @@ type AccessKeyId struct {
 
 func (x *AccessKeyId) Reset() {
 	*x = AccessKeyId{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2389,7 +2360,7 @@ func (x *AccessKeyId) String() string {
 func (*AccessKeyId) ProtoMessage() {}
 
 func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2402,7 +2373,7 @@ func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyId.ProtoReflect.Descriptor instead.
 func (*AccessKeyId) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AccessKeyId) GetId() string {
@@ -2421,7 +2392,7 @@ type AccessKeyList struct {
 
 func (x *AccessKeyList) Reset() {
 	*x = AccessKeyList{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2404,7 @@ func (x *AccessKeyList) String() string {
 func (*AccessKeyList) ProtoMessage() {}
 
 func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2417,7 @@ func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyList.ProtoReflect.Descriptor instead.
 func (*AccessKeyList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AccessKeyList) GetKeys() []*AccessKey {
@@ -2464,6 +2435,7 @@ type ClusterStatus struct {
 	Ceiling              uint64                 `protobuf:"varint,4,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
 	CanCreateTables      bool                   `protobuf:"varint,5,opt,name=can_create_tables,json=canCreateTables,proto3" json:"can_create_tables,omitempty"`
 	Tables               uint32                 `protobuf:"varint,6,opt,name=tables,proto3" json:"tables,omitempty"`
+	Indexes              uint32                 `protobuf:"varint,150,opt,name=indexes,proto3" json:"indexes,omitempty"`
 	Partitions           uint32                 `protobuf:"varint,7,opt,name=partitions,proto3" json:"partitions,omitempty"`
 	UnhealthyPartitions  uint32                 `protobuf:"varint,8,opt,name=unhealthy_partitions,json=unhealthyPartitions,proto3" json:"unhealthy_partitions,omitempty"`
 	LeaderlessPartitions uint32                 `protobuf:"varint,9,opt,name=leaderless_partitions,json=leaderlessPartitions,proto3" json:"leaderless_partitions,omitempty"`
@@ -2482,7 +2454,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2494,7 +2466,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2507,7 +2479,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ClusterStatus) GetElected() string {
@@ -2548,6 +2520,13 @@ func (x *ClusterStatus) GetCanCreateTables() bool {
 func (x *ClusterStatus) GetTables() uint32 {
 	if x != nil {
 		return x.Tables
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetIndexes() uint32 {
+	if x != nil {
+		return x.Indexes
 	}
 	return 0
 }
@@ -2657,7 +2636,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2669,7 +2648,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2682,7 +2661,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *NodeStatus) GetNode() *Identity {
@@ -2786,7 +2765,7 @@ type NodeChange struct {
 
 func (x *NodeChange) Reset() {
 	*x = NodeChange{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2798,7 +2777,7 @@ func (x *NodeChange) String() string {
 func (*NodeChange) ProtoMessage() {}
 
 func (x *NodeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2811,7 +2790,7 @@ func (x *NodeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeChange.ProtoReflect.Descriptor instead.
 func (*NodeChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NodeChange) GetAddress() string {
@@ -2840,7 +2819,7 @@ type PartitionMove struct {
 
 func (x *PartitionMove) Reset() {
 	*x = PartitionMove{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2852,7 +2831,7 @@ func (x *PartitionMove) String() string {
 func (*PartitionMove) ProtoMessage() {}
 
 func (x *PartitionMove) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2865,7 +2844,7 @@ func (x *PartitionMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionMove.ProtoReflect.Descriptor instead.
 func (*PartitionMove) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PartitionMove) GetTable() string {
@@ -2907,7 +2886,7 @@ type PartitionBoundary struct {
 
 func (x *PartitionBoundary) Reset() {
 	*x = PartitionBoundary{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2919,7 +2898,7 @@ func (x *PartitionBoundary) String() string {
 func (*PartitionBoundary) ProtoMessage() {}
 
 func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2932,7 +2911,7 @@ func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionBoundary.ProtoReflect.Descriptor instead.
 func (*PartitionBoundary) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PartitionBoundary) GetTable() string {
@@ -2966,7 +2945,7 @@ type RelayedCall struct {
 
 func (x *RelayedCall) Reset() {
 	*x = RelayedCall{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2978,7 +2957,7 @@ func (x *RelayedCall) String() string {
 func (*RelayedCall) ProtoMessage() {}
 
 func (x *RelayedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2991,7 +2970,7 @@ func (x *RelayedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedCall.ProtoReflect.Descriptor instead.
 func (*RelayedCall) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RelayedCall) GetMethod() string {
@@ -3017,7 +2996,7 @@ type RelayedAnswer struct {
 
 func (x *RelayedAnswer) Reset() {
 	*x = RelayedAnswer{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3029,7 +3008,7 @@ func (x *RelayedAnswer) String() string {
 func (*RelayedAnswer) ProtoMessage() {}
 
 func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3042,7 +3021,7 @@ func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedAnswer.ProtoReflect.Descriptor instead.
 func (*RelayedAnswer) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RelayedAnswer) GetResponse() []byte {
@@ -3056,7 +3035,7 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\fbackup.proto\x1a\n" +
+	"\rcontrol.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\fbackup.proto\x1a\vindex.proto\x1a\n" +
 	"node.proto\x1a\rrequest.proto\x1a\rtraffic.proto\"\xa7\x01\n" +
 	"\x06Origin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
@@ -3068,7 +3047,7 @@ const file_control_proto_rawDesc = "" +
 	"\x04call\x18\x06 \x01(\x06R\x04call\"9\n" +
 	"\tRejection\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xf6\a\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xe2\b\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12>\n" +
 	"\rpartition_key\x18\x02 \x01(\v2\x19.heatsink.v1.KeyAttributeR\fpartitionKey\x124\n" +
@@ -3078,7 +3057,8 @@ const file_control_proto_rawDesc = "" +
 	"\rttl_attribute\x18\x06 \x01(\tR\fttlAttribute\x12/\n" +
 	"\x13deletion_protection\x18\a \x01(\bR\x12deletionProtection\x12\x1d\n" +
 	"\n" +
-	"created_by\x18P \x01(\tR\tcreatedBy\x12\x0e\n" +
+	"created_by\x18P \x01(\tR\tcreatedBy\x12-\n" +
+	"\aindexes\x18\x96\x01 \x03(\v2\x12.heatsink.v1.IndexR\aindexes\x12\x0e\n" +
 	"\x02id\x18\b \x01(\x06R\x02id\x12\x12\n" +
 	"\x04seed\x18\t \x01(\fR\x04seed\x121\n" +
 	"\x06status\x18\n" +
@@ -3089,7 +3069,8 @@ const file_control_proto_rawDesc = "" +
 	"readBudget\x12!\n" +
 	"\fwrite_budget\x18\r \x01(\x04R\vwriteBudget\x12\x14\n" +
 	"\x05bytes\x18\x0e \x01(\x03R\x05bytes\x12\x14\n" +
-	"\x05items\x18\x0f \x01(\x03R\x05items\x12\x1e\n" +
+	"\x05items\x18\x0f \x01(\x03R\x05items\x12;\n" +
+	"\findex_counts\x18\x97\x01 \x03(\v2\x17.heatsink.v1.IndexCountR\vindexCounts\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x10 \x01(\rR\n" +
 	"partitions\x12\x12\n" +
@@ -3110,10 +3091,7 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\x06ACTIVE\x10\x01\x12\f\n" +
 	"\bUPDATING\x10\x02\x12\f\n" +
-	"\bDELETING\x10\x03\"6\n" +
-	"\fKeyAttribute\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04type\x18\x02 \x01(\tR\x04type\"q\n" +
+	"\bDELETING\x10\x03\"q\n" +
 	"\aBilling\x12&\n" +
 	"\x0fpay_per_request\x18\x01 \x01(\bR\rpayPerRequest\x12\x1d\n" +
 	"\n" +
@@ -3247,12 +3225,13 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"BackupList\x12-\n" +
 	"\abackups\x18\x01 \x03(\v2\x13.heatsink.v1.BackupR\abackups\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\xcd\x01\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\x82\x02\n" +
 	"\x0eRestoreRequest\x12/\n" +
 	"\x06backup\x18\x01 \x01(\v2\x17.heatsink.v1.BackupNameR\x06backup\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12.\n" +
 	"\abilling\x18\x03 \x01(\v2\x14.heatsink.v1.BillingR\abilling\x124\n" +
-	"\trejection\x18\x04 \x01(\v2\x16.heatsink.v1.RejectionR\trejection\x12\x0e\n" +
+	"\trejection\x18\x04 \x01(\v2\x16.heatsink.v1.RejectionR\trejection\x123\n" +
+	"\aindexes\x18\x96\x01 \x01(\v2\x18.heatsink.v1.IndexChoiceR\aindexes\x12\x0e\n" +
 	"\x02by\x18P \x01(\tR\x02by\"\x90\x02\n" +
 	"\aRestore\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.heatsink.v1.Restore.StageR\x05stage\x12/\n" +
@@ -3285,14 +3264,15 @@ const file_control_proto_rawDesc = "" +
 	"\vAccessKeyId\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\";\n" +
 	"\rAccessKeyList\x12*\n" +
-	"\x04keys\x18\x01 \x03(\v2\x16.heatsink.v1.AccessKeyR\x04keys\"\xb7\x05\n" +
+	"\x04keys\x18\x01 \x03(\v2\x16.heatsink.v1.AccessKeyR\x04keys\"\xd2\x05\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\aelected\x18\x01 \x01(\tR\aelected\x12\x1a\n" +
 	"\bcontrols\x18\x02 \x03(\tR\bcontrols\x12-\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x17.heatsink.v1.NodeStatusR\x05nodes\x12\x18\n" +
 	"\aceiling\x18\x04 \x01(\x04R\aceiling\x12*\n" +
 	"\x11can_create_tables\x18\x05 \x01(\bR\x0fcanCreateTables\x12\x16\n" +
-	"\x06tables\x18\x06 \x01(\rR\x06tables\x12\x1e\n" +
+	"\x06tables\x18\x06 \x01(\rR\x06tables\x12\x19\n" +
+	"\aindexes\x18\x96\x01 \x01(\rR\aindexes\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\a \x01(\rR\n" +
 	"partitions\x121\n" +
@@ -3393,7 +3373,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_control_proto_goTypes = []any{
 	(Table_Status)(0),          // 0: heatsink.v1.Table.Status
 	(Backup_Status)(0),         // 1: heatsink.v1.Backup.Status
@@ -3402,151 +3382,157 @@ var file_control_proto_goTypes = []any{
 	(*Origin)(nil),             // 4: heatsink.v1.Origin
 	(*Rejection)(nil),          // 5: heatsink.v1.Rejection
 	(*Table)(nil),              // 6: heatsink.v1.Table
-	(*KeyAttribute)(nil),       // 7: heatsink.v1.KeyAttribute
-	(*Billing)(nil),            // 8: heatsink.v1.Billing
-	(*TableName)(nil),          // 9: heatsink.v1.TableName
-	(*TableUpdate)(nil),        // 10: heatsink.v1.TableUpdate
-	(*ListTablesRequest)(nil),  // 11: heatsink.v1.ListTablesRequest
-	(*TableList)(nil),          // 12: heatsink.v1.TableList
-	(*TableNames)(nil),         // 13: heatsink.v1.TableNames
-	(*RoutesList)(nil),         // 14: heatsink.v1.RoutesList
-	(*TableRoutes)(nil),        // 15: heatsink.v1.TableRoutes
-	(*EarlierWrites)(nil),      // 16: heatsink.v1.EarlierWrites
-	(*PartitionList)(nil),      // 17: heatsink.v1.PartitionList
-	(*WatchRequest)(nil),       // 18: heatsink.v1.WatchRequest
-	(*Changes)(nil),            // 19: heatsink.v1.Changes
-	(*TableChange)(nil),        // 20: heatsink.v1.TableChange
-	(*NewBackup)(nil),          // 21: heatsink.v1.NewBackup
-	(*BackupName)(nil),         // 22: heatsink.v1.BackupName
-	(*BackupDeletion)(nil),     // 23: heatsink.v1.BackupDeletion
-	(*Backup)(nil),             // 24: heatsink.v1.Backup
-	(*ListBackupsRequest)(nil), // 25: heatsink.v1.ListBackupsRequest
-	(*BackupList)(nil),         // 26: heatsink.v1.BackupList
-	(*RestoreRequest)(nil),     // 27: heatsink.v1.RestoreRequest
-	(*Restore)(nil),            // 28: heatsink.v1.Restore
-	(*AccessKey)(nil),          // 29: heatsink.v1.AccessKey
-	(*Usage)(nil),              // 30: heatsink.v1.Usage
-	(*AccessKeyId)(nil),        // 31: heatsink.v1.AccessKeyId
-	(*AccessKeyList)(nil),      // 32: heatsink.v1.AccessKeyList
-	(*ClusterStatus)(nil),      // 33: heatsink.v1.ClusterStatus
-	(*NodeStatus)(nil),         // 34: heatsink.v1.NodeStatus
-	(*NodeChange)(nil),         // 35: heatsink.v1.NodeChange
-	(*PartitionMove)(nil),      // 36: heatsink.v1.PartitionMove
-	(*PartitionBoundary)(nil),  // 37: heatsink.v1.PartitionBoundary
-	(*RelayedCall)(nil),        // 38: heatsink.v1.RelayedCall
-	(*RelayedAnswer)(nil),      // 39: heatsink.v1.RelayedAnswer
-	nil,                        // 40: heatsink.v1.Table.TagsEntry
-	nil,                        // 41: heatsink.v1.TableUpdate.SetTagsEntry
-	(*TableTraffic)(nil),       // 42: heatsink.v1.TableTraffic
-	(*Route)(nil),              // 43: heatsink.v1.Route
-	(*DateRange)(nil),          // 44: heatsink.v1.DateRange
-	(*PartitionStatus)(nil),    // 45: heatsink.v1.PartitionStatus
-	(*BackupFile)(nil),         // 46: heatsink.v1.BackupFile
-	(*Process)(nil),            // 47: heatsink.v1.Process
-	(*Traffic)(nil),            // 48: heatsink.v1.Traffic
-	(*Identity)(nil),           // 49: heatsink.v1.Identity
-	(*NodeReport)(nil),         // 50: heatsink.v1.NodeReport
-	(*MemberReport)(nil),       // 51: heatsink.v1.MemberReport
-	(*Empty)(nil),              // 52: heatsink.v1.Empty
-	(*HistoryRequest)(nil),     // 53: heatsink.v1.HistoryRequest
-	(*NodeReportAck)(nil),      // 54: heatsink.v1.NodeReportAck
-	(*History)(nil),            // 55: heatsink.v1.History
+	(*Billing)(nil),            // 7: heatsink.v1.Billing
+	(*TableName)(nil),          // 8: heatsink.v1.TableName
+	(*TableUpdate)(nil),        // 9: heatsink.v1.TableUpdate
+	(*ListTablesRequest)(nil),  // 10: heatsink.v1.ListTablesRequest
+	(*TableList)(nil),          // 11: heatsink.v1.TableList
+	(*TableNames)(nil),         // 12: heatsink.v1.TableNames
+	(*RoutesList)(nil),         // 13: heatsink.v1.RoutesList
+	(*TableRoutes)(nil),        // 14: heatsink.v1.TableRoutes
+	(*EarlierWrites)(nil),      // 15: heatsink.v1.EarlierWrites
+	(*PartitionList)(nil),      // 16: heatsink.v1.PartitionList
+	(*WatchRequest)(nil),       // 17: heatsink.v1.WatchRequest
+	(*Changes)(nil),            // 18: heatsink.v1.Changes
+	(*TableChange)(nil),        // 19: heatsink.v1.TableChange
+	(*NewBackup)(nil),          // 20: heatsink.v1.NewBackup
+	(*BackupName)(nil),         // 21: heatsink.v1.BackupName
+	(*BackupDeletion)(nil),     // 22: heatsink.v1.BackupDeletion
+	(*Backup)(nil),             // 23: heatsink.v1.Backup
+	(*ListBackupsRequest)(nil), // 24: heatsink.v1.ListBackupsRequest
+	(*BackupList)(nil),         // 25: heatsink.v1.BackupList
+	(*RestoreRequest)(nil),     // 26: heatsink.v1.RestoreRequest
+	(*Restore)(nil),            // 27: heatsink.v1.Restore
+	(*AccessKey)(nil),          // 28: heatsink.v1.AccessKey
+	(*Usage)(nil),              // 29: heatsink.v1.Usage
+	(*AccessKeyId)(nil),        // 30: heatsink.v1.AccessKeyId
+	(*AccessKeyList)(nil),      // 31: heatsink.v1.AccessKeyList
+	(*ClusterStatus)(nil),      // 32: heatsink.v1.ClusterStatus
+	(*NodeStatus)(nil),         // 33: heatsink.v1.NodeStatus
+	(*NodeChange)(nil),         // 34: heatsink.v1.NodeChange
+	(*PartitionMove)(nil),      // 35: heatsink.v1.PartitionMove
+	(*PartitionBoundary)(nil),  // 36: heatsink.v1.PartitionBoundary
+	(*RelayedCall)(nil),        // 37: heatsink.v1.RelayedCall
+	(*RelayedAnswer)(nil),      // 38: heatsink.v1.RelayedAnswer
+	nil,                        // 39: heatsink.v1.Table.TagsEntry
+	nil,                        // 40: heatsink.v1.TableUpdate.SetTagsEntry
+	(*KeyAttribute)(nil),       // 41: heatsink.v1.KeyAttribute
+	(*Index)(nil),              // 42: heatsink.v1.Index
+	(*IndexCount)(nil),         // 43: heatsink.v1.IndexCount
+	(*TableTraffic)(nil),       // 44: heatsink.v1.TableTraffic
+	(*Route)(nil),              // 45: heatsink.v1.Route
+	(*DateRange)(nil),          // 46: heatsink.v1.DateRange
+	(*PartitionStatus)(nil),    // 47: heatsink.v1.PartitionStatus
+	(*BackupFile)(nil),         // 48: heatsink.v1.BackupFile
+	(*IndexChoice)(nil),        // 49: heatsink.v1.IndexChoice
+	(*Process)(nil),            // 50: heatsink.v1.Process
+	(*Traffic)(nil),            // 51: heatsink.v1.Traffic
+	(*Identity)(nil),           // 52: heatsink.v1.Identity
+	(*NodeReport)(nil),         // 53: heatsink.v1.NodeReport
+	(*MemberReport)(nil),       // 54: heatsink.v1.MemberReport
+	(*Empty)(nil),              // 55: heatsink.v1.Empty
+	(*HistoryRequest)(nil),     // 56: heatsink.v1.HistoryRequest
+	(*NodeReportAck)(nil),      // 57: heatsink.v1.NodeReportAck
+	(*History)(nil),            // 58: heatsink.v1.History
 }
 var file_control_proto_depIdxs = []int32{
-	7,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
-	7,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
-	8,  // 2: heatsink.v1.Table.billing:type_name -> heatsink.v1.Billing
-	40, // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
-	0,  // 4: heatsink.v1.Table.status:type_name -> heatsink.v1.Table.Status
-	28, // 5: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
-	42, // 6: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
-	8,  // 7: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
-	41, // 8: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
-	5,  // 9: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
-	8,  // 10: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
-	6,  // 11: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
-	15, // 12: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
-	6,  // 13: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
-	43, // 14: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
-	16, // 15: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
-	44, // 16: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
-	44, // 17: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
-	45, // 18: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
-	20, // 19: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
-	32, // 20: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
-	1,  // 21: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
-	6,  // 22: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
-	46, // 23: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
-	24, // 24: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
-	22, // 25: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
-	8,  // 26: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
-	5,  // 27: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
-	2,  // 28: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
-	22, // 29: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
-	30, // 30: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
-	29, // 31: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	34, // 32: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	47, // 33: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	48, // 34: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
-	49, // 35: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
-	3,  // 36: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	50, // 37: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	51, // 38: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
-	6,  // 39: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
-	10, // 40: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
-	9,  // 41: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
-	9,  // 42: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
-	11, // 43: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
-	13, // 44: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	9,  // 45: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	18, // 46: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	29, // 47: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	52, // 48: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	31, // 49: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	21, // 50: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	22, // 51: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	25, // 52: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	23, // 53: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	27, // 54: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	52, // 55: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	53, // 56: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	35, // 57: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	36, // 58: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	37, // 59: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	9,  // 60: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	37, // 61: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	38, // 62: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	54, // 63: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	52, // 64: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.Empty
-	6,  // 65: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	6,  // 66: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	6,  // 67: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	6,  // 68: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	12, // 69: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	14, // 70: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	17, // 71: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	19, // 72: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	29, // 73: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	32, // 74: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	52, // 75: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	24, // 76: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	24, // 77: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	26, // 78: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	24, // 79: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	6,  // 80: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	33, // 81: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	55, // 82: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	34, // 83: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	52, // 84: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	52, // 85: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	6,  // 86: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	52, // 87: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	39, // 88: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	63, // [63:89] is the sub-list for method output_type
-	37, // [37:63] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	41, // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
+	41, // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
+	7,  // 2: heatsink.v1.Table.billing:type_name -> heatsink.v1.Billing
+	39, // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
+	42, // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
+	0,  // 5: heatsink.v1.Table.status:type_name -> heatsink.v1.Table.Status
+	43, // 6: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
+	27, // 7: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
+	44, // 8: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
+	7,  // 9: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
+	40, // 10: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
+	5,  // 11: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
+	7,  // 12: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
+	6,  // 13: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
+	14, // 14: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
+	6,  // 15: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
+	45, // 16: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
+	15, // 17: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
+	46, // 18: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
+	46, // 19: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
+	47, // 20: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
+	19, // 21: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
+	31, // 22: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
+	1,  // 23: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
+	6,  // 24: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
+	48, // 25: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
+	23, // 26: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
+	21, // 27: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
+	7,  // 28: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
+	5,  // 29: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
+	49, // 30: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
+	2,  // 31: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
+	21, // 32: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
+	29, // 33: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
+	28, // 34: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
+	33, // 35: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	50, // 36: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	51, // 37: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	52, // 38: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	3,  // 39: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
+	53, // 40: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	54, // 41: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	6,  // 42: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
+	9,  // 43: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
+	8,  // 44: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
+	8,  // 45: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
+	10, // 46: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
+	12, // 47: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
+	8,  // 48: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	17, // 49: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	28, // 50: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	55, // 51: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	30, // 52: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	20, // 53: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	21, // 54: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	24, // 55: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	22, // 56: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	26, // 57: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	55, // 58: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	56, // 59: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	34, // 60: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	35, // 61: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	36, // 62: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	8,  // 63: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	36, // 64: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	37, // 65: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	57, // 66: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	55, // 67: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.Empty
+	6,  // 68: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	6,  // 69: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	6,  // 70: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	6,  // 71: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	11, // 72: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	13, // 73: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	16, // 74: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	18, // 75: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	28, // 76: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	31, // 77: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	55, // 78: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	23, // 79: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	23, // 80: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	25, // 81: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	23, // 82: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	6,  // 83: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	32, // 84: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	58, // 85: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	33, // 86: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	55, // 87: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	55, // 88: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	6,  // 89: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	55, // 90: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	38, // 91: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	66, // [66:92] is the sub-list for method output_type
+	40, // [40:66] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -3556,17 +3542,18 @@ func file_control_proto_init() {
 	}
 	file_partition_proto_init()
 	file_backup_proto_init()
+	file_index_proto_init()
 	file_node_proto_init()
 	file_request_proto_init()
 	file_traffic_proto_init()
-	file_control_proto_msgTypes[6].OneofWrappers = []any{}
+	file_control_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   38,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

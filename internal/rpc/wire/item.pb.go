@@ -136,6 +136,7 @@ const (
 	WriteResult_INVALID          WriteResult_Status = 2 // a ValidationException; no effect
 	WriteResult_MISMATCH         WriteResult_Status = 3 // the request ID was used for a different write; no effect
 	WriteResult_WRITTEN          WriteResult_Status = 4 // only for a bar, which came too late: an earlier attempt of that write was OK
+	WriteResult_COLLECTION_FULL  WriteResult_Status = 5 // it would enlarge an item collection that is at its limit; no effect
 )
 
 // Enum value maps for WriteResult_Status.
@@ -146,6 +147,7 @@ var (
 		2: "INVALID",
 		3: "MISMATCH",
 		4: "WRITTEN",
+		5: "COLLECTION_FULL",
 	}
 	WriteResult_Status_value = map[string]int32{
 		"OK":               0,
@@ -153,6 +155,7 @@ var (
 		"INVALID":          2,
 		"MISMATCH":         3,
 		"WRITTEN":          4,
+		"COLLECTION_FULL":  5,
 	}
 )
 
@@ -319,12 +322,16 @@ func (x *Write) GetReturnOldOnFailure() bool {
 }
 
 type WriteResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Status        WriteResult_Status     `protobuf:"varint,1,opt,name=status,proto3,enum=heatsink.v1.WriteResult_Status" json:"status,omitempty"`
-	Item          []byte                 `protobuf:"bytes,2,opt,name=item,proto3" json:"item,omitempty"`       // the attributes asked for; empty if there are none
-	Message       string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"` // why it is INVALID
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Status  WriteResult_Status     `protobuf:"varint,1,opt,name=status,proto3,enum=heatsink.v1.WriteResult_Status" json:"status,omitempty"`
+	Item    []byte                 `protobuf:"bytes,2,opt,name=item,proto3" json:"item,omitempty"`       // the attributes asked for; empty if there are none
+	Message string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"` // why it is INVALID
+	// Only for a table with indexes:
+	IndexUnits        []uint32 `protobuf:"varint,4,rep,packed,name=index_units,json=indexUnits,proto3" json:"index_units,omitempty"`                 // each one's part of the price; those at the end may be missing if they are zero
+	CollectionLeastGb uint32   `protobuf:"varint,5,opt,name=collection_least_gb,json=collectionLeastGb,proto3" json:"collection_least_gb,omitempty"` // bounds on the size of the item's collection, rounded down
+	CollectionMostGb  uint32   `protobuf:"varint,6,opt,name=collection_most_gb,json=collectionMostGb,proto3" json:"collection_most_gb,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WriteResult) Reset() {
@@ -378,6 +385,27 @@ func (x *WriteResult) GetMessage() string {
 	return ""
 }
 
+func (x *WriteResult) GetIndexUnits() []uint32 {
+	if x != nil {
+		return x.IndexUnits
+	}
+	return nil
+}
+
+func (x *WriteResult) GetCollectionLeastGb() uint32 {
+	if x != nil {
+		return x.CollectionLeastGb
+	}
+	return 0
+}
+
+func (x *WriteResult) GetCollectionMostGb() uint32 {
+	if x != nil {
+		return x.CollectionMostGb
+	}
+	return 0
+}
+
 // A RangeRead asks for one page of a Query or a Scan.
 //
 // A Query reads the keys in [start, end) under the request's hash. A Scan reads
@@ -393,6 +421,7 @@ type RangeRead struct {
 	Limit         uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`                        // items; zero for no limit
 	MaxBytes      uint32                 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`  // the page ends with the item that reaches this; zero for 1 MiB
 	Strict        bool                   `protobuf:"varint,7,opt,name=strict,proto3" json:"strict,omitempty"`                      // an item that would pass max_bytes is left out instead, even if it is the first
+	Index         *IndexRead             `protobuf:"bytes,150,opt,name=index,proto3" json:"index,omitempty"`                       // absent to read the table itself
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -474,6 +503,13 @@ func (x *RangeRead) GetStrict() bool {
 		return x.Strict
 	}
 	return false
+}
+
+func (x *RangeRead) GetIndex() *IndexRead {
+	if x != nil {
+		return x.Index
+	}
+	return nil
 }
 
 type ReadResult struct {
@@ -581,7 +617,7 @@ var File_item_proto protoreflect.FileDescriptor
 const file_item_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"item.proto\x12\vheatsink.v1\"\xe1\x02\n" +
+	"item.proto\x12\vheatsink.v1\x1a\vindex.proto\"\xe1\x02\n" +
 	"\x05Write\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.heatsink.v1.Write.KindR\x04kind\x12\x12\n" +
 	"\x04item\x18\x02 \x01(\fR\x04item\x12\x1c\n" +
@@ -600,17 +636,22 @@ const file_item_proto_rawDesc = "" +
 	"\aALL_OLD\x10\x01\x12\x0f\n" +
 	"\vUPDATED_OLD\x10\x02\x12\v\n" +
 	"\aALL_NEW\x10\x03\x12\x0f\n" +
-	"\vUPDATED_NEW\x10\x04\"\xc4\x01\n" +
+	"\vUPDATED_NEW\x10\x04\"\xd8\x02\n" +
 	"\vWriteResult\x127\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1f.heatsink.v1.WriteResult.StatusR\x06status\x12\x12\n" +
 	"\x04item\x18\x02 \x01(\fR\x04item\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\tR\amessage\"N\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\x12\x1f\n" +
+	"\vindex_units\x18\x04 \x03(\rR\n" +
+	"indexUnits\x12.\n" +
+	"\x13collection_least_gb\x18\x05 \x01(\rR\x11collectionLeastGb\x12,\n" +
+	"\x12collection_most_gb\x18\x06 \x01(\rR\x10collectionMostGb\"c\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x14\n" +
 	"\x10CONDITION_FAILED\x10\x01\x12\v\n" +
 	"\aINVALID\x10\x02\x12\f\n" +
 	"\bMISMATCH\x10\x03\x12\v\n" +
-	"\aWRITTEN\x10\x04\"\xb5\x01\n" +
+	"\aWRITTEN\x10\x04\x12\x13\n" +
+	"\x0fCOLLECTION_FULL\x10\x05\"\xe4\x01\n" +
 	"\tRangeRead\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x18\n" +
@@ -618,7 +659,8 @@ const file_item_proto_rawDesc = "" +
 	"\tlast_hash\x18\x04 \x01(\x06R\blastHash\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1b\n" +
 	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\x12\x16\n" +
-	"\x06strict\x18\a \x01(\bR\x06strict\"\xa4\x02\n" +
+	"\x06strict\x18\a \x01(\bR\x06strict\x12-\n" +
+	"\x05index\x18\x96\x01 \x01(\v2\x16.heatsink.v1.IndexReadR\x05index\"\xa4\x02\n" +
 	"\n" +
 	"ReadResult\x12\x14\n" +
 	"\x05items\x18\x01 \x03(\fR\x05items\x12\x14\n" +
@@ -658,17 +700,19 @@ var file_item_proto_goTypes = []any{
 	(*WriteResult)(nil),     // 5: heatsink.v1.WriteResult
 	(*RangeRead)(nil),       // 6: heatsink.v1.RangeRead
 	(*ReadResult)(nil),      // 7: heatsink.v1.ReadResult
+	(*IndexRead)(nil),       // 8: heatsink.v1.IndexRead
 }
 var file_item_proto_depIdxs = []int32{
 	0, // 0: heatsink.v1.Write.kind:type_name -> heatsink.v1.Write.Kind
 	1, // 1: heatsink.v1.Write.returns:type_name -> heatsink.v1.Write.Returns
 	2, // 2: heatsink.v1.WriteResult.status:type_name -> heatsink.v1.WriteResult.Status
-	3, // 3: heatsink.v1.ReadResult.stop:type_name -> heatsink.v1.ReadResult.Stop
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	8, // 3: heatsink.v1.RangeRead.index:type_name -> heatsink.v1.IndexRead
+	3, // 4: heatsink.v1.ReadResult.stop:type_name -> heatsink.v1.ReadResult.Stop
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_item_proto_init() }
@@ -676,6 +720,7 @@ func file_item_proto_init() {
 	if File_item_proto != nil {
 		return
 	}
+	file_index_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

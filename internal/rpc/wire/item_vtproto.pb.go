@@ -61,10 +61,17 @@ func (m *WriteResult) CloneVT() *WriteResult {
 	r := new(WriteResult)
 	r.Status = m.Status
 	r.Message = m.Message
+	r.CollectionLeastGb = m.CollectionLeastGb
+	r.CollectionMostGb = m.CollectionMostGb
 	if rhs := m.Item; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Item = tmpBytes
+	}
+	if rhs := m.IndexUnits; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.IndexUnits = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -87,6 +94,7 @@ func (m *RangeRead) CloneVT() *RangeRead {
 	r.Limit = m.Limit
 	r.MaxBytes = m.MaxBytes
 	r.Strict = m.Strict
+	r.Index = m.Index.CloneVT()
 	if rhs := m.Start; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -193,6 +201,21 @@ func (this *WriteResult) EqualVT(that *WriteResult) bool {
 	if this.Message != that.Message {
 		return false
 	}
+	if len(this.IndexUnits) != len(that.IndexUnits) {
+		return false
+	}
+	for i, vx := range this.IndexUnits {
+		vy := that.IndexUnits[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.CollectionLeastGb != that.CollectionLeastGb {
+		return false
+	}
+	if this.CollectionMostGb != that.CollectionMostGb {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -228,6 +251,9 @@ func (this *RangeRead) EqualVT(that *RangeRead) bool {
 		return false
 	}
 	if this.Strict != that.Strict {
+		return false
+	}
+	if !this.Index.EqualVT(that.Index) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -390,6 +416,36 @@ func (m *WriteResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CollectionMostGb != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CollectionMostGb))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.CollectionLeastGb != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CollectionLeastGb))
+		i--
+		dAtA[i] = 0x28
+	}
+	if len(m.IndexUnits) > 0 {
+		var pksize2 int
+		for _, num := range m.IndexUnits {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.IndexUnits {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x22
+	}
 	if len(m.Message) > 0 {
 		i -= len(m.Message)
 		copy(dAtA[i:], m.Message)
@@ -441,6 +497,18 @@ func (m *RangeRead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Index != nil {
+		size, err := m.Index.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.Strict {
 		i--
@@ -625,6 +693,19 @@ func (m *WriteResult) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.IndexUnits) > 0 {
+		l = 0
+		for _, e := range m.IndexUnits {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.CollectionLeastGb != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CollectionLeastGb))
+	}
+	if m.CollectionMostGb != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CollectionMostGb))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -657,6 +738,10 @@ func (m *RangeRead) SizeVT() (n int) {
 	}
 	if m.Strict {
 		n += 2
+	}
+	if m.Index != nil {
+		l = m.Index.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1026,6 +1111,120 @@ func (m *WriteResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Message = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.IndexUnits = append(m.IndexUnits, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.IndexUnits) == 0 {
+					m.IndexUnits = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.IndexUnits = append(m.IndexUnits, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexUnits", wireType)
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CollectionLeastGb", wireType)
+			}
+			m.CollectionLeastGb = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CollectionLeastGb |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CollectionMostGb", wireType)
+			}
+			m.CollectionMostGb = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CollectionMostGb |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1233,6 +1432,42 @@ func (m *RangeRead) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Strict = bool(v != 0)
+		case 150:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Index", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Index == nil {
+				m.Index = &IndexRead{}
+			}
+			if err := m.Index.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

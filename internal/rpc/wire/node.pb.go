@@ -1971,6 +1971,7 @@ type PartitionStatus struct {
 	SettingsVersion uint64                 `protobuf:"varint,4,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
 	Bytes           int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Items           int64                  `protobuf:"varint,6,opt,name=items,proto3" json:"items,omitempty"`
+	Indexes         []*IndexCount          `protobuf:"bytes,150,rep,name=indexes,proto3" json:"indexes,omitempty"`                                      // as in PartitionState
 	Load            float32                `protobuf:"fixed32,7,opt,name=load,proto3" json:"load,omitempty"`                                            // units admitted a second
 	WaitingFor      string                 `protobuf:"bytes,8,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`                // why this replica can't take part yet
 	WantsCredit     bool                   `protobuf:"varint,9,opt,name=wants_credit,json=wantsCredit,proto3" json:"wants_credit,omitempty"`            // it would split for heat, but has no credit left
@@ -2053,6 +2054,13 @@ func (x *PartitionStatus) GetItems() int64 {
 		return x.Items
 	}
 	return 0
+}
+
+func (x *PartitionStatus) GetIndexes() []*IndexCount {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
 }
 
 func (x *PartitionStatus) GetLoad() float32 {
@@ -2560,7 +2568,7 @@ var File_node_proto protoreflect.FileDescriptor
 const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"node.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\rrequest.proto\x1a\x0fadmission.proto\x1a\rreplica.proto\x1a\rheatmap.proto\"N\n" +
+	"node.proto\x12\vheatsink.v1\x1a\vindex.proto\x1a\x0fpartition.proto\x1a\rrequest.proto\x1a\x0fadmission.proto\x1a\rreplica.proto\x1a\rheatmap.proto\"N\n" +
 	"\bIdentity\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x06R\x05store\x12\x12\n" +
@@ -2725,14 +2733,15 @@ const file_node_proto_rawDesc = "" +
 	"\x06signed\x18\n" +
 	" \x03(\v2\x16.heatsink.v1.DateRangeR\x06signed\x124\n" +
 	"\tforgotten\x18\v \x03(\v2\x16.heatsink.v1.DateRangeR\tforgotten\x12$\n" +
-	"\x0enewest_uuid_ms\x18\f \x01(\x04R\fnewestUuidMs\"\xcd\x03\n" +
+	"\x0enewest_uuid_ms\x18\f \x01(\x04R\fnewestUuidMs\"\x81\x04\n" +
 	"\x0fPartitionStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.heatsink.v1.RouteR\x05route\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
 	"\ahealthy\x18\x03 \x01(\bR\ahealthy\x12)\n" +
 	"\x10settings_version\x18\x04 \x01(\x04R\x0fsettingsVersion\x12\x14\n" +
 	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\x12\x14\n" +
-	"\x05items\x18\x06 \x01(\x03R\x05items\x12\x12\n" +
+	"\x05items\x18\x06 \x01(\x03R\x05items\x122\n" +
+	"\aindexes\x18\x96\x01 \x03(\v2\x17.heatsink.v1.IndexCountR\aindexes\x12\x12\n" +
 	"\x04load\x18\a \x01(\x02R\x04load\x12\x1f\n" +
 	"\vwaiting_for\x18\b \x01(\tR\n" +
 	"waitingFor\x12!\n" +
@@ -2856,6 +2865,7 @@ var file_node_proto_goTypes = []any{
 	(*HeatReport)(nil),       // 35: heatsink.v1.HeatReport
 	(*DateRange)(nil),        // 36: heatsink.v1.DateRange
 	(*Route)(nil),            // 37: heatsink.v1.Route
+	(*IndexCount)(nil),       // 38: heatsink.v1.IndexCount
 }
 var file_node_proto_depIdxs = []int32{
 	1,  // 0: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
@@ -2902,21 +2912,22 @@ var file_node_proto_depIdxs = []int32{
 	36, // 41: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
 	36, // 42: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
 	37, // 43: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	1,  // 44: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	21, // 45: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	21, // 46: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	26, // 47: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	30, // 48: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	22, // 49: heatsink.v1.NodeReport.expiry:type_name -> heatsink.v1.ExpiryClaim
-	13, // 50: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	25, // 51: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	11, // 52: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	12, // 53: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	53, // [53:54] is the sub-list for method output_type
-	52, // [52:53] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	38, // 44: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
+	1,  // 45: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	21, // 46: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	21, // 47: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	26, // 48: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	30, // 49: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	22, // 50: heatsink.v1.NodeReport.expiry:type_name -> heatsink.v1.ExpiryClaim
+	13, // 51: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	25, // 52: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	11, // 53: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	12, // 54: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	54, // [54:55] is the sub-list for method output_type
+	53, // [53:54] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -2924,6 +2935,7 @@ func file_node_proto_init() {
 	if File_node_proto != nil {
 		return
 	}
+	file_index_proto_init()
 	file_partition_proto_init()
 	file_request_proto_init()
 	file_admission_proto_init()

@@ -572,6 +572,7 @@ type Settings struct {
 	Deleted       bool                   `protobuf:"varint,8,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	Restoring     bool                   `protobuf:"varint,70,opt,name=restoring,proto3" json:"restoring,omitempty"` // it takes LoadCommands, and no client can reach it
 	ShareReads    bool                   `protobuf:"varint,20,opt,name=share_reads,json=shareReads,proto3" json:"share_reads,omitempty"`
+	Indexed       *IndexedTable          `protobuf:"bytes,150,opt,name=indexed,proto3" json:"indexed,omitempty"` // absent if it has no index
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -676,6 +677,13 @@ func (x *Settings) GetShareReads() bool {
 	return false
 }
 
+func (x *Settings) GetIndexed() *IndexedTable {
+	if x != nil {
+		return x.Indexed
+	}
+	return nil
+}
+
 // A Directory tells a table's nodes where to find each other for borrowing.
 // Only moves change it: splits and elections stay on the same nodes.
 type Directory struct {
@@ -754,8 +762,9 @@ type PartitionState struct {
 	Applied       uint64                 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
 	AppliedTerm   uint64                 `protobuf:"varint,4,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	ClockMs       uint64                 `protobuf:"varint,5,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"` // time elapsed under this partition's leaders, and its ancestors'
-	Bytes         int64                  `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`                    // of items; an estimate while there is a census
+	Bytes         int64                  `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`                    // of items and their entries in indexes; an estimate while there is a census
 	Items         int64                  `protobuf:"varint,7,opt,name=items,proto3" json:"items,omitempty"`
+	Indexes       []*IndexCount          `protobuf:"bytes,150,rep,name=indexes,proto3" json:"indexes,omitempty"` // estimates likewise; those at the end may be missing if they are zero
 	Pledge        *Pledge                `protobuf:"bytes,30,opt,name=pledge,proto3" json:"pledge,omitempty"`
 	Dedup         *Dedup                 `protobuf:"bytes,21,opt,name=dedup,proto3" json:"dedup,omitempty"`
 	Census        *Census                `protobuf:"bytes,22,opt,name=census,proto3" json:"census,omitempty"`                               // absent when none is under way
@@ -843,6 +852,13 @@ func (x *PartitionState) GetItems() int64 {
 		return x.Items
 	}
 	return 0
+}
+
+func (x *PartitionState) GetIndexes() []*IndexCount {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
 }
 
 func (x *PartitionState) GetPledge() *Pledge {
@@ -1154,6 +1170,7 @@ type Census struct {
 	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"` // of the items before next
 	Items         int64                  `protobuf:"varint,3,opt,name=items,proto3" json:"items,omitempty"`
 	NotBeforeMs   uint64                 `protobuf:"varint,4,opt,name=not_before_ms,json=notBeforeMs,proto3" json:"not_before_ms,omitempty"`
+	Indexes       []*IndexCount          `protobuf:"bytes,5,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1214,6 +1231,13 @@ func (x *Census) GetNotBeforeMs() uint64 {
 		return x.NotBeforeMs
 	}
 	return 0
+}
+
+func (x *Census) GetIndexes() []*IndexCount {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
 }
 
 // Expiry describes the expiry entries. Its dates are Unix seconds, or zero for never.
@@ -1647,13 +1671,15 @@ func (x *WriteCommand) GetRandomId() bool {
 	return false
 }
 
-// A Change replaces an item. A size of zero is no item, and a date of zero is never.
+// A Change replaces an item, and all that is derived from it. It follows from the item before and after alone, whatever writes led
+// from one to the other, and it holds all that applying it needs. A size of zero is no item, and a date of zero is never.
 type Change struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Row           []byte                 `protobuf:"bytes,1,opt,name=row,proto3" json:"row,omitempty"` // as it is stored; empty deletes it
 	OldSize       uint32                 `protobuf:"varint,2,opt,name=old_size,json=oldSize,proto3" json:"old_size,omitempty"`
 	OldExpiry     int64                  `protobuf:"varint,3,opt,name=old_expiry,json=oldExpiry,proto3" json:"old_expiry,omitempty"`
 	Expiry        int64                  `protobuf:"varint,4,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	Entries       []*EntryChange         `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"` // in order, and only of the indexes that change
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1714,6 +1740,13 @@ func (x *Change) GetExpiry() int64 {
 		return x.Expiry
 	}
 	return 0
+}
+
+func (x *Change) GetEntries() []*EntryChange {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
 }
 
 type SplitCommand struct {
@@ -2042,6 +2075,7 @@ type SweptItem struct {
 	Place         []byte                 `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"` // its key on disk
 	Size          uint32                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	Expiry        int64                  `protobuf:"varint,3,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	Entries       []*EntryChange         `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"` // if it is to be deleted: those that go with it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2097,12 +2131,20 @@ func (x *SweptItem) GetExpiry() int64 {
 	return 0
 }
 
+func (x *SweptItem) GetEntries() []*EntryChange {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 type CensusStep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Next          []byte                 `protobuf:"bytes,1,opt,name=next,proto3" json:"next,omitempty"` // empty after the last step
 	Items         int64                  `protobuf:"varint,2,opt,name=items,proto3" json:"items,omitempty"`
 	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Expiring      []*SweptItem           `protobuf:"bytes,4,rep,name=expiring,proto3" json:"expiring,omitempty"` // their entries are to be filed
+	Indexes       []*IndexCount          `protobuf:"bytes,5,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2161,6 +2203,13 @@ func (x *CensusStep) GetBytes() int64 {
 func (x *CensusStep) GetExpiring() []*SweptItem {
 	if x != nil {
 		return x.Expiring
+	}
+	return nil
+}
+
+func (x *CensusStep) GetIndexes() []*IndexCount {
+	if x != nil {
+		return x.Indexes
 	}
 	return nil
 }
@@ -2365,7 +2414,7 @@ var File_partition_proto protoreflect.FileDescriptor
 
 const file_partition_proto_rawDesc = "" +
 	"\n" +
-	"\x0fpartition.proto\x12\vheatsink.v1\"\xfd\x02\n" +
+	"\x0fpartition.proto\x12\vheatsink.v1\x1a\vindex.proto\"\xfd\x02\n" +
 	"\n" +
 	"Descriptor\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x0e\n" +
@@ -2414,7 +2463,7 @@ const file_partition_proto_rawDesc = "" +
 	"\x05VOTER\x10\x00\x12\v\n" +
 	"\aLEARNER\x10\x01\x12\f\n" +
 	"\bINCOMING\x10\x02\x12\f\n" +
-	"\bOUTGOING\x10\x03\"\xc2\x02\n" +
+	"\bOUTGOING\x10\x03\"\xf8\x02\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vread_budget\x18\x02 \x01(\x04R\n" +
@@ -2429,13 +2478,14 @@ const file_partition_proto_rawDesc = "" +
 	"\adeleted\x18\b \x01(\bR\adeleted\x12\x1c\n" +
 	"\trestoring\x18F \x01(\bR\trestoring\x12\x1f\n" +
 	"\vshare_reads\x18\x14 \x01(\bR\n" +
-	"shareReads\"p\n" +
+	"shareReads\x124\n" +
+	"\aindexed\x18\x96\x01 \x01(\v2\x19.heatsink.v1.IndexedTableR\aindexed\"p\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05hosts\x18\x03 \x03(\tR\x05hosts\x12\x1d\n" +
 	"\n" +
-	"pool_homes\x18\x04 \x03(\tR\tpoolHomes\"\xf0\x03\n" +
+	"pool_homes\x18\x04 \x03(\tR\tpoolHomes\"\xa4\x04\n" +
 	"\x0ePartitionState\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x12\x18\n" +
@@ -2443,7 +2493,8 @@ const file_partition_proto_rawDesc = "" +
 	"\fapplied_term\x18\x04 \x01(\x04R\vappliedTerm\x12\x19\n" +
 	"\bclock_ms\x18\x05 \x01(\x04R\aclockMs\x12\x14\n" +
 	"\x05bytes\x18\x06 \x01(\x03R\x05bytes\x12\x14\n" +
-	"\x05items\x18\a \x01(\x03R\x05items\x12+\n" +
+	"\x05items\x18\a \x01(\x03R\x05items\x122\n" +
+	"\aindexes\x18\x96\x01 \x03(\v2\x17.heatsink.v1.IndexCountR\aindexes\x12+\n" +
 	"\x06pledge\x18\x1e \x01(\v2\x13.heatsink.v1.PledgeR\x06pledge\x12(\n" +
 	"\x05dedup\x18\x15 \x01(\v2\x12.heatsink.v1.DedupR\x05dedup\x12+\n" +
 	"\x06census\x18\x16 \x01(\v2\x13.heatsink.v1.CensusR\x06census\x12+\n" +
@@ -2477,12 +2528,13 @@ const file_partition_proto_rawDesc = "" +
 	"\x0flatest_other_ms\x18\x05 \x01(\x03R\rlatestOtherMs\"?\n" +
 	"\tDateRange\x12\x19\n" +
 	"\bfirst_ms\x18\x01 \x01(\x03R\afirstMs\x12\x17\n" +
-	"\alast_ms\x18\x02 \x01(\x03R\x06lastMs\"l\n" +
+	"\alast_ms\x18\x02 \x01(\x03R\x06lastMs\"\x9f\x01\n" +
 	"\x06Census\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\fR\x04next\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x14\n" +
 	"\x05items\x18\x03 \x01(\x03R\x05items\x12\"\n" +
-	"\rnot_before_ms\x18\x04 \x01(\x04R\vnotBeforeMs\"\xbb\x01\n" +
+	"\rnot_before_ms\x18\x04 \x01(\x04R\vnotBeforeMs\x121\n" +
+	"\aindexes\x18\x05 \x03(\v2\x17.heatsink.v1.IndexCountR\aindexes\"\xbb\x01\n" +
 	"\x06Expiry\x12\x1c\n" +
 	"\tattribute\x18\x01 \x01(\tR\tattribute\x12\x1a\n" +
 	"\bearliest\x18\x02 \x01(\x03R\bearliest\x12\"\n" +
@@ -2517,13 +2569,14 @@ const file_partition_proto_rawDesc = "" +
 	"\tsigned_ms\x18\x0e \x01(\x03R\bsignedMs\x12&\n" +
 	"\x0fsigned_ahead_ms\x18\x0f \x01(\rR\rsignedAheadMs\x12\x10\n" +
 	"\x03bar\x18\x10 \x01(\bR\x03bar\x12\x1b\n" +
-	"\trandom_id\x18\x11 \x01(\bR\brandomIdJ\x04\b\x04\x10\t\"l\n" +
+	"\trandom_id\x18\x11 \x01(\bR\brandomIdJ\x04\b\x04\x10\t\"\xa0\x01\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12\x19\n" +
 	"\bold_size\x18\x02 \x01(\rR\aoldSize\x12\x1d\n" +
 	"\n" +
 	"old_expiry\x18\x03 \x01(\x03R\toldExpiry\x12\x16\n" +
-	"\x06expiry\x18\x04 \x01(\x03R\x06expiry\"w\n" +
+	"\x06expiry\x18\x04 \x01(\x03R\x06expiry\x122\n" +
+	"\aentries\x18\x05 \x03(\v2\x18.heatsink.v1.EntryChangeR\aentries\"w\n" +
 	"\fSplitCommand\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2558,17 +2611,19 @@ const file_partition_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12/\n" +
 	"\x06census\x18\x04 \x01(\v2\x17.heatsink.v1.CensusStepR\x06census\x12)\n" +
-	"\x04pass\x18\x05 \x01(\v2\x15.heatsink.v1.PassStepR\x04passJ\x04\b\x01\x10\x02\"M\n" +
+	"\x04pass\x18\x05 \x01(\v2\x15.heatsink.v1.PassStepR\x04passJ\x04\b\x01\x10\x02\"\x81\x01\n" +
 	"\tSweptItem\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\fR\x05place\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x16\n" +
-	"\x06expiry\x18\x03 \x01(\x03R\x06expiry\"\x80\x01\n" +
+	"\x06expiry\x18\x03 \x01(\x03R\x06expiry\x122\n" +
+	"\aentries\x18\x04 \x03(\v2\x18.heatsink.v1.EntryChangeR\aentries\"\xb3\x01\n" +
 	"\n" +
 	"CensusStep\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\fR\x04next\x12\x14\n" +
 	"\x05items\x18\x02 \x01(\x03R\x05items\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x122\n" +
-	"\bexpiring\x18\x04 \x03(\v2\x16.heatsink.v1.SweptItemR\bexpiring\"\x89\x01\n" +
+	"\bexpiring\x18\x04 \x03(\v2\x16.heatsink.v1.SweptItemR\bexpiring\x121\n" +
+	"\aindexes\x18\x05 \x03(\v2\x17.heatsink.v1.IndexCountR\aindexes\"\x89\x01\n" +
 	"\bPassStep\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\fR\x04next\x12\x16\n" +
 	"\x06passed\x18\x02 \x01(\x04R\x06passed\x12'\n" +
@@ -2619,6 +2674,9 @@ var file_partition_proto_goTypes = []any{
 	(*PassStep)(nil),        // 26: heatsink.v1.PassStep
 	(*Reshaping_Piece)(nil), // 27: heatsink.v1.Reshaping.Piece
 	(*Dedup_Volume)(nil),    // 28: heatsink.v1.Dedup.Volume
+	(*IndexedTable)(nil),    // 29: heatsink.v1.IndexedTable
+	(*IndexCount)(nil),      // 30: heatsink.v1.IndexCount
+	(*EntryChange)(nil),     // 31: heatsink.v1.EntryChange
 }
 var file_partition_proto_depIdxs = []int32{
 	6,  // 0: heatsink.v1.Descriptor.members:type_name -> heatsink.v1.Member
@@ -2626,39 +2684,45 @@ var file_partition_proto_depIdxs = []int32{
 	3,  // 2: heatsink.v1.Descriptor.merge:type_name -> heatsink.v1.Merge
 	27, // 3: heatsink.v1.Reshaping.unsettled:type_name -> heatsink.v1.Reshaping.Piece
 	0,  // 4: heatsink.v1.Member.role:type_name -> heatsink.v1.Member.Role
-	2,  // 5: heatsink.v1.PartitionState.desc:type_name -> heatsink.v1.Descriptor
-	7,  // 6: heatsink.v1.PartitionState.settings:type_name -> heatsink.v1.Settings
-	10, // 7: heatsink.v1.PartitionState.pledge:type_name -> heatsink.v1.Pledge
-	12, // 8: heatsink.v1.PartitionState.dedup:type_name -> heatsink.v1.Dedup
-	14, // 9: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
-	15, // 10: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
-	10, // 11: heatsink.v1.PledgeCommand.pledge:type_name -> heatsink.v1.Pledge
-	28, // 12: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
-	13, // 13: heatsink.v1.Dedup.forgotten_signed:type_name -> heatsink.v1.DateRange
-	17, // 14: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
-	19, // 15: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
-	7,  // 16: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
-	22, // 17: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
-	23, // 18: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
-	11, // 19: heatsink.v1.Command.pledge:type_name -> heatsink.v1.PledgeCommand
-	20, // 20: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
-	21, // 21: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
-	18, // 22: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
-	2,  // 23: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
-	1,  // 24: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
-	3,  // 25: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
-	4,  // 26: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
-	12, // 27: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
-	25, // 28: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
-	26, // 29: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
-	24, // 30: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
-	24, // 31: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
-	13, // 32: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	29, // 5: heatsink.v1.Settings.indexed:type_name -> heatsink.v1.IndexedTable
+	2,  // 6: heatsink.v1.PartitionState.desc:type_name -> heatsink.v1.Descriptor
+	7,  // 7: heatsink.v1.PartitionState.settings:type_name -> heatsink.v1.Settings
+	30, // 8: heatsink.v1.PartitionState.indexes:type_name -> heatsink.v1.IndexCount
+	10, // 9: heatsink.v1.PartitionState.pledge:type_name -> heatsink.v1.Pledge
+	12, // 10: heatsink.v1.PartitionState.dedup:type_name -> heatsink.v1.Dedup
+	14, // 11: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
+	15, // 12: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
+	10, // 13: heatsink.v1.PledgeCommand.pledge:type_name -> heatsink.v1.Pledge
+	28, // 14: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
+	13, // 15: heatsink.v1.Dedup.forgotten_signed:type_name -> heatsink.v1.DateRange
+	30, // 16: heatsink.v1.Census.indexes:type_name -> heatsink.v1.IndexCount
+	17, // 17: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
+	19, // 18: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
+	7,  // 19: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
+	22, // 20: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
+	23, // 21: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
+	11, // 22: heatsink.v1.Command.pledge:type_name -> heatsink.v1.PledgeCommand
+	20, // 23: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
+	21, // 24: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
+	18, // 25: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
+	31, // 26: heatsink.v1.Change.entries:type_name -> heatsink.v1.EntryChange
+	2,  // 27: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
+	1,  // 28: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
+	3,  // 29: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
+	4,  // 30: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
+	12, // 31: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
+	25, // 32: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
+	26, // 33: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
+	31, // 34: heatsink.v1.SweptItem.entries:type_name -> heatsink.v1.EntryChange
+	24, // 35: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
+	30, // 36: heatsink.v1.CensusStep.indexes:type_name -> heatsink.v1.IndexCount
+	24, // 37: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
+	13, // 38: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }
@@ -2666,6 +2730,7 @@ func file_partition_proto_init() {
 	if File_partition_proto != nil {
 		return
 	}
+	file_index_proto_init()
 	file_partition_proto_msgTypes[14].OneofWrappers = []any{
 		(*Command_Write)(nil),
 		(*Command_Split)(nil),

@@ -165,6 +165,15 @@ type view struct {
 	spans []store.Span
 }
 
+func (v view) Get(key []byte) ([]byte, bool) {
+	p, ok := v.tree.Get(pair{key: key})
+	return bytes.Clone(p.value), ok
+}
+
+func (v view) Scan(span store.Span, reverse bool, visit func(key, value []byte) bool) {
+	v.tree.scan(span, reverse, visit)
+}
+
 func (v view) Each(visit func(key, value []byte) bool) {
 	more := true
 	for i := 0; more && i < len(v.spans); i++ {

@@ -35,7 +35,7 @@ export function showBusiest(page) {
 
 // view lays the page out, and returns the step that brings it up to date.
 function view({ root, signal, session }, name) {
-  const [head, keys, splits, partitions] = Array.from({ length: 4 }, () => el("div.stack"));
+  const [head, keys, splits, indexes, partitions] = Array.from({ length: 5 }, () => el("div.stack"));
   const plots = [
     heatMap(), budgetChart("Reads", "Read budget"), budgetChart("Writes", "Write budget"),
     latencyChart("Reads", "Strong reads, p99 ms"), latencyChart("Writes", "Writes, p99 ms"),
@@ -45,7 +45,7 @@ function view({ root, signal, session }, name) {
     el("div.columns", null,
       el("div.stack", null, map, el("div.pair", null, charts)),
       card("Hottest keys", "units a second", keys)),
-    card("Splits and merges", "the latest first", splits), partitions);
+    card("Splits and merges", "the latest first", splits), indexes, partitions);
   root.replaceChildren(head, body);
   update(head, el("h1", null, name));
 
@@ -67,6 +67,8 @@ function view({ root, signal, session }, name) {
     update(head, title(name, heat, verdict(heat, seconds), session.RulesCluster && el("a", { href: `#/history/0/0/${name}` }, "History")), tiles(heat, seconds),
       heat.Silent.length > 0 && notice("warn", `No answer from ${heat.Silent.join(", ")}. Whatever is served there is missing here.`));
     for (const plot of plots) plot.show(heat, seconds);
+    indexes.hidden = heat.Indexes.length === 0;
+    update(indexes, card("Local indexes", "each changes with its items", indexList(heat.Indexes)));
     update(keys, keyList(heat.Keys), !session.Read && el("p.empty", null, "Names are shown only to access keys that may read."));
     update(splits, splitList(heat.Splits));
     update(partitions, partitionList(heat));
@@ -139,3 +141,11 @@ function partitionList({ Partitions, Ceiling }) {
         return el(p.WaitingFor ? "span.warn" : "span.faint", { title: word }, word);
       }]));
 }
+
+const indexList = indexes =>
+  grid(indexes, "",
+    ["Index", "plain", index => index.Name],
+    ["Sort key", "plain", index => index.SortKey],
+    ["Projection", "plain", index => index.Projection],
+    ["Items", "number", index => count(index.Items)],
+    ["Size", "number", index => bytes(index.Bytes)]);

@@ -100,7 +100,8 @@ type RestoreTableFromBackup struct {
 		SSEType, KMSMasterKeyId string
 	}
 
-	GlobalSecondaryIndexOverride, LocalSecondaryIndexOverride []json.RawMessage
+	LocalSecondaryIndexOverride  []IndexDefinition
+	GlobalSecondaryIndexOverride []json.RawMessage
 }
 
 func (r *RestoreTableFromBackup) overrides() *settings {
@@ -112,11 +113,12 @@ func (r *RestoreTableFromBackup) overrides() *settings {
 
 // Check finds what is wrong whatever the backup.
 func (r *RestoreTableFromBackup) Check() error {
-	if len(r.GlobalSecondaryIndexOverride)+len(r.LocalSecondaryIndexOverride) > 0 {
-		return Unsupported("indexes")
+	if len(r.GlobalSecondaryIndexOverride) > 0 {
+		return Unsupported("indexes (GlobalSecondaryIndexOverride)")
 	}
 	var broken violations
 	r.overrides().constrain(&broken)
+	constrainIndexes(&broken, "localSecondaryIndexOverride", r.LocalSecondaryIndexOverride)
 	return cmp.Or(checkTableName(r.TargetTableName), broken.err(), r.overrides().supported())
 }
 

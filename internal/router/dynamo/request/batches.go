@@ -7,6 +7,7 @@ import (
 
 	"github.com/go-faster/jx"
 
+	"heatsink/internal/data/index"
 	"heatsink/internal/data/item"
 	"heatsink/internal/rpc/wire"
 )
@@ -18,6 +19,7 @@ const maxBatchGets, maxBatchWrites = 100, 25
 // so that what goes unprocessed can be handed back as it came.
 type Batch struct {
 	Capacity Capacity
+	Metrics  bool // ReturnItemCollectionMetrics
 	Parts    []Part
 }
 
@@ -57,8 +59,10 @@ func (p *Params) BatchGet() (Batch, error) {
 
 // BatchWrite decodes a BatchWriteItem.
 func (p *Params) BatchWrite() (Batch, error) {
-	p.collectionMetrics()
-	return p.batch("BatchWriteItem", maxBatchWrites, p.writeRequests)
+	metrics := p.collectionMetrics()
+	batch, err := p.batch("BatchWriteItem", maxBatchWrites, p.writeRequests)
+	batch.Metrics = metrics
+	return batch, err
 }
 
 func (p *Params) batch(call string, most int, read func(*Part, []byte)) (Batch, error) {
@@ -132,12 +136,12 @@ func (p *Params) writeRequests(part *Part, text []byte) {
 }
 
 // Compile returns a request for each of the part's entries, without its hash or ID.
-func (part *Part) Compile(schema item.Schema) ([]*wire.Request, error) {
+func (part *Part) Compile(schema item.Schema, indexes []index.Index) ([]*wire.Request, error) {
 	requests, seen := make([]*wire.Request, len(part.Entries)), map[string]bool{}
 	for i := range requests {
 		var err error
 		if part.writes != nil {
-			requests[i], err = part.writes[i].Compile(schema)
+			requests[i], err = part.writes[i].Compile(schema, indexes)
 		} else {
 			requests[i], err = part.Reading.Compile(schema, part.keys[i])
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"heatsink/internal/data/expr"
+	"heatsink/internal/data/index"
 	"heatsink/internal/data/item"
 	"heatsink/internal/rpc/wire"
 )
@@ -25,9 +26,10 @@ func (p *Params) capacity() Capacity {
 	return NoCapacity
 }
 
-// collectionMetrics accepts ReturnItemCollectionMetrics. DynamoDB, too, returns
-// none for a table without local indexes.
-func (p *Params) collectionMetrics() { p.enum("ReturnItemCollectionMetrics", "SIZE", "NONE") }
+// collectionMetrics reports whether a write asks for them. Only a table with local indexes has any.
+func (p *Params) collectionMetrics() bool {
+	return p.enum("ReturnItemCollectionMetrics", "SIZE", "NONE") == 0
+}
 
 // A Reading is what every kind of read says about how to read.
 type Reading struct {
@@ -67,6 +69,7 @@ type Write struct {
 	Kind       wire.Write_Kind
 	Attributes item.Item // the item to put, or else the key
 	Capacity   Capacity
+	Metrics    bool // ReturnItemCollectionMetrics
 
 	condition, update  expr.Expr
 	returns            wire.Write_Returns
@@ -84,8 +87,7 @@ func KeyParam(kind wire.Write_Kind) string {
 // Write decodes a write, but for its TableName.
 func (p *Params) Write(kind wire.Write_Kind) (Write, error) {
 	w := p.bareWrite(kind)
-	w.Capacity = p.capacity()
-	p.collectionMetrics()
+	w.Capacity, w.Metrics = p.capacity(), p.collectionMetrics()
 	w.returnOldOnFailure = p.enum("ReturnValuesOnConditionCheckFailure", "ALL_OLD", "NONE") == 0
 	if i := p.enum("ReturnValues", "ALL_NEW", "UPDATED_OLD", "ALL_OLD", "NONE", "UPDATED_NEW"); i >= 0 {
 		w.returns = [...]wire.Write_Returns{
@@ -126,13 +128,15 @@ func (w *Write) Reveals() bool { return w.returns != wire.Write_NONE || w.return
 const maxWriteBytes = 4 << 20
 
 // Compile returns the request, without its hash and ID.
-func (w *Write) Compile(schema item.Schema) (*wire.Request, error) {
+func (w *Write) Compile(schema item.Schema, indexes []index.Index) (*wire.Request, error) {
 	request := &wire.Request{Kind: wire.Request_WRITE, Units: item.WriteUnits(w.Attributes.Size() + w.condition.Size() + w.update.Size())}
 	body := wire.Write{Kind: w.Kind, Item: w.Attributes, Returns: w.returns, ReturnOldOnFailure: w.returnOldOnFailure}
 	var err error
 	switch w.Kind {
 	case wire.Write_PUT:
-		request.Key, err = schema.KeyOfItem(w.Attributes)
+		if request.Key, err = schema.KeyOfItem(w.Attributes); err == nil {
+			err = index.CheckPut(indexes, w.Attributes) // now, so that a batch is rejected whole
+		}
 	case wire.Write_UPDATE:
 		if request.Key, err = schema.Key(w.Attributes); err == nil {
 			err = expr.CheckUpdate(w.update, schema)

@@ -198,7 +198,8 @@ type CreateTable struct {
 	AttributeDefinitions []AttributeDefinition
 	Tags                 []Tag
 
-	GlobalSecondaryIndexes, LocalSecondaryIndexes []json.RawMessage
+	LocalSecondaryIndexes  []IndexDefinition
+	GlobalSecondaryIndexes []json.RawMessage
 }
 
 // Table returns the new table's name.
@@ -221,9 +222,18 @@ func (r *CreateTable) Build() (*wire.Table, error) {
 	if len(r.LocalSecondaryIndexes) > 0 {
 		return nil, Unsupported("indexes (LocalSecondaryIndexes)")
 	}
+	if len(r.AttributeDefinitions) < len(r.KeySchema) {
+		return nil, item.Invalid("Invalid KeySchema: Some index key attribute have no definition")
+	}
 	table := &wire.Table{Name: name, DeletionProtection: r.DeletionProtectionEnabled != nil && *r.DeletionProtectionEnabled}
-	if table.PartitionKey, table.SortKey, err = r.keys(); err != nil {
+	if table.PartitionKey, table.SortKey, err = r.keys(r.KeySchema); err != nil {
 		return nil, err
+	}
+	if table.Indexes, err = r.localIndexes(table); err != nil {
+		return nil, err
+	}
+	if len(r.AttributeDefinitions) != len(AttributeDefinitions(table)) {
+		return nil, item.BadParameter("Number of attributes in KeySchema does not exactly match number of attributes defined in AttributeDefinitions")
 	}
 	if table.Billing, err = r.billing(nil); err != nil {
 		return nil, err
@@ -240,21 +250,24 @@ func (r *CreateTable) constrain() error {
 		broken.length(path+"attributeName", d.AttributeName, len(d.AttributeName), 1, maxName)
 		broken.enum(path+"attributeType", d.AttributeType, []string{"B", "N", "S"})
 	}
-	var shown []string
-	for i, e := range r.KeySchema {
-		broken.enum(fmt.Sprintf("keySchema.%d.member.keyType", i+1), e.KeyType, []string{"HASH", "RANGE"})
-		shown = append(shown, e.String())
-	}
-	broken.length("KeySchema", "["+strings.Join(shown, ", ")+"]", len(r.KeySchema), 1, 2)
+	constrainKeys(&broken, "keySchema", r.KeySchema)
+	constrainIndexes(&broken, "localSecondaryIndexes", r.LocalSecondaryIndexes)
 	return broken.err()
 }
 
-func (r *CreateTable) keys() (partition, sort *wire.KeyAttribute, err error) {
-	if len(r.AttributeDefinitions) < len(r.KeySchema) {
-		return nil, nil, item.Invalid("Invalid KeySchema: Some index key attribute have no definition")
+func constrainKeys(broken *violations, path string, schema []KeySchemaElement) {
+	var shown []string
+	for i, e := range schema {
+		broken.enum(fmt.Sprintf("%s.%d.member.keyType", path, i+1), e.KeyType, []string{"HASH", "RANGE"})
+		shown = append(shown, e.String())
 	}
+	broken.length(path, "["+strings.Join(shown, ", ")+"]", len(schema), 1, 2)
+}
+
+// keys returns the key of the table, or of an index, with its types.
+func (r *CreateTable) keys(schema []KeySchemaElement) (partition, sort *wire.KeyAttribute, err error) {
 	var keys [2]*wire.KeyAttribute
-	for i, e := range r.KeySchema {
+	for i, e := range schema {
 		if want := [...]string{"HASH", "RANGE"}[i]; e.KeyType != want {
 			return nil, nil, item.Invalidf("Invalid KeySchema: The %s KeySchemaElement is not a %s key type", [...]string{"first", "second"}[i], want)
 		}
@@ -267,18 +280,7 @@ func (r *CreateTable) keys() (partition, sort *wire.KeyAttribute, err error) {
 	if keys[0].Name == keys[1].GetName() {
 		return nil, nil, item.Invalid("Both the Hash Key and the Range Key element in the KeySchema have the same name")
 	}
-	if len(r.AttributeDefinitions) != len(r.KeySchema) {
-		return nil, nil, item.BadParameter("Number of attributes in KeySchema does not exactly match number of attributes defined in AttributeDefinitions")
-	}
 	return keys[0], keys[1], nil
-}
-
-// Schema returns a table's primary key.
-func Schema(table *wire.Table) item.Schema {
-	attribute := func(a *wire.KeyAttribute) item.KeyAttribute {
-		return item.KeyAttribute{Name: a.GetName(), Type: item.TypeNamed(a.GetType())}
-	}
-	return item.Schema{Partition: attribute(table.PartitionKey), Sort: attribute(table.SortKey)}
 }
 
 // UpdateTable is the call of that name.

@@ -1,0 +1,123 @@
+// Package index says what a secondary index holds of an item, and in what order.
+//
+// An item has one entry in each index whose key attributes it has. The entry is the item's projection, under a key
+// that sorts by the index's key and then by the table's, since many items may share the first:
+//
+//	key = partition key, escape(the index's sort key), 0 1, the table's sort key
+//
+// Each part is as in an item.Key. Escaping turns each 0 into 0 255, so a sort key comes before those that it is a prefix of.
+package index
+
+import (
+	"bytes"
+	"slices"
+
+	"heatsink/internal/data/item"
+)
+
+// DynamoDB's limits on a table's indexes.
+const (
+	MaxLocal        = 5
+	MaxIncluded     = 20 // NonKeyAttributes of one index
+	MaxCollectionGB = 10 // the items under one partition key and their entries, if the table has a local index
+)
+
+var (
+	zero        = []byte{0}
+	escapedZero = []byte{0, 255}
+	separator   = []byte{0, 1}
+)
+
+// An Index is the definition of a secondary index.
+type Index struct {
+	Name  string
+	Key   item.Schema
+	Table item.Schema // its table's primary key
+
+	projected []string // in order; nil for all attributes
+}
+
+// Whole returns an index that projects all attributes.
+func Whole(name string, key, table item.Schema) Index {
+	return Index{Name: name, Key: key, Table: table}
+}
+
+// Partial returns an index that projects the attributes of both keys, and those that it includes.
+func Partial(name string, key, table item.Schema, included ...string) Index {
+	x := Whole(name, key, table)
+	x.projected = append(x.keyNames(), included...)
+	slices.Sort(x.projected)
+	return x
+}
+
+// keyNames returns the attributes of both keys, in order.
+func (x Index) keyNames() []string {
+	names := []string{x.Key.Partition.Name, x.Key.Sort.Name, x.Table.Partition.Name, x.Table.Sort.Name}
+	slices.Sort(names)
+	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return name == "" })
+}
+
+// IsWhole reports whether the index projects all attributes.
+func (x Index) IsWhole() bool { return x.projected == nil }
+
+// Projects reports whether the index's entries have this attribute of their items.
+func (x Index) Projects(name string) bool { return x.IsWhole() || slices.Contains(x.projected, name) }
+
+// Project returns what the index keeps of an item.
+func (x Index) Project(it item.Item) item.Item {
+	if x.IsWhole() {
+		return it
+	}
+	return it.Only(x.projected)
+}
+
+// EntryKey returns the key of an item's entry, or nil if it has none. The item must have passed Check.
+func (x Index) EntryKey(key item.Key, it item.Item) item.Key {
+	sort := it.Get(x.Key.Sort.Name)
+	if !sort.Exists() {
+		return nil
+	}
+	partition := key.Partition()
+	return slices.Concat(partition, []byte{byte(sort.Type)}, escape(sort.Bytes()), separator, key[len(partition):])
+}
+
+// ItemKey returns the key of the item that an entry is for.
+func ItemKey(entry item.Key) item.Key {
+	partition := entry.Partition()
+	_, sort, _ := bytes.Cut(entry[len(partition):], separator)
+	return append(partition, sort...)
+}
+
+func escape(b []byte) []byte {
+	if bytes.IndexByte(b, 0) < 0 {
+		return b
+	}
+	return bytes.ReplaceAll(b, zero, escapedZero)
+}
+
+// Entries returns where the entries lie whose keys by Index.Key are in a range under one partition key.
+func Entries(r item.KeyRange) item.KeyRange {
+	partition := r.Start.Partition()
+	bound := func(key item.Key) item.Key {
+		if sort, within := bytes.CutPrefix(key, partition); within {
+			return slices.Concat(partition, escape(sort))
+		}
+		return key
+	}
+	return item.KeyRange{Start: bound(r.Start), End: bound(r.End)}
+}
+
+// Position returns the attributes by which a client knows an item's entry, as in LastEvaluatedKey.
+func (x Index) Position(it item.Item) item.Item { return it.Only(x.keyNames()) }
+
+// KeyAt returns the key of the entry at a Position, which must hold no other attributes.
+func (x Index) KeyAt(position item.Item) (item.Key, error) {
+	key, err := x.Table.KeyOfItem(position)
+	if err != nil || position.Len() != len(x.keyNames()) || x.checkKey(position) != nil {
+		return nil, item.ErrKeyMismatch
+	}
+	if key = x.EntryKey(key, position); key == nil {
+		return nil, item.ErrKeyMismatch
+	}
+	return key, nil
+}

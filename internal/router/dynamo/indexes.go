@@ -1,0 +1,106 @@
+package dynamo
+
+import (
+	"strconv"
+
+	"heatsink/internal/data/index"
+	"heatsink/internal/data/item"
+	"heatsink/internal/router/dynamo/request"
+	"heatsink/internal/rpc/wire"
+)
+
+// indexes is not a field, since most calls don't need it.
+func (t *table) indexes() []index.Index { return wire.IndexesOf(t.Meta()) }
+
+// describeIndexes returns DynamoDB's LocalSecondaryIndexDescriptions.
+func describeIndexes(table *wire.Table) any {
+	type description struct {
+		request.IndexDefinition
+		IndexArn                  string
+		ItemCount, IndexSizeBytes int64
+	}
+	var all []description
+	for i, d := range request.Definitions(table) {
+		count := table.IndexCount(i)
+		all = append(all, description{d, request.ARNPrefix + table.Name + "/index/" + *d.IndexName, count.GetItems(), count.GetBytes()})
+	}
+	return all
+}
+
+// A price is the units that a call has cost one table, and its indexes' parts of them.
+type price struct {
+	units   uint32
+	indexes [index.MaxLocal]uint32
+}
+
+// priceOf takes the parts as a WriteResult has them.
+func priceOf(units uint32, indexes []uint32) price {
+	p := price{units: units}
+	copy(p.indexes[:], indexes)
+	return p
+}
+
+func (p *price) add(other price) {
+	p.units += other.units
+	for i, units := range other.indexes {
+		p.indexes[i] += units
+	}
+}
+
+// appendParts appends the members that ReturnConsumedCapacity INDEXES adds, each after a comma. An index that cost nothing is left out.
+func (p price) appendParts(out []byte, table *wire.Table) []byte {
+	member := func(name string, units uint32) { // no name of an index needs escaping
+		out = append(strconv.AppendUint(append(append(append(out, '"'), name...), `":{"CapacityUnits":`...), uint64(units), 10), "},"...)
+	}
+	own := p.units
+	if p.indexes != (price{}).indexes {
+		out = append(out, `,"LocalSecondaryIndexes":{`...)
+		for i, x := range table.Indexes {
+			if own -= p.indexes[i]; p.indexes[i] > 0 {
+				member(x.Name, p.indexes[i])
+			}
+		}
+		out[len(out)-1] = '}'
+	}
+	out = append(out, ',')
+	member("Table", own)
+	return out[:len(out)-1]
+}
+
+// appendCollection appends the ItemCollectionMetrics of a write to a table with local indexes, and a comma.
+func (t *table) appendCollection(out []byte, key item.Key, result *wire.WriteResult) []byte {
+	out = t.schema.Attributes(key.Partition()).AppendJSON(append(out, `{"ItemCollectionKey":`...))
+	out = strconv.AppendUint(append(out, `,"SizeEstimateRangeGB":[`...), uint64(result.CollectionLeastGb), 10)
+	out = strconv.AppendUint(append(out, ".0,"...), uint64(result.CollectionMostGb)+1, 10)
+	return append(out, ".0]},"...)
+}
+
+// appendCollections appends those of a batch, if it has written to any such table, and a comma.
+func appendCollections(out []byte, parts []*part) []byte {
+	opener := `"ItemCollectionMetrics":{`
+	for _, p := range parts {
+		listed := map[string]bool{}
+		for _, e := range p.entries {
+			if key := item.Key(e.compiled.Key).Partition(); e.err == nil && len(p.table.Meta().Indexes) > 0 && !listed[string(key)] {
+				if len(listed) == 0 {
+					out, opener = append(out, opener+`"`+p.Table+`":[`...), ""
+				}
+				out, listed[string(key)] = p.table.appendCollection(out, key, e.result()), true
+			}
+		}
+		if len(listed) > 0 {
+			out = append(out[:len(out)-1], "],"...)
+		}
+	}
+	if opener == "" {
+		out = append(out[:len(out)-1], "},"...)
+	}
+	return out
+}
+
+// result returns that of a write that has been processed.
+func (e *entry) result() *wire.WriteResult {
+	result := new(wire.WriteResult)
+	_ = result.UnmarshalVT(e.reply.Body) // it has been decoded before
+	return result
+}

@@ -1,0 +1,81 @@
+package wire
+
+import (
+	"heatsink/internal/data/index"
+	"heatsink/internal/data/item"
+)
+
+// A keyed message has a table's key schema and its indexes.
+type keyed interface {
+	GetPartitionKey() *KeyAttribute
+	GetSortKey() *KeyAttribute
+	GetIndexes() []*Index
+}
+
+// SchemaOf returns a table's primary key.
+func SchemaOf(table keyed) item.Schema {
+	attribute := func(a *KeyAttribute) item.KeyAttribute {
+		return item.KeyAttribute{Name: a.GetName(), Type: item.TypeNamed(a.GetType())}
+	}
+	return item.Schema{Partition: attribute(table.GetPartitionKey()), Sort: attribute(table.GetSortKey())}
+}
+
+// IndexesOf returns a table's local indexes, in their order.
+func IndexesOf(table keyed) []index.Index {
+	if len(table.GetIndexes()) == 0 {
+		return nil
+	}
+	schema, indexes := SchemaOf(table), make([]index.Index, len(table.GetIndexes()))
+	for i, x := range table.GetIndexes() {
+		key := item.Schema{Partition: schema.Partition, Sort: item.KeyAttribute{Name: x.SortKey, Type: item.TypeNamed(x.SortType)}}
+		if x.Projection == Index_ALL {
+			indexes[i] = index.Whole(x.Name, key, schema)
+		} else {
+			indexes[i] = index.Partial(x.Name, key, schema, x.Included...)
+		}
+	}
+	return indexes
+}
+
+// Indexed returns what the table's partitions must know of its indexes, or nil if it has none.
+func (t *Table) Indexed() *IndexedTable {
+	if len(t.Indexes) == 0 {
+		return nil
+	}
+	return &IndexedTable{PartitionKey: t.PartitionKey, SortKey: t.SortKey, Indexes: t.Indexes}
+}
+
+// AddCounts adds one list of counts to another, which it lengthens if need be.
+func AddCounts(sum, more []*IndexCount) []*IndexCount {
+	for i, c := range more {
+		sum = AddCount(sum, i, c.Items, c.Bytes)
+	}
+	return sum
+}
+
+// AddCount changes one index's count in a list, which it lengthens if need be. No count goes below zero, since it may have been an estimate.
+func AddCount(counts []*IndexCount, index int, items, bytes int64) []*IndexCount {
+	for len(counts) <= index {
+		counts = append(counts, new(IndexCount))
+	}
+	c := counts[index]
+	c.Items, c.Bytes = max(0, c.Items+items), max(0, c.Bytes+bytes)
+	return counts
+}
+
+// IndexCount returns what has been reported of one of the table's indexes. It may be nil.
+func (t *Table) IndexCount(index int) *IndexCount {
+	if index < len(t.IndexCounts) {
+		return t.IndexCounts[index]
+	}
+	return nil
+}
+
+// ItemBytes returns the table's size without its indexes.
+func (t *Table) ItemBytes() int64 {
+	bytes := t.Bytes
+	for _, c := range t.IndexCounts {
+		bytes -= c.Bytes
+	}
+	return max(bytes, 0)
+}
