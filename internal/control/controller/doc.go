@@ -22,12 +22,13 @@
 //   - history: a day of refusals, hot keys and events, by the minute.
 //   - processSet: the routers and control processes, and the traffic that routers last reported.
 //   - nodeSet: the nodes, and which are alive. It is warm once they have had time to report.
+//   - Levels: the cluster's level, and who keeps it from rising.
 //   - tableSet: the tables, and the tombstones of deleted ones.
 //   - tallies: what each limited key's tables take, kept up as they change.
 //   - leftovers: deleted tables that nodes have yet to drop, which still count against keys' limits.
 //   - partitionMap: each table's partitions. One that has split is a placeholder for pieces not yet heard of.
 //   - directories: the list of each table's nodes, by which they lend each other tokens.
-//   - lifecycle: creating, updating and deleting. A table is settled when it is ACTIVE or gone.
+//   - lifecycle: creating, updating and deleting. A table is settled when it is gone, or ACTIVE with its record logged (description.go).
 //   - splitCredit: how many more pieces each partition may make without asking.
 //   - merger: which neighbours have cooled, and the next step toward joining them.
 //   - confirmations: what reports have said that would change a record, until the table's nodes have been asked.

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // maxDirty holds creations back while the catalog is slower than they are.
@@ -32,8 +33,7 @@ func (s *Controller) CreateTable(now time.Duration, call uint64, wallMs int64, r
 	if err := s.mayCreate(now, meta); err != nil {
 		return nil, err
 	}
-	t := &table{TableRecord: &wire.TableRecord{Table: meta, Settings: s.cfg.settings(meta)}}
-	t.Settings.Version = 1
+	t := &table{TableRecord: &wire.TableRecord{Table: meta, Settings: s.lifecycle.record(nil, meta)}}
 	if err := s.Limits.allow(meta.CreatedBy, &wire.Usage{}, initialUsage(t, request.Bytes)); err != nil {
 		return nil, err
 	}
@@ -103,6 +103,11 @@ func (s *Controller) adoptRestore(t *table) {
 func (s *Controller) mayCreate(now time.Duration, meta *wire.Table) error {
 	if err := s.cfg.check(meta); err != nil {
 		return err
+	}
+	if len(meta.Indexes) > 0 {
+		if err := s.Levels.Require(now, level.LocalIndexes); err != nil {
+			return err
+		}
 	}
 	switch {
 	case s.tables.byName[meta.Name] != nil:

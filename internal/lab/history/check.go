@@ -22,6 +22,8 @@ const (
 	WithinBudget  Promise = "a table stays within 110% of its budget"
 	WithinCeiling Promise = "a partition stays within its ceiling"
 	NotRefused    Promise = "a bystander is not refused"
+	// IndexesExact is checked beside a history, which has only single items.
+	IndexesExact Promise = "a local index equals its table"
 )
 
 // examplesShown bounds how many violations of one promise a report prints.
@@ -37,6 +39,7 @@ type Report struct {
 	Undecided           int            // writes whose fate no client learned
 	BystandersThrottled int
 	BackupReads         int     // items whose state in a backup was checked
+	IndexComparisons    int     // of a table with its indexes
 	BudgetPeak          float64 // the largest share of a budget used in 10 s
 	Faults              map[string]int
 	Violations          map[Promise][]string

@@ -21,13 +21,17 @@ func (r *Rig) Splitter(interval time.Duration) func(context.Context) {
 		rng := rand.New(rand.NewPCG(r.seed, 2<<32))
 		for wait.For(ctx, interval/2+time.Duration(rng.Int64N(int64(interval)))) {
 			crowd := pick(rng, r.busy)
-			hash, err := r.Hash(ctx, crowd.Table, pick(rng, crowd.Keys))
-			// A little to one side of a busy key, so that its partition can be split again.
-			if hash ^= client.Hash(rng.Uint64() >> rng.IntN(32)); err == nil {
-				_, _ = r.Describe(ctx, crowd.Table)
-				_ = r.Operator.Split(ctx, crowd.Table, hash)
-			}
+			r.splitNear(ctx, rng, crowd.Table, pick(rng, crowd.Keys))
 		}
+	}
+}
+
+// splitNear splits a little to one side of a key, so that its partition can be split again.
+func (r *Rig) splitNear(ctx context.Context, rng *rand.Rand, table, key string) {
+	hash, err := r.Hash(ctx, table, key)
+	if hash ^= client.Hash(rng.Uint64() >> rng.IntN(32)); err == nil {
+		_, _ = r.Describe(ctx, table)
+		_ = r.Operator.Split(ctx, table, hash)
 	}
 }
 
@@ -38,14 +42,18 @@ func (r *Rig) Merger(interval time.Duration) func(context.Context) {
 		rng := rand.New(rand.NewPCG(r.seed, 4<<32))
 		for wait.For(ctx, interval/2+time.Duration(rng.Int64N(int64(interval)))) {
 			crowd := pick(rng, r.busy)
-			hash, err := r.Hash(ctx, crowd.Table, pick(rng, crowd.Keys))
-			if err != nil {
-				continue
-			}
-			if p, err := r.Locate(ctx, crowd.Table, hash); err == nil {
-				_ = r.Operator.Merge(ctx, crowd.Table, pick(rng, []client.Hash{p.FirstHash, p.LastHash + 1}))
-			}
+			r.mergeAround(ctx, rng, crowd.Table, pick(rng, crowd.Keys))
 		}
+	}
+}
+
+func (r *Rig) mergeAround(ctx context.Context, rng *rand.Rand, table, key string) {
+	hash, err := r.Hash(ctx, table, key)
+	if err != nil {
+		return
+	}
+	if p, err := r.Locate(ctx, table, hash); err == nil {
+		_ = r.Operator.Merge(ctx, table, pick(rng, []client.Hash{p.FirstHash, p.LastHash + 1}))
 	}
 }
 

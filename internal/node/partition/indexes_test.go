@@ -143,11 +143,11 @@ func TestAWritePaysForTheEntriesThatItChanges(t *testing.T) {
 	}{
 		{put(key), "OK 1 []"},
 		{first.as("a"), "OK 6 [2 1 1]"},
-		{first.as("a"), "OK 6 [2 1 1]"},                             // a replay tells the same
-		{first, "OK 2 []"},                                          // nothing changes
-		{put(key, number("m", 1), number("n", 1)), "OK 4 [2]"},      // the larger of the two
-		{increment(key), "OK 4 [2 0 1]"},                            // one entry moves, and one is rewritten
-		{put(key, number("n", 2)), "OK 4 [1 1 1]"},                  // two are deleted
+		{first.as("a"), "OK 6 [2 1 1]"},                                  // a replay tells the same
+		{first, "OK 2 []"},                                               // nothing changes
+		{put(key, number("m", 1), number("n", 1)), "OK 4 [2]"},           // the larger of the two
+		{increment(key), "OK 4 [2 0 1]"},                                 // one entry moves, and one is rewritten
+		{put(key, number("n", 2)), "OK 4 [1 1 1]"},                       // two are deleted
 		{remove(key).when(expr.NotExists, "n"), "CONDITION_FAILED 1 []"}, // the table alone
 		{put(key, item.Attribute{Name: "m", Value: item.String("1")}), "INVALID 1 []"},
 		{remove(key), "OK 2 [1]"},

@@ -28,6 +28,7 @@ func Join(w store.Writer, left, right *wire.PartitionState, joined *wire.Descrip
 	}
 	left.Desc, left.Items, left.Bytes = joined, left.Items+right.Items, left.Bytes+right.Bytes
 	left.Indexes = wire.AddCounts(left.Indexes, right.Indexes)
+	left.Level = max(left.Level, right.Level)
 	left.Pledge = wire.JoinPledges(left.Pledge, right.Pledge)
 }
 

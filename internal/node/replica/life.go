@@ -10,6 +10,7 @@ import (
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // Every group's history starts here, and not at zero, so that a replica with no
@@ -24,9 +25,10 @@ const (
 
 // The records that a replica keeps, in the order of their keys.
 const (
-	kindRecord    = 'r'
-	kindState     = 's'
-	kindTombstone = 'x'
+	kindRecord      = 'r'
+	kindState       = 's'
+	kindDescription = 't'
+	kindTombstone   = 'x'
 )
 
 func recordKey(table, partition uint64, kind byte) []byte {
@@ -58,12 +60,14 @@ func Find(disk store.Reader, chosen func(table uint64) bool) []Stored {
 		case !chosen(table):
 		case kind == kindRecord:
 			record := new(wire.ReplicaRecord)
-			must(record.UnmarshalVT(value))
+			must(level.Unmarshal(value, record))
 			found = append(found, Stored{Name: Name{table, numberAt(key, 1), record.Replica}, record: record})
 		case kind == kindState: // always written with a record, and sorted just after it
 			state := new(wire.PartitionState)
-			must(state.UnmarshalVT(value))
+			must(level.Unmarshal(value, state))
 			found[len(found)-1].state = state
+		case kind == kindDescription: // likewise
+			loadDescription(found[len(found)-1].state, value)
 		}
 		return true
 	})
@@ -169,7 +173,7 @@ func (r *Replica) Dissolve(batch store.Writer, tombstone *wire.Tombstone) {
 	}
 	batch.DeleteSpan(r.log.span(0, math.MaxUint64))
 	batch.Delete(recordKey(r.name.Table, r.name.Partition, kindRecord))
-	batch.Delete(recordKey(r.name.Table, r.name.Partition, kindState))
+	deleteState(batch, r.name)
 	batch.Set(recordKey(r.name.Table, r.name.Partition, kindTombstone), marshal(tombstone))
 	r.removal, r.lead = tombstone, nil
 }
@@ -195,7 +199,7 @@ func FindTombstone(disk store.Reader, name Name) *wire.Tombstone {
 		return nil
 	}
 	tombstone := new(wire.Tombstone)
-	must(tombstone.UnmarshalVT(value))
+	must(level.Unmarshal(value, tombstone))
 	if name.Replica >= tombstone.NextReplica {
 		return nil
 	}
@@ -207,7 +211,7 @@ func Tombstones(disk store.Reader, table uint64) (proofs []*wire.Descriptor) {
 	disk.Scan(store.Under(store.Replicas.Key(table)), false, func(key, value []byte) bool {
 		if key[len(key)-1] == kindTombstone {
 			tombstone := new(wire.Tombstone)
-			must(tombstone.UnmarshalVT(value))
+			must(level.Unmarshal(value, tombstone))
 			proofs = append(proofs, tombstone.Proof)
 		}
 		return true

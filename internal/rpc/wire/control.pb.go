@@ -3035,7 +3035,7 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\fbackup.proto\x1a\vindex.proto\x1a\n" +
+	"\rcontrol.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\fbackup.proto\x1a\vindex.proto\x1a\vlevel.proto\x1a\n" +
 	"node.proto\x1a\rrequest.proto\x1a\rtraffic.proto\"\xa7\x01\n" +
 	"\x06Origin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
@@ -3327,10 +3327,10 @@ const file_control_proto_rawDesc = "" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\"+\n" +
 	"\rRelayedAnswer\x12\x1a\n" +
-	"\bresponse\x18\x01 \x01(\fR\bresponse2\xdb\f\n" +
+	"\bresponse\x18\x01 \x01(\fR\bresponse2\xa6\r\n" +
 	"\aControl\x12=\n" +
-	"\x06Report\x12\x17.heatsink.v1.NodeReport\x1a\x1a.heatsink.v1.NodeReportAck\x12=\n" +
-	"\fReportMember\x12\x19.heatsink.v1.MemberReport\x1a\x12.heatsink.v1.Empty\x125\n" +
+	"\x06Report\x12\x17.heatsink.v1.NodeReport\x1a\x1a.heatsink.v1.NodeReportAck\x12D\n" +
+	"\fReportMember\x12\x19.heatsink.v1.MemberReport\x1a\x19.heatsink.v1.ClusterLevel\x125\n" +
 	"\vCreateTable\x12\x12.heatsink.v1.Table\x1a\x12.heatsink.v1.Table\x12;\n" +
 	"\vUpdateTable\x12\x18.heatsink.v1.TableUpdate\x1a\x12.heatsink.v1.Table\x129\n" +
 	"\vDeleteTable\x12\x16.heatsink.v1.TableName\x1a\x12.heatsink.v1.Table\x12;\n" +
@@ -3349,7 +3349,8 @@ const file_control_proto_rawDesc = "" +
 	"\fDeleteBackup\x12\x1b.heatsink.v1.BackupDeletion\x1a\x13.heatsink.v1.Backup\x12@\n" +
 	"\rRestoreBackup\x12\x1b.heatsink.v1.RestoreRequest\x1a\x12.heatsink.v1.Table\x12A\n" +
 	"\x0fDescribeCluster\x12\x12.heatsink.v1.Empty\x1a\x1a.heatsink.v1.ClusterStatus\x12D\n" +
-	"\x0fDescribeHistory\x12\x1b.heatsink.v1.HistoryRequest\x1a\x14.heatsink.v1.History\x12>\n" +
+	"\x0fDescribeHistory\x12\x1b.heatsink.v1.HistoryRequest\x1a\x14.heatsink.v1.History\x12B\n" +
+	"\aUpgrade\x12\x1b.heatsink.v1.UpgradeRequest\x1a\x1a.heatsink.v1.UpgradeStatus\x12>\n" +
 	"\n" +
 	"ChangeNode\x12\x17.heatsink.v1.NodeChange\x1a\x17.heatsink.v1.NodeStatus\x12?\n" +
 	"\rMovePartition\x12\x1a.heatsink.v1.PartitionMove\x1a\x12.heatsink.v1.Empty\x12E\n" +
@@ -3432,8 +3433,11 @@ var file_control_proto_goTypes = []any{
 	(*MemberReport)(nil),       // 54: heatsink.v1.MemberReport
 	(*Empty)(nil),              // 55: heatsink.v1.Empty
 	(*HistoryRequest)(nil),     // 56: heatsink.v1.HistoryRequest
-	(*NodeReportAck)(nil),      // 57: heatsink.v1.NodeReportAck
-	(*History)(nil),            // 58: heatsink.v1.History
+	(*UpgradeRequest)(nil),     // 57: heatsink.v1.UpgradeRequest
+	(*NodeReportAck)(nil),      // 58: heatsink.v1.NodeReportAck
+	(*ClusterLevel)(nil),       // 59: heatsink.v1.ClusterLevel
+	(*History)(nil),            // 60: heatsink.v1.History
+	(*UpgradeStatus)(nil),      // 61: heatsink.v1.UpgradeStatus
 }
 var file_control_proto_depIdxs = []int32{
 	41, // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
@@ -3496,40 +3500,42 @@ var file_control_proto_depIdxs = []int32{
 	26, // 57: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
 	55, // 58: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
 	56, // 59: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	34, // 60: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	35, // 61: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	36, // 62: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	8,  // 63: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	36, // 64: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	37, // 65: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	57, // 66: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	55, // 67: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.Empty
-	6,  // 68: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	6,  // 69: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	6,  // 70: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	6,  // 71: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	11, // 72: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	13, // 73: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	16, // 74: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	18, // 75: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	28, // 76: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	31, // 77: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	55, // 78: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	23, // 79: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	23, // 80: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	25, // 81: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	23, // 82: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	6,  // 83: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	32, // 84: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	58, // 85: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	33, // 86: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	55, // 87: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	55, // 88: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	6,  // 89: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	55, // 90: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	38, // 91: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	66, // [66:92] is the sub-list for method output_type
-	40, // [40:66] is the sub-list for method input_type
+	57, // 60: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
+	34, // 61: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	35, // 62: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	36, // 63: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	8,  // 64: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	36, // 65: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	37, // 66: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	58, // 67: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	59, // 68: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
+	6,  // 69: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	6,  // 70: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	6,  // 71: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	6,  // 72: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	11, // 73: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	13, // 74: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	16, // 75: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	18, // 76: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	28, // 77: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	31, // 78: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	55, // 79: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	23, // 80: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	23, // 81: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	25, // 82: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	23, // 83: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	6,  // 84: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	32, // 85: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	60, // 86: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	61, // 87: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
+	33, // 88: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	55, // 89: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	55, // 90: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	6,  // 91: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	55, // 92: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	38, // 93: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	67, // [67:94] is the sub-list for method output_type
+	40, // [40:67] is the sub-list for method input_type
 	40, // [40:40] is the sub-list for extension type_name
 	40, // [40:40] is the sub-list for extension extendee
 	0,  // [0:40] is the sub-list for field type_name
@@ -3543,6 +3549,7 @@ func file_control_proto_init() {
 	file_partition_proto_init()
 	file_backup_proto_init()
 	file_index_proto_init()
+	file_level_proto_init()
 	file_node_proto_init()
 	file_request_proto_init()
 	file_traffic_proto_init()
