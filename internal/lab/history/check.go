@@ -133,9 +133,9 @@ func (r *Report) String() string {
 		violations += len(all)
 	}
 	return fmt.Sprintf("faults: %s\nattempts: %s\nrefusals: %s\n"+
-		"replays %d, writes left undecided %d, bystanders throttled %d, items checked in backups %d, most of a budget used %.1f%%\n"+
+		"replays %d, writes left undecided %d, bystanders throttled %d, items checked in backups %d, comparisons with indexes %d, most of a budget used %.1f%%\n"+
 		"seed %d: %d operations, %d violations",
-		tally(r.Faults), tally(r.Outcomes), tally(r.Refusals), r.Replays, r.Undecided, r.BystandersThrottled, r.BackupReads, 100*r.BudgetPeak,
+		tally(r.Faults), tally(r.Outcomes), tally(r.Refusals), r.Replays, r.Undecided, r.BystandersThrottled, r.BackupReads, r.IndexComparisons, 100*r.BudgetPeak,
 		r.Seed, r.Operations, violations)
 }
 

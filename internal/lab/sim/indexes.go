@@ -23,12 +23,13 @@ var simulatedIndexes = []*wire.Index{
 }
 
 // addIndexes comes before the tables' creation is first tried.
-func (w *world) addIndexes() {
-	for _, t := range w.control.tables {
+func (c *control) addIndexes() {
+	w := c.w
+	for _, t := range c.tables {
 		t.spec.Indexes = simulatedIndexes
 	}
 	w.every(w.around(200*ms), func() bool {
-		return !slices.ContainsFunc(w.machines, w.misindexed) && !w.clients.stopped
+		return !slices.ContainsFunc(w.machines, misindexed) && !w.clients.stopped
 	})
 }
 
@@ -47,8 +48,8 @@ func (c *clients) readThroughIndex(o *operation) {
 
 // misindexed reports a breach if a disk has an entry that none of its items calls for, or lacks one. That holds for
 // every moment and every disk, whether or not a replica owns the data, since items and entries come and go in one batch.
-func (w *world) misindexed(m *machine) bool {
-	want, have := map[string][]byte{}, 0
+func misindexed(m *machine) bool {
+	w, want, have := m.w, map[string][]byte{}, 0
 	for _, t := range w.control.tables {
 		prefix := store.Items.Key(t.id)
 		m.disk.Scan(store.Under(prefix), false, func(place, row []byte) bool {

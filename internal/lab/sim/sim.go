@@ -186,7 +186,7 @@ func (w *world) play() {
 		controller.Policy{Grace: pick(w, 4*time.Second, usualPolicy.Grace), MergeAfter: pick(w, 2*time.Second, usualPolicy.MergeAfter), SplitBytes: usualPolicy.SplitBytes})
 	w.control.addTables()
 	if among(w.history.Seed, firstIndexSeed) {
-		w.addIndexes()
+		w.control.addIndexes()
 	}
 	w.meddle()
 	w.clients.start()
