@@ -9,6 +9,7 @@ import (
 
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // incoming is a snapshot that Raft is deciding on.
@@ -75,6 +76,8 @@ func (l *Leader) SlowsHotKeys(now time.Duration) bool {
 
 // WantsSnapshot returns why the snapshot can't be taken, or nil. The caller must Flush in either case.
 func (r *Replica) WantsSnapshot(h *wire.SnapshotHeader) error {
+	must(level.Known(marshal(h.State), h.State))
+	must(r.host.Level().Raise(level.Level(h.State.Level)))
 	switch {
 	case r.recovery.blocks():
 		return errors.New("the replica has yet to rule out that its disk is an old copy")
@@ -110,7 +113,7 @@ func (r *Replica) install() {
 	r.state, r.incoming = in.state, nil
 	in.data.Install(func(w store.Writer) {
 		// The snapshot may skip splits, whose pieces will come in snapshots of their own, and merges.
-		DiscardBeyond(w, old.GetDesc(), r.state.Desc)
+		DiscardBeyond(w, old, r.state.Desc)
 		r.owner.Displace(w, r.state.Desc)
 		r.log.restart(w, position{r.state.AppliedTerm, r.state.Applied})
 		r.saveState(w)

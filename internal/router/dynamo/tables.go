@@ -221,11 +221,9 @@ func (t tableCalls) describeBackups(ctx context.Context, scope Scope, _ *request
 // description returns DynamoDB's TableDescription.
 func description(table *wire.Table) Object {
 	var keys []request.KeySchemaElement
-	var definitions []request.AttributeDefinition
 	for i, key := range []*wire.KeyAttribute{table.PartitionKey, table.SortKey} {
 		if key != nil {
 			keys = append(keys, request.KeySchemaElement{AttributeName: key.Name, KeyType: [...]string{"HASH", "RANGE"}[i]})
-			definitions = append(definitions, request.AttributeDefinition{AttributeName: key.Name, AttributeType: key.Type})
 		}
 	}
 	d := Object{
@@ -235,9 +233,9 @@ func description(table *wire.Table) Object {
 		"TableStatus":               table.Status.String(),
 		"CreationDateTime":          epochSeconds(table.CreatedMs),
 		"KeySchema":                 keys,
-		"AttributeDefinitions":      definitions,
+		"AttributeDefinitions":      request.AttributeDefinitions(table),
 		"ItemCount":                 table.Items,
-		"TableSizeBytes":            table.Bytes,
+		"TableSizeBytes":            table.ItemBytes(),
 		"DeletionProtectionEnabled": table.DeletionProtection,
 	}
 	mode, read, write := request.Provisioned, table.Billing.GetReadUnits(), table.Billing.GetWriteUnits()
@@ -250,6 +248,9 @@ func description(table *wire.Table) Object {
 	}
 	if table.ReadBudget > 0 { // the record of one that is gone has none
 		d["WarmThroughput"] = Object{"ReadUnitsPerSecond": table.ReadBudget, "WriteUnitsPerSecond": table.WriteBudget, "Status": table.Status.String()}
+	}
+	if len(table.Indexes) > 0 {
+		d["LocalSecondaryIndexes"] = describeIndexes(table)
 	}
 	if table.Restore != nil {
 		d["RestoreSummary"] = restoreSummary(table)
