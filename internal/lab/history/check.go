@@ -22,6 +22,8 @@ const (
 	WithinBudget  Promise = "a table stays within 110% of its budget"
 	WithinCeiling Promise = "a partition stays within its ceiling"
 	NotRefused    Promise = "a bystander is not refused"
+	// IndexesExact is checked beside a history, which has only single items.
+	IndexesExact Promise = "a local index equals its table"
 )
 
 // examplesShown bounds how many violations of one promise a report prints.
@@ -37,6 +39,7 @@ type Report struct {
 	Undecided           int            // writes whose fate no client learned
 	BystandersThrottled int
 	BackupReads         int     // items whose state in a backup was checked
+	IndexComparisons    int     // of a table with its indexes
 	BudgetPeak          float64 // the largest share of a budget used in 10 s
 	Faults              map[string]int
 	Violations          map[Promise][]string
@@ -130,9 +133,9 @@ func (r *Report) String() string {
 		violations += len(all)
 	}
 	return fmt.Sprintf("faults: %s\nattempts: %s\nrefusals: %s\n"+
-		"replays %d, writes left undecided %d, bystanders throttled %d, items checked in backups %d, most of a budget used %.1f%%\n"+
+		"replays %d, writes left undecided %d, bystanders throttled %d, items checked in backups %d, comparisons with indexes %d, most of a budget used %.1f%%\n"+
 		"seed %d: %d operations, %d violations",
-		tally(r.Faults), tally(r.Outcomes), tally(r.Refusals), r.Replays, r.Undecided, r.BystandersThrottled, r.BackupReads, 100*r.BudgetPeak,
+		tally(r.Faults), tally(r.Outcomes), tally(r.Refusals), r.Replays, r.Undecided, r.BystandersThrottled, r.BackupReads, r.IndexComparisons, 100*r.BudgetPeak,
 		r.Seed, r.Operations, violations)
 }
 

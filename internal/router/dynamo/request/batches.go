@@ -7,6 +7,7 @@ import (
 
 	"github.com/go-faster/jx"
 
+	"heatsink/internal/data/index"
 	"heatsink/internal/data/item"
 	"heatsink/internal/rpc/wire"
 )
@@ -18,6 +19,7 @@ const maxBatchGets, maxBatchWrites = 100, 25
 // so that what goes unprocessed can be handed back as it came.
 type Batch struct {
 	Capacity Capacity
+	Metrics  bool // ReturnItemCollectionMetrics
 	Parts    []Part
 }
 
@@ -50,21 +52,32 @@ func (p *Params) BatchOutline() (table []byte, entries int) {
 
 // BatchGet decodes a BatchGetItem.
 func (p *Params) BatchGet() (Batch, error) {
+	var modern, legacy bool // all tables must keep to one style
 	return p.batch("BatchGetItem", maxBatchGets, func(part *Part, text []byte) {
-		p.within(text, func(inner *Params) { inner.keysAndAttributes(part) })
+		p.within(text, func(inner *Params) {
+			inner.keysAndAttributes(part)
+			modern, legacy = modern || inner.has("ProjectionExpression"), legacy || inner.has("AttributesToGet")
+		})
+		if modern && legacy {
+			p.fail(errBothStyles("AttributesToGet", "ProjectionExpression"))
+		}
 	})
 }
 
 // BatchWrite decodes a BatchWriteItem.
 func (p *Params) BatchWrite() (Batch, error) {
-	p.collectionMetrics()
-	return p.batch("BatchWriteItem", maxBatchWrites, p.writeRequests)
+	metrics := p.collectionMetrics()
+	batch, err := p.batch("BatchWriteItem", maxBatchWrites, p.writeRequests)
+	batch.Metrics = metrics
+	return batch, err
 }
 
 func (p *Params) batch(call string, most int, read func(*Part, []byte)) (Batch, error) {
 	batch := Batch{Capacity: p.capacity()}
 	tables := p.entries(p.raw("RequestItems"))
-	if len(tables) == 0 {
+	if len(tables) == 0 && call == "BatchGetItem" && p.has("RequestItems") {
+		p.broken.note("", "RequestItems", "Member must have length greater than or equal to 1")
+	} else if len(tables) == 0 {
 		p.fail(item.Invalid("The requestItems parameter is required for " + call))
 	}
 	total, seen := 0, map[string]bool{}
@@ -132,12 +145,12 @@ func (p *Params) writeRequests(part *Part, text []byte) {
 }
 
 // Compile returns a request for each of the part's entries, without its hash or ID.
-func (part *Part) Compile(schema item.Schema) ([]*wire.Request, error) {
+func (part *Part) Compile(schema item.Schema, indexes []index.Index) ([]*wire.Request, error) {
 	requests, seen := make([]*wire.Request, len(part.Entries)), map[string]bool{}
 	for i := range requests {
 		var err error
 		if part.writes != nil {
-			requests[i], err = part.writes[i].Compile(schema)
+			requests[i], err = part.writes[i].Compile(schema, indexes)
 		} else {
 			requests[i], err = part.Reading.Compile(schema, part.keys[i])
 		}
