@@ -70,9 +70,10 @@ func (s site) up(ctx context.Context, program string, members ...*cluster.Member
 	return errors.Join(s.Machines.AwaitReady(ctx, members...), s.AwaitHealth(ctx))
 }
 
-// command runs one of the operator's.
+// command runs one of the operator's, through the first router.
 func (s site) command(args ...string) (string, error) {
-	out, err := exec.Command(s.newer, append(args, "--cluster", filepath.Join(s.Machines.Dir(), cluster.ManifestName))...).CombinedOutput()
+	args = append(args, "--cluster", filepath.Join(s.Machines.Dir(), cluster.ManifestName), "--endpoints", s.Machines.Members(cluster.Router)[0].Address)
+	out, err := exec.Command(s.newer, args...).CombinedOutput()
 	if err != nil {
 		err = fmt.Errorf("%w: %s", err, out)
 	}

@@ -59,7 +59,7 @@ func TestAnOlderRouterThatControlHasForgottenIsRefusedByTheNodes(t *testing.T) {
 	t.Parallel()
 	s := start(t, olderBuild(t), cluster.Config{}, 1)
 	ms, ctx := s.Machines, Patiently(t)
-	const last = 2 // the operator's commands try it last
+	const last = 2
 	router := ms.Members(cluster.Router)[last]
 	Check(t, s.restart(ctx, s.newer, ms.Others([]*cluster.Member{router})...))
 	Check(t, EveryRouterWrites(ctx, s.Rig))
