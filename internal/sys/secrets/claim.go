@@ -54,7 +54,7 @@ func (s *Secrets) Claim(dir string, witnesses ...string) error {
 		isOurs = isOurs || slices.Contains(found, s.claim(format))
 	}
 	if len(found) > 0 && !isOurs {
-		return fmt.Errorf("%s holds %s, but this process needs %s: check --dir and --secrets", dir, found[0], s.claim(formatVersion))
+		return fmt.Errorf("%s holds %s, but this process needs %s: check --dir and --secrets%s", dir, found[0], s.claim(formatVersion), adviceOn(found[0]))
 	}
 	at := levelIn(text)
 	if err := level.Supported(at); err != nil {
@@ -118,20 +118,6 @@ func claimsIn(dirs []string) (found []string) {
 		found = append(found, claimLine.FindAllString(string(text), -1)...)
 	}
 	return found
-}
-
-// differsInOneByte recognises a damaged claim of release 0.2, which has one line. Clusters' IDs are random, and never so alike.
-func differsInOneByte(text []byte, claim string) bool {
-	if len(text) != len(claim) {
-		return false
-	}
-	differences := 0
-	for i := range text {
-		if text[i] != claim[i] {
-			differences++
-		}
-	}
-	return differences == 1
 }
 
 // WriteFile replaces a file that only its owner may read. After a power cut the file

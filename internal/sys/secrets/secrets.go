@@ -71,6 +71,9 @@ func load(dir string, role Role) (*Secrets, error) {
 	if err != nil {
 		return nil, err
 	}
+	if id.Version == 1 {
+		return nil, errors.New("they are of release 0.1. " + fromRelease01)
+	}
 	if id.Version != secretsVersion {
 		return nil, fmt.Errorf("%s is of version %d, not %d", identityFile, id.Version, secretsVersion)
 	}
