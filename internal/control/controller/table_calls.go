@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // maxDirty holds creations back while the catalog is slower than they are.
@@ -54,7 +55,9 @@ func (s *Controller) RestoreTable(now time.Duration, call uint64, wallMs int64, 
 	if err := s.Backups.mayRestore(request.By, backup); err != nil {
 		return nil, err
 	}
-	table, err := s.CreateTable(now, call, wallMs, restoredTable(request, backup, s.date()))
+	restored := restoredTable(request, backup, s.date())
+	restored.Billing = s.cfg.noLower(backup.Table.Billing, restored.Billing)
+	table, err := s.CreateTable(now, call, wallMs, restored)
 	if err != nil {
 		return nil, err
 	}
@@ -103,6 +106,11 @@ func (s *Controller) mayCreate(now time.Duration, meta *wire.Table) error {
 	if err := s.cfg.check(meta); err != nil {
 		return err
 	}
+	if len(meta.Indexes) > 0 {
+		if err := s.Levels.Require(now, level.LocalIndexes); err != nil {
+			return err
+		}
+	}
 	switch {
 	case s.tables.byName[meta.Name] != nil:
 		return status.Errorf(codes.AlreadyExists, "Table already exists: %s", meta.Name)
@@ -139,6 +147,7 @@ func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*
 		return nil, invalid("the tag %s can be set only when a table is created", partitionsTag)
 	}
 	apply(update, meta)
+	meta.Billing = s.cfg.noLower(t.Table.Billing, meta.Billing)
 	if err := s.cfg.check(meta); err != nil {
 		return nil, err
 	}

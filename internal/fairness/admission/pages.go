@@ -57,8 +57,8 @@ type pageLine struct {
 func (t *Table) PageLimits(now time.Duration, tk *Ticket) budget.PageLimits {
 	limits := budget.PageLimitsOf(t.settings.GetReadBudget(), t.settings.GetCeiling())
 	limits.ReadBytes = int(tk.partition.ceiling.PageRead(now)) * item.ReadUnitBytes
-	if tk.step == whole && !tk.scan { // nothing says yet that it yields, so it may take what an item of its size would
-		limits.ReadBytes = max(limits.ReadBytes, int(t.settings.GetCeiling()/4)*item.ReadUnitBytes)
+	if tk.step == whole && !tk.scan {
+		limits.ReadBytes = max(limits.ReadBytes, int(min(leastQueryUnits, t.settings.GetCeiling()))*item.ReadUnitBytes)
 		limits.SmallUnits = max(limits.SmallUnits, leastQueryUnits)
 	}
 	return limits

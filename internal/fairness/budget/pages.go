@@ -9,6 +9,9 @@ const (
 	fullPageBytes, leastPageBytes = 1 << 20, 32 << 10
 	pageSeconds                   = 4
 
+	// A key that floods leaves nothing to be saved for a page. So once pages have had nothing for floodsTurn, it yields until one is paid for.
+	floodsTurn = 3 * time.Second
+
 	// tieMargin is more than the delay of a message. Hosts can't agree which of two pages is older if they are closer than that.
 	tieMargin = 50 * time.Millisecond
 )
@@ -57,7 +60,7 @@ func (t *Turn) Wait(now, since, again time.Duration) {
 	}
 }
 
-// PageIsShort reports whether a page, on any node, has lately found that the table has too little saved for it.
+// PageIsShort reports whether a page, on any node, has waited for floodsTurn and still finds that the table has too little saved for it.
 func (a *Account) PageIsShort(now time.Duration) bool { return now < a.pageShortUntil }
 
 // pageMayGather takes another node's survey for a page, and reports whether it is that page's turn.
@@ -66,10 +69,10 @@ func (a *Account) pageMayGather(now, age time.Duration, short, draws bool) bool 
 	if a.pageTurn.Behind(now, now-age-tieMargin) {
 		return false
 	}
-	if a.pageTurn = (Turn{now - age, now + again}); draws {
-		a.pageTurn = Turn{}
-	}
-	if short {
+	a.pageTurn = Turn{now - age, now + again}
+	if draws {
+		a.pageTurn, a.pageDrawn, a.pageShortUntil = Turn{}, now, 0
+	} else if short && min(age, now-a.pageDrawn) > floodsTurn {
 		a.pageShortUntil = now + again
 	}
 	return true

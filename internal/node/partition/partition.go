@@ -18,6 +18,7 @@
 //
 //	Items     table hash key           → size, item
 //	Expiries  table hash key           → date                    (expiry.go)
+//	Indexes   table index hash key     → size, projected item    (indexes.go)
 //	Requests  table volume hash name   → digest, units, result   (dedup.go)
 //
 // Request IDs are recorded for deduplication. A sweep is a command that does one short
@@ -45,10 +46,13 @@ type Outcome struct {
 }
 
 // Apply runs a command, changes the state in place, and reports whether the command took effect.
-// Every command must pass through it to advance the clock, but it acts only on writes, sweeps, loads and pledges.
+// Every command must pass through it to advance the clock and the level, but it acts only on writes, sweeps, loads and pledges.
 // The caller has checked that a write's hash lies in the partition.
 func Apply(w store.Writer, st *wire.PartitionState, cmd *wire.Command) (took bool) {
-	st.ClockMs = max(st.ClockMs, cmd.ClockMs)
+	if cmd.Kind == nil && len(cmd.ProtoReflect().GetUnknown()) > 0 { // a later release's, on which the replica stops
+		return false
+	}
+	st.ClockMs, st.Level = max(st.ClockMs, cmd.ClockMs), max(st.Level, cmd.Level)
 	switch kind := cmd.Kind.(type) {
 	case *wire.Command_Write:
 		catchUp(w, st)
@@ -82,9 +86,12 @@ func catchUp(w store.Writer, st *wire.PartitionState) {
 }
 
 // Spans returns, in order, where all the data of the partition lies.
-// They depend only on its table and range.
+// They depend only on its table, its range and the number of its indexes.
 func Spans(st *wire.PartitionState) []store.Span {
 	spans := []store.Span{familySpan(store.Items, st.Desc), familySpan(store.Expiries, st.Desc)}
+	for i := range st.Settings.GetIndexed().GetIndexes() {
+		spans = append(spans, indexSpan(st.Desc, uint32(i)))
+	}
 	for volume := range uint32(volumes) {
 		spans = append(spans, volumeSpan(st.Desc, volume))
 	}
@@ -154,17 +161,6 @@ func decodeRow(value []byte) row {
 func load(r store.Reader, at place) row {
 	value, _ := r.Get(at)
 	return decodeRow(value)
-}
-
-// replace is the only way in which an item changes. It keeps the counts and the expiry entries true.
-func replace(w store.Writer, st *wire.PartitionState, at place, c *wire.Change) {
-	if len(c.Row) > 0 {
-		w.Set(at, c.Row)
-	} else {
-		w.Delete(at)
-	}
-	adjustCounts(st, at, int(c.OldSize), decodeRow(c.Row).size)
-	refileExpiry(w, st, at, c.OldExpiry, c.Expiry)
 }
 
 // marshal can't fail: these messages have no required fields, and their strings aren't checked.

@@ -10,6 +10,7 @@ import (
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // Every group's history starts here, and not at zero, so that a replica with no
@@ -59,11 +60,11 @@ func Find(disk store.Reader, chosen func(table uint64) bool) []Stored {
 		case !chosen(table):
 		case kind == kindRecord:
 			record := new(wire.ReplicaRecord)
-			must(record.UnmarshalVT(value))
+			must(level.Unmarshal(value, record))
 			found = append(found, Stored{Name: Name{table, numberAt(key, 1), record.Replica}, record: record})
 		case kind == kindState: // always written with a record, and sorted just after it
 			state := new(wire.PartitionState)
-			must(state.UnmarshalVT(value))
+			must(level.Unmarshal(value, state))
 			found[len(found)-1].state = state
 		case kind == kindDescription: // likewise
 			loadDescription(found[len(found)-1].state, value)
@@ -185,9 +186,9 @@ func Discard(w store.Writer, state *wire.PartitionState) {
 }
 
 // DiscardBeyond deletes the data of an old range that lies above a new one.
-func DiscardBeyond(w store.Writer, old, kept *wire.Descriptor) {
-	if kept.Last < old.GetLast() {
-		Discard(w, &wire.PartitionState{Desc: &wire.Descriptor{Table: old.Table, First: kept.Last + 1, Last: old.Last}})
+func DiscardBeyond(w store.Writer, old *wire.PartitionState, kept *wire.Descriptor) {
+	if desc := old.GetDesc(); kept.Last < desc.GetLast() {
+		Discard(w, &wire.PartitionState{Desc: &wire.Descriptor{Table: desc.Table, First: kept.Last + 1, Last: desc.Last}, Settings: old.Settings})
 	}
 }
 
@@ -198,7 +199,7 @@ func FindTombstone(disk store.Reader, name Name) *wire.Tombstone {
 		return nil
 	}
 	tombstone := new(wire.Tombstone)
-	must(tombstone.UnmarshalVT(value))
+	must(level.Unmarshal(value, tombstone))
 	if name.Replica >= tombstone.NextReplica {
 		return nil
 	}
@@ -210,7 +211,7 @@ func Tombstones(disk store.Reader, table uint64) (proofs []*wire.Descriptor) {
 	disk.Scan(store.Under(store.Replicas.Key(table)), false, func(key, value []byte) bool {
 		if key[len(key)-1] == kindTombstone {
 			tombstone := new(wire.Tombstone)
-			must(tombstone.UnmarshalVT(value))
+			must(level.Unmarshal(value, tombstone))
 			proofs = append(proofs, tombstone.Proof)
 		}
 		return true

@@ -18,6 +18,8 @@ const (
 	// paymentTimeout is how long after its call's start a page may wait for the budget. It is nearly all of the 5 s that are promised:
 	// on the least budgets two pages are 11 s apart, and most SDKs make three attempts.
 	paymentTimeout = 4700 * time.Millisecond
+	// lastRead is the least time that a read is begun with. With less, a page that is only late would be refused as unreachable.
+	lastRead = 200 * time.Millisecond
 	// leastPause comes before a refused read is sent again.
 	leastPause = 20 * time.Millisecond
 )
@@ -123,7 +125,7 @@ func (p *pager) attempt() error {
 
 func (p *pager) fill() error {
 	for reads := 0; p.state == pageOpen; reads++ {
-		if reads > 0 && time.Now().After(p.deadline()) {
+		if reads > 0 && time.Until(p.deadline()) < lastRead {
 			return errPageLate
 		}
 		if err := p.readOn(); err != nil {
@@ -198,7 +200,7 @@ func (p *pager) await(compiled *wire.Request, deadline time.Time) (*wire.Reply, 
 		p.table.Send(sent, deadline, func(reply *wire.Reply) { replies <- reply })
 		reply := <-replies
 		pause := max(leastPause, time.Duration(reply.RetryAfterMs)*time.Millisecond)
-		if compiled.PageStep == wire.PageStep_LATER_READ && lacksTokens(reply) && pause < time.Until(deadline) {
+		if compiled.PageStep == wire.PageStep_LATER_READ && lacksTokens(reply) && pause+lastRead < time.Until(deadline) {
 			time.Sleep(pause)
 			continue
 		}
@@ -258,7 +260,7 @@ func (p *pager) putSummary() {
 	if p.state == pageFull {
 		p.putItem(`"LastEvaluatedKey":`, p.table.schema.Attributes(p.lastKey))
 	}
-	p.finish(p.page.Capacity, p.table.name, p.units())
+	p.finish(p.page.Capacity, &p.table, price{units: p.units()})
 }
 
 // send is Shed and Send for a request that has already been decoded.

@@ -35,7 +35,7 @@ func (d *door) fill(keys, items, bytes int) (names []string) {
 func (d *door) readAll(call, params string) (names []string, pages int) {
 	d.t.Helper()
 	for start := json.RawMessage("null"); start != nil; pages++ {
-		answer := d.call(call, fmt.Sprintf(`{'TableName':'bags','ExclusiveStartKey':%s%s}`, start, params))
+		answer := d.callWithRetries("any", call, fmt.Sprintf(`{'TableName':'bags','ExclusiveStartKey':%s%s}`, start, params))
 		if answer.header.Get("X-Heatsink-Refusal") != "" && pages < 10_000 {
 			continue
 		}
@@ -62,7 +62,7 @@ func (d *door) unsettle() {
 				return nil
 			}
 			if reads++; reads%3 == 0 {
-				return hotKeyReply
+				return &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_HOT_KEY}
 			}
 			d.tables["bags"].divide(1 + reads*7%40)
 			return nil

@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/go-faster/jx"
 
@@ -104,6 +105,17 @@ func (e KeySchemaElement) String() string {
 	return fmt.Sprintf("KeySchemaElement(attributeName=%s, keyType=%s)", e.AttributeName, e.KeyType)
 }
 
+// LimitsOf returns the limits that a PAY_PER_REQUEST table has of its own.
+func LimitsOf(billing *wire.Billing) OnDemandThroughput {
+	limit := func(units uint64) *int64 {
+		if units == 0 {
+			return nil
+		}
+		return new(int64(units))
+	}
+	return OnDemandThroughput{limit(billing.ReadUnits), limit(billing.WriteUnits)}
+}
+
 // The values of BillingMode.
 const (
 	Provisioned   = "PROVISIONED"
@@ -143,7 +155,9 @@ func (s *settings) supported() error {
 	switch {
 	case s.StreamSpecification.StreamEnabled:
 		return Unsupported("streams (StreamSpecification)")
-	case s.SSESpecification.Enabled:
+	case s.StreamSpecification.StreamViewType != "":
+		return item.BadParameter("Table is being created with a stream disabled, UpdateViewType should not be specified")
+	case s.SSESpecification.Enabled || s.SSESpecification.SSEType != "" || s.SSESpecification.KMSMasterKeyId != "":
 		return Unsupported("encryption at rest (SSESpecification)")
 	case s.TableClass != "" && s.TableClass != "STANDARD":
 		return Unsupported("the TableClass " + s.TableClass)
@@ -198,7 +212,8 @@ type CreateTable struct {
 	AttributeDefinitions []AttributeDefinition
 	Tags                 []Tag
 
-	GlobalSecondaryIndexes, LocalSecondaryIndexes []json.RawMessage
+	LocalSecondaryIndexes  []IndexDefinition
+	GlobalSecondaryIndexes []json.RawMessage
 }
 
 // Table returns the new table's name.
@@ -206,11 +221,17 @@ func (r *CreateTable) Table() (string, error) {
 	if r.TableName == nil {
 		return "", errNoTableName
 	}
+	if name, ok := nameInARN(*r.TableName); ok {
+		return name, checkTableName(name)
+	}
 	return *r.TableName, checkTableName(*r.TableName)
 }
 
 // Build returns the table that is asked for.
 func (r *CreateTable) Build() (*wire.Table, error) {
+	if len(r.LocalSecondaryIndexes) > 0 {
+		return nil, Unsupported("indexes (LocalSecondaryIndexes)")
+	}
 	name, err := r.Table()
 	if err := cmp.Or(err, r.constrain(), r.supported()); err != nil {
 		return nil, err
@@ -218,12 +239,18 @@ func (r *CreateTable) Build() (*wire.Table, error) {
 	if len(r.GlobalSecondaryIndexes) > 0 {
 		return nil, Unsupported("indexes (GlobalSecondaryIndexes)")
 	}
-	if len(r.LocalSecondaryIndexes) > 0 {
-		return nil, Unsupported("indexes (LocalSecondaryIndexes)")
+	if len(r.AttributeDefinitions) < len(r.KeySchema) {
+		return nil, item.Invalid("Invalid KeySchema: Some index key attribute have no definition")
 	}
 	table := &wire.Table{Name: name, DeletionProtection: r.DeletionProtectionEnabled != nil && *r.DeletionProtectionEnabled}
-	if table.PartitionKey, table.SortKey, err = r.keys(); err != nil {
+	if table.PartitionKey, table.SortKey, err = r.keys(r.KeySchema); err != nil {
 		return nil, err
+	}
+	if table.Indexes, err = r.localIndexes(table); err != nil {
+		return nil, err
+	}
+	if len(r.AttributeDefinitions) != len(AttributeDefinitions(table)) {
+		return nil, item.BadParameter("Number of attributes in KeySchema does not exactly match number of attributes defined in AttributeDefinitions")
 	}
 	if table.Billing, err = r.billing(nil); err != nil {
 		return nil, err
@@ -240,21 +267,24 @@ func (r *CreateTable) constrain() error {
 		broken.length(path+"attributeName", d.AttributeName, len(d.AttributeName), 1, maxName)
 		broken.enum(path+"attributeType", d.AttributeType, []string{"B", "N", "S"})
 	}
-	var shown []string
-	for i, e := range r.KeySchema {
-		broken.enum(fmt.Sprintf("keySchema.%d.member.keyType", i+1), e.KeyType, []string{"HASH", "RANGE"})
-		shown = append(shown, e.String())
-	}
-	broken.length("KeySchema", "["+strings.Join(shown, ", ")+"]", len(r.KeySchema), 1, 2)
+	constrainKeys(&broken, "keySchema", r.KeySchema)
+	constrainIndexes(&broken, "localSecondaryIndexes", r.LocalSecondaryIndexes)
 	return broken.err()
 }
 
-func (r *CreateTable) keys() (partition, sort *wire.KeyAttribute, err error) {
-	if len(r.AttributeDefinitions) < len(r.KeySchema) {
-		return nil, nil, item.Invalid("Invalid KeySchema: Some index key attribute have no definition")
+func constrainKeys(broken *violations, path string, schema []KeySchemaElement) {
+	var shown []string
+	for i, e := range schema {
+		broken.enum(fmt.Sprintf("%s.%d.member.keyType", path, i+1), e.KeyType, []string{"HASH", "RANGE"})
+		shown = append(shown, e.String())
 	}
+	broken.length(path, "["+strings.Join(shown, ", ")+"]", len(schema), 1, 2)
+}
+
+// keys returns the key of the table, or of an index, with its types.
+func (r *CreateTable) keys(schema []KeySchemaElement) (partition, sort *wire.KeyAttribute, err error) {
 	var keys [2]*wire.KeyAttribute
-	for i, e := range r.KeySchema {
+	for i, e := range schema {
 		if want := [...]string{"HASH", "RANGE"}[i]; e.KeyType != want {
 			return nil, nil, item.Invalidf("Invalid KeySchema: The %s KeySchemaElement is not a %s key type", [...]string{"first", "second"}[i], want)
 		}
@@ -267,18 +297,7 @@ func (r *CreateTable) keys() (partition, sort *wire.KeyAttribute, err error) {
 	if keys[0].Name == keys[1].GetName() {
 		return nil, nil, item.Invalid("Both the Hash Key and the Range Key element in the KeySchema have the same name")
 	}
-	if len(r.AttributeDefinitions) != len(r.KeySchema) {
-		return nil, nil, item.BadParameter("Number of attributes in KeySchema does not exactly match number of attributes defined in AttributeDefinitions")
-	}
 	return keys[0], keys[1], nil
-}
-
-// Schema returns a table's primary key.
-func Schema(table *wire.Table) item.Schema {
-	attribute := func(a *wire.KeyAttribute) item.KeyAttribute {
-		return item.KeyAttribute{Name: a.GetName(), Type: item.TypeNamed(a.GetType())}
-	}
-	return item.Schema{Partition: attribute(table.PartitionKey), Sort: attribute(table.SortKey)}
 }
 
 // UpdateTable is the call of that name.
@@ -349,6 +368,19 @@ func Tags(list []Tag) (map[string]string, error) {
 		return nil, item.BadParameter("Duplicate tag keys are not allowed")
 	}
 	return tags, nil
+}
+
+// CheckTagKeys checks the keys of an UntagResource.
+func CheckTagKeys(keys []string) error {
+	const maxTagKey = 128
+	var broken violations
+	if keys == nil {
+		broken.missing("TagKeys")
+	}
+	for i, key := range keys {
+		broken.length(fmt.Sprintf("tagKeys.%d.member", i+1), key, utf8.RuneCountInString(key), 1, maxTagKey)
+	}
+	return broken.err()
 }
 
 // ListTables is the call of that name.
