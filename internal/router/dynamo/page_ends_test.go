@@ -62,8 +62,8 @@ func TestPagesAreTheSameWhateverThePartitionsTheLoadAndTheCaller(t *testing.T) {
 
 func TestAPagesSizeFollowsTheBudget(t *testing.T) {
 	d := openDoor(t)
-	d.fill(1, 1100, 1000) // each counts as 1,036 bytes
-	for budget, want := range map[uint64]int{1: 32, 2: 32, 3: 48, 63: 997, 64: 1013, 1 << 40: 1013} {
+	d.fill(1, 1100, 1000) // each counts as 1,033 bytes
+	for budget, want := range map[uint64]int{1: 32, 2: 32, 3: 48, 63: 1000, 64: 1016, 1 << 40: 1016} {
 		d.with(func() { d.budget = budget })
 		var page pageAnswer
 		if d.call("Scan", `{'TableName':'bags'}`).decode(&page); len(page.Items) != want {
