@@ -559,10 +559,11 @@ func (x *Member) GetReplaces() uint64 {
 	return 0
 }
 
-// Settings are what every partition of a table logs about it.
+// Settings are the table's record, which every one of its partitions logs.
 type Settings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`                         // only a higher version applies
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`                         // only a higher version applies. Its upper bits number the founding of the catalog that issued it
+	Description   []byte                 `protobuf:"bytes,100,opt,name=description,proto3" json:"description,omitempty"`                // a Table, which nodes keep for control and don't read; absent if release 0.2 issued this version
 	ReadBudget    uint64                 `protobuf:"varint,2,opt,name=read_budget,json=readBudget,proto3" json:"read_budget,omitempty"` // units a second, for the whole table
 	WriteBudget   uint64                 `protobuf:"varint,3,opt,name=write_budget,json=writeBudget,proto3" json:"write_budget,omitempty"`
 	Ceiling       uint64                 `protobuf:"varint,4,opt,name=ceiling,proto3" json:"ceiling,omitempty"` // units a second, for one partition
@@ -611,6 +612,13 @@ func (x *Settings) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *Settings) GetDescription() []byte {
+	if x != nil {
+		return x.Description
+	}
+	return nil
 }
 
 func (x *Settings) GetReadBudget() uint64 {
@@ -751,6 +759,7 @@ type PartitionState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Desc          *Descriptor            `protobuf:"bytes,1,opt,name=desc,proto3" json:"desc,omitempty"`
 	Settings      *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	Level         uint32                 `protobuf:"varint,130,opt,name=level,proto3" json:"level,omitempty"` // the highest that its log has held: see package level
 	Applied       uint64                 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
 	AppliedTerm   uint64                 `protobuf:"varint,4,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	ClockMs       uint64                 `protobuf:"varint,5,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"` // time elapsed under this partition's leaders, and its ancestors'
@@ -808,6 +817,13 @@ func (x *PartitionState) GetSettings() *Settings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *PartitionState) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
 }
 
 func (x *PartitionState) GetApplied() uint64 {
@@ -1307,6 +1323,7 @@ type Command struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Proposal uint64                 `protobuf:"varint,1,opt,name=proposal,proto3" json:"proposal,omitempty"`              // lets the proposer find who waits; unique within a term
 	ClockMs  uint64                 `protobuf:"varint,2,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"` // the partition's clock when this was proposed
+	Level    uint32                 `protobuf:"varint,130,opt,name=level,proto3" json:"level,omitempty"`                  // the cluster's, until the partition has applied that
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_Write
@@ -1363,6 +1380,13 @@ func (x *Command) GetProposal() uint64 {
 func (x *Command) GetClockMs() uint64 {
 	if x != nil {
 		return x.ClockMs
+	}
+	return 0
+}
+
+func (x *Command) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
 	}
 	return 0
 }
@@ -2414,9 +2438,10 @@ const file_partition_proto_rawDesc = "" +
 	"\x05VOTER\x10\x00\x12\v\n" +
 	"\aLEARNER\x10\x01\x12\f\n" +
 	"\bINCOMING\x10\x02\x12\f\n" +
-	"\bOUTGOING\x10\x03\"\xc2\x02\n" +
+	"\bOUTGOING\x10\x03\"\xe4\x02\n" +
 	"\bSettings\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12 \n" +
+	"\vdescription\x18d \x01(\fR\vdescription\x12\x1f\n" +
 	"\vread_budget\x18\x02 \x01(\x04R\n" +
 	"readBudget\x12!\n" +
 	"\fwrite_budget\x18\x03 \x01(\x04R\vwriteBudget\x12\x18\n" +
@@ -2435,10 +2460,11 @@ const file_partition_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05hosts\x18\x03 \x03(\tR\x05hosts\x12\x1d\n" +
 	"\n" +
-	"pool_homes\x18\x04 \x03(\tR\tpoolHomes\"\xf0\x03\n" +
+	"pool_homes\x18\x04 \x03(\tR\tpoolHomes\"\x87\x04\n" +
 	"\x0ePartitionState\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x121\n" +
-	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x12\x18\n" +
+	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x12\x15\n" +
+	"\x05level\x18\x82\x01 \x01(\rR\x05level\x12\x18\n" +
 	"\aapplied\x18\x03 \x01(\x04R\aapplied\x12!\n" +
 	"\fapplied_term\x18\x04 \x01(\x04R\vappliedTerm\x12\x19\n" +
 	"\bclock_ms\x18\x05 \x01(\x04R\aclockMs\x12\x14\n" +
@@ -2489,10 +2515,11 @@ const file_partition_proto_rawDesc = "" +
 	"\rrest_until_ms\x18\x03 \x01(\x04R\vrestUntilMs\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\fR\x04next\x12'\n" +
 	"\x0fearliest_passed\x18\x05 \x01(\x03R\x0eearliestPassed\x12\x16\n" +
-	"\x06passed\x18\x06 \x01(\x04R\x06passed\"\xff\x03\n" +
+	"\x06passed\x18\x06 \x01(\x04R\x06passed\"\x96\x04\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\x04R\bproposal\x12\x19\n" +
-	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x121\n" +
+	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12\x15\n" +
+	"\x05level\x18\x82\x01 \x01(\rR\x05level\x121\n" +
 	"\x05write\x18\x03 \x01(\v2\x19.heatsink.v1.WriteCommandH\x00R\x05write\x121\n" +
 	"\x05split\x18\x04 \x01(\v2\x19.heatsink.v1.SplitCommandH\x00R\x05split\x123\n" +
 	"\bsettings\x18\x05 \x01(\v2\x15.heatsink.v1.SettingsH\x00R\bsettings\x124\n" +
