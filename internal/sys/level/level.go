@@ -36,7 +36,10 @@ const (
 // introduced lists the fields and enum values of package wire that came with each level after the oldest, as "Message.field" or
 // "Message.VALUE". A field's own fields need no entry. Nor does a field that an older build may ignore, if it is never stored.
 var introduced = map[Level][]string{
-	2: {},
+	2: {
+		"Table.indexes", "Table.index_counts", "Settings.indexed", "PartitionState.indexes", "Change.entries",
+		"Census.indexes", "CensusStep.indexes", "SweptItem.entries",
+	},
 }
 
 // newest can be set by the linker, to make a build that behaves like an earlier release:
