@@ -135,8 +135,8 @@ type copyProgress struct {
 	// RequestID serves all the table's items, in every run: on another item an ID is another write.
 	// An ID for each batch wouldn't do, since a page that is read again may be cut differently.
 	RequestID string
-	Billing   []billing // what the target is given once it is full, in turn
-	Budget    int64     // what it needs until then
+	Billing   billing // the target's own, which it gets back once it is full
+	Budget    int64   // what a small table needs until then
 	Cursors   []cursor
 
 	Items, Expiring    int64
@@ -198,10 +198,7 @@ func (t *tableCopy) begin(ctx context.Context, found description, made bool) err
 			return err
 		}
 	}
-	t.saved = copyProgress{Source: t.description.TableID, Target: found.TableID, RequestID: rand.Text(), Billing: []billing{found.billing()}}
-	if asked := t.description.billing(); made && asked != found.billing() {
-		t.saved.Billing = append(t.saved.Billing, asked) // removing a limit lowers no budget, so it comes second
-	}
+	t.saved = copyProgress{Source: t.description.TableID, Target: found.TableID, RequestID: rand.Text(), Billing: found.billing()}
 	return t.save()
 }
 
@@ -228,9 +225,9 @@ func (t *tableCopy) measure(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("the source: %w", err)
 	}
-	t.saved.Cursors, t.saved.Budget = make([]cursor, segments), t.Budget
+	t.saved.Cursors = make([]cursor, segments)
 	if next.Ended {
-		t.saved.Cursors, t.saved.Budget = make([]cursor, 1), 0
+		t.saved.Cursors = make([]cursor, 1)
 		for _, text := range items {
 			t.saved.Budget += 2 * int64(item.WriteUnits(len(text))) * int64(1+len(t.description.LocalSecondaryIndexes))
 		}
@@ -240,11 +237,17 @@ func (t *tableCopy) measure(ctx context.Context) error {
 
 // raiseBudgets also allows for verifying, whose reads cost a quarter of the writes or less.
 func (t *tableCopy) raiseBudgets(ctx context.Context) error {
-	own, write := t.saved.Billing[0], min(t.saved.Budget, t.Budget)
-	if len(t.saved.Cursors) > 1 {
+	own, write, large := t.saved.Billing, min(t.saved.Budget, t.Budget), len(t.saved.Cursors) > 1
+	if large {
 		write = t.Budget // this run may have been given more than the last
 	}
-	return t.setBilling(ctx, billing{own.OnDemand, max(own.Read, write/2), max(own.Write, write)})
+	atLeast := func(own, units int64) int64 {
+		if own == noLimit && !large {
+			return own // the cluster's default will do, and a limit might lower it
+		}
+		return max(own, units)
+	}
+	return t.setBilling(ctx, billing{own.OnDemand, atLeast(own.Read, write/2), atLeast(own.Write, write)})
 }
 
 func (t *tableCopy) setBilling(ctx context.Context, b billing) error {
@@ -316,10 +319,8 @@ func (t *tableCopy) verify(ctx context.Context) error {
 
 // finish turns expiry on last, so that nothing was deleted here before it had been verified.
 func (t *tableCopy) finish(ctx context.Context) error {
-	for _, b := range t.saved.Billing {
-		if err := t.setBilling(ctx, b); err != nil {
-			return err
-		}
+	if err := t.setBilling(ctx, t.saved.Billing); err != nil {
+		return err
 	}
 	if t.expiresBy != "" {
 		attribute, err := timeToLive(ctx, t.target(), t.Name)
