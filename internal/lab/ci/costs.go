@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -65,9 +66,7 @@ func (all costs) of(j *job) cost {
 func (all costs) learn(r result) {
 	c, ok := all[r.name]
 	if !ok {
-		for c.cores = fewestCores; c.cores < mostCores && float64(c.cores) < 2*r.busy; {
-			c.cores *= 2
-		}
+		c.cores = min(max(2*int(math.Ceil(r.busy)), fewestCores), mostCores)
 	}
 	all[r.name] = cost{c.cores, r.took, r.busy}
 }

@@ -51,7 +51,7 @@ func (o *options) run(ctx context.Context) (passed bool, err error) {
 	cpus := process.CPUs()
 	cpus = cpus[:min(len(cpus), runtime.GOMAXPROCS(0))] // which knows a container's quota
 	if len(cpus) == 0 {
-		return false, fmt.Errorf("tests can't be given cores of their own on %s: run go test ./...", runtime.GOOS)
+		return false, fmt.Errorf("tests can't be given cores of their own on %s, so use go test", runtime.GOOS)
 	}
 	jobs, left := fit(jobs, len(cpus), o.Within)
 	for _, j := range left {
