@@ -64,42 +64,33 @@ func (t *Table) PageLimits(now time.Duration, tk *Ticket) budget.PageLimits {
 	return limits
 }
 
-// PriceRead is Reprice for a read of any price. One that is unpaid is part of a page, and costs the budget nothing yet.
-func (t *Table) PriceRead(now time.Duration, tk *Ticket, units uint32, unpaid bool) Decision {
-	next := whole
-	if unpaid {
-		next = max(tk.step, opening)
+// Read notes what a read has turned out to be, and reports whether the ticket covers that. If not, it needs a Reprice.
+// A read that is unpaid is part of a page, and costs the budget nothing yet.
+func (tk *Ticket) Read(units uint32, unpaid bool) (covered bool) {
+	if tk.next = whole; unpaid {
+		tk.next = max(tk.step, opening)
 	}
-	if next == tk.step && units <= tk.Units {
-		return Decision{Verdict: Admitted}
-	}
-	return t.reprice(now, tk, units, next)
+	return tk.next == tk.step && units <= tk.Units
 }
 
-// isLargePage reports whether the ticket pays for a page that takes its turn at the budget. A small one passes those.
-func (t *Table) isLargePage(tk *Ticket) bool {
-	return tk.step == paying && uint64(tk.Units) > t.settings.ReadBudget/4
-}
-
-// lineIsFull reports whether the ticket would begin a page that shouldn't begin. A hot key's page joins no line at all.
-func (t *Table) lineIsFull(tk *Ticket) bool {
-	waiting := t.live.pages.units
-	return tk.step == opening && (waiting > lineSeconds*float64(t.settings.ReadBudget) || waiting > 0 && tk.class.Hot)
+// shutsOut reports whether the ticket would begin a page that shouldn't begin. A hot key's page joins no line at all.
+func (l *pageLine) shutsOut(tk *Ticket, s *wire.Settings) bool {
+	return tk.step == opening && (l.units > lineSeconds*float64(s.ReadBudget) || l.units > 0 && tk.class.Hot)
 }
 
 // tryPage is try for a ticket that isn't whole.
 func (t *Table) tryPage(now time.Duration, tk *Ticket) obstacle {
 	p, account := tk.partition, &t.live.accounts[tk.kind]
 	onCeiling, onBudget := tk.claims()
-	onBudget.Page, onBudget.Since = t.isLargePage(tk), tk.pageSince
+	onBudget.Page, onBudget.Since = tk.largePage, tk.pageSince
 	switch ofCeiling := tk.step.paysCeiling(); {
-	case t.lineIsFull(tk), onBudget.Page && t.live.pages.Behind(now, tk.pageSince):
+	case t.live.pages.shutsOut(tk, t.settings), onBudget.Page && t.live.pages.Behind(now, tk.pageSince):
 		return atLevel
 	case tk.step != reading && (account.Level(now) < onBudget.Watermark || account.Yields(now, onBudget)):
 		return atLevel
 	case ofCeiling && (p.pageTurn.Behind(now, tk.pageSince) || p.ceiling.Level(now) < onCeiling.Watermark || p.ceiling.Yields(now, onCeiling)):
 		return atCeiling
-	case ofCeiling && !t.ceilingAllows(now, p, onCeiling):
+	case ofCeiling && !t.gate.ceilingAllows(now, t, p, onCeiling):
 		return atRefill
 	case ofCeiling && t.crowded(tk):
 		return atFlight
@@ -115,24 +106,25 @@ func (t *Table) tryPage(now time.Duration, tk *Ticket) obstacle {
 			t.live.pages.Turn = budget.Turn{}
 		}
 	}
-	t.admitted(tk)
+	tk.begin()
+	t.gate.counters.Admitted++
 	return none
 }
 
 // takesTurns reports whether the ticket waits as a page, in order of age. Such a wait is no sign of overload, since
 // one page can be seconds of a limit. So it makes no queue stand, and only its deadline ends it.
-func (t *Table) takesTurns(tk *Ticket, in obstacle) bool {
+func (tk *Ticket) takesTurns(in obstacle) bool {
 	if in.ofBudget() {
-		return t.isLargePage(tk)
+		return tk.largePage
 	}
 	return tk.step != whole && !tk.class.Hot
 }
 
-// awaitTurn notes a ticket that takesTurns.
-func (t *Table) awaitTurn(now time.Duration, tk *Ticket, in obstacle) {
+// await notes a ticket that takesTurns.
+func (l *pageLine) await(now time.Duration, tk *Ticket, in obstacle) {
 	if in.ofBudget() {
-		t.live.pages.Wait(now, tk.pageSince, turnLife)
-		t.live.pages.units += float64(tk.Units)
+		l.Wait(now, tk.pageSince, turnLife)
+		l.units += float64(tk.Units)
 	} else {
 		tk.partition.pageTurn.Wait(now, tk.pageSince, turnLife)
 	}

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"heatsink/internal/fairness/admission"
 	"heatsink/internal/fairness/budget"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store"
@@ -45,13 +44,12 @@ func (s *server) read(c *call) {
 }
 
 func (s *server) wasRead(c *call, r result) {
-	d := c.admitter.PriceRead(s.now, &c.ticket, r.outcome.Units, r.outcome.Unpaid)
-	if d.Verdict == admission.Admitted {
+	if c.ticket.Read(r.outcome.Units, r.outcome.Unpaid) {
 		s.answer(c, r)
 		return
 	}
 	c.result = new(r)
-	s.decided(c, d)
+	s.decided(c, c.admitter.Reprice(s.now, &c.ticket, r.outcome.Units))
 }
 
 // A readJob reads a page, or an item that isn't cached.
