@@ -288,7 +288,7 @@ func (s *service) GetRoutes(ctx context.Context, request *wire.TableNames) (*wir
 		list := &wire.RoutesList{}
 		for i, routes := 0, 0; i < len(request.Names) && routes < routesInAnswer; i++ {
 			found := st.Routes(request.Names[i])
-			list.Tables, routes = append(list.Tables, found), routes+len(found.Routes)+len(found.Earlier.GetFingerprints())/fingerprintsPerRoute
+			list.Tables, routes = append(list.Tables, found), routes+len(found.Routes)+(len(found.Earlier.GetFingerprints())+found.Table.GetPreparation().SizeVT()/8)/fingerprintsPerRoute
 		}
 		s.metrics.fetched.Add(float64(len(list.Tables)))
 		return list, nil

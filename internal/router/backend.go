@@ -27,7 +27,6 @@ var errStopping = errors.New("stopping")
 type backend struct {
 	*keys
 	*tables
-	date    clock.Clock
 	control wire.ControlClient
 }
 
@@ -126,6 +125,7 @@ func (b *backend) apply(changes *wire.Changes) {
 		if change.Deleted {
 			b.deleted(change.Name, change.Id)
 		} else {
+			b.heardOfPreparation(change.Name, change.Preparation)
 			b.heardOfMap(change.Name, change.MapVersion)
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"heatsink/internal/router/dispatch"
 	"heatsink/internal/router/dynamo"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/clock"
 	"heatsink/internal/sys/wait"
 )
 
@@ -45,6 +46,7 @@ type tables struct {
 	rechecks   chan *table
 	refounded  chan struct{} // wakes forgetOrphans
 	meter      traffic.Meter
+	date       clock.Clock
 
 	// The catalog's latest founding, and the last one after which the lost tables have been forgotten.
 	heardFounding, checkedFounding atomic.Uint64
@@ -60,6 +62,10 @@ type table struct {
 	meta    *wire.Table
 	counter *traffic.Counter
 	earlier atomic.Pointer[wire.EarlierWrites]
+
+	preparation atomic.Pointer[wire.Preparation]
+	date        func() time.Time
+
 	// doubted is set when its deletion could have been missed. It is served meanwhile: its
 	// nodes would say so. But a request that fails the old key schema never reaches them.
 	doubted atomic.Bool
@@ -99,13 +105,17 @@ func (ts *tables) KnownTable(name []byte) dynamo.Table {
 		return nil
 	}
 	if t.doubted.Load() && t.doubted.Swap(false) {
-		select {
-		case ts.rechecks <- t:
-		default:
-			t.doubted.Store(true)
-		}
+		ts.recheckSoon(t)
 	}
 	return t
+}
+
+func (ts *tables) recheckSoon(t *table) {
+	select {
+	case ts.rechecks <- t:
+	default:
+		t.doubted.Store(true)
+	}
 }
 
 func (ts *tables) await(name string, deadline time.Time) (dynamo.Table, error) {
@@ -157,7 +167,8 @@ func (ts *tables) run(name string, l *load) {
 	delete(ts.loads, name)
 	delete(ts.known, name)
 	if l.err = err; err == nil {
-		l.table = &table{Table: ts.dispatcher.NewTable(found.Table.Id, found.Routes, ts.catalog(found.Table)), meta: found.Table}
+		l.table = &table{Table: ts.dispatcher.NewTable(found.Table.Id, found.Routes, ts.catalog(found.Table)), meta: found.Table, date: ts.date.Now}
+		l.table.preparation.Store(found.Table.Preparation)
 		l.table.counter = ts.meter.Counter(name)
 		l.table.doubted.Store(l.doubted)
 		l.table.inherit(found.Earlier)
@@ -247,6 +258,7 @@ func (ts *tables) recheck(ctx context.Context) {
 			} else if err != nil {
 				t.doubted.Store(true)
 			} else {
+				t.preparation.Store(is.Preparation)
 				ts.heardOfMap(is.Name, is.MapVersion)
 			}
 			wait.For(ctx, rand.N(2*recheckGap))

@@ -91,6 +91,9 @@ func showSummary(p *page, s inspect.Cluster) {
 	for _, what := range s.Waiting {
 		p.line("Waiting:     %s", what)
 	}
+	for _, event := range s.Announcements {
+		p.line("Prepared:    %s, %s", event.TableName, describeEvent(event))
+	}
 	for _, what := range s.BackupsHeldUp {
 		p.line("Held up:     %s", what)
 	}

@@ -113,8 +113,19 @@ type location struct {
 	Replicas    []string
 }
 
-// hashes fills in the keys' hashes and partitions. The table's schema says of what type they are.
+// hashes fills in the keys' hashes and partitions.
 func (c *OnTable) hashes(ctx context.Context, keys ...string) ([]location, error) {
+	typed, err := c.typed(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	var found struct{ Locations []location }
+	err = c.call(ctx, client.Operator+"LocateKeys", object{"TableName": c.Table, "Keys": typed}, &found)
+	return found.Locations, err
+}
+
+// typed returns partition keys as calls take them. The table's schema says of what type they are.
+func (c *OnTable) typed(ctx context.Context, keys []string) ([]object, error) {
 	type attribute struct{ AttributeName, AttributeType string }
 	var described struct {
 		Table struct{ KeySchema, AttributeDefinitions []attribute }
@@ -130,9 +141,7 @@ func (c *OnTable) hashes(ctx context.Context, keys ...string) ([]location, error
 			}
 		}
 	}
-	var found struct{ Locations []location }
-	err := c.call(ctx, client.Operator+"LocateKeys", object{"TableName": c.Table, "Keys": typed}, &found)
-	return found.Locations, err
+	return typed, nil
 }
 
 // Locate shows where keys live.

@@ -132,6 +132,7 @@ func (s *Controller) DescribeCluster(now time.Duration) *wire.ClusterStatus {
 	for _, t := range s.tables.byID {
 		c.Indexes += uint32(len(t.Table.Indexes))
 	}
+	c.Announcements = s.preparations.announcements()
 	s.addTrouble(now, c)
 	return c
 }

@@ -63,6 +63,7 @@ type Controller struct {
 	lifecycle     *lifecycle
 	credit        *splitCredit
 	merger        *merger
+	preparations  *preparations
 	confirmations *confirmations
 	history       *history
 	processes     *processSet
@@ -102,6 +103,10 @@ func newController(cfg Config) *Controller {
 	}
 	s.credit = &splitCredit{wanting: map[*table]struct{}{}, tables: s.tables, ask: s.lifecycle.ask}
 	s.merger = &merger{surplus: map[*table]struct{}{}, after: cfg.MergeAfter, tables: s.tables, placement: s.placement, out: s.out, take: s.takeStep}
+	s.preparations = &preparations{
+		byTable: map[*table]*spreading{}, due: map[*table]struct{}{}, date: s.date, tables: s.tables, lifecycle: s.lifecycle, placement: s.placement,
+		levels: s.Levels, merger: s.merger, reserve: s.reserveIfLimited, take: s.takeStep,
+	}
 	s.confirmations = &confirmations{held: map[*table]map[claim]*wire.PartitionStatus{}, nodes: s.nodes, out: s.out, log: cfg.Log, accept: s.observeReported}
 	s.Backups = &Backups{jobs: map[uint64]*wire.BackupJob{}, progress: map[uint64][]*wire.BackupManifest{}, tables: s.tables, lifecycle: s.lifecycle, out: s.out}
 	return s
@@ -112,6 +117,9 @@ func (s *Controller) Flush(now time.Duration) Output {
 	if now >= s.nextReview {
 		s.nextReview = now + reviewEvery
 		s.review(now)
+	}
+	if s.nodes.warm(now) {
+		s.preparations.flush(now)
 	}
 	s.directories.flush(now)
 	s.lifecycle.flush(now)
@@ -136,6 +144,7 @@ func (s *Controller) review(now time.Duration) {
 		for _, step := range s.placement.Plan(now) {
 			s.takeStep(now, step)
 		}
+		s.preparations.review(now)
 		s.merger.review(now)
 	}
 }

@@ -31,6 +31,7 @@
 //   - lifecycle: creating, updating and deleting. A table is settled when it is gone, or ACTIVE with its record logged (description.go).
 //   - splitCredit: how many more pieces each partition may make without asking.
 //   - merger: which neighbours have cooled, and the next step toward joining them.
+//   - preparations: the events that owners have announced, and the next step toward spreading their keys.
 //   - confirmations: what reports have said that would change a record, until the table's nodes have been asked.
 //   - Backups: the backups that are being written, deleted or restored, and how far each has got.
 //

@@ -307,7 +307,7 @@ func (l *lifecycle) askFor(now time.Duration, p *partition, op *wire.AdminOp, th
 			}
 		}
 	}
-	op.Table, op.Hash, p.asking = p.table.Table.Id, p.span.First, true
+	op.Table, op.Hash, p.asking = p.table.Table.Id, max(op.Hash, p.span.First), true
 	l.out.send(to.Address, op, func(now time.Duration, result *wire.AdminResult) {
 		then(result)
 		p.asking, p.dropped = false, p.dropped || result.GetTableDropped()

@@ -36,7 +36,7 @@ func (m *merger) consider(t *table) { m.surplus[t] = struct{}{} }
 func (m *merger) review(now time.Duration) {
 	for _, t := range inOrder(maps.Keys(m.surplus)) {
 		open := t.Table.Status == wire.Table_ACTIVE && !t.Table.Restoring() // partitions that wait to be filled only look small
-		if m.tables.deleted(t.Table.Id) || t.Settings.ReshapeOff || open && !m.tidy(now, t) {
+		if m.tables.deleted(t.Table.Id) || t.Settings.ReshapeOff || t.Table.Preparation != nil || open && !m.tidy(now, t) {
 			delete(m.surplus, t)
 		}
 	}
@@ -108,6 +108,8 @@ func (m *merger) joinAt(now time.Duration, t *table, hash uint64) error {
 		return invalid("the first partition has no neighbour before it to merge with")
 	case left == right:
 		return nil
+	case t.Table.Preparation != nil:
+		return invalid("table %s has been prepared for an event, and merges nothing until that is over or cancelled", t.Table.Name)
 	}
 	joined := keyspace.Range{First: left.span.First, Last: right.span.Last}
 	if err := split.CheckMerge(joined, left.bytes+right.bytes, t.Settings); err != nil {

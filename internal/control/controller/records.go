@@ -73,6 +73,7 @@ func Open(cfg Config, records map[string][]byte) (*Controller, error) {
 		s.lifecycle.adopt(t)
 		s.Limits.adopt(t)
 		s.merger.consider(t)
+		s.preparations.consider(t)
 	}
 	return s, nil
 }

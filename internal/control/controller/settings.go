@@ -52,6 +52,7 @@ func (p Policy) settings(t *wire.Table) *wire.Settings {
 		ReshapeOff:   t.Tags[reshapeTag] == "off",
 		ShareReads:   t.Tags[shareReadsTag] == "on",
 		Indexed:      t.Indexed(),
+		Preparation:  t.Preparation,
 		SplitBytes:   p.SplitBytes,
 		TtlAttribute: t.TtlAttribute,
 		Deleted:      t.Status == wire.Table_DELETING,

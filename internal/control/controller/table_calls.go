@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -148,7 +149,7 @@ func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*
 	}
 	apply(update, meta)
 	meta.Billing = s.cfg.noLower(t.Table.Billing, meta.Billing)
-	if err := s.cfg.check(meta); err != nil {
+	if err := cmp.Or(s.preparations.apply(now, update, meta), s.cfg.check(meta)); err != nil {
 		return nil, err
 	}
 	if meta.Status == wire.Table_DELETING || (meta.Status == wire.Table_CREATING || meta.Restoring()) && !s.cfg.inForce(t, meta) {
@@ -163,6 +164,7 @@ func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*
 	t.hold()
 	s.lifecycle.revise(t, meta)
 	s.merger.consider(t)
+	s.preparations.consider(t)
 	return t.describe(), nil
 }
 
@@ -199,6 +201,7 @@ func (s *Controller) DescribeTable(name string) (*wire.Table, error) {
 		return nil, err
 	}
 	found := t.describe()
+	found.Preparation, found.Spread = t.Table.Preparation, s.preparations.describe(t)
 	found.TtlUnsure = t.unsureOfTimeToLive()
 	if found.Restore != nil {
 		found.Restore.Problem = s.earlier.notice(found)

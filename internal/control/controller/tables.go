@@ -42,6 +42,7 @@ func (t *table) all() iter.Seq[*partition] {
 // describe returns the table with what has been reported of it.
 func (t *table) describe() *wire.Table {
 	d := t.Table.CloneVT()
+	d.Preparation = nil // it can be far larger than the rest, and is no part of a list or a backup
 	d.ReadBudget, d.WriteBudget, d.Partitions = t.Settings.ReadBudget, t.Settings.WriteBudget, uint32(t.partitions.Len())
 	for p := range t.all() {
 		d.Bytes += p.bytes
@@ -63,12 +64,13 @@ func (t *table) load() (sum float32) {
 }
 
 func (t *table) change() change {
-	return change{cursor: t.Changed, table: &wire.TableChange{Name: t.Table.Name, Id: t.Table.Id, Deleted: t.Settings.Deleted, MapVersion: t.Table.MapVersion}}
+	return change{cursor: t.Changed, table: &wire.TableChange{Name: t.Table.Name, Id: t.Table.Id, Deleted: t.Settings.Deleted, MapVersion: t.Table.MapVersion, Preparation: t.Table.Preparation.Digest()}}
 }
 
 // routes returns the table and where its partitions are.
 func (t *table) routes() *wire.TableRoutes {
 	routes := &wire.TableRoutes{Table: t.describe()}
+	routes.Table.Preparation = t.Table.Preparation
 	for p := range t.all() {
 		routes.Routes = append(routes.Routes, p.route)
 	}

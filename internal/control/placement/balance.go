@@ -170,6 +170,11 @@ func (n *node) mayLeadMore(from *node, now time.Duration) bool {
 	return n.condition == Up && n.traffic <= balanceTraffic && n.hasNetworkFor(from) && !n.harderToReach(from, now)
 }
 
+// welcomesLeader is also false of a node that has lately had to be relieved. It is for transfers that only even things out.
+func (n *node) welcomesLeader(from *node, now time.Duration) bool {
+	return n.mayLeadMore(from, now) && now >= max(n.congestion.sparedUntil, n.relapses.backoffUntil, n.badLinkUntil)
+}
+
 func (pl *plan) bestTransfer(n *node) (best choice) {
 	pl.search(n, func(p *partition) {
 		if p.leader != n {
@@ -181,7 +186,7 @@ func (pl *plan) bestTransfer(n *node) (best choice) {
 			}
 			if n.condition == Draining {
 				best.consider(choice{p, to, 1 / (1 + to.led.total()), "its node is being drained"})
-			} else if to.mayLeadMore(n, pl.now) && pl.now >= max(to.congestion.sparedUntil, to.relapses.backoffUntil, to.badLinkUntil) {
+			} else if to.welcomesLeader(n, pl.now) {
 				best.consider(choice{p, to, gain(p.ledWeight(), n.led, to.led), "its node leads more than its share"})
 			}
 		}

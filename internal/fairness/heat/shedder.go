@@ -69,12 +69,16 @@ func (s *Shedder) Shed(now time.Duration, table, hash uint64, write bool) bool {
 // It returns the key's rank.
 func (s *Shedder) Stamp(now time.Duration, req *wire.Request) Rank {
 	p, ok := s.stripes[req.Hash%stripes].get(now, tableKey{req.Table, req.Hash})
-	if !ok || req.Kind == wire.Request_SCAN || req.PageStep != wire.PageStep_FIRST_READ {
-		return Rank{}
+	var rank Rank
+	if ok && req.Kind != wire.Request_SCAN {
+		share := p.share(now, req.Kind == wire.Request_WRITE)
+		req.Heat, req.Shed = p.hint.Heat, share/(1-share)
+		rank = Rank{min(max(p.hint.Line, wire.Line_ORDINARY), wire.Line_MILDLY_HOT), p.hint.Asked}
 	}
-	share := p.share(now, req.Kind == wire.Request_WRITE)
-	req.Heat, req.Shed = p.hint.Heat, share/(1-share)
-	return Rank{min(max(p.hint.Line, wire.Line_ORDINARY), wire.Line_MILDLY_HOT), p.hint.Asked}
+	if req.Announced {
+		rank = Rank{max(rank.Line, wire.Line_SUSPECTS), max(1, rank.Asked)}
+	}
+	return rank
 }
 
 // A Rank says where a key's requests wait for a window, unless they are stamped as hot. The zero Rank is an ordinary key's.

@@ -33,9 +33,21 @@ func inMs(d time.Duration) string {
 	return fmt.Sprint(d.Milliseconds())
 }
 
-// print writes a table, and its totals. Where the earlier card has another value, a cell shows both.
+// print writes a table for each announcement. Where the earlier card has another value, a cell shows both.
 func (c *Card) print(out io.Writer, before Card) {
-	fmt.Fprintf(out, "Seeds %d to %d. Times are in ms.\n\n", c.First, c.First+uint64(c.Seeds)-1)
+	fmt.Fprintf(out, "Seeds %d to %d. Times are in ms.\n", c.First, c.First+uint64(c.Seeds)-1)
+	for rows := c.Rows; len(rows) > 0; {
+		n := 1
+		for n < len(rows) && rows[n].Announce == rows[0].Announce {
+			n++
+		}
+		printTable(out, rows[:n], before)
+		rows = rows[n:]
+	}
+}
+
+func printTable(out io.Writer, rows []Row, before Card) {
+	fmt.Fprintf(out, "\nAnnounced: %s\n\n", rows[0].Announce)
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
 	line := func(cells ...string) { fmt.Fprintln(table, strings.Join(cells, "\t")+"\t") }
 	titles := []string{"shape"}
@@ -44,7 +56,7 @@ func (c *Card) print(out io.Writer, before Card) {
 	}
 	line(titles...)
 	var is, was totals
-	for _, row := range c.Rows {
+	for _, row := range rows {
 		old, known := before.find(row)
 		if !known {
 			old = row
@@ -60,7 +72,7 @@ func (c *Card) print(out io.Writer, before Card) {
 	_ = table.Flush() // as with all printing, there is nobody to tell
 	fmt.Fprintf(out, "\nOf %d requests of bystanders, %s were refused, %s took over 100 ms and %s over 1 s. Of %d shapes, %s refused any, and %s had a p99 over 1.1 times calm.\n",
 		is.requests, change(was.refused, is.refused), change(was.over100ms, is.over100ms), change(was.over1s, is.over1s),
-		len(c.Rows), change(was.refusing, is.refusing), change(was.slowed, is.slowed))
+		len(rows), change(was.refusing, is.refusing), change(was.slowed, is.slowed))
 }
 
 func change[T comparable](was, is T) string {

@@ -2,6 +2,7 @@ package scorecard
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -44,6 +45,7 @@ func (t *tally) add(r *sim.Record) {
 			if !o.Admitted && !o.Unknown {
 				t.HotWait = max(t.HotWait, o.LastTry())
 			}
+		case r.Scenario.Announce.Names(o.Request): // a bystander that is named by mistake ranks as hot
 		case o.At < surgeAt:
 			if o.Admitted {
 				t.calm = append(t.calm, took)
@@ -57,7 +59,9 @@ func (t *tally) add(r *sim.Record) {
 		}
 	}
 	t.runs++
-	t.HotShare += r.HotShare(surgeAt + settling)
+	if share := r.HotShare(surgeAt + settling); !math.IsNaN(share) { // as it is if the run broke down
+		t.HotShare += share
+	}
 	t.Evenness += r.Fairness(surgeAt + settling)
 	t.Peak = max(t.Peak, r.PeakShare())
 	if len(brokenPromises(r)) > 0 {

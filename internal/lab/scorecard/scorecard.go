@@ -26,11 +26,12 @@ import (
 
 // Config says what to play, and what to do with the result.
 type Config struct {
-	Seeds   int            `default:"5" help:"How many seeds of each shape to play."`
-	First   uint64         `help:"The first seed. By default a fresh one."`
-	Shapes  *regexp.Regexp `placeholder:"REGEXP" help:"Only the shapes whose names match."`
-	Save    string         `type:"path" placeholder:"FILE" help:"Save the scores, for a later --compare."`
-	Compare string         `type:"existingfile" placeholder:"FILE" help:"Play the seeds of this saved run, and show what has changed."`
+	Seeds    int                `default:"5" help:"How many seeds of each shape to play."`
+	First    uint64             `help:"The first seed. By default a fresh one."`
+	Shapes   *regexp.Regexp     `placeholder:"REGEXP" help:"Only the shapes whose names match."`
+	Announce []sim.Announcement `default:"none,right" enum:"none,right,listed,half,wide" help:"What the table's owner announces, with a table for each: none; the right keys, by a prefix; those keys listed, and so spread; half of them; or a wide set, with three in four of the bystanders, who are then left out of the figures."`
+	Save     string             `type:"path" placeholder:"FILE" help:"Save the scores, for a later --compare."`
+	Compare  string             `type:"existingfile" placeholder:"FILE" help:"Play the seeds of this saved run, and show what has changed."`
 }
 
 // A Card holds the scores of one run.
@@ -40,9 +41,10 @@ type Card struct {
 	Rows  []Row
 }
 
-// A Row is one shape's score.
+// A Row is one shape's score under one announcement.
 type Row struct {
-	Shape string
+	Shape    string
+	Announce sim.Announcement
 	Score
 }
 
@@ -56,7 +58,15 @@ func Run(ctx context.Context, cfg Config, out io.Writer) error {
 		}
 		card.First, card.Seeds = before.First, before.Seeds
 	}
-	shapes := slices.DeleteFunc(sim.Shapes(), func(o sim.Opening) bool { return cfg.Shapes != nil && !cfg.Shapes.MatchString(o.Name) })
+	var shapes []sim.Opening
+	for _, announcement := range cfg.Announce {
+		for _, shape := range sim.Shapes() {
+			if cfg.Shapes == nil || cfg.Shapes.MatchString(shape.Name) {
+				shape.Announce = announcement
+				shapes = append(shapes, shape)
+			}
+		}
+	}
 	if len(shapes) == 0 || card.Seeds < 1 {
 		return errors.New("there is nothing to play: check --shapes and --seeds")
 	}
@@ -90,20 +100,20 @@ func (c *Card) play(ctx context.Context, shapes []sim.Opening) error {
 			defer mu.Unlock()
 			tallies[i].add(r)
 			for _, promise := range brokenPromises(r) {
-				broken = append(broken, fmt.Errorf("%s, seed %d, broke the promise that %s", shapes[i].Name, s.Seed, promise))
+				broken = append(broken, fmt.Errorf("%s, announcing %s, seed %d, broke the promise that %s", shapes[i].Name, s.Announce, s.Seed, promise))
 			}
 			return nil
 		})
 	}
 	_ = runs.Wait() // no run returns an error
 	for i, shape := range shapes {
-		c.Rows = append(c.Rows, Row{shape.Name, tallies[i].score()})
+		c.Rows = append(c.Rows, Row{shape.Name, shape.Announce, tallies[i].score()})
 	}
 	return errors.Join(broken...)
 }
 
 func (c *Card) find(like Row) (Row, bool) {
-	i := slices.IndexFunc(c.Rows, func(r Row) bool { return r.Shape == like.Shape })
+	i := slices.IndexFunc(c.Rows, func(r Row) bool { return r.Shape == like.Shape && cmp.Or(r.Announce, sim.Unannounced) == like.Announce })
 	if i < 0 {
 		return Row{}, false
 	}

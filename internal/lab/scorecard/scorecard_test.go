@@ -7,10 +7,15 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"heatsink/internal/lab/sim"
 )
 
 func play(t *testing.T, cfg Config) (Card, string) {
 	t.Helper()
+	if cfg.Announce == nil {
+		cfg.Announce = []sim.Announcement{sim.Unannounced}
+	}
 	cfg.Save = filepath.Join(t.TempDir(), "card.json")
 	var text strings.Builder
 	if err := Run(t.Context(), cfg, &text); err != nil {

@@ -46,6 +46,7 @@ type table struct {
 	spec   *wire.Table
 	active bool // its creator has been told so
 	routes routeMap
+	event  *wire.Preparation // as routers know it
 }
 
 // A routeMap reads control's map of a table.
@@ -77,7 +78,7 @@ func newControl(w *world, policy controller.Policy) *control {
 func (c *control) failOver() {
 	successor, err := controller.Open(controller.Config{
 		Policy: c.policy, FirstKey: &wire.AccessKey{Id: "first"},
-		Rand: rand.New(rand.NewPCG(c.w.id(), 0)), Log: slog.New(slog.DiscardHandler),
+		Rand: rand.New(rand.NewPCG(c.w.id(), 0)), Log: slog.New(slog.DiscardHandler), Date: c.w.wallMs,
 	}, maps.Clone(c.catalog))
 	must(err)
 	c.Controller, c.elected, c.directories = successor, c.w.now, map[string][]*wire.AdminOp{}

@@ -102,6 +102,7 @@ func (r *router) send(t *table, req *wire.Request, answer func(*wire.Reply)) {
 		r.tables[t] = r.core.NewTable(t.id, t.routes.all())
 		r.tables[t].Handle = t
 	}
+	req.Announced = t.event != nil && t.event.Names(r.w.wallMs(), req)
 	r.core.Send(r.now(), r.tables[t], req, r.now()+requestTimeout, answer)
 	r.setAlarm()
 }
@@ -228,7 +229,7 @@ func (s *stream) packRequests(ids []uint64, large bool) (write, time.Duration) {
 	batch, gap := r.core.Pack(r.now(), s.state, ids)
 	r.setAlarm()
 	for _, req := range batch.Requests {
-		if req.Heat > 0 && s.ordinary[req.Id] {
+		if req.PaysFirst() && s.ordinary[req.Id] {
 			r.w.breach(HotKeysYield, "%s queued one for %s as ordinary", r.address, s.state.Address())
 		}
 	}

@@ -31,7 +31,7 @@ type Request struct {
 }
 
 // Flow takes the router's word for whether the key is hot.
-func (q Request) Flow() queue.Flow { return queue.Flow{ID: q.Table, Hot: q.Heat > 0} }
+func (q Request) Flow() queue.Flow { return queue.Flow{ID: q.Table, Hot: q.PaysFirst()} }
 
 // Refuse answers that the node is busy.
 func (q Request) Refuse() {

@@ -76,7 +76,7 @@ func (t *table) budgets() *wire.Budgets {
 // record shows the recorder a call that has ended, at a cost of this many units.
 func (g *group) record(c *call, r *wire.Reply, used uint32) {
 	refused := r.Status == wire.Reply_REFUSED
-	if c.req.Kind == wire.Request_PROBE || !refused && (r.Status != wire.Reply_DONE || c.req.PageStep == wire.PageStep_PAYMENT) { // a page counts where it is read
+	if c.req.Kind == wire.Request_PROBE || !refused && r.Status != wire.Reply_DONE {
 		return
 	}
 	if refused {
@@ -85,7 +85,7 @@ func (g *group) record(c *call, r *wire.Reply, used uint32) {
 	arrived := c.deadline - time.Duration(c.req.TimeoutMs)*time.Millisecond
 	g.table.recorder.Record(g.s.now, heatmap.Event{
 		Request: c.req, Partition: g.replica.State().Desc, Refused: refused, Units: used, Readers: r.Readers, Took: g.s.now - arrived,
-		Hot: c.ticket.Hot || c.req.Heat > 0 || r.Refusal == wire.Refusal_HOT_KEY,
+		Hot: c.ticket.Hot || c.req.PaysFirst() || r.Refusal == wire.Refusal_HOT_KEY,
 	})
 }
 

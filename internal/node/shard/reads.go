@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"heatsink/internal/fairness/budget"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store"
 	"heatsink/internal/node/store/cached"
@@ -19,10 +18,6 @@ func (s *server) read(c *call) {
 		s.route(c)
 		return
 	}
-	if c.req.PageStep == wire.PageStep_PAYMENT {
-		s.answer(c, result{g.name.Partition, partition.Outcome{Units: c.ticket.Units}})
-		return
-	}
 	var place []byte
 	if c.req.Kind == wire.Request_GET {
 		place = partition.Place(c.req.Table, c.req.Hash, c.req.Key)
@@ -35,7 +30,7 @@ func (s *server) read(c *call) {
 	if j.item.Key = place; place != nil {
 		s.host.disk.Begin(&j.item)
 	} else {
-		j.limits = c.admitter.PageLimits(s.now, &c.ticket)
+		j.maxUnits, j.budget = c.admitter.PageLimits()
 	}
 	c.watch.enter(s.now, phaseExecute)
 	c.wait(s.now, 0)
@@ -44,7 +39,7 @@ func (s *server) read(c *call) {
 }
 
 func (s *server) wasRead(c *call, r result) {
-	if c.ticket.Read(r.outcome.Units, r.outcome.Unpaid) {
+	if r.outcome.Units <= c.ticket.Units {
 		s.answer(c, r)
 		return
 	}
@@ -59,9 +54,10 @@ type readJob struct {
 	call *call
 	holding
 
-	desc   *wire.Descriptor
-	item   cached.Lookup
-	limits budget.PageLimits
+	desc     *wire.Descriptor
+	item     cached.Lookup
+	maxUnits uint32
+	budget   uint64
 
 	outcome partition.Outcome
 	done    bool
@@ -71,7 +67,7 @@ func (j *readJob) run(disk store.Reader, effort int) bool {
 	if req := j.call.req; req.Kind == wire.Request_GET {
 		j.outcome, j.done = partition.Get(j.item.From(disk)), true
 	} else {
-		j.outcome, j.done = partition.ReadRange(disk, j.desc, req, j.limits, effort)
+		j.outcome, j.done = partition.ReadRange(disk, j.desc, req, j.maxUnits, j.budget, effort)
 	}
 	return j.done
 }

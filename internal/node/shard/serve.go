@@ -56,7 +56,7 @@ func (c *call) giveUp() time.Duration {
 
 // flow is that of the call in a queue that tables share. Until admission has seen it, the router's word counts.
 func (c *call) flow() queue.Flow {
-	return queue.Flow{ID: c.req.Table, Hot: c.ticket.Hot || c.admitter == nil && c.req.Heat > 0}
+	return queue.Flow{ID: c.req.Table, Hot: c.ticket.Hot || c.admitter == nil && c.req.PaysFirst()}
 }
 
 // wait starts the call's wait in a queue, and returns its place there.
@@ -111,6 +111,8 @@ func (s *server) request(from Client, req *wire.Request) {
 	c := s.newCall(from, req)
 	if g := s.tables.holder(req.Table, req.Hash); g != nil {
 		s.host.peers.noteRequest(s.now, g)
+		event := g.replica.State().GetSettings().GetPreparation()
+		req.Announced = event != nil && event.Names(s.host.localWallClock(), req)
 		if s.sharing.gathers(g, c) {
 			return
 		}

@@ -28,9 +28,15 @@ type sharing struct {
 	groups share.Leader[*call]
 }
 
+// shares reports whether the owner of a table wants this request's key served in groups while it is hot.
+// Only reads are. Writes that could share a log entry would be chosen here too.
+func shares(settings *wire.Settings, req *wire.Request) bool {
+	return settings.ShareReads || req.Announced
+}
+
 // gathers reports whether it has taken a new call.
 func (h *sharing) gathers(g *group, c *call) bool {
-	if c.req.Kind != wire.Request_GET || !g.leads() || !g.replica.State().Settings.ShareReads {
+	if c.req.Kind != wire.Request_GET || !g.leads() || !shares(g.replica.State().Settings, c.req) {
 		c.req.Readers = 0 // the router will send the others by themselves
 		return false
 	}
@@ -43,7 +49,7 @@ func (h *sharing) gathers(g *group, c *call) bool {
 
 // offered takes each call that admission has been shown.
 func (h *sharing) offered(g *group, c *call) {
-	if st := g.replica.State(); st.Settings.ShareReads {
+	if st := g.replica.State(); st.Settings.ShareReads || st.Settings.Preparation != nil {
 		g.table.admission.Withheld(c.req.Hash, g.lead.pace.Count(h.s.now, c.req, c.ticket.Units, st.Desc.Range(), st.Settings.Ceiling))
 	}
 }

@@ -104,7 +104,7 @@ func TestRights(t *testing.T) {
 		{"ListTables ListBackups", `{}`, "reader writer admin ruler stranger"},
 		{"CreateTable UpdateTable DeleteTable UpdateTimeToLive", players, "admin ruler"},
 		{"TagResource UntagResource", arn, "admin ruler"},
-		{"Heatsink.DescribePartitions Heatsink.LocateKeys Heatsink.SplitPartition Heatsink.MergePartitions", players, "admin ruler"},
+		{"Heatsink.DescribePartitions Heatsink.LocateKeys Heatsink.SplitPartition Heatsink.MergePartitions Heatsink.PrepareTable", players, "admin ruler"},
 		{"Heatsink.MovePartition", players, "ruler"},
 		{"Heatsink.RebuildMap", players, "ruler"},
 		{"Heatsink.DrainNode Heatsink.UndrainNode Heatsink.RemoveNode Heatsink.DeclareNodeLost", `{}`, "ruler"},

@@ -120,19 +120,12 @@ func (o operatorCalls) locateKeys(ctx context.Context, scope Scope, in *struct {
 	for _, p := range statuses {
 		partitions.Set(p.Route.Desc.Range(), p.Route.Desc.Id)
 	}
-	// A sort key may be given, but has no say in where an item lives.
-	schema, seed := item.Schema{Partition: wire.SchemaOf(table.Meta()).Partition}, keyspace.Seed(table.Meta().Seed)
+	hashes, err := request.Hashes(table.Meta(), in.Keys)
+	if err != nil {
+		return nil, err
+	}
 	locations := []Object{}
-	for _, text := range in.Keys {
-		attributes, err := item.ParseItem(text)
-		if err != nil {
-			return nil, err
-		}
-		key, err := schema.KeyOfItem(attributes)
-		if err != nil {
-			return nil, err
-		}
-		hash := seed.Hash(key)
+	for _, hash := range hashes {
 		id, ok := partitions.Get(hash)
 		if !ok {
 			return nil, errors.New("the table's partitions are not all known yet")

@@ -33,6 +33,7 @@ func (t tableCalls) addTo(s *Server) {
 	Handle(s, Operation{dynamoDB + "UpdateTimeToLive", Admin, true}, t.updateTimeToLive)
 	Handle(s, Operation{dynamoDB + "DescribeTimeToLive", Describe, false}, t.describeTimeToLive)
 	Handle(s, Operation{dynamoDB + "DescribeContinuousBackups", Describe, false}, t.describeBackups)
+	Handle(s, Operation{heatsink + "PrepareTable", Admin, true}, t.prepare)
 }
 
 func (t tableCalls) find(ctx context.Context, name string) (*wire.Table, error) {

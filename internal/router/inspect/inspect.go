@@ -16,10 +16,11 @@ import (
 
 // The calls, as X-Amz-Target names them.
 const (
-	DescribeCluster = "Heatsink.DescribeCluster"
-	FindTables      = "Heatsink.FindTables"
-	DescribeHeat    = "Heatsink.DescribeHeat"
-	DescribeHistory = "Heatsink.DescribeHistory"
+	DescribeCluster     = "Heatsink.DescribeCluster"
+	FindTables          = "Heatsink.FindTables"
+	DescribeHeat        = "Heatsink.DescribeHeat"
+	DescribeHistory     = "Heatsink.DescribeHistory"
+	DescribePreparation = "Heatsink.DescribePreparation"
 )
 
 // MaxTables is the longest page of FindTables.
@@ -35,6 +36,7 @@ func AddCalls(door *dynamo.Server, backend dynamo.Backend) {
 	dynamo.Handle(door, dynamo.Operation{Target: FindTables, Needs: dynamo.Anyone}, c.findTables)
 	dynamo.Handle(door, dynamo.Operation{Target: DescribeHeat, Needs: dynamo.Admin}, c.describeHeat)
 	dynamo.Handle(door, dynamo.Operation{Target: DescribeHistory, Needs: dynamo.Cluster}, c.describeHistory)
+	dynamo.Handle(door, dynamo.Operation{Target: DescribePreparation, Needs: dynamo.Admin}, c.describePreparation)
 }
 
 type calls struct{ dynamo.Backend }
@@ -61,6 +63,8 @@ type Cluster struct {
 	Waiting   []string // some of what replicas are waiting for
 
 	BackupsHeldUp []string // each backup, restore or deletion of a backup that is failing, and why
+
+	Announcements []Announcement // the twenty that begin first
 }
 
 // A Process is a control process or a router.
@@ -93,6 +97,10 @@ func (c calls) describeCluster(ctx context.Context, scope dynamo.Scope, _ *struc
 		LeaderlessPartitions: s.LeaderlessPartitions, Moves: s.Moves, Nodes: []Node{}, Waiting: append([]string{}, s.Waiting...),
 		Traffic: showTraffic(s.Traffic, scope.Caller), UnavailableTables: s.UnavailableTables, RefusedTables: s.RefusedTables,
 		Zones: s.Zones, PartitionsInOneZone: s.PartitionsInOneZone, BackupsHeldUp: append([]string{}, s.BackupsHeldUp...),
+	}
+	cluster.Announcements = []Announcement{}
+	for _, a := range s.Announcements {
+		cluster.Announcements = append(cluster.Announcements, showAnnouncement(a))
 	}
 	for _, p := range s.Processes {
 		cluster.Processes = append(cluster.Processes, Process{

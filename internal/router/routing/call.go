@@ -56,7 +56,7 @@ func (c *call) waited() time.Duration {
 
 func (c *call) probe() bool { return c.answer == nil && c.group == nil }
 
-func (c *call) flow() queue.Flow { return queue.Flow{ID: c.req.Table, Hot: c.hot()} }
+func (c *call) flow() queue.Flow { return queue.Flow{ID: c.req.Table, Hot: c.req.PaysFirst()} }
 
 // giveUp is when the call stops looking for a leader. A try that has found one may go on until the deadline.
 func (c *call) giveUp() time.Duration {

@@ -186,7 +186,7 @@ func (r *Router) offer(n *node, c *call) {
 		r.turnAway(n, c)
 	case n.admits(r.now, c, size):
 		r.transmit(n, c)
-	case c.hot():
+	case n.shutsOut(r.now, c):
 		r.turnAway(n, c)
 	case c.outcome.doubt: // it can no longer be refused, and has just given up a place in some window
 		r.transmit(n, c)
@@ -205,9 +205,15 @@ func (n *node) tooLateFor(now time.Duration, c *call) bool {
 	return c.outcome.write && !c.outcome.doubt && c.deadline-now < lastCongestedTry && now-c.began > lastCongestedTry && n.link.Congested()
 }
 
+// shutsOut reports whether the call gets only a hot key's share of the window, and no place in a line.
+// An announced key is treated so while the link is full. A window also closes for a failover, and then it waits behind the ordinary keys.
+func (n *node) shutsOut(now time.Duration, c *call) bool {
+	return c.hot() || c.req.Announced && (n.link.Pace() > 0 || n.link.Late() || now < n.window.surgeUntil)
+}
+
 // admits reports whether a window of this size has room for the call, and nobody waits who comes before it.
 func (n *node) admits(now time.Duration, c *call, size int) bool {
-	if c.hot() {
+	if n.shutsOut(now, c) {
 		return float64(n.underWay()) < hotShare*float64(size) && n.window.waiting() == 0
 	}
 	return n.hasRoom(now, size, c.yields()) && n.window.waitingTo(c.rank.Line) == 0 || size > 0 && n.sparePlaces(c) > 0
@@ -224,7 +230,7 @@ func (n *node) sparePlaces(c *call) int {
 
 // announce has the next batch tell of a call that must wait, unless it tells of so many already. It causes no batch of its own, and accepts a nil stream.
 func (s *Stream) announce(c *call, most int) {
-	if s != nil && c.waited() == 0 && !c.req.Noticed && c.req.Kind != wire.Request_SCAN && c.req.PageStep == wire.PageStep_FIRST_READ && len(s.notices) < most {
+	if s != nil && c.waited() == 0 && !c.req.Noticed && c.req.Kind != wire.Request_SCAN && len(s.notices) < most {
 		s.notices = append(s.notices, &wire.Notice{Table: c.req.Table, Hash: c.req.Hash, Write: c.outcome.write, Units: c.req.Units})
 		c.req.Noticed = true
 	}
@@ -234,11 +240,11 @@ func (s *Stream) announce(c *call, most int) {
 func (r *Router) turnAway(n *node, c *call) {
 	r.stats.OverWindow++
 	refusal := busy
-	if c.hot() {
+	if c.req.PaysFirst() {
 		r.shedder.Refused(r.now, c.req.Table, c.req.Hash)
 		n.window.surgeUntil = r.now + recovery
 	}
-	if c.hot() || c.rank.Line == wire.Line_MILDLY_HOT && !n.window.lines[wire.Line_ORDINARY].stands {
+	if c.req.PaysFirst() || c.rank.Line == wire.Line_MILDLY_HOT && !n.window.lines[wire.Line_ORDINARY].stands {
 		refusal = hotKey
 	}
 	r.finish(c, c.outcome.instead(refusal))

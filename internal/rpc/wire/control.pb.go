@@ -134,7 +134,7 @@ func (x Backup_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Backup_Status.Descriptor instead.
 func (Backup_Status) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19, 0}
+	return file_control_proto_rawDescGZIP(), []int{21, 0}
 }
 
 type Restore_Stage int32
@@ -183,7 +183,7 @@ func (x Restore_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Restore_Stage.Descriptor instead.
 func (Restore_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23, 0}
+	return file_control_proto_rawDescGZIP(), []int{25, 0}
 }
 
 type NodeChange_Action int32
@@ -235,7 +235,7 @@ func (x NodeChange_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeChange_Action.Descriptor instead.
 func (NodeChange_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30, 0}
+	return file_control_proto_rawDescGZIP(), []int{32, 0}
 }
 
 // An Origin goes in the metadata of a call that a router makes for a client. By it control makes each change at most once.
@@ -396,6 +396,7 @@ type Table struct {
 	DeletionProtection bool              `protobuf:"varint,7,opt,name=deletion_protection,json=deletionProtection,proto3" json:"deletion_protection,omitempty"`
 	CreatedBy          string            `protobuf:"bytes,80,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"` // an access key, whose limits apply
 	Indexes            []*Index          `protobuf:"bytes,150,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	Preparation        *Preparation      `protobuf:"bytes,140,opt,name=preparation,proto3" json:"preparation,omitempty"` // only from DescribeTable and GetRoutes
 	// Filled in by control.
 	Id          uint64        `protobuf:"fixed64,8,opt,name=id,proto3" json:"id,omitempty"`   // a name that is used again gets another ID
 	Seed        []byte        `protobuf:"bytes,9,opt,name=seed,proto3" json:"seed,omitempty"` // a keyspace.Seed; never shown to clients
@@ -411,6 +412,7 @@ type Table struct {
 	TtlStopping bool          `protobuf:"varint,18,opt,name=ttl_stopping,json=ttlStopping,proto3" json:"ttl_stopping,omitempty"` // some partitions may still delete items by an earlier ttl_attribute
 	TtlUnsure   bool          `protobuf:"varint,24,opt,name=ttl_unsure,json=ttlUnsure,proto3" json:"ttl_unsure,omitempty"`       // only from DescribeTable: a partition that control has yet to hear from may go by one that the catalog has lost
 	Restore     *Restore      `protobuf:"bytes,70,opt,name=restore,proto3" json:"restore,omitempty"`                             // if it was made from a backup
+	Spread      *Spread       `protobuf:"bytes,141,opt,name=spread,proto3" json:"spread,omitempty"`                              // only from DescribeTable: how far the keys that its preparation lists have been spread
 	MapVersion  uint64        `protobuf:"varint,17,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`    // raised by RebuildMap: routes of an earlier version may be false, whatever their generation
 	// Only in a list that asked for health.
 	Traffic             *TableTraffic `protobuf:"bytes,90,opt,name=traffic,proto3" json:"traffic,omitempty"` // a second
@@ -508,6 +510,13 @@ func (x *Table) GetCreatedBy() string {
 func (x *Table) GetIndexes() []*Index {
 	if x != nil {
 		return x.Indexes
+	}
+	return nil
+}
+
+func (x *Table) GetPreparation() *Preparation {
+	if x != nil {
+		return x.Preparation
 	}
 	return nil
 }
@@ -610,6 +619,13 @@ func (x *Table) GetRestore() *Restore {
 	return nil
 }
 
+func (x *Table) GetSpread() *Spread {
+	if x != nil {
+		return x.Spread
+	}
+	return nil
+}
+
 func (x *Table) GetMapVersion() uint64 {
 	if x != nil {
 		return x.MapVersion
@@ -631,6 +647,159 @@ func (x *Table) GetUnhealthyPartitions() uint32 {
 	return 0
 }
 
+type Spread struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partitions    uint32                 `protobuf:"varint,1,opt,name=partitions,proto3" json:"partitions,omitempty"` // that hold any of the keys
+	Nodes         uint32                 `protobuf:"varint,2,opt,name=nodes,proto3" json:"nodes,omitempty"`           // that lead those
+	UnderWay      bool                   `protobuf:"varint,3,opt,name=under_way,json=underWay,proto3" json:"under_way,omitempty"`
+	Obstacle      string                 `protobuf:"bytes,4,opt,name=obstacle,proto3" json:"obstacle,omitempty"` // why the keys share more partitions than they would
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Spread) Reset() {
+	*x = Spread{}
+	mi := &file_control_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Spread) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Spread) ProtoMessage() {}
+
+func (x *Spread) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Spread.ProtoReflect.Descriptor instead.
+func (*Spread) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Spread) GetPartitions() uint32 {
+	if x != nil {
+		return x.Partitions
+	}
+	return 0
+}
+
+func (x *Spread) GetNodes() uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return 0
+}
+
+func (x *Spread) GetUnderWay() bool {
+	if x != nil {
+		return x.UnderWay
+	}
+	return false
+}
+
+func (x *Spread) GetObstacle() string {
+	if x != nil {
+		return x.Obstacle
+	}
+	return ""
+}
+
+// An Announcement sums up a table's Preparation.
+type Announcement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Prefixes      uint32                 `protobuf:"varint,2,opt,name=prefixes,proto3" json:"prefixes,omitempty"`
+	Keys          uint32                 `protobuf:"varint,3,opt,name=keys,proto3" json:"keys,omitempty"`
+	FromMs        int64                  `protobuf:"varint,4,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	UntilMs       int64                  `protobuf:"varint,5,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	Spread        *Spread                `protobuf:"bytes,6,opt,name=spread,proto3" json:"spread,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Announcement) Reset() {
+	*x = Announcement{}
+	mi := &file_control_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Announcement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Announcement) ProtoMessage() {}
+
+func (x *Announcement) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
+func (*Announcement) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Announcement) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *Announcement) GetPrefixes() uint32 {
+	if x != nil {
+		return x.Prefixes
+	}
+	return 0
+}
+
+func (x *Announcement) GetKeys() uint32 {
+	if x != nil {
+		return x.Keys
+	}
+	return 0
+}
+
+func (x *Announcement) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+func (x *Announcement) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
+func (x *Announcement) GetSpread() *Spread {
+	if x != nil {
+		return x.Spread
+	}
+	return nil
+}
+
 type Billing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	PayPerRequest bool                   `protobuf:"varint,1,opt,name=pay_per_request,json=payPerRequest,proto3" json:"pay_per_request,omitempty"`
@@ -643,7 +812,7 @@ type Billing struct {
 
 func (x *Billing) Reset() {
 	*x = Billing{}
-	mi := &file_control_proto_msgTypes[3]
+	mi := &file_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +824,7 @@ func (x *Billing) String() string {
 func (*Billing) ProtoMessage() {}
 
 func (x *Billing) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[3]
+	mi := &file_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +837,7 @@ func (x *Billing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Billing.ProtoReflect.Descriptor instead.
 func (*Billing) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{3}
+	return file_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Billing) GetPayPerRequest() bool {
@@ -701,7 +870,7 @@ type TableName struct {
 
 func (x *TableName) Reset() {
 	*x = TableName{}
-	mi := &file_control_proto_msgTypes[4]
+	mi := &file_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +882,7 @@ func (x *TableName) String() string {
 func (*TableName) ProtoMessage() {}
 
 func (x *TableName) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[4]
+	mi := &file_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +895,7 @@ func (x *TableName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableName.ProtoReflect.Descriptor instead.
 func (*TableName) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{4}
+	return file_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TableName) GetName() string {
@@ -748,16 +917,18 @@ type TableUpdate struct {
 	// The router has found that the change doesn't fit the table as it is. Control makes that final, unless another attempt came first.
 	Rejection *Rejection `protobuf:"bytes,7,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	// What the router saw of the settings that it changes, and made their new values from. If they are others by now, control rejects the update.
-	BillingWas      *Billing `protobuf:"bytes,8,opt,name=billing_was,json=billingWas,proto3" json:"billing_was,omitempty"`
-	TtlAttributeWas *string  `protobuf:"bytes,9,opt,name=ttl_attribute_was,json=ttlAttributeWas,proto3,oneof" json:"ttl_attribute_was,omitempty"`
-	By              string   `protobuf:"bytes,80,opt,name=by,proto3" json:"by,omitempty"` // an access key, whose limits apply
+	BillingWas      *Billing     `protobuf:"bytes,8,opt,name=billing_was,json=billingWas,proto3" json:"billing_was,omitempty"`
+	TtlAttributeWas *string      `protobuf:"bytes,9,opt,name=ttl_attribute_was,json=ttlAttributeWas,proto3,oneof" json:"ttl_attribute_was,omitempty"`
+	Preparation     *Preparation `protobuf:"bytes,140,opt,name=preparation,proto3" json:"preparation,omitempty"`                            // one with no until_ms cancels the last
+	PreparedTable   uint64       `protobuf:"fixed64,141,opt,name=prepared_table,json=preparedTable,proto3" json:"prepared_table,omitempty"` // the ID of the table whose seed made its hashes
+	By              string       `protobuf:"bytes,80,opt,name=by,proto3" json:"by,omitempty"`                                               // an access key, whose limits apply
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TableUpdate) Reset() {
 	*x = TableUpdate{}
-	mi := &file_control_proto_msgTypes[5]
+	mi := &file_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +940,7 @@ func (x *TableUpdate) String() string {
 func (*TableUpdate) ProtoMessage() {}
 
 func (x *TableUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[5]
+	mi := &file_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +953,7 @@ func (x *TableUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableUpdate.ProtoReflect.Descriptor instead.
 func (*TableUpdate) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{5}
+	return file_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TableUpdate) GetName() string {
@@ -848,6 +1019,20 @@ func (x *TableUpdate) GetTtlAttributeWas() string {
 	return ""
 }
 
+func (x *TableUpdate) GetPreparation() *Preparation {
+	if x != nil {
+		return x.Preparation
+	}
+	return nil
+}
+
+func (x *TableUpdate) GetPreparedTable() uint64 {
+	if x != nil {
+		return x.PreparedTable
+	}
+	return 0
+}
+
 func (x *TableUpdate) GetBy() string {
 	if x != nil {
 		return x.By
@@ -869,7 +1054,7 @@ type ListTablesRequest struct {
 
 func (x *ListTablesRequest) Reset() {
 	*x = ListTablesRequest{}
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +1066,7 @@ func (x *ListTablesRequest) String() string {
 func (*ListTablesRequest) ProtoMessage() {}
 
 func (x *ListTablesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +1079,7 @@ func (x *ListTablesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTablesRequest.ProtoReflect.Descriptor instead.
 func (*ListTablesRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{6}
+	return file_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListTablesRequest) GetAfter() string {
@@ -949,7 +1134,7 @@ type TableList struct {
 
 func (x *TableList) Reset() {
 	*x = TableList{}
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1146,7 @@ func (x *TableList) String() string {
 func (*TableList) ProtoMessage() {}
 
 func (x *TableList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1159,7 @@ func (x *TableList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableList.ProtoReflect.Descriptor instead.
 func (*TableList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7}
+	return file_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TableList) GetTables() []*Table {
@@ -1000,7 +1185,7 @@ type TableNames struct {
 
 func (x *TableNames) Reset() {
 	*x = TableNames{}
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1197,7 @@ func (x *TableNames) String() string {
 func (*TableNames) ProtoMessage() {}
 
 func (x *TableNames) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1210,7 @@ func (x *TableNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableNames.ProtoReflect.Descriptor instead.
 func (*TableNames) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{8}
+	return file_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TableNames) GetNames() []string {
@@ -1045,7 +1230,7 @@ type RoutesList struct {
 
 func (x *RoutesList) Reset() {
 	*x = RoutesList{}
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1242,7 @@ func (x *RoutesList) String() string {
 func (*RoutesList) ProtoMessage() {}
 
 func (x *RoutesList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1255,7 @@ func (x *RoutesList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesList.ProtoReflect.Descriptor instead.
 func (*RoutesList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{9}
+	return file_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RoutesList) GetTables() []*TableRoutes {
@@ -1094,7 +1279,7 @@ type TableRoutes struct {
 
 func (x *TableRoutes) Reset() {
 	*x = TableRoutes{}
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1291,7 @@ func (x *TableRoutes) String() string {
 func (*TableRoutes) ProtoMessage() {}
 
 func (x *TableRoutes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1304,7 @@ func (x *TableRoutes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableRoutes.ProtoReflect.Descriptor instead.
 func (*TableRoutes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{10}
+	return file_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TableRoutes) GetTable() *Table {
@@ -1161,7 +1346,7 @@ type EarlierWrites struct {
 
 func (x *EarlierWrites) Reset() {
 	*x = EarlierWrites{}
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1358,7 @@ func (x *EarlierWrites) String() string {
 func (*EarlierWrites) ProtoMessage() {}
 
 func (x *EarlierWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1371,7 @@ func (x *EarlierWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierWrites.ProtoReflect.Descriptor instead.
 func (*EarlierWrites) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{11}
+	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EarlierWrites) GetAllUntilMs() int64 {
@@ -1261,7 +1446,7 @@ type PartitionList struct {
 
 func (x *PartitionList) Reset() {
 	*x = PartitionList{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1458,7 @@ func (x *PartitionList) String() string {
 func (*PartitionList) ProtoMessage() {}
 
 func (x *PartitionList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1471,7 @@ func (x *PartitionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionList.ProtoReflect.Descriptor instead.
 func (*PartitionList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{12}
+	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PartitionList) GetPartitions() []*PartitionStatus {
@@ -1311,7 +1496,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1508,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1521,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WatchRequest) GetCursor() uint64 {
@@ -1410,7 +1595,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1607,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1620,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Changes) GetCursor() uint64 {
@@ -1512,7 +1697,8 @@ type TableChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
-	Deleted       bool                   `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"` // or being deleted
+	Deleted       bool                   `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`            // or being deleted
+	Preparation   uint64                 `protobuf:"fixed64,140,opt,name=preparation,proto3" json:"preparation,omitempty"` // its digest
 	MapVersion    uint64                 `protobuf:"varint,4,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1520,7 +1706,7 @@ type TableChange struct {
 
 func (x *TableChange) Reset() {
 	*x = TableChange{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1718,7 @@ func (x *TableChange) String() string {
 func (*TableChange) ProtoMessage() {}
 
 func (x *TableChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1731,7 @@ func (x *TableChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableChange.ProtoReflect.Descriptor instead.
 func (*TableChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TableChange) GetName() string {
@@ -1569,6 +1755,13 @@ func (x *TableChange) GetDeleted() bool {
 	return false
 }
 
+func (x *TableChange) GetPreparation() uint64 {
+	if x != nil {
+		return x.Preparation
+	}
+	return 0
+}
+
 func (x *TableChange) GetMapVersion() uint64 {
 	if x != nil {
 		return x.MapVersion
@@ -1587,7 +1780,7 @@ type NewBackup struct {
 
 func (x *NewBackup) Reset() {
 	*x = NewBackup{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1792,7 @@ func (x *NewBackup) String() string {
 func (*NewBackup) ProtoMessage() {}
 
 func (x *NewBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1805,7 @@ func (x *NewBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewBackup.ProtoReflect.Descriptor instead.
 func (*NewBackup) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NewBackup) GetTable() string {
@@ -1646,7 +1839,7 @@ type BackupName struct {
 
 func (x *BackupName) Reset() {
 	*x = BackupName{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1851,7 @@ func (x *BackupName) String() string {
 func (*BackupName) ProtoMessage() {}
 
 func (x *BackupName) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1864,7 @@ func (x *BackupName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupName.ProtoReflect.Descriptor instead.
 func (*BackupName) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BackupName) GetTable() string {
@@ -1700,7 +1893,7 @@ type BackupDeletion struct {
 
 func (x *BackupDeletion) Reset() {
 	*x = BackupDeletion{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +1905,7 @@ func (x *BackupDeletion) String() string {
 func (*BackupDeletion) ProtoMessage() {}
 
 func (x *BackupDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +1918,7 @@ func (x *BackupDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupDeletion.ProtoReflect.Descriptor instead.
 func (*BackupDeletion) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BackupDeletion) GetTable() string {
@@ -1768,7 +1961,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1973,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1986,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Backup) GetId() string {
@@ -1880,7 +2073,7 @@ type ListBackupsRequest struct {
 
 func (x *ListBackupsRequest) Reset() {
 	*x = ListBackupsRequest{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +2085,7 @@ func (x *ListBackupsRequest) String() string {
 func (*ListBackupsRequest) ProtoMessage() {}
 
 func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +2098,7 @@ func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBackupsRequest.ProtoReflect.Descriptor instead.
 func (*ListBackupsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListBackupsRequest) GetTable() string {
@@ -1960,7 +2153,7 @@ type BackupList struct {
 
 func (x *BackupList) Reset() {
 	*x = BackupList{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2165,7 @@ func (x *BackupList) String() string {
 func (*BackupList) ProtoMessage() {}
 
 func (x *BackupList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2178,7 @@ func (x *BackupList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupList.ProtoReflect.Descriptor instead.
 func (*BackupList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BackupList) GetBackups() []*Backup {
@@ -2016,7 +2209,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2028,7 +2221,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2041,7 +2234,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RestoreRequest) GetBackup() *BackupName {
@@ -2100,7 +2293,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2305,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2318,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Restore) GetStage() Restore_Stage {
@@ -2187,7 +2380,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2392,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2405,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AccessKey) GetId() string {
@@ -2290,7 +2483,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2302,7 +2495,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2315,7 +2508,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Usage) GetTables() uint64 {
@@ -2348,7 +2541,7 @@ type AccessKeyId struct {
 
 func (x *AccessKeyId) Reset() {
 	*x = AccessKeyId{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2553,7 @@ func (x *AccessKeyId) String() string {
 func (*AccessKeyId) ProtoMessage() {}
 
 func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2566,7 @@ func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyId.ProtoReflect.Descriptor instead.
 func (*AccessKeyId) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AccessKeyId) GetId() string {
@@ -2392,7 +2585,7 @@ type AccessKeyList struct {
 
 func (x *AccessKeyList) Reset() {
 	*x = AccessKeyList{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2404,7 +2597,7 @@ func (x *AccessKeyList) String() string {
 func (*AccessKeyList) ProtoMessage() {}
 
 func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2417,7 +2610,7 @@ func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyList.ProtoReflect.Descriptor instead.
 func (*AccessKeyList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AccessKeyList) GetKeys() []*AccessKey {
@@ -2448,13 +2641,14 @@ type ClusterStatus struct {
 	Zones                uint32                 `protobuf:"varint,94,opt,name=zones,proto3" json:"zones,omitempty"`                                                            // that nodes name
 	PartitionsInOneZone  uint32                 `protobuf:"varint,95,opt,name=partitions_in_one_zone,json=partitionsInOneZone,proto3" json:"partitions_in_one_zone,omitempty"` // with a majority there, though there are zones enough
 	BackupsHeldUp        []string               `protobuf:"bytes,96,rep,name=backups_held_up,json=backupsHeldUp,proto3" json:"backups_held_up,omitempty"`                      // for each job on a backup that is failing: which it is, and why
+	Announcements        []*Announcement        `protobuf:"bytes,140,rep,name=announcements,proto3" json:"announcements,omitempty"`                                            // some of them, the earliest first
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2660,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2673,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ClusterStatus) GetElected() string {
@@ -2615,6 +2809,13 @@ func (x *ClusterStatus) GetBackupsHeldUp() []string {
 	return nil
 }
 
+func (x *ClusterStatus) GetAnnouncements() []*Announcement {
+	if x != nil {
+		return x.Announcements
+	}
+	return nil
+}
+
 type NodeStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          *Identity              `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -2636,7 +2837,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2648,7 +2849,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2661,7 +2862,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *NodeStatus) GetNode() *Identity {
@@ -2765,7 +2966,7 @@ type NodeChange struct {
 
 func (x *NodeChange) Reset() {
 	*x = NodeChange{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2777,7 +2978,7 @@ func (x *NodeChange) String() string {
 func (*NodeChange) ProtoMessage() {}
 
 func (x *NodeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2790,7 +2991,7 @@ func (x *NodeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeChange.ProtoReflect.Descriptor instead.
 func (*NodeChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NodeChange) GetAddress() string {
@@ -2819,7 +3020,7 @@ type PartitionMove struct {
 
 func (x *PartitionMove) Reset() {
 	*x = PartitionMove{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2831,7 +3032,7 @@ func (x *PartitionMove) String() string {
 func (*PartitionMove) ProtoMessage() {}
 
 func (x *PartitionMove) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2844,7 +3045,7 @@ func (x *PartitionMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionMove.ProtoReflect.Descriptor instead.
 func (*PartitionMove) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PartitionMove) GetTable() string {
@@ -2886,7 +3087,7 @@ type PartitionBoundary struct {
 
 func (x *PartitionBoundary) Reset() {
 	*x = PartitionBoundary{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2898,7 +3099,7 @@ func (x *PartitionBoundary) String() string {
 func (*PartitionBoundary) ProtoMessage() {}
 
 func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2911,7 +3112,7 @@ func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionBoundary.ProtoReflect.Descriptor instead.
 func (*PartitionBoundary) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PartitionBoundary) GetTable() string {
@@ -2945,7 +3146,7 @@ type RelayedCall struct {
 
 func (x *RelayedCall) Reset() {
 	*x = RelayedCall{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2957,7 +3158,7 @@ func (x *RelayedCall) String() string {
 func (*RelayedCall) ProtoMessage() {}
 
 func (x *RelayedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2970,7 +3171,7 @@ func (x *RelayedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedCall.ProtoReflect.Descriptor instead.
 func (*RelayedCall) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RelayedCall) GetMethod() string {
@@ -2996,7 +3197,7 @@ type RelayedAnswer struct {
 
 func (x *RelayedAnswer) Reset() {
 	*x = RelayedAnswer{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3008,7 +3209,7 @@ func (x *RelayedAnswer) String() string {
 func (*RelayedAnswer) ProtoMessage() {}
 
 func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3021,7 +3222,7 @@ func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedAnswer.ProtoReflect.Descriptor instead.
 func (*RelayedAnswer) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RelayedAnswer) GetResponse() []byte {
@@ -3047,7 +3248,7 @@ const file_control_proto_rawDesc = "" +
 	"\x04call\x18\x06 \x01(\x06R\x04call\"9\n" +
 	"\tRejection\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xe2\b\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xcd\t\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12>\n" +
 	"\rpartition_key\x18\x02 \x01(\v2\x19.heatsink.v1.KeyAttributeR\fpartitionKey\x124\n" +
@@ -3058,7 +3259,8 @@ const file_control_proto_rawDesc = "" +
 	"\x13deletion_protection\x18\a \x01(\bR\x12deletionProtection\x12\x1d\n" +
 	"\n" +
 	"created_by\x18P \x01(\tR\tcreatedBy\x12-\n" +
-	"\aindexes\x18\x96\x01 \x03(\v2\x12.heatsink.v1.IndexR\aindexes\x12\x0e\n" +
+	"\aindexes\x18\x96\x01 \x03(\v2\x12.heatsink.v1.IndexR\aindexes\x12;\n" +
+	"\vpreparation\x18\x8c\x01 \x01(\v2\x18.heatsink.v1.PreparationR\vpreparation\x12\x0e\n" +
 	"\x02id\x18\b \x01(\x06R\x02id\x12\x12\n" +
 	"\x04seed\x18\t \x01(\fR\x04seed\x121\n" +
 	"\x06status\x18\n" +
@@ -3078,7 +3280,8 @@ const file_control_proto_rawDesc = "" +
 	"\fttl_stopping\x18\x12 \x01(\bR\vttlStopping\x12\x1d\n" +
 	"\n" +
 	"ttl_unsure\x18\x18 \x01(\bR\tttlUnsure\x12.\n" +
-	"\arestore\x18F \x01(\v2\x14.heatsink.v1.RestoreR\arestore\x12\x1f\n" +
+	"\arestore\x18F \x01(\v2\x14.heatsink.v1.RestoreR\arestore\x12,\n" +
+	"\x06spread\x18\x8d\x01 \x01(\v2\x13.heatsink.v1.SpreadR\x06spread\x12\x1f\n" +
 	"\vmap_version\x18\x11 \x01(\x04R\n" +
 	"mapVersion\x123\n" +
 	"\atraffic\x18Z \x01(\v2\x19.heatsink.v1.TableTrafficR\atraffic\x121\n" +
@@ -3091,7 +3294,21 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\x06ACTIVE\x10\x01\x12\f\n" +
 	"\bUPDATING\x10\x02\x12\f\n" +
-	"\bDELETING\x10\x03\"q\n" +
+	"\bDELETING\x10\x03\"w\n" +
+	"\x06Spread\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x01 \x01(\rR\n" +
+	"partitions\x12\x14\n" +
+	"\x05nodes\x18\x02 \x01(\rR\x05nodes\x12\x1b\n" +
+	"\tunder_way\x18\x03 \x01(\bR\bunderWay\x12\x1a\n" +
+	"\bobstacle\x18\x04 \x01(\tR\bobstacle\"\xb5\x01\n" +
+	"\fAnnouncement\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1a\n" +
+	"\bprefixes\x18\x02 \x01(\rR\bprefixes\x12\x12\n" +
+	"\x04keys\x18\x03 \x01(\rR\x04keys\x12\x17\n" +
+	"\afrom_ms\x18\x04 \x01(\x03R\x06fromMs\x12\x19\n" +
+	"\buntil_ms\x18\x05 \x01(\x03R\auntilMs\x12+\n" +
+	"\x06spread\x18\x06 \x01(\v2\x13.heatsink.v1.SpreadR\x06spread\"q\n" +
 	"\aBilling\x12&\n" +
 	"\x0fpay_per_request\x18\x01 \x01(\bR\rpayPerRequest\x12\x1d\n" +
 	"\n" +
@@ -3099,7 +3316,7 @@ const file_control_proto_rawDesc = "" +
 	"\vwrite_units\x18\x03 \x01(\x04R\n" +
 	"writeUnits\"\x1f\n" +
 	"\tTableName\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xbe\x04\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xa3\x05\n" +
 	"\vTableUpdate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\abilling\x18\x02 \x01(\v2\x14.heatsink.v1.BillingR\abilling\x12@\n" +
@@ -3111,7 +3328,9 @@ const file_control_proto_rawDesc = "" +
 	"\trejection\x18\a \x01(\v2\x16.heatsink.v1.RejectionR\trejection\x125\n" +
 	"\vbilling_was\x18\b \x01(\v2\x14.heatsink.v1.BillingR\n" +
 	"billingWas\x12/\n" +
-	"\x11ttl_attribute_was\x18\t \x01(\tH\x02R\x0fttlAttributeWas\x88\x01\x01\x12\x0e\n" +
+	"\x11ttl_attribute_was\x18\t \x01(\tH\x02R\x0fttlAttributeWas\x88\x01\x01\x12;\n" +
+	"\vpreparation\x18\x8c\x01 \x01(\v2\x18.heatsink.v1.PreparationR\vpreparation\x12&\n" +
+	"\x0eprepared_table\x18\x8d\x01 \x01(\x06R\rpreparedTable\x12\x0e\n" +
 	"\x02by\x18P \x01(\tR\x02by\x1a:\n" +
 	"\fSetTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -3178,11 +3397,12 @@ const file_control_proto_rawDesc = "" +
 	"\fnodes_digest\x18* \x01(\x06R\vnodesDigest\x12(\n" +
 	"\x10nodes_reached_ms\x18( \x01(\x03R\x0enodesReachedMs\x12\x1b\n" +
 	"\tagreed_ms\x18- \x01(\x03R\bagreedMs\x12\x1a\n" +
-	"\bfounding\x18. \x01(\x06R\bfounding\"l\n" +
+	"\bfounding\x18. \x01(\x06R\bfounding\"\x8f\x01\n" +
 	"\vTableChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +
-	"\adeleted\x18\x03 \x01(\bR\adeleted\x12\x1f\n" +
+	"\adeleted\x18\x03 \x01(\bR\adeleted\x12!\n" +
+	"\vpreparation\x18\x8c\x01 \x01(\x06R\vpreparation\x12\x1f\n" +
 	"\vmap_version\x18\x04 \x01(\x04R\n" +
 	"mapVersion\"E\n" +
 	"\tNewBackup\x12\x14\n" +
@@ -3264,7 +3484,7 @@ const file_control_proto_rawDesc = "" +
 	"\vAccessKeyId\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\";\n" +
 	"\rAccessKeyList\x12*\n" +
-	"\x04keys\x18\x01 \x03(\v2\x16.heatsink.v1.AccessKeyR\x04keys\"\xd2\x05\n" +
+	"\x04keys\x18\x01 \x03(\v2\x16.heatsink.v1.AccessKeyR\x04keys\"\x94\x06\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\aelected\x18\x01 \x01(\tR\aelected\x12\x1a\n" +
 	"\bcontrols\x18\x02 \x03(\tR\bcontrols\x12-\n" +
@@ -3287,7 +3507,8 @@ const file_control_proto_rawDesc = "" +
 	"\x0erefused_tables\x18] \x01(\rR\rrefusedTables\x12\x14\n" +
 	"\x05zones\x18^ \x01(\rR\x05zones\x123\n" +
 	"\x16partitions_in_one_zone\x18_ \x01(\rR\x13partitionsInOneZone\x12&\n" +
-	"\x0fbackups_held_up\x18` \x03(\tR\rbackupsHeldUp\"\xd5\x02\n" +
+	"\x0fbackups_held_up\x18` \x03(\tR\rbackupsHeldUp\x12@\n" +
+	"\rannouncements\x18\x8c\x01 \x03(\v2\x19.heatsink.v1.AnnouncementR\rannouncements\"\xd5\x02\n" +
 	"\n" +
 	"NodeStatus\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +
@@ -3374,7 +3595,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_control_proto_goTypes = []any{
 	(Table_Status)(0),          // 0: heatsink.v1.Table.Status
 	(Backup_Status)(0),         // 1: heatsink.v1.Backup.Status
@@ -3383,162 +3604,170 @@ var file_control_proto_goTypes = []any{
 	(*Origin)(nil),             // 4: heatsink.v1.Origin
 	(*Rejection)(nil),          // 5: heatsink.v1.Rejection
 	(*Table)(nil),              // 6: heatsink.v1.Table
-	(*Billing)(nil),            // 7: heatsink.v1.Billing
-	(*TableName)(nil),          // 8: heatsink.v1.TableName
-	(*TableUpdate)(nil),        // 9: heatsink.v1.TableUpdate
-	(*ListTablesRequest)(nil),  // 10: heatsink.v1.ListTablesRequest
-	(*TableList)(nil),          // 11: heatsink.v1.TableList
-	(*TableNames)(nil),         // 12: heatsink.v1.TableNames
-	(*RoutesList)(nil),         // 13: heatsink.v1.RoutesList
-	(*TableRoutes)(nil),        // 14: heatsink.v1.TableRoutes
-	(*EarlierWrites)(nil),      // 15: heatsink.v1.EarlierWrites
-	(*PartitionList)(nil),      // 16: heatsink.v1.PartitionList
-	(*WatchRequest)(nil),       // 17: heatsink.v1.WatchRequest
-	(*Changes)(nil),            // 18: heatsink.v1.Changes
-	(*TableChange)(nil),        // 19: heatsink.v1.TableChange
-	(*NewBackup)(nil),          // 20: heatsink.v1.NewBackup
-	(*BackupName)(nil),         // 21: heatsink.v1.BackupName
-	(*BackupDeletion)(nil),     // 22: heatsink.v1.BackupDeletion
-	(*Backup)(nil),             // 23: heatsink.v1.Backup
-	(*ListBackupsRequest)(nil), // 24: heatsink.v1.ListBackupsRequest
-	(*BackupList)(nil),         // 25: heatsink.v1.BackupList
-	(*RestoreRequest)(nil),     // 26: heatsink.v1.RestoreRequest
-	(*Restore)(nil),            // 27: heatsink.v1.Restore
-	(*AccessKey)(nil),          // 28: heatsink.v1.AccessKey
-	(*Usage)(nil),              // 29: heatsink.v1.Usage
-	(*AccessKeyId)(nil),        // 30: heatsink.v1.AccessKeyId
-	(*AccessKeyList)(nil),      // 31: heatsink.v1.AccessKeyList
-	(*ClusterStatus)(nil),      // 32: heatsink.v1.ClusterStatus
-	(*NodeStatus)(nil),         // 33: heatsink.v1.NodeStatus
-	(*NodeChange)(nil),         // 34: heatsink.v1.NodeChange
-	(*PartitionMove)(nil),      // 35: heatsink.v1.PartitionMove
-	(*PartitionBoundary)(nil),  // 36: heatsink.v1.PartitionBoundary
-	(*RelayedCall)(nil),        // 37: heatsink.v1.RelayedCall
-	(*RelayedAnswer)(nil),      // 38: heatsink.v1.RelayedAnswer
-	nil,                        // 39: heatsink.v1.Table.TagsEntry
-	nil,                        // 40: heatsink.v1.TableUpdate.SetTagsEntry
-	(*KeyAttribute)(nil),       // 41: heatsink.v1.KeyAttribute
-	(*Index)(nil),              // 42: heatsink.v1.Index
-	(*IndexCount)(nil),         // 43: heatsink.v1.IndexCount
-	(*TableTraffic)(nil),       // 44: heatsink.v1.TableTraffic
-	(*Route)(nil),              // 45: heatsink.v1.Route
-	(*DateRange)(nil),          // 46: heatsink.v1.DateRange
-	(*PartitionStatus)(nil),    // 47: heatsink.v1.PartitionStatus
-	(*BackupFile)(nil),         // 48: heatsink.v1.BackupFile
-	(*IndexChoice)(nil),        // 49: heatsink.v1.IndexChoice
-	(*Process)(nil),            // 50: heatsink.v1.Process
-	(*Traffic)(nil),            // 51: heatsink.v1.Traffic
-	(*Identity)(nil),           // 52: heatsink.v1.Identity
-	(*NodeReport)(nil),         // 53: heatsink.v1.NodeReport
-	(*MemberReport)(nil),       // 54: heatsink.v1.MemberReport
-	(*Empty)(nil),              // 55: heatsink.v1.Empty
-	(*HistoryRequest)(nil),     // 56: heatsink.v1.HistoryRequest
-	(*UpgradeRequest)(nil),     // 57: heatsink.v1.UpgradeRequest
-	(*NodeReportAck)(nil),      // 58: heatsink.v1.NodeReportAck
-	(*ClusterLevel)(nil),       // 59: heatsink.v1.ClusterLevel
-	(*History)(nil),            // 60: heatsink.v1.History
-	(*UpgradeStatus)(nil),      // 61: heatsink.v1.UpgradeStatus
+	(*Spread)(nil),             // 7: heatsink.v1.Spread
+	(*Announcement)(nil),       // 8: heatsink.v1.Announcement
+	(*Billing)(nil),            // 9: heatsink.v1.Billing
+	(*TableName)(nil),          // 10: heatsink.v1.TableName
+	(*TableUpdate)(nil),        // 11: heatsink.v1.TableUpdate
+	(*ListTablesRequest)(nil),  // 12: heatsink.v1.ListTablesRequest
+	(*TableList)(nil),          // 13: heatsink.v1.TableList
+	(*TableNames)(nil),         // 14: heatsink.v1.TableNames
+	(*RoutesList)(nil),         // 15: heatsink.v1.RoutesList
+	(*TableRoutes)(nil),        // 16: heatsink.v1.TableRoutes
+	(*EarlierWrites)(nil),      // 17: heatsink.v1.EarlierWrites
+	(*PartitionList)(nil),      // 18: heatsink.v1.PartitionList
+	(*WatchRequest)(nil),       // 19: heatsink.v1.WatchRequest
+	(*Changes)(nil),            // 20: heatsink.v1.Changes
+	(*TableChange)(nil),        // 21: heatsink.v1.TableChange
+	(*NewBackup)(nil),          // 22: heatsink.v1.NewBackup
+	(*BackupName)(nil),         // 23: heatsink.v1.BackupName
+	(*BackupDeletion)(nil),     // 24: heatsink.v1.BackupDeletion
+	(*Backup)(nil),             // 25: heatsink.v1.Backup
+	(*ListBackupsRequest)(nil), // 26: heatsink.v1.ListBackupsRequest
+	(*BackupList)(nil),         // 27: heatsink.v1.BackupList
+	(*RestoreRequest)(nil),     // 28: heatsink.v1.RestoreRequest
+	(*Restore)(nil),            // 29: heatsink.v1.Restore
+	(*AccessKey)(nil),          // 30: heatsink.v1.AccessKey
+	(*Usage)(nil),              // 31: heatsink.v1.Usage
+	(*AccessKeyId)(nil),        // 32: heatsink.v1.AccessKeyId
+	(*AccessKeyList)(nil),      // 33: heatsink.v1.AccessKeyList
+	(*ClusterStatus)(nil),      // 34: heatsink.v1.ClusterStatus
+	(*NodeStatus)(nil),         // 35: heatsink.v1.NodeStatus
+	(*NodeChange)(nil),         // 36: heatsink.v1.NodeChange
+	(*PartitionMove)(nil),      // 37: heatsink.v1.PartitionMove
+	(*PartitionBoundary)(nil),  // 38: heatsink.v1.PartitionBoundary
+	(*RelayedCall)(nil),        // 39: heatsink.v1.RelayedCall
+	(*RelayedAnswer)(nil),      // 40: heatsink.v1.RelayedAnswer
+	nil,                        // 41: heatsink.v1.Table.TagsEntry
+	nil,                        // 42: heatsink.v1.TableUpdate.SetTagsEntry
+	(*KeyAttribute)(nil),       // 43: heatsink.v1.KeyAttribute
+	(*Index)(nil),              // 44: heatsink.v1.Index
+	(*Preparation)(nil),        // 45: heatsink.v1.Preparation
+	(*IndexCount)(nil),         // 46: heatsink.v1.IndexCount
+	(*TableTraffic)(nil),       // 47: heatsink.v1.TableTraffic
+	(*Route)(nil),              // 48: heatsink.v1.Route
+	(*DateRange)(nil),          // 49: heatsink.v1.DateRange
+	(*PartitionStatus)(nil),    // 50: heatsink.v1.PartitionStatus
+	(*BackupFile)(nil),         // 51: heatsink.v1.BackupFile
+	(*IndexChoice)(nil),        // 52: heatsink.v1.IndexChoice
+	(*Process)(nil),            // 53: heatsink.v1.Process
+	(*Traffic)(nil),            // 54: heatsink.v1.Traffic
+	(*Identity)(nil),           // 55: heatsink.v1.Identity
+	(*NodeReport)(nil),         // 56: heatsink.v1.NodeReport
+	(*MemberReport)(nil),       // 57: heatsink.v1.MemberReport
+	(*Empty)(nil),              // 58: heatsink.v1.Empty
+	(*HistoryRequest)(nil),     // 59: heatsink.v1.HistoryRequest
+	(*UpgradeRequest)(nil),     // 60: heatsink.v1.UpgradeRequest
+	(*NodeReportAck)(nil),      // 61: heatsink.v1.NodeReportAck
+	(*ClusterLevel)(nil),       // 62: heatsink.v1.ClusterLevel
+	(*History)(nil),            // 63: heatsink.v1.History
+	(*UpgradeStatus)(nil),      // 64: heatsink.v1.UpgradeStatus
 }
 var file_control_proto_depIdxs = []int32{
-	41, // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
-	41, // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
-	7,  // 2: heatsink.v1.Table.billing:type_name -> heatsink.v1.Billing
-	39, // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
-	42, // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
-	0,  // 5: heatsink.v1.Table.status:type_name -> heatsink.v1.Table.Status
-	43, // 6: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
-	27, // 7: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
-	44, // 8: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
-	7,  // 9: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
-	40, // 10: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
-	5,  // 11: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
-	7,  // 12: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
-	6,  // 13: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
-	14, // 14: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
-	6,  // 15: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
-	45, // 16: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
-	15, // 17: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
-	46, // 18: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
-	46, // 19: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
-	47, // 20: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
-	19, // 21: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
-	31, // 22: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
-	1,  // 23: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
-	6,  // 24: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
-	48, // 25: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
-	23, // 26: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
-	21, // 27: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
-	7,  // 28: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
-	5,  // 29: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
-	49, // 30: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
-	2,  // 31: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
-	21, // 32: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
-	29, // 33: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
-	28, // 34: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	33, // 35: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	50, // 36: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	51, // 37: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
-	52, // 38: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
-	3,  // 39: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	53, // 40: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	54, // 41: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
-	6,  // 42: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
-	9,  // 43: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
-	8,  // 44: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
-	8,  // 45: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
-	10, // 46: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
-	12, // 47: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	8,  // 48: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	17, // 49: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	28, // 50: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	55, // 51: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	30, // 52: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	20, // 53: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	21, // 54: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	24, // 55: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	22, // 56: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	26, // 57: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	55, // 58: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	56, // 59: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	57, // 60: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
-	34, // 61: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	35, // 62: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	36, // 63: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	8,  // 64: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	36, // 65: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	37, // 66: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	58, // 67: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	59, // 68: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
-	6,  // 69: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	6,  // 70: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	6,  // 71: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	6,  // 72: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	11, // 73: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	13, // 74: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	16, // 75: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	18, // 76: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	28, // 77: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	31, // 78: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	55, // 79: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	23, // 80: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	23, // 81: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	25, // 82: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	23, // 83: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	6,  // 84: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	32, // 85: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	60, // 86: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	61, // 87: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
-	33, // 88: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	55, // 89: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	55, // 90: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	6,  // 91: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	55, // 92: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	38, // 93: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	67, // [67:94] is the sub-list for method output_type
-	40, // [40:67] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	43, // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
+	43, // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
+	9,  // 2: heatsink.v1.Table.billing:type_name -> heatsink.v1.Billing
+	41, // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
+	44, // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
+	45, // 5: heatsink.v1.Table.preparation:type_name -> heatsink.v1.Preparation
+	0,  // 6: heatsink.v1.Table.status:type_name -> heatsink.v1.Table.Status
+	46, // 7: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
+	29, // 8: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
+	7,  // 9: heatsink.v1.Table.spread:type_name -> heatsink.v1.Spread
+	47, // 10: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
+	7,  // 11: heatsink.v1.Announcement.spread:type_name -> heatsink.v1.Spread
+	9,  // 12: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
+	42, // 13: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
+	5,  // 14: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
+	9,  // 15: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
+	45, // 16: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
+	6,  // 17: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
+	16, // 18: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
+	6,  // 19: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
+	48, // 20: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
+	17, // 21: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
+	49, // 22: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
+	49, // 23: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
+	50, // 24: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
+	21, // 25: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
+	33, // 26: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
+	1,  // 27: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
+	6,  // 28: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
+	51, // 29: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
+	25, // 30: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
+	23, // 31: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
+	9,  // 32: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
+	5,  // 33: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
+	52, // 34: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
+	2,  // 35: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
+	23, // 36: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
+	31, // 37: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
+	30, // 38: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
+	35, // 39: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	53, // 40: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	54, // 41: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	8,  // 42: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
+	55, // 43: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	3,  // 44: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
+	56, // 45: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	57, // 46: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	6,  // 47: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
+	11, // 48: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
+	10, // 49: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
+	10, // 50: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
+	12, // 51: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
+	14, // 52: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
+	10, // 53: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	19, // 54: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	30, // 55: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	58, // 56: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	32, // 57: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	22, // 58: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	23, // 59: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	26, // 60: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	24, // 61: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	28, // 62: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	58, // 63: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	59, // 64: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	60, // 65: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
+	36, // 66: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	37, // 67: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	38, // 68: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	10, // 69: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	38, // 70: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	39, // 71: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	61, // 72: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	62, // 73: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
+	6,  // 74: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	6,  // 75: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	6,  // 76: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	6,  // 77: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	13, // 78: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	15, // 79: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	18, // 80: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	20, // 81: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	30, // 82: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	33, // 83: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	58, // 84: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	25, // 85: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	25, // 86: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	27, // 87: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	25, // 88: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	6,  // 89: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	34, // 90: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	63, // 91: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	64, // 92: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
+	35, // 93: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	58, // 94: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	58, // 95: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	6,  // 96: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	58, // 97: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	40, // 98: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	72, // [72:99] is the sub-list for method output_type
+	45, // [45:72] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -3553,14 +3782,14 @@ func file_control_proto_init() {
 	file_node_proto_init()
 	file_request_proto_init()
 	file_traffic_proto_init()
-	file_control_proto_msgTypes[5].OneofWrappers = []any{}
+	file_control_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   37,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -124,7 +124,7 @@ func (x MergeCommand_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MergeCommand_Step.Descriptor instead.
 func (MergeCommand_Step) EnumDescriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{18, 0}
+	return file_partition_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // A Descriptor says which hashes a partition holds and who replicates it.
@@ -574,6 +574,7 @@ type Settings struct {
 	Restoring     bool                   `protobuf:"varint,70,opt,name=restoring,proto3" json:"restoring,omitempty"` // it takes LoadCommands, and no client can reach it
 	ShareReads    bool                   `protobuf:"varint,20,opt,name=share_reads,json=shareReads,proto3" json:"share_reads,omitempty"`
 	Indexed       *IndexedTable          `protobuf:"bytes,150,opt,name=indexed,proto3" json:"indexed,omitempty"` // absent if it has no index
+	Preparation   *Preparation           `protobuf:"bytes,140,opt,name=preparation,proto3" json:"preparation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -692,6 +693,101 @@ func (x *Settings) GetIndexed() *IndexedTable {
 	return nil
 }
 
+func (x *Settings) GetPreparation() *Preparation {
+	if x != nil {
+		return x.Preparation
+	}
+	return nil
+}
+
+// A Preparation is an event that a table's owner has announced. Control removes it once it is over.
+type Preparation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It names the partition keys that begin with one of the prefixes, and those that have one of the hashes.
+	// Both are sorted, and no prefix begins with another.
+	Prefixes [][]byte `protobuf:"bytes,1,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	Hashes   []uint64 `protobuf:"fixed64,2,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
+	// Milliseconds since 1970. From is zero if the event had begun when it was announced, so that no node's clock can delay it.
+	FromMs        int64  `protobuf:"varint,3,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	UntilMs       int64  `protobuf:"varint,4,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	AnnouncedMs   int64  `protobuf:"varint,5,opt,name=announced_ms,json=announcedMs,proto3" json:"announced_ms,omitempty"`
+	By            string `protobuf:"bytes,6,opt,name=by,proto3" json:"by,omitempty"` // the access key whose limit on partitions applies
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Preparation) Reset() {
+	*x = Preparation{}
+	mi := &file_partition_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Preparation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Preparation) ProtoMessage() {}
+
+func (x *Preparation) ProtoReflect() protoreflect.Message {
+	mi := &file_partition_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Preparation.ProtoReflect.Descriptor instead.
+func (*Preparation) Descriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Preparation) GetPrefixes() [][]byte {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+func (x *Preparation) GetHashes() []uint64 {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+func (x *Preparation) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+func (x *Preparation) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
+func (x *Preparation) GetAnnouncedMs() int64 {
+	if x != nil {
+		return x.AnnouncedMs
+	}
+	return 0
+}
+
+func (x *Preparation) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
 // A Directory tells a table's nodes where to find each other for borrowing.
 // Only moves change it: splits and elections stay on the same nodes.
 type Directory struct {
@@ -706,7 +802,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_partition_proto_msgTypes[6]
+	mi := &file_partition_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +814,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[6]
+	mi := &file_partition_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +827,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{6}
+	return file_partition_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Directory) GetTable() uint64 {
@@ -786,7 +882,7 @@ type PartitionState struct {
 
 func (x *PartitionState) Reset() {
 	*x = PartitionState{}
-	mi := &file_partition_proto_msgTypes[7]
+	mi := &file_partition_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +894,7 @@ func (x *PartitionState) String() string {
 func (*PartitionState) ProtoMessage() {}
 
 func (x *PartitionState) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[7]
+	mi := &file_partition_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +907,7 @@ func (x *PartitionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionState.ProtoReflect.Descriptor instead.
 func (*PartitionState) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{7}
+	return file_partition_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PartitionState) GetDesc() *Descriptor {
@@ -933,7 +1029,7 @@ type Pledge struct {
 
 func (x *Pledge) Reset() {
 	*x = Pledge{}
-	mi := &file_partition_proto_msgTypes[8]
+	mi := &file_partition_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1041,7 @@ func (x *Pledge) String() string {
 func (*Pledge) ProtoMessage() {}
 
 func (x *Pledge) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[8]
+	mi := &file_partition_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1054,7 @@ func (x *Pledge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pledge.ProtoReflect.Descriptor instead.
 func (*Pledge) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{8}
+	return file_partition_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Pledge) GetReads() float64 {
@@ -1007,7 +1103,7 @@ type PledgeCommand struct {
 
 func (x *PledgeCommand) Reset() {
 	*x = PledgeCommand{}
-	mi := &file_partition_proto_msgTypes[9]
+	mi := &file_partition_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1115,7 @@ func (x *PledgeCommand) String() string {
 func (*PledgeCommand) ProtoMessage() {}
 
 func (x *PledgeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[9]
+	mi := &file_partition_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1128,7 @@ func (x *PledgeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PledgeCommand.ProtoReflect.Descriptor instead.
 func (*PledgeCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{9}
+	return file_partition_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PledgeCommand) GetGeneration() uint64 {
@@ -1063,7 +1159,7 @@ type Dedup struct {
 
 func (x *Dedup) Reset() {
 	*x = Dedup{}
-	mi := &file_partition_proto_msgTypes[10]
+	mi := &file_partition_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1171,7 @@ func (x *Dedup) String() string {
 func (*Dedup) ProtoMessage() {}
 
 func (x *Dedup) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[10]
+	mi := &file_partition_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1184,7 @@ func (x *Dedup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dedup.ProtoReflect.Descriptor instead.
 func (*Dedup) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{10}
+	return file_partition_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Dedup) GetVolumes() []*Dedup_Volume {
@@ -1137,7 +1233,7 @@ type DateRange struct {
 
 func (x *DateRange) Reset() {
 	*x = DateRange{}
-	mi := &file_partition_proto_msgTypes[11]
+	mi := &file_partition_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1245,7 @@ func (x *DateRange) String() string {
 func (*DateRange) ProtoMessage() {}
 
 func (x *DateRange) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[11]
+	mi := &file_partition_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1258,7 @@ func (x *DateRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DateRange.ProtoReflect.Descriptor instead.
 func (*DateRange) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{11}
+	return file_partition_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DateRange) GetFirstMs() int64 {
@@ -1193,7 +1289,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_partition_proto_msgTypes[12]
+	mi := &file_partition_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1301,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[12]
+	mi := &file_partition_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1314,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{12}
+	return file_partition_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Census) GetNext() []byte {
@@ -1272,7 +1368,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_partition_proto_msgTypes[13]
+	mi := &file_partition_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1380,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[13]
+	mi := &file_partition_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1393,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{13}
+	return file_partition_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Expiry) GetAttribute() string {
@@ -1366,7 +1462,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_partition_proto_msgTypes[14]
+	mi := &file_partition_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1474,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[14]
+	mi := &file_partition_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1487,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{14}
+	return file_partition_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Command) GetProposal() uint64 {
@@ -1583,7 +1679,7 @@ type WriteCommand struct {
 
 func (x *WriteCommand) Reset() {
 	*x = WriteCommand{}
-	mi := &file_partition_proto_msgTypes[15]
+	mi := &file_partition_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1691,7 @@ func (x *WriteCommand) String() string {
 func (*WriteCommand) ProtoMessage() {}
 
 func (x *WriteCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[15]
+	mi := &file_partition_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1704,7 @@ func (x *WriteCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteCommand.ProtoReflect.Descriptor instead.
 func (*WriteCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{15}
+	return file_partition_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WriteCommand) GetHash() uint64 {
@@ -1710,7 +1806,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_partition_proto_msgTypes[16]
+	mi := &file_partition_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1818,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[16]
+	mi := &file_partition_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1831,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{16}
+	return file_partition_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Change) GetRow() []byte {
@@ -1784,7 +1880,7 @@ type SplitCommand struct {
 
 func (x *SplitCommand) Reset() {
 	*x = SplitCommand{}
-	mi := &file_partition_proto_msgTypes[17]
+	mi := &file_partition_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1892,7 @@ func (x *SplitCommand) String() string {
 func (*SplitCommand) ProtoMessage() {}
 
 func (x *SplitCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[17]
+	mi := &file_partition_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1905,7 @@ func (x *SplitCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCommand.ProtoReflect.Descriptor instead.
 func (*SplitCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{17}
+	return file_partition_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SplitCommand) GetGeneration() uint64 {
@@ -1844,7 +1940,7 @@ type MergeCommand struct {
 
 func (x *MergeCommand) Reset() {
 	*x = MergeCommand{}
-	mi := &file_partition_proto_msgTypes[18]
+	mi := &file_partition_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +1952,7 @@ func (x *MergeCommand) String() string {
 func (*MergeCommand) ProtoMessage() {}
 
 func (x *MergeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[18]
+	mi := &file_partition_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +1965,7 @@ func (x *MergeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeCommand.ProtoReflect.Descriptor instead.
 func (*MergeCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{18}
+	return file_partition_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MergeCommand) GetStep() MergeCommand_Step {
@@ -1907,7 +2003,7 @@ type LoadCommand struct {
 
 func (x *LoadCommand) Reset() {
 	*x = LoadCommand{}
-	mi := &file_partition_proto_msgTypes[19]
+	mi := &file_partition_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +2015,7 @@ func (x *LoadCommand) String() string {
 func (*LoadCommand) ProtoMessage() {}
 
 func (x *LoadCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[19]
+	mi := &file_partition_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2028,7 @@ func (x *LoadCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadCommand.ProtoReflect.Descriptor instead.
 func (*LoadCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{19}
+	return file_partition_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LoadCommand) GetFirst() uint64 {
@@ -1980,7 +2076,7 @@ type CreditCommand struct {
 
 func (x *CreditCommand) Reset() {
 	*x = CreditCommand{}
-	mi := &file_partition_proto_msgTypes[20]
+	mi := &file_partition_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2088,7 @@ func (x *CreditCommand) String() string {
 func (*CreditCommand) ProtoMessage() {}
 
 func (x *CreditCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[20]
+	mi := &file_partition_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2101,7 @@ func (x *CreditCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditCommand.ProtoReflect.Descriptor instead.
 func (*CreditCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{20}
+	return file_partition_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CreditCommand) GetGeneration() uint64 {
@@ -2037,7 +2133,7 @@ type SweepCommand struct {
 
 func (x *SweepCommand) Reset() {
 	*x = SweepCommand{}
-	mi := &file_partition_proto_msgTypes[21]
+	mi := &file_partition_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2145,7 @@ func (x *SweepCommand) String() string {
 func (*SweepCommand) ProtoMessage() {}
 
 func (x *SweepCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[21]
+	mi := &file_partition_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2158,7 @@ func (x *SweepCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepCommand.ProtoReflect.Descriptor instead.
 func (*SweepCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{21}
+	return file_partition_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SweepCommand) GetFence() uint64 {
@@ -2106,7 +2202,7 @@ type SweptItem struct {
 
 func (x *SweptItem) Reset() {
 	*x = SweptItem{}
-	mi := &file_partition_proto_msgTypes[22]
+	mi := &file_partition_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2214,7 @@ func (x *SweptItem) String() string {
 func (*SweptItem) ProtoMessage() {}
 
 func (x *SweptItem) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[22]
+	mi := &file_partition_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2227,7 @@ func (x *SweptItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweptItem.ProtoReflect.Descriptor instead.
 func (*SweptItem) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{22}
+	return file_partition_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SweptItem) GetPlace() []byte {
@@ -2175,7 +2271,7 @@ type CensusStep struct {
 
 func (x *CensusStep) Reset() {
 	*x = CensusStep{}
-	mi := &file_partition_proto_msgTypes[23]
+	mi := &file_partition_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2283,7 @@ func (x *CensusStep) String() string {
 func (*CensusStep) ProtoMessage() {}
 
 func (x *CensusStep) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[23]
+	mi := &file_partition_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2296,7 @@ func (x *CensusStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusStep.ProtoReflect.Descriptor instead.
 func (*CensusStep) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{23}
+	return file_partition_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CensusStep) GetNext() []byte {
@@ -2250,7 +2346,7 @@ type PassStep struct {
 
 func (x *PassStep) Reset() {
 	*x = PassStep{}
-	mi := &file_partition_proto_msgTypes[24]
+	mi := &file_partition_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2262,7 +2358,7 @@ func (x *PassStep) String() string {
 func (*PassStep) ProtoMessage() {}
 
 func (x *PassStep) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[24]
+	mi := &file_partition_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2275,7 +2371,7 @@ func (x *PassStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassStep.ProtoReflect.Descriptor instead.
 func (*PassStep) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{24}
+	return file_partition_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PassStep) GetNext() []byte {
@@ -2316,7 +2412,7 @@ type Reshaping_Piece struct {
 
 func (x *Reshaping_Piece) Reset() {
 	*x = Reshaping_Piece{}
-	mi := &file_partition_proto_msgTypes[25]
+	mi := &file_partition_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2424,7 @@ func (x *Reshaping_Piece) String() string {
 func (*Reshaping_Piece) ProtoMessage() {}
 
 func (x *Reshaping_Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[25]
+	mi := &file_partition_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2467,7 @@ type Dedup_Volume struct {
 
 func (x *Dedup_Volume) Reset() {
 	*x = Dedup_Volume{}
-	mi := &file_partition_proto_msgTypes[26]
+	mi := &file_partition_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2479,7 @@ func (x *Dedup_Volume) String() string {
 func (*Dedup_Volume) ProtoMessage() {}
 
 func (x *Dedup_Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[26]
+	mi := &file_partition_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2492,7 @@ func (x *Dedup_Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dedup_Volume.ProtoReflect.Descriptor instead.
 func (*Dedup_Volume) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{10, 0}
+	return file_partition_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *Dedup_Volume) GetKeepUntilMs() uint64 {
@@ -2487,7 +2583,7 @@ const file_partition_proto_rawDesc = "" +
 	"\x05VOTER\x10\x00\x12\v\n" +
 	"\aLEARNER\x10\x01\x12\f\n" +
 	"\bINCOMING\x10\x02\x12\f\n" +
-	"\bOUTGOING\x10\x03\"\x9a\x03\n" +
+	"\bOUTGOING\x10\x03\"\xd7\x03\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12 \n" +
 	"\vdescription\x18d \x01(\fR\vdescription\x12\x1f\n" +
@@ -2504,7 +2600,15 @@ const file_partition_proto_rawDesc = "" +
 	"\trestoring\x18F \x01(\bR\trestoring\x12\x1f\n" +
 	"\vshare_reads\x18\x14 \x01(\bR\n" +
 	"shareReads\x124\n" +
-	"\aindexed\x18\x96\x01 \x01(\v2\x19.heatsink.v1.IndexedTableR\aindexed\"p\n" +
+	"\aindexed\x18\x96\x01 \x01(\v2\x19.heatsink.v1.IndexedTableR\aindexed\x12;\n" +
+	"\vpreparation\x18\x8c\x01 \x01(\v2\x18.heatsink.v1.PreparationR\vpreparation\"\xa8\x01\n" +
+	"\vPreparation\x12\x1a\n" +
+	"\bprefixes\x18\x01 \x03(\fR\bprefixes\x12\x16\n" +
+	"\x06hashes\x18\x02 \x03(\x06R\x06hashes\x12\x17\n" +
+	"\afrom_ms\x18\x03 \x01(\x03R\x06fromMs\x12\x19\n" +
+	"\buntil_ms\x18\x04 \x01(\x03R\auntilMs\x12!\n" +
+	"\fannounced_ms\x18\x05 \x01(\x03R\vannouncedMs\x12\x0e\n" +
+	"\x02by\x18\x06 \x01(\tR\x02by\"p\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
@@ -2670,7 +2774,7 @@ func file_partition_proto_rawDescGZIP() []byte {
 }
 
 var file_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_partition_proto_goTypes = []any{
 	(Member_Role)(0),        // 0: heatsink.v1.Member.Role
 	(MergeCommand_Step)(0),  // 1: heatsink.v1.MergeCommand.Step
@@ -2680,76 +2784,78 @@ var file_partition_proto_goTypes = []any{
 	(*LogPosition)(nil),     // 5: heatsink.v1.LogPosition
 	(*Member)(nil),          // 6: heatsink.v1.Member
 	(*Settings)(nil),        // 7: heatsink.v1.Settings
-	(*Directory)(nil),       // 8: heatsink.v1.Directory
-	(*PartitionState)(nil),  // 9: heatsink.v1.PartitionState
-	(*Pledge)(nil),          // 10: heatsink.v1.Pledge
-	(*PledgeCommand)(nil),   // 11: heatsink.v1.PledgeCommand
-	(*Dedup)(nil),           // 12: heatsink.v1.Dedup
-	(*DateRange)(nil),       // 13: heatsink.v1.DateRange
-	(*Census)(nil),          // 14: heatsink.v1.Census
-	(*Expiry)(nil),          // 15: heatsink.v1.Expiry
-	(*Command)(nil),         // 16: heatsink.v1.Command
-	(*WriteCommand)(nil),    // 17: heatsink.v1.WriteCommand
-	(*Change)(nil),          // 18: heatsink.v1.Change
-	(*SplitCommand)(nil),    // 19: heatsink.v1.SplitCommand
-	(*MergeCommand)(nil),    // 20: heatsink.v1.MergeCommand
-	(*LoadCommand)(nil),     // 21: heatsink.v1.LoadCommand
-	(*CreditCommand)(nil),   // 22: heatsink.v1.CreditCommand
-	(*SweepCommand)(nil),    // 23: heatsink.v1.SweepCommand
-	(*SweptItem)(nil),       // 24: heatsink.v1.SweptItem
-	(*CensusStep)(nil),      // 25: heatsink.v1.CensusStep
-	(*PassStep)(nil),        // 26: heatsink.v1.PassStep
-	(*Reshaping_Piece)(nil), // 27: heatsink.v1.Reshaping.Piece
-	(*Dedup_Volume)(nil),    // 28: heatsink.v1.Dedup.Volume
-	(*IndexedTable)(nil),    // 29: heatsink.v1.IndexedTable
-	(*IndexCount)(nil),      // 30: heatsink.v1.IndexCount
-	(*EntryChange)(nil),     // 31: heatsink.v1.EntryChange
+	(*Preparation)(nil),     // 8: heatsink.v1.Preparation
+	(*Directory)(nil),       // 9: heatsink.v1.Directory
+	(*PartitionState)(nil),  // 10: heatsink.v1.PartitionState
+	(*Pledge)(nil),          // 11: heatsink.v1.Pledge
+	(*PledgeCommand)(nil),   // 12: heatsink.v1.PledgeCommand
+	(*Dedup)(nil),           // 13: heatsink.v1.Dedup
+	(*DateRange)(nil),       // 14: heatsink.v1.DateRange
+	(*Census)(nil),          // 15: heatsink.v1.Census
+	(*Expiry)(nil),          // 16: heatsink.v1.Expiry
+	(*Command)(nil),         // 17: heatsink.v1.Command
+	(*WriteCommand)(nil),    // 18: heatsink.v1.WriteCommand
+	(*Change)(nil),          // 19: heatsink.v1.Change
+	(*SplitCommand)(nil),    // 20: heatsink.v1.SplitCommand
+	(*MergeCommand)(nil),    // 21: heatsink.v1.MergeCommand
+	(*LoadCommand)(nil),     // 22: heatsink.v1.LoadCommand
+	(*CreditCommand)(nil),   // 23: heatsink.v1.CreditCommand
+	(*SweepCommand)(nil),    // 24: heatsink.v1.SweepCommand
+	(*SweptItem)(nil),       // 25: heatsink.v1.SweptItem
+	(*CensusStep)(nil),      // 26: heatsink.v1.CensusStep
+	(*PassStep)(nil),        // 27: heatsink.v1.PassStep
+	(*Reshaping_Piece)(nil), // 28: heatsink.v1.Reshaping.Piece
+	(*Dedup_Volume)(nil),    // 29: heatsink.v1.Dedup.Volume
+	(*IndexedTable)(nil),    // 30: heatsink.v1.IndexedTable
+	(*IndexCount)(nil),      // 31: heatsink.v1.IndexCount
+	(*EntryChange)(nil),     // 32: heatsink.v1.EntryChange
 }
 var file_partition_proto_depIdxs = []int32{
 	6,  // 0: heatsink.v1.Descriptor.members:type_name -> heatsink.v1.Member
 	4,  // 1: heatsink.v1.Descriptor.lineage:type_name -> heatsink.v1.Reshaping
 	3,  // 2: heatsink.v1.Descriptor.merge:type_name -> heatsink.v1.Merge
-	27, // 3: heatsink.v1.Reshaping.unsettled:type_name -> heatsink.v1.Reshaping.Piece
+	28, // 3: heatsink.v1.Reshaping.unsettled:type_name -> heatsink.v1.Reshaping.Piece
 	0,  // 4: heatsink.v1.Member.role:type_name -> heatsink.v1.Member.Role
-	29, // 5: heatsink.v1.Settings.indexed:type_name -> heatsink.v1.IndexedTable
-	2,  // 6: heatsink.v1.PartitionState.desc:type_name -> heatsink.v1.Descriptor
-	7,  // 7: heatsink.v1.PartitionState.settings:type_name -> heatsink.v1.Settings
-	30, // 8: heatsink.v1.PartitionState.indexes:type_name -> heatsink.v1.IndexCount
-	10, // 9: heatsink.v1.PartitionState.pledge:type_name -> heatsink.v1.Pledge
-	12, // 10: heatsink.v1.PartitionState.dedup:type_name -> heatsink.v1.Dedup
-	14, // 11: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
-	15, // 12: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
-	10, // 13: heatsink.v1.PledgeCommand.pledge:type_name -> heatsink.v1.Pledge
-	28, // 14: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
-	13, // 15: heatsink.v1.Dedup.forgotten_signed:type_name -> heatsink.v1.DateRange
-	30, // 16: heatsink.v1.Census.indexes:type_name -> heatsink.v1.IndexCount
-	17, // 17: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
-	19, // 18: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
-	7,  // 19: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
-	22, // 20: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
-	23, // 21: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
-	11, // 22: heatsink.v1.Command.pledge:type_name -> heatsink.v1.PledgeCommand
-	20, // 23: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
-	21, // 24: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
-	18, // 25: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
-	31, // 26: heatsink.v1.Change.entries:type_name -> heatsink.v1.EntryChange
-	2,  // 27: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
-	1,  // 28: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
-	3,  // 29: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
-	4,  // 30: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
-	12, // 31: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
-	25, // 32: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
-	26, // 33: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
-	31, // 34: heatsink.v1.SweptItem.entries:type_name -> heatsink.v1.EntryChange
-	24, // 35: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
-	30, // 36: heatsink.v1.CensusStep.indexes:type_name -> heatsink.v1.IndexCount
-	24, // 37: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
-	13, // 38: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	30, // 5: heatsink.v1.Settings.indexed:type_name -> heatsink.v1.IndexedTable
+	8,  // 6: heatsink.v1.Settings.preparation:type_name -> heatsink.v1.Preparation
+	2,  // 7: heatsink.v1.PartitionState.desc:type_name -> heatsink.v1.Descriptor
+	7,  // 8: heatsink.v1.PartitionState.settings:type_name -> heatsink.v1.Settings
+	31, // 9: heatsink.v1.PartitionState.indexes:type_name -> heatsink.v1.IndexCount
+	11, // 10: heatsink.v1.PartitionState.pledge:type_name -> heatsink.v1.Pledge
+	13, // 11: heatsink.v1.PartitionState.dedup:type_name -> heatsink.v1.Dedup
+	15, // 12: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
+	16, // 13: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
+	11, // 14: heatsink.v1.PledgeCommand.pledge:type_name -> heatsink.v1.Pledge
+	29, // 15: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
+	14, // 16: heatsink.v1.Dedup.forgotten_signed:type_name -> heatsink.v1.DateRange
+	31, // 17: heatsink.v1.Census.indexes:type_name -> heatsink.v1.IndexCount
+	18, // 18: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
+	20, // 19: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
+	7,  // 20: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
+	23, // 21: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
+	24, // 22: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
+	12, // 23: heatsink.v1.Command.pledge:type_name -> heatsink.v1.PledgeCommand
+	21, // 24: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
+	22, // 25: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
+	19, // 26: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
+	32, // 27: heatsink.v1.Change.entries:type_name -> heatsink.v1.EntryChange
+	2,  // 28: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
+	1,  // 29: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
+	3,  // 30: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
+	4,  // 31: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
+	13, // 32: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
+	26, // 33: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
+	27, // 34: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
+	32, // 35: heatsink.v1.SweptItem.entries:type_name -> heatsink.v1.EntryChange
+	25, // 36: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
+	31, // 37: heatsink.v1.CensusStep.indexes:type_name -> heatsink.v1.IndexCount
+	25, // 38: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
+	14, // 39: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }
@@ -2758,7 +2864,7 @@ func file_partition_proto_init() {
 		return
 	}
 	file_index_proto_init()
-	file_partition_proto_msgTypes[14].OneofWrappers = []any{
+	file_partition_proto_msgTypes[15].OneofWrappers = []any{
 		(*Command_Write)(nil),
 		(*Command_Split)(nil),
 		(*Command_Settings)(nil),
@@ -2775,7 +2881,7 @@ func file_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_partition_proto_rawDesc), len(file_partition_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

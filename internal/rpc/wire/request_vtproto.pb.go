@@ -134,6 +134,7 @@ func (m *Request) CloneVT() *Request {
 	r.Stale = m.Stale
 	r.Retry = m.Retry
 	r.Heat = m.Heat
+	r.Announced = m.Announced
 	r.Shed = m.Shed
 	r.LeaderUnreachable = m.LeaderUnreachable
 	r.UnreachableReplica = m.UnreachableReplica
@@ -141,8 +142,6 @@ func (m *Request) CloneVT() *Request {
 	r.Readers = m.Readers
 	r.Noticed = m.Noticed
 	r.Timed = m.Timed
-	r.PageStep = m.PageStep
-	r.PageAgeNs = m.PageAgeNs
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -498,10 +497,7 @@ func (this *Request) EqualVT(that *Request) bool {
 	if this.Digest != that.Digest {
 		return false
 	}
-	if this.PageStep != that.PageStep {
-		return false
-	}
-	if this.PageAgeNs != that.PageAgeNs {
+	if this.Announced != that.Announced {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -913,19 +909,17 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.PageAgeNs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PageAgeNs))
+	if m.Announced {
 		i--
-		dAtA[i] = 0x7
+		if m.Announced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
 		i--
-		dAtA[i] = 0xc8
-	}
-	if m.PageStep != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PageStep))
+		dAtA[i] = 0x8
 		i--
-		dAtA[i] = 0x7
-		i--
-		dAtA[i] = 0xc0
+		dAtA[i] = 0xe0
 	}
 	if m.Digest != 0 {
 		i -= 8
@@ -1583,11 +1577,8 @@ func (m *Request) SizeVT() (n int) {
 	if m.Digest != 0 {
 		n += 10
 	}
-	if m.PageStep != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.PageStep))
-	}
-	if m.PageAgeNs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.PageAgeNs))
+	if m.Announced {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2809,11 +2800,11 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Digest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 120:
+		case 140:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PageStep", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Announced", wireType)
 			}
-			m.PageStep = 0
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2823,30 +2814,12 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.PageStep |= PageStep(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 121:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PageAgeNs", wireType)
-			}
-			m.PageAgeNs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PageAgeNs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
+			m.Announced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -39,6 +39,7 @@ var introduced = map[Level][]string{
 	2: {
 		"Table.indexes", "Table.index_counts", "Settings.indexed", "PartitionState.indexes", "Change.entries",
 		"Census.indexes", "CensusStep.indexes", "SweptItem.entries",
+		"Settings.preparation", "Table.preparation", "Table.spread", "TableUpdate.preparation", "TableUpdate.prepared_table",
 	},
 }
 

@@ -2,7 +2,7 @@
 
 import { call, poll } from "./api.js";
 import { bar, card, el, grid, notice, state, tile, update } from "./dom.js";
-import { bytes, count, sum } from "./format.js";
+import { announced, bytes, count, sum } from "./format.js";
 import { hottestKeys, hurtingTables, tableLink } from "./traffic.js";
 
 // Members are listed in this order, so that trouble is at the top of six hundred.
@@ -18,6 +18,7 @@ export function showCluster({ root, signal }) {
       el("div.stack", null,
         !cluster.CanCreateTables && notice("warn", "Tables can't be created just now: too few nodes are up and have room."),
         cluster.Waiting.map(what => notice("warn", `Waiting: ${what}`)),
+        cluster.Announcements.map(event => notice("faint", tableLink(event.TableName), ` is ${announced(event)}`)),
         cluster.Processes.filter(p => p.State === "waiting").map(p => notice("warn", `Waiting: ${p.Address}: ${p.Waiting}`))),
       tiles(cluster),
       el("div.columns", null,

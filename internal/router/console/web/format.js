@@ -29,3 +29,5 @@ export const range = ({ FirstHash, LastHash }) =>
 export const place = hash => parseInt(hash.slice(0, 12), 16) / 16 ** 12;
 
 export const sum = (items, of) => items.reduce((total, item) => total + of(item), 0);
+
+export const announced = ({ From, Until, Summary }) => `prepared for an event from ${moment(From)} until ${moment(Until)}: ${Summary}`;

@@ -3,7 +3,7 @@
 import { call, poll } from "./api.js";
 import { budgetChart, latencyChart } from "./charts.js";
 import { bar, card, el, grid, notice, state, tile, update } from "./dom.js";
-import { bytes, count, millis, moment, percent, range, sum } from "./format.js";
+import { announced, bytes, count, millis, moment, percent, range, sum } from "./format.js";
 import { heatMap } from "./heatmap.js";
 
 const history = 120; // seconds
@@ -49,8 +49,12 @@ function view({ root, signal, session }, name) {
   root.replaceChildren(head, body);
   update(head, el("h1", null, name));
 
-  let heat, seconds = [];
+  let heat, seconds = [], event, asking;
   return async () => {
+    // Only control knows of an announcement, and the rest of the page must not wait for it.
+    asking ??= call("DescribePreparation", { TableName: name }, signal)
+      .then(answer => { event = answer.Announcement; }, () => {})
+      .finally(() => { asking = null; });
     let fresh;
     try {
       fresh = await call("DescribeHeat", { TableName: name, Since: heat?.Until, Keys: keysShown }, signal);
@@ -65,6 +69,7 @@ function view({ root, signal, session }, name) {
 
     body.hidden = false;
     update(head, title(name, heat, verdict(heat, seconds), session.RulesCluster && el("a", { href: `#/history/0/0/${name}` }, "History")), tiles(heat, seconds),
+      event && notice("faint", `This table is ${announced(event)}`),
       heat.Silent.length > 0 && notice("warn", `No answer from ${heat.Silent.join(", ")}. Whatever is served there is missing here.`));
     for (const plot of plots) plot.show(heat, seconds);
     indexes.hidden = heat.Indexes.length === 0;

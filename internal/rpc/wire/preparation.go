@@ -1,0 +1,59 @@
+package wire
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"heatsink/internal/data/item"
+)
+
+// NewPreparation returns one that names these keys, in the form that Names needs. It takes over the slices.
+func NewPreparation(prefixes [][]byte, hashes []uint64, fromMs, untilMs int64) *Preparation {
+	slices.SortFunc(prefixes, bytes.Compare)
+	slices.Sort(hashes)
+	p := &Preparation{Hashes: slices.Compact(hashes), FromMs: fromMs, UntilMs: untilMs}
+	for _, prefix := range prefixes {
+		if n := len(p.Prefixes); n == 0 || !bytes.HasPrefix(prefix, p.Prefixes[n-1]) {
+			p.Prefixes = append(p.Prefixes, prefix)
+		}
+	}
+	return p
+}
+
+// Names reports whether the event is under way at this date, and names the request's key. That takes two binary searches.
+func (p *Preparation) Names(dateMs int64, req *Request) bool {
+	if dateMs < p.FromMs || dateMs >= p.UntilMs || req.Kind == Request_SCAN || len(req.Key) == 0 {
+		return false
+	}
+	if _, listed := slices.BinarySearch(p.Hashes, req.Hash); listed {
+		return true
+	}
+	// No prefix begins with another, so only the last one that doesn't sort after the key can match.
+	key, _ := item.Key(req.Key).Values()
+	i, equal := slices.BinarySearchFunc(p.Prefixes, key.Bytes(), bytes.Compare)
+	return equal || i > 0 && bytes.HasPrefix(key.Bytes(), p.Prefixes[i-1])
+}
+
+// BeginsMs is the date from which it is in force.
+func (p *Preparation) BeginsMs() int64 { return cmp.Or(p.FromMs, p.AnnouncedMs) }
+
+// Digest tells a table's preparations apart. It is zero for none.
+func (p *Preparation) Digest() uint64 {
+	if p == nil {
+		return 0
+	}
+	coded, _ := p.MarshalVT()
+	return xxhash.Sum64(coded)
+}
+
+// PaysFirst reports whether the request gives way to others wherever room is short: its key has proved hot, or is announced.
+// Only the first kind is also refused sooner than kept waiting for a leader, since an announced key may be idle.
+func (r *Request) PaysFirst() bool { return r.Heat > 0 || r.Announced }
+
+// SumUp leaves out the keys themselves.
+func (p *Preparation) SumUp(table string, spread *Spread) *Announcement {
+	return &Announcement{Table: table, Prefixes: uint32(len(p.Prefixes)), Keys: uint32(len(p.Hashes)), FromMs: p.BeginsMs(), UntilMs: p.UntilMs, Spread: spread}
+}
