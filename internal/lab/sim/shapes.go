@@ -121,6 +121,15 @@ func largeItemShapes() []Opening {
 		shapeOf("large-hot", preset("large-items"), fifth),
 		shapeOf("large-both", surgeOfLargeWrites(), lasting(16*second)),
 		shapeOf("large-cold", slowCrowd(150), func(_ *Scenario, t *Traffic) { t.Cold, t.BurstShare, t.ColdUnits = 12, 0, []uint32{1, 1, 1, 1, 4, 40} }),
+		// One node leads the whole table, so no token is borrowed.
+		shapeOf("large-alone", slowCrowd(150), func(s *Scenario, t *Traffic) {
+			s.Partitions, t.Cold, t.BurstShare, t.ColdUnits = 1, 8, 0, []uint32{1, 1, 1, 1, 1, 1, 20, 70}
+		}),
+		// Each of nine nodes holds fewer tokens than a large item costs.
+		shapeOf("large-spread", slowCrowd(150), func(s *Scenario, t *Traffic) {
+			s.Nodes, s.Partitions, s.WriteBudget, t.Hot = 9, 9, 500, 1200
+			t.Cold, t.BurstShare, t.ColdUnits = 16, 0, []uint32{1, 1, 1, 1, 1, 12, 30, 90}
+		}),
 		shapeOf("huge-slow", Scenario{
 			Cluster: Cluster{Nodes: 3, Routers: 3, Ceiling: 500}, ReadBudget: 1000, WriteBudget: 1000, Partitions: 4, Reshape: true,
 			Traffic: Traffic{Duration: 16 * second, Writes: 1, Cold: 100, SurgeAt: 5 * second, Hot: 40, HotKeys: 20, HotUnits: 100, Packing: 0.1},
