@@ -130,6 +130,11 @@ func largeItemShapes() []Opening {
 			s.Nodes, s.Partitions, s.WriteBudget, t.Hot = 9, 9, 500, 1200
 			t.Cold, t.BurstShare, t.ColdUnits = 16, 0, []uint32{1, 1, 1, 1, 1, 12, 30, 90}
 		}),
+		// So does each of sixteen, though the items are a small part of the budget.
+		shapeOf("large-thin", slowCrowd(150), lasting(14*second), func(s *Scenario, t *Traffic) {
+			s.Nodes, s.Partitions, s.WriteBudget, t.Hot = 16, 16, 1000, 1500
+			t.Cold, t.BurstShare, t.ColdUnits = 40, 0, []uint32{1, 1, 1, 1, 1, 12, 30, 48}
+		}),
 		shapeOf("huge-slow", Scenario{
 			Cluster: Cluster{Nodes: 3, Routers: 3, Ceiling: 500}, ReadBudget: 1000, WriteBudget: 1000, Partitions: 4, Reshape: true,
 			Traffic: Traffic{Duration: 16 * second, Writes: 1, Cold: 100, SurgeAt: 5 * second, Hot: 40, HotKeys: 20, HotUnits: 100, Packing: 0.1},
