@@ -1,15 +1,17 @@
 # From the top of the repository:
-#   docker build -f deploy/Dockerfile --build-arg VERSION=dev -t heatsink:dev .
+#   docker build -f deploy/Dockerfile -t heatsink:0.3.0 .
 FROM --platform=$BUILDPLATFORM golang:1.26 AS build
-ARG VERSION=devel
+ARG VERSION
 ARG TARGETARCH
 WORKDIR /src
 COPY go.mod go.sum ./
 RUN go mod download
 COPY cmd cmd
 COPY internal internal
-COPY deploy/release deploy/
-RUN deploy/release "$VERSION" "$TARGETARCH" && mv "dist/heatsink-$VERSION-linux-$TARGETARCH" /heatsink
+COPY deploy deploy
+COPY docs docs
+COPY README.md CHANGELOG.md ./
+RUN deploy/release "$VERSION" "$TARGETARCH" && mv dist/heatsink-*-linux-"$TARGETARCH" /heatsink
 
 # A node's or control's restart mark is in /dev/shm, which a container loses when it is restarted.
 # Mount the host's there: docs/operations.md, "When a process waits", says why.

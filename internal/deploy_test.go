@@ -20,3 +20,21 @@ func TestTheSystemdUnitsCanWriteTheDocumentedBackupFolder(t *testing.T) {
 		}
 	}
 }
+
+func TestTheExamplesAreFitForProduction(t *testing.T) {
+	var systemd string
+	for _, file := range read(t, ".env") {
+		systemd += file
+	}
+	for name, example := range map[string]string{"systemd": systemd, "kubernetes": read(t, ".yaml")["deploy/kubernetes/heatsink.yaml"]} {
+		setting := func(flag string) string {
+			return strings.Join(matches(`(?m)^[^#\n]*HEATSINK_`+flag+`(?:=|: |, value: )"?([^"}\n]+)`, example), " ")
+		}
+		if setting("PRIVATE_NETWORK") != "" || setting("TLS_CERT") == "" || setting("TLS_KEY") == "" {
+			t.Errorf("the routers of the example for %s don't insist on TLS", name)
+		}
+		if controls, ceiling := strings.Count(setting("CONTROL"), ",")+1, setting("CEILING"); controls != 5 || ceiling != "10000" {
+			t.Errorf("the example for %s has %d control processes, and a ceiling of %s, which isn't the one that was measured", name, controls, ceiling)
+		}
+	}
+}

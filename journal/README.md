@@ -19,6 +19,7 @@ wrong answers don't suffer from that. Latencies do.
 - [bolder-splits](bolder-splits.md): room within a second, and the four things besides the wait that stood in the way
 - [merges](merges.md): undoing a split, with a freeze that is never undone; a hundred openings
 - [shared-reads](shared-reads.md): one read for a crowd, against a copy at the router
+- [pages](pages.md): one rule for where a page ends, and one payment for it
 - [failover-queue](failover-queue.md): who waits, and in what order, while there is no leader
 - [landing](landing.md): where a lost node's leaders go, and why they all went to one
 - [overload](overload.md): bound the work, not the number of requests
@@ -131,9 +132,9 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D31](bug-d31-a-leader-on-an-old-copy.md) | `status --check` passed for a partition with no majority, whose leader had come back on an old copy | fixed |
 | [D32](bug-d32-a-list-destroyed-a-mirrors-copy.md) | listing a mirror's backups destroyed its copy of one that had been deleted | fixed |
 | [D33](bug-d33-a-slow-clock-beside-a-dead-node.md) | one slow clock beside a dead node had sound UUIDv7s rejected | fixed |
-| [D34](bug-d34-mappers-trim-the-position.md) | a mapper's `Scan` started again after an empty page, and gave items twice | **partly open** |
+| [D34](bug-d34-mappers-trim-the-position.md) | a mapper's `Scan` started again after an empty page, and gave items twice | fixed by [one rule](pages.md) |
 | [D35](bug-d35-a-new-key-at-a-router-that-is-out-of-touch.md) | a router that was out of touch with control rejected a new access key | fixed |
-| [D25](bug-d25-a-page-that-is-shorter-the-second-time.md) | boto3's paginators gave items twice | **partly open** |
+| [D25](bug-d25-a-page-that-is-shorter-the-second-time.md) | boto3's paginators gave items twice | fixed by [one rule](pages.md) |
 | [D36](bug-d36-a-process-that-was-missed-in-the-upgrade.md) | a control process that was missed in the upgrade made every copy of the catalog pass for damaged | **partly open** |
 | [D37](bug-d37-two-updates-at-once.md) | of two changes to a table at the same moment, one was acknowledged and lost | fixed |
 | [D38](bug-d38-one-checkpoint-for-two-tables.md) | a finished import that was run again overwrote later writes | fixed |

@@ -1,5 +1,7 @@
 # D25: boto3's paginators gave items twice
 
+**All that is described here has since been replaced by [one rule for pages](pages.md).**
+
 Found by a tester.
 
 **How it showed.** With no fault and no writes, a walk of 1,200 items with `MaxItems` and `StartingToken` returned up to 1,238, on a read budget of 50. The AWS CLI's `--max-items` and `--starting-token` use the same code. No item was left out.

@@ -1,5 +1,7 @@
 # D34: a mapper's `Scan` started again after an empty page
 
+**All that is described here has since been replaced by [one rule for pages](pages.md).**
+
 Found by a tester.
 
 **How it showed.** With no fault, and 24 clients scanning one table, 6 of 62 walks through OneTable gave items twice, and 13 of 62 through ElectroDB failed. On a small budget OneTable never got past the first items.

@@ -1,12 +1,12 @@
-# Three control processes, six nodes and two routers. This has not been run on a cluster.
-# Build the image from this source, with deploy/Dockerfile: 0.2 has neither /replicatedz nor --private-network.
+# Five control processes, six nodes and two routers. This has not been run on a cluster.
+# Build the image from this source, with deploy/Dockerfile.
 # docs/operations.md, "Releases, containers and Kubernetes", has the commands that come before it.
 apiVersion: v1
 kind: ConfigMap
 metadata: {name: heatsink}
 data:
   # Short names, which hold in any namespace.
-  HEATSINK_CONTROL: control-0.control:7000,control-1.control:7000,control-2.control:7000
+  HEATSINK_CONTROL: control-0.control:7000,control-1.control:7000,control-2.control:7000,control-3.control:7000,control-4.control:7000
   HEATSINK_SECRETS: /secrets
   HEATSINK_METRICS: 0.0.0.0:9000
   HEATSINK_LOG_FORMAT: json
@@ -31,7 +31,7 @@ apiVersion: apps/v1
 kind: StatefulSet
 metadata: {name: control}
 spec:
-  replicas: 3 # fixed for the cluster's life
+  replicas: 5 # fixed for the cluster's life
   serviceName: control
   podManagementPolicy: Parallel # they wait for each other
   selector: {matchLabels: {app: heatsink, role: control}}
@@ -45,7 +45,7 @@ spec:
         - {topologyKey: topology.kubernetes.io/zone, maxSkew: 1, whenUnsatisfiable: DoNotSchedule, labelSelector: {matchLabels: {app: heatsink, role: control}}}
       containers:
         - name: control
-          image: heatsink:dev
+          image: heatsink:0.3.0
           args: [control]
           envFrom: [{configMapRef: {name: heatsink}}]
           env:
@@ -53,7 +53,7 @@ spec:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: HEATSINK_ADVERTISE, value: "$(POD).control:7000"}
             - {name: HEATSINK_DIR, value: /data/control}
-            - {name: HEATSINK_CEILING, value: "500"}
+            - {name: HEATSINK_CEILING, value: "10000"}
             - {name: HEATSINK_GRACE, value: 10m}
           ports: [{name: metrics, containerPort: 9000}]
           readinessProbe: {httpGet: {path: /readyz, port: metrics}, periodSeconds: 2}
@@ -106,7 +106,7 @@ spec:
         - {topologyKey: topology.kubernetes.io/zone, maxSkew: 1, whenUnsatisfiable: DoNotSchedule, labelSelector: {matchLabels: {app: heatsink, role: node}}}
       containers:
         - name: node
-          image: heatsink:dev
+          image: heatsink:0.3.0
           args: [node]
           envFrom: [{configMapRef: {name: heatsink}}]
           env:
@@ -165,14 +165,13 @@ spec:
         - {topologyKey: topology.kubernetes.io/zone, maxSkew: 1, whenUnsatisfiable: DoNotSchedule, labelSelector: {matchLabels: {app: heatsink, role: router}}}
       containers:
         - name: router
-          image: heatsink:dev
+          image: heatsink:0.3.0
           args: [router]
           envFrom: [{configMapRef: {name: heatsink}}]
           env:
             - {name: HEATSINK_LISTEN, value: "0.0.0.0:8000"}
-            # This says that nobody can capture requests inside the cluster. If somebody can, remove it and give the routers a certificate.
-            # With neither, a write needs a signed request ID, which boto3 and the AWS CLI don't send.
-            - {name: HEATSINK_PRIVATE_NETWORK, value: "true"}
+            - {name: HEATSINK_TLS_CERT, value: /tls/tls.crt}
+            - {name: HEATSINK_TLS_KEY, value: /tls/tls.key}
           ports: [{name: metrics, containerPort: 9000}]
           readinessProbe: {httpGet: {path: /readyz, port: metrics}, periodSeconds: 2}
           resources: {requests: {cpu: "2", memory: 2Gi}}
@@ -180,5 +179,7 @@ spec:
           lifecycle: {preStop: {sleep: {seconds: 5}}} # until the service has stopped sending it clients
           volumeMounts:
             - {name: secrets, mountPath: /secrets, readOnly: true} # no subPath, or rotations wouldn't reach it
+            - {name: tls, mountPath: /tls, readOnly: true}
       volumes:
         - {name: secrets, secret: {secretName: heatsink-router, defaultMode: 0440}}
+        - {name: tls, secret: {secretName: heatsink-tls, defaultMode: 0440}} # for the name that clients use

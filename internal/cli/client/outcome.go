@@ -123,12 +123,17 @@ func (a *Answer) Err() error {
 	if a.Outcome == Done && a.resp.StatusCode() == 200 {
 		return nil
 	}
+	return ErrorIn(a.Outcome, a.resp.StatusCode(), a.Body())
+}
+
+// ErrorIn reads the body of an answer that has failed.
+func ErrorIn(outcome Outcome, status int, text []byte) *Error {
 	var body struct {
 		Type    string `json:"__type"`
 		Message string
 	}
-	if json.Unmarshal(a.Body(), &body) != nil || body.Type == "" {
-		body.Message = fmt.Sprintf("status %d: %.200s", a.resp.StatusCode(), a.Body())
+	if json.Unmarshal(text, &body) != nil || body.Type == "" {
+		body.Message = fmt.Sprintf("status %d: %.200s", status, text)
 	}
-	return &Error{a.Outcome, body.Type[strings.LastIndexByte(body.Type, '#')+1:], body.Message}
+	return &Error{outcome, body.Type[strings.LastIndexByte(body.Type, '#')+1:], body.Message}
 }

@@ -1,5 +1,5 @@
-// Package importer loads a DynamoDB export into a table. It is an ordinary client,
-// so it goes as fast as the table's write budget allows and crowds out nobody else.
+// Package importer fills tables from elsewhere: an [Import] from the files of a DynamoDB export, and a [Copy] from a running
+// service. It is an ordinary client, so it goes as fast as a table's write budget allows and crowds out nobody else.
 package importer
 
 import (
@@ -12,33 +12,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"os"
 	"sync/atomic"
-	"time"
-
-	"golang.org/x/sync/errgroup"
-
-	"heatsink/internal/cli/client"
-	"heatsink/internal/sys/wait"
 )
 
 const (
 	// A window is the items between two checkpoints: what is held in memory, and written again after a crash.
 	windowItems, windowBytes = 5000, 16 << 20
-	// A batch is one BatchWriteItem.
-	batchItems, batchBytes = 25, 256 << 10
-	batchesAtOnce          = 16
 	// maxLine has room for an item of 400 KB, however much larger its JSON is.
 	maxLine = 16 << 20
-
-	firstPause, longestPause = 20 * time.Millisecond, time.Second
 )
-
-// A Caller makes calls as a client.Client does.
-type Caller interface {
-	CallAs(ctx context.Context, id, target string, in, out any) error
-}
 
 // An Import is one export on its way into one table.
 type Import struct {
@@ -48,9 +31,8 @@ type Import struct {
 	Checkpoint string // a file; an import that finds it there goes on from it
 
 	// These may be read while it runs.
-	Written, Skipped atomic.Int64 // items: by this run, and by earlier ones
-	Read             atomic.Int64 // of the export's bytes
-	Refusals         atomic.Int64 // batches that had to wait
+	Counts
+	Read atomic.Int64 // of the export's bytes
 }
 
 // Run returns nil once every item is in the table. It waits out refusals and outages.
@@ -68,10 +50,7 @@ func (im *Import) Run(ctx context.Context) error {
 			return fmt.Errorf("%s: %w", f.path, err)
 		}
 	}
-	table, err := im.describe(ctx)
-	for retryable(err) && wait.For(ctx, longestPause) {
-		table, err = im.describe(ctx)
-	}
+	table, err := describe(ctx, insistent{im.Client, &im.Refusals}, im.Table)
 	if err != nil {
 		return fmt.Errorf("every item has been written, but whether the table is still the same can't be checked: %w", err)
 	} else if table.TableID != done.TableID {
@@ -81,19 +60,8 @@ func (im *Import) Run(ctx context.Context) error {
 	return done.save(im.Checkpoint)
 }
 
-type description struct {
-	TableID        string
-	RestoreSummary *struct{}
-}
-
-func (im *Import) describe(ctx context.Context) (description, error) {
-	var found struct{ Table description }
-	err := im.Client.CallAs(ctx, "", client.Dynamo+"DescribeTable", map[string]string{"TableName": im.Table}, &found)
-	return found.Table, err
-}
-
 func (im *Import) resume(ctx context.Context) (*progress, error) {
-	table, err := im.describe(ctx)
+	table, err := describe(ctx, im.Client, im.Table)
 	if err != nil {
 		return nil, err
 	}
@@ -169,11 +137,6 @@ func (im *Import) load(ctx context.Context, f file, done *progress) error {
 	}
 }
 
-// A put is a line of an export, which is just what BatchWriteItem takes as a PutRequest.
-type put struct{ Item json.RawMessage }
-
-type writeRequest struct{ PutRequest put }
-
 func readWindow(lines *bufio.Scanner) (items []writeRequest, _ error) {
 	for size := 0; len(items) < windowItems && size < windowBytes && lines.Scan(); size += len(lines.Bytes()) {
 		var p put
@@ -189,50 +152,11 @@ func readWindow(lines *bufio.Scanner) (items []writeRequest, _ error) {
 
 // write cuts a window into the same batches in every run, and names each by its file and its first line.
 func (im *Import) write(ctx context.Context, items []writeRequest, fileID string, line int64) error {
-	batches, ctx := errgroup.WithContext(ctx)
-	batches.SetLimit(batchesAtOnce)
-	for len(items) > 0 {
-		n := 0
-		for size := 0; n < min(len(items), batchItems) && size < batchBytes; n++ {
-			size += len(items[n].PutRequest.Item)
+	return inBatches(ctx, items, func(ctx context.Context, at int, batch []writeRequest) error {
+		first := line + int64(at)
+		if err := im.writeBatch(ctx, im.Client, im.Table, fmt.Sprint(fileID, "/", first), batch); err != nil {
+			return fmt.Errorf("lines %d to %d: %w", first, first+int64(len(batch))-1, err)
 		}
-		batch, first := items[:n], line
-		batches.Go(func() error {
-			if err := im.writeBatch(ctx, fmt.Sprint(fileID, "/", first), batch); err != nil {
-				return fmt.Errorf("lines %d to %d: %w", first, first+int64(n)-1, err)
-			}
-			return nil
-		})
-		items, line = items[n:], line+int64(n)
-	}
-	return batches.Wait()
-}
-
-// writeBatch repeats whatever wasn't surely written, always under one ID. A paused router may serve
-// an attempt after the import has ended, and under another ID that would undo the application's writes.
-func (im *Import) writeBatch(ctx context.Context, id string, batch []writeRequest) error {
-	type byTable = map[string][]writeRequest
-	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		var out struct{ UnprocessedItems byTable }
-		err := im.Client.CallAs(ctx, id, client.Dynamo+"BatchWriteItem", struct{ RequestItems byTable }{byTable{im.Table: batch}}, &out)
-		if err != nil && !retryable(err) {
-			return err
-		}
-		if err == nil {
-			left := out.UnprocessedItems[im.Table]
-			im.Written.Add(int64(len(batch) - len(left)))
-			if batch = left; len(batch) == 0 {
-				return nil
-			}
-		}
-		im.Refusals.Add(1)
-		if !wait.For(ctx, pause/2+rand.N(pause/2)) {
-			return ctx.Err()
-		}
-	}
-}
-
-func retryable(err error) bool {
-	failure, ok := errors.AsType[*client.Error](err)
-	return ok && failure.Retryable()
+		return nil
+	})
 }

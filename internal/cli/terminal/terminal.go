@@ -43,7 +43,7 @@ type Commands struct {
 	Upgrade     Upgrade     `cmd:"" help:"Show which release each process runs, and finish an upgrade."`
 	Keys        Keys        `cmd:"" help:"Create, list and revoke access keys."`
 	Backups     Backups     `cmd:"" help:"List backups, and what holds up one that is being made or restored."`
-	Import      Import      `cmd:"" help:"Load the files of a DynamoDB export into a table."`
+	Import      Import      `cmd:"" help:"Load a DynamoDB export into a table, or copy tables from a running service."`
 }
 
 const (
@@ -75,14 +75,11 @@ func (a *Access) AfterApply(cli *kong.Context) error {
 			return fmt.Errorf("--cluster: %w; heatsink dev writes it once it serves, and removes it when it stops", err)
 		}
 	}
-	id, secret := cmp.Or(a.AccessKey, known.AccessKey), cmp.Or(os.Getenv("HEATSINK_SECRET_KEY"), known.SecretKey)
-	if a.SecretKeyFile != "" {
-		text, err := os.ReadFile(a.SecretKeyFile)
-		if err != nil {
-			return fmt.Errorf("--secret-key-file: %w", err)
-		}
-		secret = strings.TrimSpace(string(text))
+	secret, err := readSecret(a.SecretKeyFile, cmp.Or(os.Getenv("HEATSINK_SECRET_KEY"), known.SecretKey))
+	if err != nil {
+		return fmt.Errorf("--secret-key-file: %w", err)
 	}
+	id := cmp.Or(a.AccessKey, known.AccessKey)
 	if id == "" || secret == "" {
 		return errors.New("no access key: set HEATSINK_ACCESS_KEY and HEATSINK_SECRET_KEY, or for heatsink dev give --cluster DIR/cluster.json")
 	}
@@ -93,6 +90,14 @@ func (a *Access) AfterApply(cli *kong.Context) error {
 	}
 	a.client, a.out = client.New(a.endpoints, id, secret), cli.Stdout
 	return nil
+}
+
+func readSecret(file, otherwise string) (string, error) {
+	if file == "" {
+		return otherwise, nil
+	}
+	text, err := os.ReadFile(file)
+	return strings.TrimSpace(string(text)), err
 }
 
 // call tries each router in turn, so the call must be safe to repeat.

@@ -175,6 +175,11 @@ func (g *Gate) pledged(now time.Duration, t *Table, p *partition, figure int, ne
 	return false
 }
 
+// ceilingAllows reports whether the ceiling has room for a claim, and its debt has been pledged.
+func (g *Gate) ceilingAllows(now time.Duration, t *Table, p *partition, claim budget.Claim) bool {
+	return p.ceiling.Allows(now, claim) && g.pledged(now, t, p, ofCeiling, p.ceiling.Owing(claim))
+}
+
 func roundUp(figure float64) float64 { return math.Ceil(figure/pledgeStep) * pledgeStep }
 
 // reviewPledge takes back what has been made up for. A ceiling's debt never lasts as long as pledgeHold.

@@ -1,12 +1,16 @@
 package budget
 
+import "time"
+
 // ModestUnits is the most for which other requests leave tokens. A dearer one would keep them waiting.
 const ModestUnits = 8
 
 // A Claim is what a request asks of a limit.
 type Claim struct {
 	Units     float64
-	Watermark float64 // how full the limit must be for it
+	Watermark float64       // how full the limit must be for it
+	Page      bool          // it is for a large page of a Query or a Scan
+	Since     time.Duration // when that page was first asked for
 }
 
 // A Backlog is what requests are waiting for a limit to pay. Its owner rebuilds it: set

@@ -21,6 +21,7 @@ const (
 	shareMargin = 1.0 / 8
 	// An ordinary key's item may add its part to what others have had withheld, up to usualShare. Hot keys, which can't wait,
 	// may always go to hotShare. They leave hotReserve seconds of the savings, so that there are some for an ordinary key's item.
+	// A page may go to usualShare and leaves none, or a Scan could use little more than half of an idle budget.
 	usualShare, hotShare = 0.6, 0.35
 	hotReserve           = 0.75
 
@@ -151,7 +152,10 @@ func (a *Account) survey(now time.Duration, kind wire.AdmissionMessage_Kind, sha
 	}
 	part := g.claim.Units / (MostSeconds * a.minted(now))
 	withhold := min(2*part, usualShare)
-	if g.claim.isHot() {
+	var pageAge time.Duration
+	if g.claim.Page {
+		withhold, pageAge = usualShare, max(1, now-g.claim.Since)
+	} else if g.claim.isHot() {
 		withhold = hotShare
 	}
 	withhold = max(withhold, part+shareMargin)
@@ -160,7 +164,8 @@ func (a *Account) survey(now time.Duration, kind wire.AdmissionMessage_Kind, sha
 	for _, o := range asked {
 		a.Terms.Send(o.host, &wire.AdmissionMessage{
 			Kind: kind, Write: a.Terms.Write, Boot: a.Terms.Boot, StampNs: int64(now), DelayNs: int64(a.Terms.Delay),
-			Want: share * o.tokens, Level: float32(g.claim.Watermark), Withhold: withhold, Saving: g.short && !g.claim.isHot(),
+			Want: share * o.tokens, Level: float32(g.claim.Watermark), Withhold: withhold, Saving: g.short && (g.claim.Page || !g.claim.isHot()),
+			PageAgeNs: int64(pageAge),
 		})
 	}
 }
@@ -212,7 +217,14 @@ type Minter struct {
 // Offer answers a SURVEY or a DRAW. Spare tokens go first, and the minters advance the rest.
 func (a *Account) Offer(now time.Duration, to string, m *wire.AdmissionMessage, minters []Minter) {
 	a.advance(now)
-	if m.Saving {
+	isPage := m.PageAgeNs > 0
+	if isPage && !a.pageMayGather(now, time.Duration(m.PageAgeNs), m.Saving, m.Kind == wire.AdmissionMessage_DRAW) {
+		answer := Decline(m)
+		answer.Slice = a.Slice
+		a.Terms.Send(to, answer)
+		return
+	}
+	if m.Saving && !isPage {
 		a.savingUntil = now + levelLife + a.surveyDelay()
 	}
 	claim, life := Claim{Watermark: float64(m.Level)}, now+min(lendLife+2*time.Duration(m.DelayNs), freshLife)
@@ -227,7 +239,7 @@ func (a *Account) Offer(now time.Duration, to string, m *wire.AdmissionMessage, 
 		if others := minter.Ledger.allowed(now); others > share && !claim.isHot() {
 			share = max(share, min(usualShare, others+share-shareMargin))
 		}
-		if rooms[i] = minter.Ledger.Room(now, min(share, a.unusedShare())); claim.isHot() {
+		if rooms[i] = minter.Ledger.Room(now, min(share, a.unusedShare())); claim.isHot() && !isPage {
 			rooms[i] = max(0, rooms[i]-min(hotReserve, 2*max(0, 1-m.Withhold))) // less for an item that needs nearly all
 		}
 		room += rooms[i] * minter.Slice

@@ -70,7 +70,7 @@ func (s *Shedder) Shed(now time.Duration, table, hash uint64, write bool) bool {
 func (s *Shedder) Stamp(now time.Duration, req *wire.Request) Rank {
 	p, ok := s.stripes[req.Hash%stripes].get(now, tableKey{req.Table, req.Hash})
 	var rank Rank
-	if ok && req.Kind != wire.Request_SCAN {
+	if ok && req.Kind != wire.Request_SCAN && req.PageStep == wire.PageStep_FIRST_READ {
 		share := p.share(now, req.Kind == wire.Request_WRITE)
 		req.Heat, req.Shed = p.hint.Heat, share/(1-share)
 		rank = Rank{min(max(p.hint.Line, wire.Line_ORDINARY), wire.Line_MILDLY_HOT), p.hint.Asked}

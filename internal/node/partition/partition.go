@@ -37,6 +37,7 @@ import (
 // An Outcome is the answer to a read or a write, and its price.
 type Outcome struct {
 	Body      []byte // a WriteResult or a ReadResult, rejections included
+	Unpaid    bool   // it is a read of a page that pays the budget later, so its units are only the ceiling's
 	Units     uint32
 	Replayed  bool         // the request ID was known, so nothing happened; Units is what it cost the first time
 	Refusal   wire.Refusal // if not zero, a bar has stopped it: no effect and no Body

@@ -5,12 +5,10 @@ import (
 
 	"heatsink/internal/data/item"
 	"heatsink/internal/data/keyspace"
+	"heatsink/internal/fairness/budget"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 )
-
-// maxPageBytes is DynamoDB's limit on a page of a Query or a Scan.
-const maxPageBytes = 1 << 20
 
 // visitEffort is what it takes to step to the next item, in the steps of package expr.
 const visitEffort = 30
@@ -24,22 +22,20 @@ func Get(stored []byte) Outcome {
 	return outcomeOf(&result)
 }
 
-// ReadRange answers a QUERY or a SCAN whose hash lies in the partition. It costs more than maxUnits
-// only if its first item alone does. It gives up if the page would take more than maxEffort steps. The budget is only passed on to the router.
-func ReadRange(r store.Reader, desc *wire.Descriptor, req *wire.Request, maxUnits uint32, readBudget uint64, maxEffort int) (o Outcome, ok bool) {
-	p := page{enoughBytes: maxPageBytes, paidBytes: int(maxUnits) * item.ReadUnitBytes, effortLeft: maxEffort}
+// ReadRange answers a QUERY or a SCAN whose hash lies in the partition. It gives up if that would take more than maxEffort steps.
+func ReadRange(r store.Reader, desc *wire.Descriptor, req *wire.Request, limits budget.PageLimits, maxEffort int) (o Outcome, ok bool) {
+	p := page{PageLimits: limits, effortLeft: maxEffort}
 	result := p.read(r, desc, req)
 	if p.effortLeft < 0 {
 		return Outcome{}, false
 	}
-	if result.Stop == wire.ReadResult_PARTITION {
-		result.MaxUnits, result.ReadBudget = maxUnits, readBudget
-	}
+	isWhole := req.PageStep == wire.PageStep_FIRST_READ && (result.Stop == wire.ReadResult_END || result.Stop == wire.ReadResult_FULL)
+	result.PageBytes, result.Unpaid = uint32(limits.Bytes), !isWhole || item.ReadUnits(int(result.Bytes)) > limits.SmallUnits
 	return outcomeOf(result), true
 }
 
 func outcomeOf(result *wire.ReadResult) Outcome {
-	return Outcome{Body: marshal(result), Units: item.ReadUnits(int(result.Bytes))}
+	return Outcome{Body: marshal(result), Units: item.ReadUnits(int(result.Bytes)), Unpaid: result.Unpaid}
 }
 
 func (p *page) read(r store.Reader, desc *wire.Descriptor, req *wire.Request) *wire.ReadResult {
@@ -47,12 +43,7 @@ func (p *page) read(r store.Reader, desc *wire.Descriptor, req *wire.Request) *w
 	if err := read.UnmarshalVT(req.Body); err != nil {
 		return &wire.ReadResult{Invalid: err.Error()}
 	}
-	if p.limit = int(read.Limit); read.MaxBytes != 0 {
-		p.enoughBytes = min(p.enoughBytes, int(read.MaxBytes))
-	}
-	if p.strict = read.Strict; p.strict {
-		p.paidBytes = min(p.paidBytes, p.enoughBytes)
-	}
+	p.limit, p.taken, p.enoughBytes = int(read.Limit), int(read.Taken), int(read.MaxBytes)
 	start := placeOf(desc.Table, req.Hash, read.Start)
 	if req.Kind == wire.Request_QUERY {
 		p.fill(r, store.Span{Start: start, End: placeOf(desc.Table, req.Hash, read.End)}, read.Reverse)
@@ -66,13 +57,25 @@ func (p *page) read(r store.Reader, desc *wire.Descriptor, req *wire.Request) *w
 	return &p.result
 }
 
+// A page is one read's part of one.
 type page struct {
-	limit       int  // items; zero for no limit
-	enoughBytes int  // the item that reaches this is the last
-	paidBytes   int  // an item that would pass this is left out, unless it is the first
-	strict      bool // even then
+	budget.PageLimits
+	limit       int // items; zero for no limit
+	taken       int // the bytes of the page's earlier reads
+	enoughBytes int // if not zero, the item that reaches this is the read's last
 	effortLeft  int
 	result      wire.ReadResult
+}
+
+// before says whether to stop before an item of this size. A page's first item is always read, and admission refuses it if it is too large.
+func (p *page) before(size int) wire.ReadResult_Stop {
+	switch read := int(p.result.Bytes); {
+	case p.taken+read > 0 && p.taken+read+size > p.MostBytes:
+		return wire.ReadResult_FULL
+	case read > 0 && (read+size > p.ReadBytes || p.enoughBytes > 0 && read >= p.enoughBytes):
+		return wire.ReadResult_MORE
+	}
+	return wire.ReadResult_END
 }
 
 func (p *page) fill(r store.Reader, span store.Span, reverse bool) {
@@ -85,13 +88,12 @@ func (p *page) fill(r store.Reader, span store.Span, reverse bool) {
 			return false
 		}
 		next := decodeRow(value)
-		total := int(p.result.Bytes) + next.size
-		fits := last == nil && !p.strict || total <= p.paidBytes
-		if fits {
-			p.result.Items, p.result.Bytes = append(p.result.Items, bytes.Clone(next.item)), uint32(total)
-			last = append(last[:0], key...)
+		if p.result.Stop = p.before(next.size); p.result.Stop != wire.ReadResult_END {
+			return false
 		}
-		if !fits || total >= p.enoughBytes || len(p.result.Items) == p.limit {
+		p.result.Items, p.result.Bytes = append(p.result.Items, bytes.Clone(next.item)), p.result.Bytes+uint32(next.size)
+		last = append(last[:0], key...)
+		if p.taken+int(p.result.Bytes) >= p.Bytes || len(p.result.Items) == p.limit {
 			p.result.Stop = wire.ReadResult_FULL
 		}
 		return p.result.Stop == wire.ReadResult_END

@@ -30,9 +30,10 @@ func TestQueryPages(t *testing.T) {
 	expect(t, page(whole, &wire.RangeRead{}, 1000), "[-1 0 1 2] FULL after 2 for 300")
 	expect(t, page(whole.After(keyOf(1, 2), false), &wire.RangeRead{}, 1000), "[3] END after 3 for 75")
 	expect(t, page(whole.After(keyOf(1, 2), true), &wire.RangeRead{Reverse: true, Limit: 2}, 1000), "[1 0] FULL after 0 for 150")
-	expect(t, page(whole, &wire.RangeRead{MaxBytes: 1}, 1000), "[-1] FULL after -1 for 75")
-	expect(t, page(whole, &wire.RangeRead{}, 200), "[-1 0] FULL after 0 for 150")
-	expect(t, page(whole, &wire.RangeRead{}, 0), "[-1] FULL after -1 for 75")
+	expect(t, page(whole, &wire.RangeRead{MaxBytes: 1}, 1000), "[-1] MORE after -1 for 75")
+	expect(t, page(whole, &wire.RangeRead{}, 200), "[-1 0] MORE after 0 for 150")
+	expect(t, page(whole, &wire.RangeRead{}, 0), "[-1] MORE after -1 for 75")
+	expect(t, page(whole, &wire.RangeRead{Taken: 500 << 10}, 1000), "[-1 0] FULL after 0 for 150")
 	expect(t, page(item.KeyRange{Start: keyOf(1, 2), End: keyOf(1, 1)}, &wire.RangeRead{}, 1000), "[] END after  for 1")
 }
 

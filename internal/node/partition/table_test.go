@@ -9,6 +9,7 @@ import (
 	"heatsink/internal/data/expr"
 	"heatsink/internal/data/item"
 	"heatsink/internal/data/keyspace"
+	"heatsink/internal/fairness/budget"
 	"heatsink/internal/node/store"
 	"heatsink/internal/node/store/memory"
 	"heatsink/internal/rpc/wire"
@@ -182,7 +183,9 @@ func (t *table) read(req *wire.Request, maxUnits uint32) (*wire.ReadResult, uint
 	stored, _ := p.disk.Get(Place(7, req.Hash, req.Key))
 	outcome := Get(stored)
 	if req.Kind != wire.Request_GET {
-		outcome, _ = ReadRange(p.disk, p.state.Desc, req, maxUnits, 0, unlimited)
+		limits := budget.PageLimitsOf(500, 500)
+		limits.ReadBytes = int(maxUnits) * item.ReadUnitBytes
+		outcome, _ = ReadRange(p.disk, p.state.Desc, req, limits, unlimited)
 	}
 	return must(result, result.UnmarshalVT(outcome.Body)), outcome.Units
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"heatsink/internal/fairness/budget"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store"
 	"heatsink/internal/node/store/cached"
@@ -18,6 +19,10 @@ func (s *server) read(c *call) {
 		s.route(c)
 		return
 	}
+	if c.req.PageStep == wire.PageStep_PAYMENT {
+		s.answer(c, result{g.name.Partition, partition.Outcome{Units: c.ticket.Units}})
+		return
+	}
 	var place []byte
 	if c.req.Kind == wire.Request_GET {
 		place = partition.Place(c.req.Table, c.req.Hash, c.req.Key)
@@ -30,7 +35,7 @@ func (s *server) read(c *call) {
 	if j.item.Key = place; place != nil {
 		s.host.disk.Begin(&j.item)
 	} else {
-		j.maxUnits, j.budget = c.admitter.PageLimits()
+		j.limits = c.admitter.PageLimits(s.now, &c.ticket)
 	}
 	c.watch.enter(s.now, phaseExecute)
 	c.wait(s.now, 0)
@@ -39,7 +44,7 @@ func (s *server) read(c *call) {
 }
 
 func (s *server) wasRead(c *call, r result) {
-	if r.outcome.Units <= c.ticket.Units {
+	if c.ticket.Read(r.outcome.Units, r.outcome.Unpaid) {
 		s.answer(c, r)
 		return
 	}
@@ -54,10 +59,9 @@ type readJob struct {
 	call *call
 	holding
 
-	desc     *wire.Descriptor
-	item     cached.Lookup
-	maxUnits uint32
-	budget   uint64
+	desc   *wire.Descriptor
+	item   cached.Lookup
+	limits budget.PageLimits
 
 	outcome partition.Outcome
 	done    bool
@@ -67,7 +71,7 @@ func (j *readJob) run(disk store.Reader, effort int) bool {
 	if req := j.call.req; req.Kind == wire.Request_GET {
 		j.outcome, j.done = partition.Get(j.item.From(disk)), true
 	} else {
-		j.outcome, j.done = partition.ReadRange(disk, j.desc, req, j.maxUnits, j.budget, effort)
+		j.outcome, j.done = partition.ReadRange(disk, j.desc, req, j.limits, effort)
 	}
 	return j.done
 }

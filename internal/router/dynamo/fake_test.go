@@ -22,6 +22,7 @@ import (
 
 	"heatsink/internal/data/item"
 	"heatsink/internal/data/keyspace"
+	"heatsink/internal/fairness/budget"
 	"heatsink/internal/fairness/traffic"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store/memory"
@@ -191,8 +192,12 @@ func (t *fakeTable) serve(r *wire.Request) *wire.Reply {
 		}
 	} else if r.Kind == wire.Request_GET {
 		result = partition.Get(stored)
+	} else if r.PageStep == wire.PageStep_PAYMENT {
+		result.Units = r.Units
 	} else {
-		result, _ = partition.ReadRange(t.disk, state.Desc, r, t.pageUnits, t.budget, math.MaxInt32)
+		limits := budget.PageLimitsOf(t.budget, 500)
+		limits.ReadBytes = int(t.pageUnits) * item.ReadUnitBytes
+		result, _ = partition.ReadRange(t.disk, state.Desc, r, limits, math.MaxInt32)
 	}
 	if result.Refusal != 0 {
 		return &wire.Reply{Status: wire.Reply_REFUSED, Refusal: result.Refusal}

@@ -3,7 +3,6 @@ package dynamo
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
 	"strconv"
 	"time"
 
@@ -14,53 +13,55 @@ import (
 )
 
 const (
-	// pageBytes is how much a Query or Scan reads before it returns, as in DynamoDB.
-	pageBytes = 1 << 20
-	// pageJSON also ends one, since an item's JSON can be 45 times the size that DynamoDB counts.
-	pageJSON = 4 * pageBytes
-	// pageTime is how long it goes on. A shorter page is better than a late one.
-	pageTime = time.Second
-	// fixedPageTime is how long a fixed page goes on before it is refused. It leaves the last read some of itemTimeout.
-	fixedPageTime = 3 * time.Second
-	// A fixed page ends with the partition that takes its cost to fixedPageSeconds of the budget, or its reads to fixedPageReads.
-	// Each partition costs a unit and a round trip, so a page without these bounds might never be read in fixedPageTime.
-	fixedPageSeconds, fixedPageReads = 2, 256
-	// leastPause comes before a refused read of a fixed page is sent again.
+	// pageJSON also ends a page, since an item's JSON can be 45 times the size that DynamoDB counts.
+	pageJSON = 4 << 20
+	// paymentTimeout is how long after its call's start a page may wait for the budget. It is nearly all of the 5 s that are promised:
+	// on the least budgets two pages are 11 s apart, and most SDKs make three attempts.
+	paymentTimeout = 4700 * time.Millisecond
+	// lastRead is the least time that a read is begun with. With less, a page that is only late would be refused as unreachable.
+	lastRead = 200 * time.Millisecond
+	// leastPause comes before a refused read is sent again.
 	leastPause = 20 * time.Millisecond
 )
 
-var errPageLate = &refusal{reason: wire.Refusal_BUSY, detail: "The page could not be read whole in time, and a paginator might give items twice after a shorter one"}
+var (
+	errPageLate   = &refusal{reason: wire.Refusal_BUSY, detail: "The page could not be read in time. A retry goes on with it"}
+	errPageNoRoom = &refusal{reason: wire.Refusal_BUSY, detail: "The router has no room for the page just now"}
+)
 
-// A pager fills one page from as many reads as it takes. Each read is admitted on
-// its own, is kept small by its leader, and stays within one partition.
+// A pager fills one page of a Query or a Scan from as many reads as it takes, and then has the budget charged for it.
 //
-// A caller that may ask again gets a fixed page: the items that one read would return if the table had one partition.
-// That depends on the data and the settings, and not on load, nor on splits short of fixedPageSeconds and fixedPageReads.
-// If any of its reads fails it is refused, and never cut short, and the SDK's retry goes on with it.
-// Other callers may not follow LastEvaluatedKey, and get as much as there is time for.
+// Where the page ends depends on the data, the request and the table's limits alone. Clients count on that: boto's paginators
+// resume by asking for a page again, and many applications look at only one. So every test of whether it is full is made
+// item by item, and never for a read as a whole. A page that can't be finished is refused, and the SDK's retry goes on with it.
 type pager struct {
 	*call
-	page   request.Page
-	cursor request.Cursor
-	cost   expr.Cost // of the filter
-	fixed  bool
-	// A paginator's pages end wherever whole ones of its Limit would, so a short one leaves the rest of that to the next.
-	// Otherwise a page would go past a MaxItems that is a multiple of the Limit. Botocore drops the end of such a page
-	// but keeps its LastEvaluatedKey, and a caller that goes on from there skips items.
-	keepsStep bool
+	page          request.Page
+	first, cursor request.Cursor
+	cost          expr.Cost // of the filter
 	pageProgress
 }
 
-// pageProgress is what a page's reads have come to, but for the items and the cursor.
+// pageProgress is what a page's reads have come to, but for its JSON.
 type pageProgress struct {
-	size                    uint32 // the bytes of items at which it is full
-	reads, scanned, matched uint32
-	bytes, units            uint32
-	stored                  uint32 // the bytes of the items that were scanned, as DynamoDB counts them toward pageBytes
-	effort                  int    // of the filter
-	lastKey                 item.Key
-	ended                   bool // nothing is left for another page
+	began            time.Time // the call's first attempt, as far as this router knows
+	size             uint32    // at which it is full, as the latest read told; zero before the first
+	scanned, matched uint32
+	bytes            uint32 // of the items that were scanned, as they are priced
+	stored           uint32 // and as DynamoDB counts them toward a page's size
+	effort           int    // of the filter
+	lastKey          item.Key
+	latest           *wire.ReadResult // without its items
+	state            pageState
 }
+
+type pageState uint8
+
+const (
+	pageOpen pageState = iota
+	pageFull
+	pageLast // nothing is left for another page
+)
 
 func (c *call) readPage(kind wire.Request_Kind) error {
 	if err := c.openNamed(Read); err != nil {
@@ -69,8 +70,7 @@ func (c *call) readPage(kind wire.Request_Kind) error {
 	if err := c.enterLane(c.table.flow(), c.params.Work()); err != nil {
 		return err
 	}
-	may, sure := asksAgain(c.http.Header.Get("user-agent"))
-	p := pager{call: c, fixed: may, keepsStep: sure, pageProgress: pageProgress{size: pageBytes}}
+	p := pager{call: c, pageProgress: pageProgress{began: c.start}}
 	var err error
 	p.page, err = c.params.Page(kind)
 	if err := c.opened(err); err != nil {
@@ -78,9 +78,6 @@ func (c *call) readPage(kind wire.Request_Kind) error {
 	}
 	if p.cursor, err = p.page.Start(p.table.schema, p.table.seed); err != nil {
 		return c.misfit(&c.table, err)
-	}
-	if p.keepsStep && p.page.Rest > 0 {
-		p.page.Limit = min(p.page.Limit, p.page.Rest)
 	}
 	if kind == wire.Request_QUERY && !c.screened {
 		if err := c.askToShed(p.cursor.Hash, nil, false); err != nil {
@@ -91,16 +88,12 @@ func (c *call) readPage(kind wire.Request_Kind) error {
 		return errMustWait
 	}
 
-	p.cost = p.page.Filter.Cost()
+	p.first, p.cost = p.cursor, p.page.Filter.Cost()
 	c.put("{")
 	if !p.page.CountOnly {
 		c.put(`"Items":[`)
 	}
-	fill := p.fill
-	if p.fixed {
-		fill = p.fillFixed
-	}
-	if err := fill(); err != nil {
+	if err := p.attempt(); err != nil {
 		return err
 	}
 	if !p.page.CountOnly {
@@ -110,85 +103,53 @@ func (c *call) readPage(kind wire.Request_Kind) error {
 	return nil
 }
 
-func (p *pager) fill() error {
-	for !p.ended && !p.full() && (p.reads == 0 || time.Since(p.start) <= pageTime) && p.hold() {
-		if err := p.readOn(); err != nil {
-			if p.reads == 0 {
-				return err
-			}
-			break // What was read has been paid for. If the trouble lasts, the next page reports it.
-		}
-	}
-	return nil
-}
-
-// fillFixed goes on from the call's last attempt, and leaves what it can't finish to the next.
-func (p *pager) fillFixed() error {
+// attempt goes on from the call's last attempt, and leaves what it can't finish to the next.
+func (p *pager) attempt() error {
 	id := p.http.Header.Get(sdkIDHeader)
 	if len(id) == 0 {
-		return p.readWhole()
+		return p.fill()
 	}
 	key := string(digest([]byte(p.caller.Id), binary.AppendUvarint(nil, p.table.id), id, p.body))
 	if kept := p.server.unfinished.take(time.Now(), key); kept != nil {
-		p.pageProgress, p.out = kept.pageProgress, append(p.out[:0], kept.out...)
-		p.cursor.Advance(&wire.ReadResult{Stop: wire.ReadResult_PARTITION, NextHash: kept.nextHash})
+		if p.pageProgress, p.out = kept.pageProgress, append(p.out[:0], kept.out...); p.latest != nil {
+			p.cursor.Advance(p.latest)
+		}
 	}
-	err := p.readWhole()
-	if _, refused := err.(*refusal); refused && p.reads > 0 { // it is at the start of a partition, since any other read ends the page
-		p.lastKey = bytes.Clone(p.lastKey)
-		p.server.unfinished.keep(time.Now(), &unfinishedPage{key: key, pageProgress: p.pageProgress, nextHash: p.cursor.Hash, out: bytes.Clone(p.out)})
+	err := p.fill()
+	// A page that hasn't begun is kept too, for its age. A hot key's isn't, since a flood of those would push out the others.
+	if r, refused := err.(*refusal); refused && (p.latest != nil || r.reason != wire.Refusal_HOT_KEY) {
+		p.server.unfinished.keep(time.Now(), &unfinishedPage{key: key, pageProgress: p.pageProgress, out: bytes.Clone(p.out)})
 	}
 	return err
 }
 
-func (p *pager) readWhole() error {
-	for began := p.reads; !p.ended && !p.full(); {
-		if p.reads > began && p.timeLeft() < 0 || !p.hold() {
+func (p *pager) fill() error {
+	for reads := 0; p.state == pageOpen; reads++ {
+		if reads > 0 && time.Until(p.deadline()) < lastRead {
 			return errPageLate
 		}
 		if err := p.readOn(); err != nil {
 			return err
 		}
 	}
-	return nil
-}
-
-// asksAgain reports whether the caller may be, and whether it surely is, a paginator of botocore, on which boto3 and the AWS CLI are built. To resume in the middle
-// of a page, that asks for the page again and drops the items that it has given out. If the page is shorter, it gives some out twice.
-// Its features are listed as in "m/D,C,Z", where C is for a paginator. Version 2 of the CLI has its own copy of botocore, and doesn't name it.
-// Older releases list no features. The CLI then may be one, since it pages unless it is told not to, and boto3 most likely isn't.
-func asksAgain(userAgent []byte) (may, sure bool) {
-	_, rest, listed := bytes.Cut(userAgent, []byte(" m/"))
-	features, _, _ := bytes.Cut(rest, []byte(" "))
-	cli := bytes.HasPrefix(userAgent, []byte("aws-cli/"))
-	botocore := cli || bytes.Contains(bytes.ToLower(userAgent), []byte("botocore/"))
-	sure = botocore && slices.ContainsFunc(bytes.Split(features, []byte(",")), func(feature []byte) bool { return string(feature) == "C" })
-	return sure || cli && !listed, sure
-}
-
-func (p *pager) atLimit() bool {
-	return p.page.Limit > 0 && p.scanned >= p.page.Limit || p.stored >= pageBytes
-}
-
-// room returns about how many more bytes of items the page can take, so that few are read and paid for in vain.
-func (p *pager) room() uint32 {
-	if p.stored <= p.bytes || p.fixed {
-		return p.size - p.bytes
+	if !p.latest.Unpaid {
+		return nil
 	}
-	return 1 + uint32(uint64(pageBytes-p.stored)*uint64(p.bytes)/uint64(p.stored))
+	reply, err := p.await(p.first.Payment(p.units()), p.start.Add(paymentTimeout))
+	if err != nil {
+		return err
+	}
+	return p.undone(&p.table, reply, false)
 }
 
-func (p *pager) full() bool {
-	return p.atLimit() || p.bytes >= p.size || len(p.out) >= pageJSON || p.effort > expr.MaxEffort
-}
+func (p *pager) units() uint32 { return item.ReadUnits(int(p.bytes)) }
 
-// timeLeft is for a fixed page.
-func (p *pager) timeLeft() time.Duration { return fixedPageTime - time.Since(p.start) }
-
-// hold reports whether the router has room to keep the page while it waits for another read.
-func (p *pager) hold() bool {
-	p.http.Out = p.out
-	return p.http.HoldOut()
+// room returns about how many more bytes of items the page can take, so that few are read in vain. It is zero if the leader can tell.
+func (p *pager) room() uint32 {
+	if p.stored <= p.bytes {
+		return 0
+	}
+	return 1 + uint32(uint64(p.size-p.stored)*uint64(p.bytes)/uint64(p.stored))
 }
 
 func (p *pager) readOn() error {
@@ -196,13 +157,19 @@ func (p *pager) readOn() error {
 	if p.page.Limit > 0 {
 		items = p.page.Limit - p.scanned
 	}
-	compiled, err := p.cursor.Compile(items, p.room(), p.fixed && p.scanned > 0)
+	compiled, err := p.cursor.Compile(p.bytes, items, p.room())
 	if err != nil {
 		return err
 	}
-	reply := p.await(compiled)
-	var result wire.ReadResult
-	if err := p.read(&p.table, reply, &result); err != nil {
+	if p.latest != nil {
+		compiled.PageStep = wire.PageStep_LATER_READ
+	}
+	reply, err := p.await(compiled, p.deadline())
+	if err != nil {
+		return err
+	}
+	result := new(wire.ReadResult)
+	if err := p.read(&p.table, reply, result); err != nil {
 		return err
 	}
 	work := len(reply.Body)
@@ -212,50 +179,35 @@ func (p *pager) readOn() error {
 	if err := p.enterLane(p.table.flow(), min(work, expr.MaxEffort)); err != nil {
 		return err
 	}
-	if p.fixed {
-		p.fit(&result, reply.Units)
+	if !result.Unpaid {
+		p.table.Counter().CountReply(compiled, reply)
 	}
-	taken, err := p.take(result.Items)
-	if err != nil {
-		return err
-	}
-	p.reads++
-	p.bytes += result.Bytes
-	p.units += reply.Units
-	// Like DynamoDB, a page that stops at its Limit or its size doesn't say whether more follows.
-	p.ended = result.Stop == wire.ReadResult_END && taken == len(result.Items) && !p.atLimit()
-	p.cursor.Advance(&result)
-	return nil
+	err = p.take(result)
+	p.cursor.Advance(result)
+	p.latest, result.Items = result, nil
+	return err
 }
 
-// fit learns a fixed page's size from a read.
-func (p *pager) fit(result *wire.ReadResult, units uint32) {
-	if result.Stop == wire.ReadResult_PARTITION {
-		p.size = min(p.size, result.MaxUnits*item.ReadUnitBytes)
-		if uint64(p.units+units) >= fixedPageSeconds*result.ReadBudget || p.reads+1 >= fixedPageReads {
-			p.size = 0
-		}
-		return
-	}
-	p.size = 0 // nothing more fits, or nothing is left
-}
-
-func (p *pager) await(compiled *wire.Request) *wire.Reply {
+// await sends a request for the page, and waits for the reply.
+func (p *pager) await(compiled *wire.Request, deadline time.Time) (*wire.Reply, error) {
 	p.leaveLane()
-	replies, send := make(chan *wire.Reply, 1), p.table.send
-	if p.reads == 0 { // it has been screened
-		send = p.table.Send
+	if p.http.Out = p.out; p.latest != nil && !p.http.HoldOut() {
+		return nil, errPageNoRoom
 	}
-	for {
+	for replies := make(chan *wire.Reply, 1); ; {
 		sent := compiled.CloneVT() // Send keeps what it is given
-		send(sent, p.deadline(), func(reply *wire.Reply) { replies <- reply })
+		sent.PageAgeNs = int64(time.Since(p.began))
+		p.table.Send(sent, deadline, func(reply *wire.Reply) { replies <- reply })
 		reply := <-replies
 		pause := max(leastPause, time.Duration(reply.RetryAfterMs)*time.Millisecond)
-		if !p.fixed || p.reads == 0 || !lacksTokens(reply) || pause > p.timeLeft() {
-			p.table.Counter().CountReply(sent, reply)
-			return reply
+		if compiled.PageStep == wire.PageStep_LATER_READ && lacksTokens(reply) && pause+lastRead < time.Until(deadline) {
+			time.Sleep(pause)
+			continue
 		}
-		time.Sleep(pause)
+		if reply.Status != wire.Reply_DONE || compiled.PageStep == wire.PageStep_PAYMENT { // the call's last
+			p.table.Counter().CountReply(sent, reply)
+		}
+		return reply, nil
 	}
 }
 
@@ -265,11 +217,12 @@ func lacksTokens(reply *wire.Reply) bool {
 		(reply.Refusal == wire.Refusal_HOT_KEY || reply.Refusal == wire.Refusal_PARTITION_CEILING || reply.Refusal == wire.Refusal_TABLE_BUDGET)
 }
 
-// take filters items into the page for as long as its size and the filter's effort allow, and returns how many.
-func (p *pager) take(items [][]byte) (taken int, err error) {
-	for _, it := range items {
-		p.effort += p.cost.Effort(it)
-		if p.effort > expr.MaxEffort || p.stored >= pageBytes || len(p.out) >= pageJSON {
+// take filters a read's items into the page, until that is full.
+func (p *pager) take(result *wire.ReadResult) (err error) {
+	p.size, p.bytes = result.PageBytes, p.bytes+result.Bytes
+	taken := 0
+	for _, it := range result.Items {
+		if p.effort += p.cost.Effort(it); p.full() {
 			break
 		}
 		p.stored += uint32(p.table.schema.StoredSize(it))
@@ -279,34 +232,35 @@ func (p *pager) take(items [][]byte) (taken int, err error) {
 			}
 		}
 	}
+	for _, it := range result.Items[taken:] {
+		p.bytes -= uint32(item.Item(it).Size())
+	}
+	// Like DynamoDB, a page that stops at its Limit or its size doesn't say whether more follows.
+	if p.full() || result.Stop == wire.ReadResult_FULL {
+		p.state = pageFull
+	} else if result.Stop == wire.ReadResult_END {
+		p.state = pageLast
+	}
 	switch p.scanned += uint32(taken); {
 	case taken > 0:
-		p.lastKey, err = p.table.schema.KeyOfItem(items[taken-1])
-	case p.scanned == 0 && len(items) > 0:
+		p.lastKey, err = p.table.schema.KeyOfItem(result.Items[taken-1])
+	case p.scanned == 0 && len(result.Items) > 0:
 		err = expr.ErrEffort // no page could get past this item
 	}
-	return taken, err
+	return err
+}
+
+// full applies the bounds that leaders can't. They end the page at its Limit, and by the bytes that it is priced by.
+func (p *pager) full() bool {
+	return p.stored >= p.size || len(p.out) >= pageJSON || p.effort > expr.MaxEffort
 }
 
 func (p *pager) putSummary() {
 	p.put(`"Count":`, strconv.Itoa(int(p.matched)), `,"ScannedCount":`, strconv.Itoa(int(p.scanned)), ",")
-	if !p.ended {
-		p.putItem(`"LastEvaluatedKey":`, p.position())
+	if p.state == pageFull {
+		p.putItem(`"LastEvaluatedKey":`, p.table.schema.Attributes(p.lastKey))
 	}
-	p.finish(p.page.Capacity, &p.table, price{units: p.units})
-}
-
-// position returns where the next page begins.
-func (p *pager) position() (key item.Item) {
-	if p.lastKey != nil {
-		key = p.table.schema.Attributes(p.lastKey)
-	} else {
-		key = request.ResumeKey(p.cursor.Hash, p.table.schema, p.table.seed)
-	}
-	if p.keepsStep && p.scanned < p.page.Limit {
-		key = request.WithRest(key, p.page.Limit-p.scanned, p.table.schema)
-	}
-	return key
+	p.finish(p.page.Capacity, &p.table, price{units: p.units()})
 }
 
 // send is Shed and Send for a request that has already been decoded.

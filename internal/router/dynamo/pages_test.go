@@ -8,8 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"heatsink/internal/lab/knownbug"
-	"heatsink/internal/router/dynamo/request"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -37,7 +35,7 @@ func (d *door) fill(keys, items, bytes int) (names []string) {
 func (d *door) readAll(call, params string) (names []string, pages int) {
 	d.t.Helper()
 	for start := json.RawMessage("null"); start != nil; pages++ {
-		answer := d.call(call, fmt.Sprintf(`{'TableName':'bags','ExclusiveStartKey':%s%s}`, start, params))
+		answer := d.callWithRetries("any", call, fmt.Sprintf(`{'TableName':'bags','ExclusiveStartKey':%s%s}`, start, params))
 		if answer.header.Get("X-Heatsink-Refusal") != "" && pages < 10_000 {
 			continue
 		}
@@ -64,7 +62,7 @@ func (d *door) unsettle() {
 				return nil
 			}
 			if reads++; reads%3 == 0 {
-				return hotKeyReply
+				return &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_HOT_KEY}
 			}
 			d.tables["bags"].divide(1 + reads*7%40)
 			return nil
@@ -114,17 +112,12 @@ func TestScanSeesEachItemOnceThroughSplitsAndRefusals(t *testing.T) {
 func TestScanGetsThroughEmptyPartitionsOnASmallBudget(t *testing.T) {
 	d := openDoor(t)
 	d.unsettle()
-	d.call("Scan", `{'TableName':'bags'}`).mentions(request.ResumeAttribute)
-	if names, _ := d.readAll("Scan", ""); names != nil {
-		t.Errorf("got %v", names)
-	}
+	d.with(func() { d.budget = 1 })
+	d.callWithRetries("any", "Scan", `{'TableName':'bags'}`).is(`{'Items':[],'Count':0,'ScannedCount':0}`)
 }
 
 // JavaScript's mappers keep only the key attributes of a position, and hold a number as a double.
-func TestAScanGoesOnThoughAMapperRoundsAMadeUpKey(t *testing.T) {
-	if knownbug.Fails(t, "D34") {
-		return
-	}
+func TestAScanGoesOnThoughAMapperRoundsItsPosition(t *testing.T) {
 	d := openDoor(t)
 	d.with(func() { d.tables["players"].meta.PartitionKey.Type = "N" })
 	const items = 3
@@ -207,28 +200,30 @@ func TestAFiltersWorkIsBounded(t *testing.T) {
 
 // A number such as 1e125 counts as two bytes, and is written out in full. Each item here is over 1 MB of JSON.
 func TestAPageIsCutShortByTheSizeOfItsJSON(t *testing.T) {
-	for name, c := range map[string]struct {
-		responses int64
-		most      int
-	}{"with room": {limits.Responses, 4}, "with no room to wait for a second read": {4 << 20, 2}} {
-		t.Run(name, func(t *testing.T) {
-			d := openDoorWith(t, Config{}, func(s *Server) { s.http.Limits.Responses = c.responses })
-			const items = 10
-			for i := range items {
-				d.call("PutItem", fmt.Sprintf(`{'TableName':'players','Item':{'pk':{'S':'%d'},'l':{'L':[%s{'N':'1'}]}}}`, i, strings.Repeat(`{'N':'1e125'},`, 8000))).is(`{}`)
-			}
-			d.with(func() { d.pageUnits = 6 }) // one item to a read
-			for seen, from := 0, ""; seen < items; {
-				var page struct {
-					Count            int
-					LastEvaluatedKey json.RawMessage
-				}
-				d.call("Scan", `{'TableName':'players'`+from+`}`).decode(&page)
-				seen, from = seen+page.Count, `,'ExclusiveStartKey':`+string(page.LastEvaluatedKey)
-				if page.Count == 0 || page.Count > c.most || seen > items {
-					t.Fatalf("a page has %d items, which makes %d", page.Count, seen)
-				}
-			}
-		})
+	d := openDoor(t)
+	d.fillWithLongNumbers(10)
+	for seen, from := 0, ""; seen < 10; {
+		var page struct {
+			Count            int
+			LastEvaluatedKey json.RawMessage
+		}
+		d.call("Scan", `{'TableName':'players'`+from+`}`).decode(&page)
+		if page.Count != min(4, 10-seen) {
+			t.Fatalf("after %d items a page has %d", seen, page.Count)
+		}
+		seen, from = seen+page.Count, `,'ExclusiveStartKey':`+string(page.LastEvaluatedKey)
 	}
+}
+
+func (d *door) fillWithLongNumbers(items int) {
+	for i := range items {
+		d.call("PutItem", fmt.Sprintf(`{'TableName':'players','Item':{'pk':{'S':'%d'},'l':{'L':[%s{'N':'1'}]}}}`, i, strings.Repeat(`{'N':'1e125'},`, 8000))).is(`{}`)
+	}
+	d.with(func() { d.pageUnits = 6 }) // one item to a read
+}
+
+func TestAPageThatARouterHasNoRoomToHoldIsRefused(t *testing.T) {
+	d := openDoorWith(t, Config{}, func(s *Server) { s.http.Limits.Responses = 4 << 20 })
+	d.fillWithLongNumbers(10)
+	d.call("Scan", `{'TableName':'players'}`).fails(503, "ServiceUnavailable", "no room")
 }

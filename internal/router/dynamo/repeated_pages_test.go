@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -96,51 +95,6 @@ func TestBotosPaginatorGetsEachItemOnceThoughReadsAreRefused(t *testing.T) {
 	}
 }
 
-func TestOnlyBotosPaginatorsGetFixedPages(t *testing.T) {
-	d := openDoor(t)
-	d.fill(1, 20, 3000)
-	d.with(func() { d.pageUnits = 4 })
-	for agent, want := range map[string]int{
-		botoPaginator: 5,
-		"aws-cli/1.45.11 ua/2.1 m/C,Z botocore/1.43.11":         5,
-		"aws-cli/2.27.0 ua/2.1 m/N,C md/command#dynamodb.query": 5,
-		"aws-cli/2.27.0 ua/2.1 m/N md/command#dynamodb.query":   20,
-		"Boto3/1.43.11 ua/2.1 m/D,c,CA md/C,C Botocore/1.43.11": 20,
-		"aws-cli/2.9.19 Python/3.11.2 command/dynamodb.query":   5,
-		"Boto3/1.26.27 Python/3.11.2 Botocore/1.29.27":          20,
-		"aws-sdk-go-v2/1.41.0 ua/2.1 m/C,E":                     20,
-	} {
-		var page pageAnswer
-		if d.call("Query", `{'TableName':'bags'`+ofKeyP0+`}`, "User-Agent", agent).decode(&page); len(page.Items) != want {
-			t.Errorf("%s got %d items, want %d", agent, len(page.Items), want)
-		}
-	}
-}
-
-func TestBotosPaginatorGetsTheSamePagesWhateverThePartitions(t *testing.T) {
-	d := openDoor(t)
-	for pk := range 60 { // some are larger than a read
-		d.call("PutItem", fmt.Sprintf(`{'TableName':'bags','Item':{'pk':{'S':'p%d'},'sk':{'N':'0'},'pad':%s}}`, pk, text(pk*pk*pk/10))).is(`{}`)
-	}
-	pages := func(partitions int) (lengths []int) {
-		d.with(func() { d.pageUnits = 4; d.tables["bags"].divide(partitions) })
-		for start := json.RawMessage("null"); start != nil; {
-			var page pageAnswer
-			d.call("Scan", fmt.Sprintf(`{'TableName':'bags','ExclusiveStartKey':%s}`, start), "User-Agent", botoPaginator).decode(&page)
-			if start = page.LastEvaluatedKey; len(page.Items) > 0 {
-				lengths = append(lengths, len(page.Items))
-			}
-		}
-		return lengths
-	}
-	want := pages(1)
-	for _, partitions := range []int{2, 7, 40, 300} {
-		if got := pages(partitions); !slices.Equal(got, want) {
-			t.Errorf("in %d partitions the pages have %v items, want %v", partitions, got, want)
-		}
-	}
-}
-
 func TestBotosPaginatorGetsEachItemOnceThoughOthersKeepTheBudget(t *testing.T) {
 	d := openDoor(t)
 	want := d.fill(40, 1, 0)
@@ -150,14 +104,14 @@ func TestBotosPaginatorGetsEachItemOnceThoughOthersKeepTheBudget(t *testing.T) {
 	}), want)
 }
 
-func TestAFixedPageThatRunsOutOfTimeIsRefusedAndThenServedWhole(t *testing.T) {
+func TestAPageThatRunsOutOfTimeIsRefusedAndThenServedWhole(t *testing.T) {
 	d := openDoor(t)
 	want := d.fill(40, 1, 0)
 	d.with(func() {
 		d.tables["bags"].divide(2)
 		d.intercept = func(r *wire.Request) *wire.Reply {
-			if r.Hash == 0 { // so an attempt that began afresh would never get further
-				time.Sleep(fixedPageTime)
+			if r.Hash == 0 && r.PageStep != wire.PageStep_PAYMENT { // so an attempt that began afresh would never get further
+				time.Sleep(itemTimeout)
 			}
 			return nil
 		}
@@ -176,7 +130,14 @@ func TestOnlyARetryOfTheSameCallGoesOnWithARefusedPage(t *testing.T) {
 	whole := d.call("Scan", body, "User-Agent", botoPaginator).body
 	reads := func(d *door, id, body string) (int32, string) {
 		var n atomic.Int32
-		d.with(func() { d.intercept = func(*wire.Request) *wire.Reply { n.Add(1); return nil } })
+		d.with(func() {
+			d.intercept = func(r *wire.Request) *wire.Reply {
+				if r.PageStep != wire.PageStep_PAYMENT {
+					n.Add(1)
+				}
+				return nil
+			}
+		})
 		page := d.call("Scan", body, "User-Agent", botoPaginator, sdkIDHeader, id).body
 		return n.Load(), page
 	}
@@ -215,48 +176,6 @@ func TestARouterKeepsOnlySoMuchOfRefusedPagesAndOnlySoLong(t *testing.T) {
 	}
 }
 
-// A page that took longer than any attempt may would be refused for ever.
-func TestAFixedPageSpansNoMorePartitionsThanCanBeReadInTime(t *testing.T) {
-	d := openDoor(t)
-	for budget, want := range map[uint64]int{5: 10, 100_000: fixedPageReads} {
-		reads := 0
-		d.with(func() {
-			d.budget, d.intercept = budget, func(*wire.Request) *wire.Reply { reads++; return nil }
-			d.tables["bags"].divide(300)
-		})
-		var page pageAnswer
-		d.callWithRetries(botoPaginator, "Scan", `{'TableName':'bags'}`).decode(&page)
-		d.with(func() {
-			if reads != want || page.LastEvaluatedKey == nil {
-				t.Errorf("on a budget of %d it made %d reads, want %d, and goes on at %s", budget, reads, want, page.LastEvaluatedKey)
-			}
-		})
-	}
-}
-
-// Such an item may take seconds of the budget, and the page would be refused until it had had them.
-func TestAFixedPageDoesNotPayForALargeItemThatItLeavesOut(t *testing.T) {
-	d := openDoor(t)
-	d.fill(40, 1, 0)
-	for pk := range 8 {
-		d.call("PutItem", fmt.Sprintf(`{'TableName':'bags','Item':{'pk':{'S':'p%d'},'sk':{'N':'0'},'pad':%s}}`, pk, text(100_000))).is(`{}`)
-	}
-	d.with(func() { d.pageUnits = 4; d.tables["bags"].divide(100) })
-	var units float64
-	for start := json.RawMessage("null"); start != nil; {
-		var page struct {
-			LastEvaluatedKey json.RawMessage
-			ConsumedCapacity struct{ CapacityUnits float64 }
-		}
-		d.callWithRetries(botoPaginator, "Scan", fmt.Sprintf(`{'TableName':'bags','ReturnConsumedCapacity':'TOTAL','ExclusiveStartKey':%s}`, start)).decode(&page)
-		start, units = page.LastEvaluatedKey, units+page.ConsumedCapacity.CapacityUnits
-	}
-	t.Log(units)
-	if most := 8*25 + 2*100.0; units > most { // the large items once, and a partition twice if a page's last item lies before it
-		t.Errorf("the walk cost %v units, want at most %v", units, most)
-	}
-}
-
 func TestAnOlderCLIGetsEachItemOnce(t *testing.T) {
 	d := openDoor(t)
 	want := d.fill(1, 60, 3000)
@@ -266,7 +185,7 @@ func TestAnOlderCLIGetsEachItemOnce(t *testing.T) {
 	}), want)
 }
 
-// Smaller pages would survive a lowered budget. But botocore fails if MaxItems cuts any page but the first and the resource
+// Botocore fails if MaxItems cuts any page but the first and the resource
 // layer has made that page's key a Decimal, and the CLI's text output applies its query to each page apart.
 func TestBotosPaginatorGetsASmallResultInOnePageIfTheBudgetAllows(t *testing.T) {
 	d := openDoor(t)
@@ -278,9 +197,6 @@ func TestBotosPaginatorGetsASmallResultInOnePageIfTheBudgetAllows(t *testing.T) 
 }
 
 func TestBotosPaginatorGetsEachItemOnceThoughTheBudgetIsLowered(t *testing.T) {
-	if knownbug.Fails(t, "D25") {
-		return
-	}
 	for call, params := range map[string]string{"Query": ofKeyP0, "Scan": ""} {
 		t.Run(call, func(t *testing.T) {
 			d := openDoor(t)
@@ -291,9 +207,12 @@ func TestBotosPaginatorGetsEachItemOnceThoughTheBudgetIsLowered(t *testing.T) {
 				want = append(want, fmt.Sprintf("p%d/%d", pk, i))
 			}
 			for maxItems := 1; maxItems <= 12; maxItems++ {
-				d.with(func() { d.pageUnits = 64; d.tables["bags"].divide(maxItems) })
+				d.with(func() { d.pageUnits, d.budget = 64, 256; d.tables["bags"].divide(maxItems) })
 				wantEachOnce(t, d.readInChunks(botoPaginator, call, params, maxItems, func() {
-					d.with(func() { d.pageUnits = 64 + 4 - d.pageUnits; d.tables["bags"].divide(int(d.pageUnits) + maxItems) }) // down, and up again
+					d.with(func() { // down to the least that has whole pages, and up again
+						d.pageUnits, d.budget = 64+4-d.pageUnits, 256+64-d.budget
+						d.tables["bags"].divide(int(d.pageUnits) + maxItems)
+					})
 				}), want)
 			}
 		})
@@ -330,50 +249,26 @@ func (d *door) readByLastKeysFrom(start json.RawMessage, agent, call, params str
 	return names
 }
 
-func TestAShortPageAndThoseAfterItAddUpToThePageSize(t *testing.T) {
+func TestPagesOfTheSameSizeAsMaxItemsSkipNothing(t *testing.T) {
 	for call, params := range map[string]string{"Query": ofKeyP0, "Scan": ""} {
 		t.Run(call, func(t *testing.T) {
 			d := openDoor(t)
 			want := d.fill(1, 60, 3000)
-			d.with(func() { d.pageUnits, d.budget = 4, 2; d.tables["bags"].divide(40) }) // some pages have no item
+			d.with(func() { d.pageUnits, d.budget = 4, 3; d.tables["bags"].divide(40) }) // the least on which 13 fit a page
 			wantEachOnce(t, d.readByLastKeys(botoPaginator, call, params, 13), want)
 		})
 	}
 }
 
-func TestTheRestOfALimitBindsOnlyAPaginatorThatStillHasALimit(t *testing.T) {
-	d := openDoor(t)
-	d.fill(1, 10, 0)
-	count := func(agent, limit, rest string) answer {
-		return d.call("Query", `{'TableName':'bags','Select':'COUNT'`+limit+ofKeyP0+
-			`,'ExclusiveStartKey':{'pk':{'S':'p0'},'sk':{'N':'0'},'heatsink:rest':{'S':'`+rest+`'}}}`, "User-Agent", agent)
-	}
-	ending := func(n int) string {
-		return fmt.Sprintf(`{'Count':%d,'ScannedCount':%[1]d,'LastEvaluatedKey':{'pk':{'S':'p0'},'sk':{'N':'%[1]d'}}}`, n)
-	}
-	count(botoPaginator, `,'Limit':5`, "3").is(ending(3))
-	count(botoPaginator, `,'Limit':2`, "3").is(ending(2))
-	count(botoPaginator, `,'Limit':5`, "0").is(ending(5))
-	count(botoPaginator, ``, "3").is(`{'Count':9,'ScannedCount':9}`)
-	count("curl", `,'Limit':5`, "3").is(ending(5))
-	count(botoPaginator, `,'Limit':5`, "x").fails(400, "ValidationException", "starting key")
-}
-
 func TestBotosPaginatorWithAPageSizeGetsEachItemOnceThoughTheBudgetIsLowered(t *testing.T) {
-	if knownbug.Fails(t, "D25") {
-		return
-	}
 	d := openDoor(t)
 	want := d.fill(1, 60, 3000)
 	wantEachOnce(t, d.readInChunks(botoPaginator, "Query", ofKeyP0+`,'Limit':50`, 13, func() {
-		d.with(func() { d.pageUnits = 4 })
+		d.with(func() { d.pageUnits, d.budget = 4, 64 })
 	}), want)
 }
 
 func TestBotosPaginatorGetsEachItemOnceThoughASparseTableSplits(t *testing.T) {
-	if knownbug.Fails(t, "D25") {
-		return
-	}
 	d := openDoor(t)
 	want := d.fill(40, 1, 0)
 	d.with(func() { d.budget = 5; d.tables["bags"].divide(8) })
@@ -383,9 +278,6 @@ func TestBotosPaginatorGetsEachItemOnceThoughASparseTableSplits(t *testing.T) {
 }
 
 func TestAPaginatorThatDoesNotNameItselfGetsEachItemOnce(t *testing.T) {
-	if knownbug.Fails(t, "D25") {
-		return
-	}
 	d := openDoor(t)
 	want := d.fill(1, 60, 3000)
 	d.with(func() { d.pageUnits = 4 })
@@ -395,20 +287,13 @@ func TestAPaginatorThatDoesNotNameItselfGetsEachItemOnce(t *testing.T) {
 }
 
 func TestAPaginatorThatDoesNotNameItselfSkipsNothingAfterAShortPage(t *testing.T) {
-	if knownbug.Fails(t, "D25") {
-		return
-	}
 	d := openDoor(t)
 	want := d.fill(1, 60, 3000)
 	d.with(func() { d.pageUnits, d.intercept = 4, refuseEveryOther(1) })
 	wantEachOnce(t, d.readByLastKeys("Boto3/1.26.27 Python/3.11.2 Botocore/1.29.27", "Query", ofKeyP0, 13), want)
 }
 
-// The new paginator counts from nothing, but the key still tells what the old one had left.
 func TestAPaginatorThatGoesOnFromAnothersShortPageSkipsNothing(t *testing.T) {
-	if knownbug.Fails(t, "D25") {
-		return
-	}
 	d := openDoor(t)
 	want := d.fill(1, 60, 3000)
 	d.with(func() { d.pageUnits = 4 })

@@ -8,24 +8,23 @@ import (
 
 const (
 	// unfinishedBytes bounds what a router keeps of refused pages. Each counts for unfinishedOverhead besides its JSON and its key.
-	unfinishedBytes, unfinishedOverhead = 16 << 20, 512
+	unfinishedBytes, unfinishedOverhead = 64 << 20, 512
 	// unfinishedLife outlasts botocore's longest pause between two attempts, which is 20 s by default.
 	unfinishedLife = 30 * time.Second
 )
 
-// An unfinishedPage is a fixed page of a Scan that was refused after some of its reads.
+// An unfinishedPage is one that was refused.
 type unfinishedPage struct {
 	key string // names the access key, the table, the SDK's call and its parameters
 	pageProgress
-	nextHash uint64
-	out      []byte
-	keptAt   time.Time
+	out    []byte
+	keptAt time.Time
 }
 
 func (u *unfinishedPage) weight() int { return unfinishedOverhead + len(u.out) + len(u.lastKey) }
 
-// unfinishedPages keeps them for the SDK's next attempt. If each attempt began afresh, clients that share a small budget
-// would spend it on the first reads of pages that are then refused.
+// unfinishedPages keeps them for the SDK's next attempt. If each attempt began afresh, a page that takes longer to read than one attempt may
+// would never be served, and one that waits for the budget would be read again each time and lose its turn.
 //
 // Only an attempt of the same call takes one, so its items are still as new as the start of that call.
 // Losing one costs only its reads, and the oldest go first.

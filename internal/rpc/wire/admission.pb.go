@@ -466,6 +466,7 @@ type AdmissionMessage struct {
 	ExcessLasts bool    `protobuf:"varint,41,opt,name=excess_lasts,json=excessLasts,proto3" json:"excess_lasts,omitempty"` // LOAN, CALL: it has been for longer than a request may wait
 	Withhold    float64 `protobuf:"fixed64,20,opt,name=withhold,proto3" json:"withhold,omitempty"`                         // SURVEY, DRAW: the largest share of a slice that may be withheld for an advance
 	Saving      bool    `protobuf:"varint,21,opt,name=saving,proto3" json:"saving,omitempty"`                              // SURVEY: hot keys are to yield, since an ordinary key's item is short of tokens
+	PageAgeNs   int64   `protobuf:"varint,120,opt,name=page_age_ns,json=pageAgeNs,proto3" json:"page_age_ns,omitempty"`    // SURVEY, DRAW: if not zero, the item is a page of a Query or a Scan, and this is its age
 	Ready       bool    `protobuf:"varint,22,opt,name=ready,proto3" json:"ready,omitempty"`                                // OFFER: a DRAW of as much would need no pledge to be logged first
 	// LOAN, SPILL, OFFER: tokens[i] expire life_ns, and i slots, after the stamp.
 	Tokens []float64 `protobuf:"fixed64,11,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
@@ -627,6 +628,13 @@ func (x *AdmissionMessage) GetSaving() bool {
 	return false
 }
 
+func (x *AdmissionMessage) GetPageAgeNs() int64 {
+	if x != nil {
+		return x.PageAgeNs
+	}
+	return 0
+}
+
 func (x *AdmissionMessage) GetReady() bool {
 	if x != nil {
 		return x.Ready
@@ -731,7 +739,7 @@ const file_admission_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsettings\x18\x04 \x01(\x04R\bsettings\x12\x14\n" +
 	"\x05reads\x18\x05 \x03(\x02R\x05reads\x12\x16\n" +
-	"\x06writes\x18\x06 \x03(\x02R\x06writes\"\x86\a\n" +
+	"\x06writes\x18\x06 \x03(\x02R\x06writes\"\xa6\a\n" +
 	"\x10AdmissionMessage\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".heatsink.v1.AdmissionMessage.KindR\x04kind\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\bR\x05write\x12\x12\n" +
@@ -748,7 +756,8 @@ const file_admission_proto_rawDesc = "" +
 	"\texcess_ns\x18( \x01(\x03R\bexcessNs\x12!\n" +
 	"\fexcess_lasts\x18) \x01(\bR\vexcessLasts\x12\x1a\n" +
 	"\bwithhold\x18\x14 \x01(\x01R\bwithhold\x12\x16\n" +
-	"\x06saving\x18\x15 \x01(\bR\x06saving\x12\x14\n" +
+	"\x06saving\x18\x15 \x01(\bR\x06saving\x12\x1e\n" +
+	"\vpage_age_ns\x18x \x01(\x03R\tpageAgeNs\x12\x14\n" +
 	"\x05ready\x18\x16 \x01(\bR\x05ready\x12\x16\n" +
 	"\x06tokens\x18\v \x03(\x01R\x06tokens\x12\x17\n" +
 	"\alife_ns\x18\f \x01(\x03R\x06lifeNs\x12\x14\n" +

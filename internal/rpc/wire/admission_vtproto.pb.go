@@ -114,6 +114,7 @@ func (m *AdmissionMessage) CloneVT() *AdmissionMessage {
 	r.ExcessLasts = m.ExcessLasts
 	r.Withhold = m.Withhold
 	r.Saving = m.Saving
+	r.PageAgeNs = m.PageAgeNs
 	r.Ready = m.Ready
 	r.LifeNs = m.LifeNs
 	r.Slice = m.Slice
@@ -361,6 +362,9 @@ func (this *AdmissionMessage) EqualVT(that *AdmissionMessage) bool {
 	if !this.Savings.EqualVT(that.Savings) {
 		return false
 	}
+	if this.PageAgeNs != that.PageAgeNs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -599,6 +603,13 @@ func (m *AdmissionMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PageAgeNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PageAgeNs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Savings != nil {
 		size, err := m.Savings.MarshalToSizedBufferVT(dAtA[:i])
@@ -997,6 +1008,9 @@ func (m *AdmissionMessage) SizeVT() (n int) {
 	if m.Savings != nil {
 		l = m.Savings.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PageAgeNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PageAgeNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1972,6 +1986,25 @@ func (m *AdmissionMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PageAgeNs", wireType)
+			}
+			m.PageAgeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PageAgeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

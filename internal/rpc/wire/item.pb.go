@@ -190,8 +190,9 @@ type ReadResult_Stop int32
 
 const (
 	ReadResult_END       ReadResult_Stop = 0 // nothing is left of the range
-	ReadResult_FULL      ReadResult_Stop = 1 // the page reached its limit, its bytes or its units; go on after last_key
+	ReadResult_FULL      ReadResult_Stop = 1 // the page ends here
 	ReadResult_PARTITION ReadResult_Stop = 2 // a Scan reached the end of the partition; go on at next_hash, with no start
+	ReadResult_MORE      ReadResult_Stop = 3 // only this read ends here; go on after last_key
 )
 
 // Enum value maps for ReadResult_Stop.
@@ -200,11 +201,13 @@ var (
 		0: "END",
 		1: "FULL",
 		2: "PARTITION",
+		3: "MORE",
 	}
 	ReadResult_Stop_value = map[string]int32{
 		"END":       0,
 		"FULL":      1,
 		"PARTITION": 2,
+		"MORE":      3,
 	}
 )
 
@@ -406,7 +409,7 @@ func (x *WriteResult) GetCollectionMostGb() uint32 {
 	return 0
 }
 
-// A RangeRead asks for one page of a Query or a Scan.
+// A RangeRead asks for the next items of a page of a Query or a Scan.
 //
 // A Query reads the keys in [start, end) under the request's hash. A Scan reads
 // from start under the request's hash to the end of last_hash or of the
@@ -419,8 +422,8 @@ type RangeRead struct {
 	Reverse       bool                   `protobuf:"varint,3,opt,name=reverse,proto3" json:"reverse,omitempty"`                    // Query only
 	LastHash      uint64                 `protobuf:"fixed64,4,opt,name=last_hash,json=lastHash,proto3" json:"last_hash,omitempty"` // Scan only; inclusive
 	Limit         uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`                        // items; zero for no limit
-	MaxBytes      uint32                 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`  // the page ends with the item that reaches this; zero for 1 MiB
-	Strict        bool                   `protobuf:"varint,7,opt,name=strict,proto3" json:"strict,omitempty"`                      // an item that would pass max_bytes is left out instead, even if it is the first
+	MaxBytes      uint32                 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`  // if not zero, the read stops with the item that reaches this
+	Taken         uint32                 `protobuf:"varint,120,opt,name=taken,proto3" json:"taken,omitempty"`                      // the bytes that the page already has
 	Index         *IndexRead             `protobuf:"bytes,150,opt,name=index,proto3" json:"index,omitempty"`                       // absent to read the table itself
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -498,11 +501,11 @@ func (x *RangeRead) GetMaxBytes() uint32 {
 	return 0
 }
 
-func (x *RangeRead) GetStrict() bool {
+func (x *RangeRead) GetTaken() uint32 {
 	if x != nil {
-		return x.Strict
+		return x.Taken
 	}
-	return false
+	return 0
 }
 
 func (x *RangeRead) GetIndex() *IndexRead {
@@ -517,11 +520,11 @@ type ReadResult struct {
 	Items         [][]byte               `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`  // for a GET, one or none
 	Bytes         uint32                 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"` // their size, as DynamoDB counts it
 	Stop          ReadResult_Stop        `protobuf:"varint,3,opt,name=stop,proto3,enum=heatsink.v1.ReadResult_Stop" json:"stop,omitempty"`
-	LastKey       []byte                 `protobuf:"bytes,4,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`           // of the last item; not set for a GET
-	NextHash      uint64                 `protobuf:"fixed64,5,opt,name=next_hash,json=nextHash,proto3" json:"next_hash,omitempty"`      // where to address the next page, unless this is the END
-	Invalid       string                 `protobuf:"bytes,6,opt,name=invalid,proto3" json:"invalid,omitempty"`                          // if set, why the request was rejected
-	MaxUnits      uint32                 `protobuf:"varint,7,opt,name=max_units,json=maxUnits,proto3" json:"max_units,omitempty"`       // of a Scan that reached the end of the partition: the most that the read could have cost, by the table's settings
-	ReadBudget    uint64                 `protobuf:"varint,8,opt,name=read_budget,json=readBudget,proto3" json:"read_budget,omitempty"` // likewise: the table's, in units a second
+	LastKey       []byte                 `protobuf:"bytes,4,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`          // of the last item; not set for a GET
+	NextHash      uint64                 `protobuf:"fixed64,5,opt,name=next_hash,json=nextHash,proto3" json:"next_hash,omitempty"`     // where to address the next read, unless this is the END
+	Invalid       string                 `protobuf:"bytes,6,opt,name=invalid,proto3" json:"invalid,omitempty"`                         // if set, why the request was rejected
+	PageBytes     uint32                 `protobuf:"varint,120,opt,name=page_bytes,json=pageBytes,proto3" json:"page_bytes,omitempty"` // the size at which the table's pages are full
+	Unpaid        bool                   `protobuf:"varint,121,opt,name=unpaid,proto3" json:"unpaid,omitempty"`                        // the budget hasn't been charged, so the page needs a PAYMENT
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -598,18 +601,18 @@ func (x *ReadResult) GetInvalid() string {
 	return ""
 }
 
-func (x *ReadResult) GetMaxUnits() uint32 {
+func (x *ReadResult) GetPageBytes() uint32 {
 	if x != nil {
-		return x.MaxUnits
+		return x.PageBytes
 	}
 	return 0
 }
 
-func (x *ReadResult) GetReadBudget() uint64 {
+func (x *ReadResult) GetUnpaid() bool {
 	if x != nil {
-		return x.ReadBudget
+		return x.Unpaid
 	}
-	return 0
+	return false
 }
 
 var File_item_proto protoreflect.FileDescriptor
@@ -651,16 +654,16 @@ const file_item_proto_rawDesc = "" +
 	"\aINVALID\x10\x02\x12\f\n" +
 	"\bMISMATCH\x10\x03\x12\v\n" +
 	"\aWRITTEN\x10\x04\x12\x13\n" +
-	"\x0fCOLLECTION_FULL\x10\x05\"\xe4\x01\n" +
+	"\x0fCOLLECTION_FULL\x10\x05\"\xe8\x01\n" +
 	"\tRangeRead\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x18\n" +
 	"\areverse\x18\x03 \x01(\bR\areverse\x12\x1b\n" +
 	"\tlast_hash\x18\x04 \x01(\x06R\blastHash\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1b\n" +
-	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\x12\x16\n" +
-	"\x06strict\x18\a \x01(\bR\x06strict\x12-\n" +
-	"\x05index\x18\x96\x01 \x01(\v2\x16.heatsink.v1.IndexReadR\x05index\"\xa4\x02\n" +
+	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\x12\x14\n" +
+	"\x05taken\x18x \x01(\rR\x05taken\x12-\n" +
+	"\x05index\x18\x96\x01 \x01(\v2\x16.heatsink.v1.IndexReadR\x05indexJ\x04\b\a\x10\b\"\xb3\x02\n" +
 	"\n" +
 	"ReadResult\x12\x14\n" +
 	"\x05items\x18\x01 \x03(\fR\x05items\x12\x14\n" +
@@ -668,14 +671,15 @@ const file_item_proto_rawDesc = "" +
 	"\x04stop\x18\x03 \x01(\x0e2\x1c.heatsink.v1.ReadResult.StopR\x04stop\x12\x19\n" +
 	"\blast_key\x18\x04 \x01(\fR\alastKey\x12\x1b\n" +
 	"\tnext_hash\x18\x05 \x01(\x06R\bnextHash\x12\x18\n" +
-	"\ainvalid\x18\x06 \x01(\tR\ainvalid\x12\x1b\n" +
-	"\tmax_units\x18\a \x01(\rR\bmaxUnits\x12\x1f\n" +
-	"\vread_budget\x18\b \x01(\x04R\n" +
-	"readBudget\"(\n" +
+	"\ainvalid\x18\x06 \x01(\tR\ainvalid\x12\x1d\n" +
+	"\n" +
+	"page_bytes\x18x \x01(\rR\tpageBytes\x12\x16\n" +
+	"\x06unpaid\x18y \x01(\bR\x06unpaid\"2\n" +
 	"\x04Stop\x12\a\n" +
 	"\x03END\x10\x00\x12\b\n" +
 	"\x04FULL\x10\x01\x12\r\n" +
-	"\tPARTITION\x10\x02B\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
+	"\tPARTITION\x10\x02\x12\b\n" +
+	"\x04MORE\x10\x03J\x04\b\a\x10\bJ\x04\b\b\x10\tB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
 var (
 	file_item_proto_rawDescOnce sync.Once

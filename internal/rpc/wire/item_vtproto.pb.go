@@ -93,7 +93,7 @@ func (m *RangeRead) CloneVT() *RangeRead {
 	r.LastHash = m.LastHash
 	r.Limit = m.Limit
 	r.MaxBytes = m.MaxBytes
-	r.Strict = m.Strict
+	r.Taken = m.Taken
 	r.Index = m.Index.CloneVT()
 	if rhs := m.Start; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -125,8 +125,8 @@ func (m *ReadResult) CloneVT() *ReadResult {
 	r.Stop = m.Stop
 	r.NextHash = m.NextHash
 	r.Invalid = m.Invalid
-	r.MaxUnits = m.MaxUnits
-	r.ReadBudget = m.ReadBudget
+	r.PageBytes = m.PageBytes
+	r.Unpaid = m.Unpaid
 	if rhs := m.Items; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -250,7 +250,7 @@ func (this *RangeRead) EqualVT(that *RangeRead) bool {
 	if this.MaxBytes != that.MaxBytes {
 		return false
 	}
-	if this.Strict != that.Strict {
+	if this.Taken != that.Taken {
 		return false
 	}
 	if !this.Index.EqualVT(that.Index) {
@@ -296,10 +296,10 @@ func (this *ReadResult) EqualVT(that *ReadResult) bool {
 	if this.Invalid != that.Invalid {
 		return false
 	}
-	if this.MaxUnits != that.MaxUnits {
+	if this.PageBytes != that.PageBytes {
 		return false
 	}
-	if this.ReadBudget != that.ReadBudget {
+	if this.Unpaid != that.Unpaid {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -510,15 +510,12 @@ func (m *RangeRead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
-	if m.Strict {
+	if m.Taken != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Taken))
 		i--
-		if m.Strict {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+		dAtA[i] = 0x7
 		i--
-		dAtA[i] = 0x38
+		dAtA[i] = 0xc0
 	}
 	if m.MaxBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBytes))
@@ -593,15 +590,24 @@ func (m *ReadResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ReadBudget != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadBudget))
+	if m.Unpaid {
 		i--
-		dAtA[i] = 0x40
+		if m.Unpaid {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc8
 	}
-	if m.MaxUnits != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxUnits))
+	if m.PageBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PageBytes))
 		i--
-		dAtA[i] = 0x38
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Invalid) > 0 {
 		i -= len(m.Invalid)
@@ -736,8 +742,8 @@ func (m *RangeRead) SizeVT() (n int) {
 	if m.MaxBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBytes))
 	}
-	if m.Strict {
-		n += 2
+	if m.Taken != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Taken))
 	}
 	if m.Index != nil {
 		l = m.Index.SizeVT()
@@ -776,11 +782,11 @@ func (m *ReadResult) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.MaxUnits != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxUnits))
+	if m.PageBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PageBytes))
 	}
-	if m.ReadBudget != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReadBudget))
+	if m.Unpaid {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1412,11 +1418,11 @@ func (m *RangeRead) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 7:
+		case 120:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Strict", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Taken", wireType)
 			}
-			var v int
+			m.Taken = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1426,12 +1432,11 @@ func (m *RangeRead) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Taken |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Strict = bool(v != 0)
 		case 150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Index", wireType)
@@ -1665,11 +1670,11 @@ func (m *ReadResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Invalid = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 7:
+		case 120:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaxUnits", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PageBytes", wireType)
 			}
-			m.MaxUnits = 0
+			m.PageBytes = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1679,16 +1684,16 @@ func (m *ReadResult) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MaxUnits |= uint32(b&0x7F) << shift
+				m.PageBytes |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 8:
+		case 121:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReadBudget", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Unpaid", wireType)
 			}
-			m.ReadBudget = 0
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1698,11 +1703,12 @@ func (m *ReadResult) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ReadBudget |= uint64(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.Unpaid = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

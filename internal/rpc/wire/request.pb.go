@@ -23,6 +23,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// A PageStep says which part a request has in a page of a Query or a Scan.
+type PageStep int32
+
+const (
+	PageStep_FIRST_READ PageStep = 0
+	PageStep_LATER_READ PageStep = 1
+	PageStep_PAYMENT    PageStep = 2 // no body, and none in the reply: it charges the request's units to the budget, for a page whose reads were unpaid
+)
+
+// Enum value maps for PageStep.
+var (
+	PageStep_name = map[int32]string{
+		0: "FIRST_READ",
+		1: "LATER_READ",
+		2: "PAYMENT",
+	}
+	PageStep_value = map[string]int32{
+		"FIRST_READ": 0,
+		"LATER_READ": 1,
+		"PAYMENT":    2,
+	}
+)
+
+func (x PageStep) Enum() *PageStep {
+	p := new(PageStep)
+	*p = x
+	return p
+}
+
+func (x PageStep) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PageStep) Descriptor() protoreflect.EnumDescriptor {
+	return file_request_proto_enumTypes[0].Descriptor()
+}
+
+func (PageStep) Type() protoreflect.EnumType {
+	return &file_request_proto_enumTypes[0]
+}
+
+func (x PageStep) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PageStep.Descriptor instead.
+func (PageStep) EnumDescriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{0}
+}
+
 type Request_Kind int32
 
 const (
@@ -65,11 +115,11 @@ func (x Request_Kind) String() string {
 }
 
 func (Request_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_request_proto_enumTypes[0].Descriptor()
+	return file_request_proto_enumTypes[1].Descriptor()
 }
 
 func (Request_Kind) Type() protoreflect.EnumType {
-	return &file_request_proto_enumTypes[0]
+	return &file_request_proto_enumTypes[1]
 }
 
 func (x Request_Kind) Number() protoreflect.EnumNumber {
@@ -120,11 +170,11 @@ func (x Reply_Status) String() string {
 }
 
 func (Reply_Status) Descriptor() protoreflect.EnumDescriptor {
-	return file_request_proto_enumTypes[1].Descriptor()
+	return file_request_proto_enumTypes[2].Descriptor()
 }
 
 func (Reply_Status) Type() protoreflect.EnumType {
-	return &file_request_proto_enumTypes[1]
+	return &file_request_proto_enumTypes[2]
 }
 
 func (x Reply_Status) Number() protoreflect.EnumNumber {
@@ -413,25 +463,27 @@ type Request struct {
 	SignedMs  int64                  `protobuf:"varint,45,opt,name=signed_ms,json=signedMs,proto3" json:"signed_ms,omitempty"`  // likewise: the date of the client's signature, in Unix milliseconds; zero if there is none
 	RandomId  bool                   `protobuf:"varint,47,opt,name=random_id,json=randomId,proto3" json:"random_id,omitempty"`  // likewise: the ID has no date, even if it looks like a UUIDv7
 	// For a probe with an ID: if that has no result, log that its attempts signed up to signed_ms are to get this refusal.
-	Bar                Refusal `protobuf:"varint,46,opt,name=bar,proto3,enum=heatsink.v1.Refusal" json:"bar,omitempty"`
-	BarAnyDate         bool    `protobuf:"varint,48,opt,name=bar_any_date,json=barAnyDate,proto3" json:"bar_any_date,omitempty"`                       // and so are all later ones
-	Digest             uint64  `protobuf:"fixed64,52,opt,name=digest,proto3" json:"digest,omitempty"`                                                  // with a bar: the WriteDigest of the write to bar. If the ID's result is that write's success, the answer is WRITTEN
-	Strong             bool    `protobuf:"varint,8,opt,name=strong,proto3" json:"strong,omitempty"`                                                    // reads only
-	Units              uint32  `protobuf:"varint,9,opt,name=units,proto3" json:"units,omitempty"`                                                      // the least that it can cost
-	Generation         uint64  `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`                                           // of the router's descriptor; if it is old, the reply corrects it
-	TimeoutMs          uint32  `protobuf:"varint,11,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`                            // how long the router will still wait
-	WaitedMs           uint32  `protobuf:"varint,15,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`                               // how long ago it arose, if a failover, a pause or an earlier try has held it up
-	Stale              bool    `protobuf:"varint,32,opt,name=stale,proto3" json:"stale,omitempty"`                                                     // it was caught in an outage that lasted longer than a failover
-	Retry              bool    `protobuf:"varint,12,opt,name=retry,proto3" json:"retry,omitempty"`                                                     // an earlier attempt may have applied
-	Heat               float32 `protobuf:"fixed32,13,opt,name=heat,proto3" json:"heat,omitempty"`                                                      // what the router was last told of this key; zero if cold
-	Announced          bool    `protobuf:"varint,140,opt,name=announced,proto3" json:"announced,omitempty"`                                            // its table's Preparation names its key, and is in force. The leader decides that afresh
-	Shed               float32 `protobuf:"fixed32,21,opt,name=shed,proto3" json:"shed,omitempty"`                                                      // how many requests like this the router refuses for each that it sends
-	LeaderUnreachable  bool    `protobuf:"varint,14,opt,name=leader_unreachable,json=leaderUnreachable,proto3" json:"leader_unreachable,omitempty"`    // sent to a follower because the leader doesn't answer this router
-	UnreachableReplica uint64  `protobuf:"varint,50,opt,name=unreachable_replica,json=unreachableReplica,proto3" json:"unreachable_replica,omitempty"` // which leader that is, since it may have been replaced already; zero for whoever leads
-	OnlyBadLink        bool    `protobuf:"varint,51,opt,name=only_bad_link,json=onlyBadLink,proto3" json:"only_bad_link,omitempty"`                    // with leader_unreachable: the leader does answer, but over a bad link
-	Readers            uint32  `protobuf:"varint,30,opt,name=readers,proto3" json:"readers,omitempty"`                                                 // the clients that a shared GET is made for; zero if it isn't shared. Units and shed are for each
-	Noticed            bool    `protobuf:"varint,31,opt,name=noticed,proto3" json:"noticed,omitempty"`                                                 // a Notice of it has been sent, so it is no news of its key
-	Timed              bool    `protobuf:"varint,40,opt,name=timed,proto3" json:"timed,omitempty"`                                                     // the reply is to say where the time went
+	Bar                Refusal  `protobuf:"varint,46,opt,name=bar,proto3,enum=heatsink.v1.Refusal" json:"bar,omitempty"`
+	BarAnyDate         bool     `protobuf:"varint,48,opt,name=bar_any_date,json=barAnyDate,proto3" json:"bar_any_date,omitempty"`                       // and so are all later ones
+	Digest             uint64   `protobuf:"fixed64,52,opt,name=digest,proto3" json:"digest,omitempty"`                                                  // with a bar: the WriteDigest of the write to bar. If the ID's result is that write's success, the answer is WRITTEN
+	Strong             bool     `protobuf:"varint,8,opt,name=strong,proto3" json:"strong,omitempty"`                                                    // reads only
+	Units              uint32   `protobuf:"varint,9,opt,name=units,proto3" json:"units,omitempty"`                                                      // the least that it can cost
+	Generation         uint64   `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`                                           // of the router's descriptor; if it is old, the reply corrects it
+	TimeoutMs          uint32   `protobuf:"varint,11,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`                            // how long the router will still wait
+	WaitedMs           uint32   `protobuf:"varint,15,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`                               // how long ago it arose, if a failover, a pause or an earlier try has held it up
+	Stale              bool     `protobuf:"varint,32,opt,name=stale,proto3" json:"stale,omitempty"`                                                     // it was caught in an outage that lasted longer than a failover
+	Retry              bool     `protobuf:"varint,12,opt,name=retry,proto3" json:"retry,omitempty"`                                                     // an earlier attempt may have applied
+	Heat               float32  `protobuf:"fixed32,13,opt,name=heat,proto3" json:"heat,omitempty"`                                                      // what the router was last told of this key; zero if cold
+	Announced          bool     `protobuf:"varint,140,opt,name=announced,proto3" json:"announced,omitempty"`                                            // its table's Preparation names its key, and is in force. The leader decides that afresh
+	Shed               float32  `protobuf:"fixed32,21,opt,name=shed,proto3" json:"shed,omitempty"`                                                      // how many requests like this the router refuses for each that it sends
+	LeaderUnreachable  bool     `protobuf:"varint,14,opt,name=leader_unreachable,json=leaderUnreachable,proto3" json:"leader_unreachable,omitempty"`    // sent to a follower because the leader doesn't answer this router
+	UnreachableReplica uint64   `protobuf:"varint,50,opt,name=unreachable_replica,json=unreachableReplica,proto3" json:"unreachable_replica,omitempty"` // which leader that is, since it may have been replaced already; zero for whoever leads
+	OnlyBadLink        bool     `protobuf:"varint,51,opt,name=only_bad_link,json=onlyBadLink,proto3" json:"only_bad_link,omitempty"`                    // with leader_unreachable: the leader does answer, but over a bad link
+	Readers            uint32   `protobuf:"varint,30,opt,name=readers,proto3" json:"readers,omitempty"`                                                 // the clients that a shared GET is made for; zero if it isn't shared. Units and shed are for each
+	Noticed            bool     `protobuf:"varint,31,opt,name=noticed,proto3" json:"noticed,omitempty"`                                                 // a Notice of it has been sent, so it is no news of its key
+	Timed              bool     `protobuf:"varint,40,opt,name=timed,proto3" json:"timed,omitempty"`                                                     // the reply is to say where the time went
+	PageStep           PageStep `protobuf:"varint,120,opt,name=page_step,json=pageStep,proto3,enum=heatsink.v1.PageStep" json:"page_step,omitempty"`    // of a QUERY or a SCAN
+	PageAgeNs          int64    `protobuf:"varint,121,opt,name=page_age_ns,json=pageAgeNs,proto3" json:"page_age_ns,omitempty"`                         // likewise: how long ago the client first asked for this page. The oldest goes first
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -660,6 +712,20 @@ func (x *Request) GetTimed() bool {
 		return x.Timed
 	}
 	return false
+}
+
+func (x *Request) GetPageStep() PageStep {
+	if x != nil {
+		return x.PageStep
+	}
+	return PageStep_FIRST_READ
+}
+
+func (x *Request) GetPageAgeNs() int64 {
+	if x != nil {
+		return x.PageAgeNs
+	}
+	return 0
 }
 
 type Reply struct {
@@ -986,7 +1052,7 @@ const file_request_proto_rawDesc = "" +
 	"\bstamp_ns\x18\a \x01(\x03R\astampNs\x12\x1f\n" +
 	"\vlateness_ns\x18\x06 \x01(\x03R\n" +
 	"latenessNs\x12\x15\n" +
-	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xe0\x06\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xb4\a\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -1021,7 +1087,9 @@ const file_request_proto_rawDesc = "" +
 	"\ronly_bad_link\x183 \x01(\bR\vonlyBadLink\x12\x18\n" +
 	"\areaders\x18\x1e \x01(\rR\areaders\x12\x18\n" +
 	"\anoticed\x18\x1f \x01(\bR\anoticed\x12\x14\n" +
-	"\x05timed\x18( \x01(\bR\x05timed\":\n" +
+	"\x05timed\x18( \x01(\bR\x05timed\x122\n" +
+	"\tpage_step\x18x \x01(\x0e2\x15.heatsink.v1.PageStepR\bpageStep\x12\x1e\n" +
+	"\vpage_age_ns\x18y \x01(\x03R\tpageAgeNs\":\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03GET\x10\x00\x12\t\n" +
 	"\x05WRITE\x10\x01\x12\t\n" +
@@ -1059,7 +1127,13 @@ const file_request_proto_rawDesc = "" +
 	"\x05Route\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04termB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
+	"\x04term\x18\x03 \x01(\x04R\x04term*7\n" +
+	"\bPageStep\x12\x0e\n" +
+	"\n" +
+	"FIRST_READ\x10\x00\x12\x0e\n" +
+	"\n" +
+	"LATER_READ\x10\x01\x12\v\n" +
+	"\aPAYMENT\x10\x02B\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
 var (
 	file_request_proto_rawDescOnce sync.Once
@@ -1073,39 +1147,41 @@ func file_request_proto_rawDescGZIP() []byte {
 	return file_request_proto_rawDescData
 }
 
-var file_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_request_proto_goTypes = []any{
-	(Request_Kind)(0),    // 0: heatsink.v1.Request.Kind
-	(Reply_Status)(0),    // 1: heatsink.v1.Reply.Status
-	(*RequestBatch)(nil), // 2: heatsink.v1.RequestBatch
-	(*Notice)(nil),       // 3: heatsink.v1.Notice
-	(*ReplyBatch)(nil),   // 4: heatsink.v1.ReplyBatch
-	(*Request)(nil),      // 5: heatsink.v1.Request
-	(*Reply)(nil),        // 6: heatsink.v1.Reply
-	(*Timing)(nil),       // 7: heatsink.v1.Timing
-	(*Route)(nil),        // 8: heatsink.v1.Route
-	(*HeatHint)(nil),     // 9: heatsink.v1.HeatHint
-	(Refusal)(0),         // 10: heatsink.v1.Refusal
-	(*Descriptor)(nil),   // 11: heatsink.v1.Descriptor
+	(PageStep)(0),        // 0: heatsink.v1.PageStep
+	(Request_Kind)(0),    // 1: heatsink.v1.Request.Kind
+	(Reply_Status)(0),    // 2: heatsink.v1.Reply.Status
+	(*RequestBatch)(nil), // 3: heatsink.v1.RequestBatch
+	(*Notice)(nil),       // 4: heatsink.v1.Notice
+	(*ReplyBatch)(nil),   // 5: heatsink.v1.ReplyBatch
+	(*Request)(nil),      // 6: heatsink.v1.Request
+	(*Reply)(nil),        // 7: heatsink.v1.Reply
+	(*Timing)(nil),       // 8: heatsink.v1.Timing
+	(*Route)(nil),        // 9: heatsink.v1.Route
+	(*HeatHint)(nil),     // 10: heatsink.v1.HeatHint
+	(Refusal)(0),         // 11: heatsink.v1.Refusal
+	(*Descriptor)(nil),   // 12: heatsink.v1.Descriptor
 }
 var file_request_proto_depIdxs = []int32{
-	5,  // 0: heatsink.v1.RequestBatch.requests:type_name -> heatsink.v1.Request
-	3,  // 1: heatsink.v1.RequestBatch.notices:type_name -> heatsink.v1.Notice
-	6,  // 2: heatsink.v1.ReplyBatch.replies:type_name -> heatsink.v1.Reply
-	9,  // 3: heatsink.v1.ReplyBatch.hints:type_name -> heatsink.v1.HeatHint
-	0,  // 4: heatsink.v1.Request.kind:type_name -> heatsink.v1.Request.Kind
-	10, // 5: heatsink.v1.Request.bar:type_name -> heatsink.v1.Refusal
-	1,  // 6: heatsink.v1.Reply.status:type_name -> heatsink.v1.Reply.Status
-	10, // 7: heatsink.v1.Reply.refusal:type_name -> heatsink.v1.Refusal
-	8,  // 8: heatsink.v1.Reply.routes:type_name -> heatsink.v1.Route
-	7,  // 9: heatsink.v1.Reply.timing:type_name -> heatsink.v1.Timing
-	11, // 10: heatsink.v1.Route.desc:type_name -> heatsink.v1.Descriptor
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	6,  // 0: heatsink.v1.RequestBatch.requests:type_name -> heatsink.v1.Request
+	4,  // 1: heatsink.v1.RequestBatch.notices:type_name -> heatsink.v1.Notice
+	7,  // 2: heatsink.v1.ReplyBatch.replies:type_name -> heatsink.v1.Reply
+	10, // 3: heatsink.v1.ReplyBatch.hints:type_name -> heatsink.v1.HeatHint
+	1,  // 4: heatsink.v1.Request.kind:type_name -> heatsink.v1.Request.Kind
+	11, // 5: heatsink.v1.Request.bar:type_name -> heatsink.v1.Refusal
+	0,  // 6: heatsink.v1.Request.page_step:type_name -> heatsink.v1.PageStep
+	2,  // 7: heatsink.v1.Reply.status:type_name -> heatsink.v1.Reply.Status
+	11, // 8: heatsink.v1.Reply.refusal:type_name -> heatsink.v1.Refusal
+	9,  // 9: heatsink.v1.Reply.routes:type_name -> heatsink.v1.Route
+	8,  // 10: heatsink.v1.Reply.timing:type_name -> heatsink.v1.Timing
+	12, // 11: heatsink.v1.Route.desc:type_name -> heatsink.v1.Descriptor
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -1120,7 +1196,7 @@ func file_request_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_request_proto_rawDesc), len(file_request_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,

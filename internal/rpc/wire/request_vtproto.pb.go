@@ -142,6 +142,8 @@ func (m *Request) CloneVT() *Request {
 	r.Readers = m.Readers
 	r.Noticed = m.Noticed
 	r.Timed = m.Timed
+	r.PageStep = m.PageStep
+	r.PageAgeNs = m.PageAgeNs
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -495,6 +497,12 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.Digest != that.Digest {
+		return false
+	}
+	if this.PageStep != that.PageStep {
+		return false
+	}
+	if this.PageAgeNs != that.PageAgeNs {
 		return false
 	}
 	if this.Announced != that.Announced {
@@ -920,6 +928,20 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.PageAgeNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PageAgeNs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.PageStep != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PageStep))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Digest != 0 {
 		i -= 8
@@ -1576,6 +1598,12 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.Digest != 0 {
 		n += 10
+	}
+	if m.PageStep != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PageStep))
+	}
+	if m.PageAgeNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PageAgeNs))
 	}
 	if m.Announced {
 		n += 3
@@ -2800,6 +2828,44 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Digest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PageStep", wireType)
+			}
+			m.PageStep = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PageStep |= PageStep(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PageAgeNs", wireType)
+			}
+			m.PageAgeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PageAgeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 140:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Announced", wireType)

@@ -2,20 +2,31 @@
 package version
 
 import (
+	"fmt"
 	"runtime/debug"
 	"sync"
 )
 
-// release is set by the linker: -ldflags "-X heatsink/internal/sys/version.release=v1.2.3".
+// Number is the release that this source is, or leads to.
+const Number = "0.3.0"
+
+// release is set by the linker: -ldflags "-X heatsink/internal/sys/version.release=1.2.3".
 var release string
 
-// String returns the release's name, or else what Go made of the commit that was built, or else "devel".
+// String returns the release's name. Any other build gives Number and its commit, such as 0.3.0+1a2b3c4d.
 var String = sync.OnceValue(func() string {
 	if release != "" {
 		return release
 	}
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" && info.Main.Version != "(devel)" {
-		return info.Main.Version
+	build := map[string]string{"vcs.revision": "devel"}
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, setting := range info.Settings {
+			build[setting.Key] = setting.Value
+		}
 	}
-	return "devel"
+	name := fmt.Sprintf("%s+%.8s", Number, build["vcs.revision"])
+	if build["vcs.modified"] == "true" {
+		name += ".modified"
+	}
+	return name
 })

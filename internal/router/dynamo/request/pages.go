@@ -20,7 +20,6 @@ type Page struct {
 	Capacity  Capacity
 	Filter    expr.Expr
 	Limit     uint32 // of items read, before the filter; zero for none
-	Rest      uint32 // of the Limit of the page before, if its position tells; known after Start
 	CountOnly bool
 
 	kind         wire.Request_Kind
@@ -117,10 +116,6 @@ func (p *Params) selection(projected bool) (countOnly bool) {
 
 // Start returns the position at which the page begins.
 func (page *Page) Start(schema item.Schema, seed keyspace.Seed) (Cursor, error) {
-	var err error
-	if page.startKey, page.Rest, err = cutRest(page.startKey, schema); err != nil {
-		return Cursor{}, errStartKey(err)
-	}
 	start := page.startScan
 	if page.kind == wire.Request_QUERY {
 		start = page.startQuery
@@ -131,11 +126,7 @@ func (page *Page) Start(schema item.Schema, seed keyspace.Seed) (Cursor, error) 
 
 func (page *Page) startScan(schema item.Schema, seed keyspace.Seed) (Cursor, error) {
 	c := Cursor{page: page, Hash: page.segment.First}
-	if hash, ok, err := resumesAt(page.startKey, schema, seed); err != nil {
-		return c, errStartKey(err)
-	} else if ok {
-		c.Hash = hash
-	} else if page.startKey != nil {
+	if page.startKey != nil {
 		key, err := schema.Key(page.startKey)
 		if err != nil {
 			return c, errStartKey(err)
@@ -186,14 +177,20 @@ type Cursor struct {
 	keys      item.KeyRange
 }
 
-// Compile returns the request that reads on from here, within these limits. Unless it is strict, its last item may pass the bytes.
-func (c *Cursor) Compile(items, bytes uint32, strict bool) (*wire.Request, error) {
+// Compile returns the request that reads on from here, for a page that has taken so many bytes. Unless they are zero,
+// it stops at so many more items, and with the item that reaches so many more bytes.
+func (c *Cursor) Compile(taken, items, bytes uint32) (*wire.Request, error) {
 	read := wire.RangeRead{
 		Start: c.keys.Start, End: c.keys.End, Reverse: c.page.reverse,
-		LastHash: c.page.segment.Last, Limit: items, MaxBytes: bytes, Strict: strict,
+		LastHash: c.page.segment.Last, Limit: items, MaxBytes: bytes, Taken: taken,
 	}
 	body, err := read.MarshalVT()
 	return &wire.Request{Kind: c.page.kind, Hash: c.Hash, Key: c.partition, Body: body, Strong: c.page.Strong, Units: 1}, err
+}
+
+// Payment returns the request that charges a page to the budget. The cursor is where the page began.
+func (c *Cursor) Payment(units uint32) *wire.Request {
+	return &wire.Request{Kind: c.page.kind, Hash: c.Hash, Key: c.partition, Units: units, PageStep: wire.PageStep_PAYMENT}
 }
 
 // Advance moves past what a request read.

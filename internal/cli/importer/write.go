@@ -1,0 +1,96 @@
+package importer
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"heatsink/internal/cli/client"
+	"heatsink/internal/sys/wait"
+)
+
+const (
+	// A batch is one BatchWriteItem.
+	batchItems, batchBytes = 25, 256 << 10
+	batchesAtOnce          = 16
+
+	firstPause, longestPause = 20 * time.Millisecond, time.Second
+)
+
+// A Caller makes calls as a client.Client does.
+type Caller interface {
+	CallAs(ctx context.Context, id, target string, in, out any) error
+}
+
+// Counts say how far the writing has come.
+type Counts struct {
+	Written, Skipped atomic.Int64 // items: by this run, and by earlier ones
+	Refusals         atomic.Int64 // calls that had to wait
+}
+
+// A put is a line of an export, which is just what BatchWriteItem takes as a PutRequest.
+type put struct{ Item json.RawMessage }
+
+type writeRequest struct{ PutRequest put }
+
+// inBatches cuts the items up, and writes several batches at once. Each comes with the index of its first item.
+func inBatches(ctx context.Context, items []writeRequest, write func(context.Context, int, []writeRequest) error) error {
+	batches, ctx := errgroup.WithContext(ctx)
+	batches.SetLimit(batchesAtOnce)
+	for end := 0; end < len(items); {
+		first := end
+		for size := 0; end < min(len(items), first+batchItems) && size < batchBytes; end++ {
+			size += len(items[end].PutRequest.Item)
+		}
+		batch := items[first:end]
+		batches.Go(func() error { return write(ctx, first, batch) })
+	}
+	return batches.Wait()
+}
+
+// writeBatch repeats whatever wasn't surely written, always under one ID. A paused router may serve
+// an attempt after the import has ended, and under another ID that would undo the application's writes.
+func (c *Counts) writeBatch(ctx context.Context, to Caller, table, id string, batch []writeRequest) error {
+	type byTable = map[string][]writeRequest
+	return insist(ctx, &c.Refusals, func() error {
+		var out struct{ UnprocessedItems byTable }
+		if err := to.CallAs(ctx, id, client.Dynamo+"BatchWriteItem", struct{ RequestItems byTable }{byTable{table: batch}}, &out); err != nil {
+			return err
+		}
+		left := out.UnprocessedItems[table]
+		c.Written.Add(int64(len(batch) - len(left)))
+		if batch = left; len(batch) > 0 {
+			return &client.Error{Outcome: client.Busy}
+		}
+		return nil
+	})
+}
+
+// insist waits out refusals and outages, and counts them.
+func insist(ctx context.Context, refusals *atomic.Int64, try func() error) error {
+	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+		err := try()
+		if failure, ok := errors.AsType[*client.Error](err); !ok || !failure.Retryable() {
+			return err
+		}
+		refusals.Add(1)
+		if !wait.For(ctx, pause/2+rand.N(pause/2)) {
+			return errors.Join(ctx.Err(), err)
+		}
+	}
+}
+
+// An insistent Caller does so for every call.
+type insistent struct {
+	Caller
+	refusals *atomic.Int64
+}
+
+func (c insistent) CallAs(ctx context.Context, id, target string, in, out any) error {
+	return insist(ctx, c.refusals, func() error { return c.Caller.CallAs(ctx, id, target, in, out) })
+}

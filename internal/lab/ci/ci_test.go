@@ -1,0 +1,174 @@
+package main
+
+import (
+	"fmt"
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"heatsink/internal/cli/process"
+)
+
+func jobOf(name string, p *part, cores, seconds int) *job {
+	return &job{name: name, part: p, cost: cost{cores: cores, takes: time.Duration(seconds) * time.Second}}
+}
+
+func namesOf(jobs []*job) (names []string) {
+	for _, j := range jobs {
+		names = append(names, j.name)
+	}
+	return names
+}
+
+// The jobs end in any order, as they do when the estimates are wrong.
+func TestEachJobRunsOnceOnCoresOfItsOwn(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		cpus := rapid.SliceOfNDistinct(rapid.IntRange(0, 63), 1, 32, rapid.ID).Draw(t, "cpus")
+		var jobs []*job
+		for i := range rapid.IntRange(0, 40).Draw(t, "jobs") {
+			jobs = append(jobs, jobOf(fmt.Sprint(i), race, rapid.IntRange(1, len(cpus)).Draw(t, "cores"), rapid.IntRange(0, 100).Draw(t, "seconds")))
+		}
+		q, taken, ran := newQueue(jobs, cpus), map[int]bool{}, map[*job]bool{}
+		for now := time.Duration(0); ; now += 7 * time.Second {
+			for _, turn := range q.start(now) {
+				if ran[turn.job] || len(turn.cpus) != turn.cores {
+					t.Fatalf("job %s got %v, and has run before: %t", turn.name, turn.cpus, ran[turn.job])
+				}
+				ran[turn.job] = true
+				for _, cpu := range turn.cpus {
+					if taken[cpu] || !slices.Contains(cpus, cpu) {
+						t.Fatalf("job %s got core %d, which isn't free", turn.name, cpu)
+					}
+					taken[cpu] = true
+				}
+			}
+			if len(q.running) == 0 {
+				break
+			}
+			ending := rapid.SampledFrom(q.running).Draw(t, "ending")
+			q.end(ending)
+			for _, cpu := range ending.cpus {
+				delete(taken, cpu)
+			}
+		}
+		if len(ran) != len(jobs) {
+			t.Fatalf("%d of %d jobs ran", len(ran), len(jobs))
+		}
+	})
+}
+
+func TestAJobPassesAWiderOneOnlyIfThatCostsItNothing(t *testing.T) {
+	q := newQueue([]*job{
+		jobOf("would delay it", race, 2, 50), jobOf("ends in time", race, 2, 20), jobOf("wide", long, 8, 90), jobOf("longest", long, 4, 100),
+	}, make([]int, 8))
+	var begun []*job
+	q.free = q.free[:4] // the others come free at 60 s
+	for _, turn := range q.start(0) {
+		begun = append(begun, turn.job)
+	}
+	q.free = make([]int, 4)
+	for _, turn := range q.start(60 * time.Second) {
+		begun = append(begun, turn.job)
+	}
+	if got := namesOf(begun); !slices.Equal(got, []string{"longest", "ends in time"}) {
+		t.Errorf("these began: %q", got)
+	}
+}
+
+func TestASmallMachineNarrowsWhatIsEssentialAndLeavesOutTheRest(t *testing.T) {
+	chosen, left := fit([]*job{
+		jobOf("essential", tests, 8, 10), jobOf("too wide", long, 4, 1), jobOf("fits", race, 2, 15), jobOf("too late", race, 2, 15),
+	}, 2, time.Minute)
+	if got := fmt.Sprint(namesOf(chosen), namesOf(left)); got != "[essential fits] [too wide too late]" || chosen[0].cores != 2 {
+		t.Errorf("it chose, and left out: %s", got)
+	}
+}
+
+func sourceOf(t *testing.T, dir, text string) source {
+	file, err := parser.ParseFile(token.NewFileSet(), "", "package p\n"+text, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := source{dir: dir}
+	s.read([]*ast.File{file})
+	return s
+}
+
+func TestANewTestNeedsNoRegistration(t *testing.T) {
+	jobs := plan([]string{"units"}, []source{
+		sourceOf(t, "e2e", `
+			func TestMain(m *testing.M) { clustertest.Main(m) }
+			var Long = clustertest.Long()
+			func Size(a, b int) int { if Long { return b }; return a }
+			func (s site) load() { e2etest.Size(1, 2) }
+			func TestLight(t *testing.T) { file.Size() }
+			func TestSized(t *testing.T) { start().load() }
+			func TestOpen(t *testing.T) { knownbug.FailsSlowly(t, Long) }`),
+		sourceOf(t, "unit", `func TestLight(t *testing.T) {}; func TestOther(t *testing.T) {}`),
+	}, nil)
+	want := []string{
+		"check/units", "tests/e2e/TestLight", "tests/e2e/TestSized", "tests/e2e/TestOpen", "tests/unit/TestLight",
+		"race/e2e/TestLight", "race/e2e/TestSized", "race/e2e/TestOpen", "race/unit", "long/e2e/TestSized", "known/e2e/TestOpen",
+	}
+	if got := namesOf(jobs); !slices.Equal(got, want) || jobs[0].env[0] != "QUEUED=^(TestLight|TestSized|TestOpen)$" {
+		t.Errorf("the jobs are %q, and the first has %q", got, jobs[0].env)
+	}
+	if picked, _ := pick(jobs, []string{"race/unit", "long/"}); len(picked) != 2 {
+		t.Errorf("it picked %q", namesOf(picked))
+	}
+	if _, err := pick(jobs, []string{"race/e2"}); err == nil {
+		t.Error("a misspelt name would pass, having run nothing")
+	}
+}
+
+func TestCostsAreLearnedAndReadBack(t *testing.T) {
+	all := costs{"by-hand": {8, time.Minute, 0}}
+	for name, busy := range map[string]float64{"by-hand": 0.5, "idle": 0.1, "working": 1.5, "flooding": 7.5} {
+		all.learn(result{turn: turn{job: jobOf(name, race, 4, 40)}, took: 9 * time.Second, busy: busy})
+	}
+	want := costs{"by-hand": {8, 9 * time.Second, 0.5}, "idle": {2, 9 * time.Second, 0.1}, "working": {4, 9 * time.Second, 1.5}, "flooding": {8, 9 * time.Second, 7.5}}
+	if got, err := parseCosts(all.String()); err != nil || !maps.Equal(got, want) {
+		t.Errorf("got %v: %v", got, err)
+	}
+}
+
+func TestAFailureIsShownOnceAndStopsNothing(t *testing.T) {
+	cpus := process.CPUs()
+	if len(cpus) == 0 {
+		t.Skip("nothing can be pinned here")
+	}
+	failing, pinned := jobOf("race/failing", race, 1, 2), jobOf("race/pinned", race, 1, 1)
+	failing.argv = []string{"sh", "-c", "echo the reason; exit 1"}
+	pinned.argv = []string{"grep", "-Px", fmt.Sprintf(`Cpus_allowed_list:\s%d`, cpus[0]), "/proc/self/status"}
+	var out strings.Builder
+	r := runner{folder: t.TempDir(), out: &out}
+	r.run(t.Context(), []*job{pinned, failing}, cpus[:1])
+	before, _, _ := strings.Cut(out.String(), "ok   race/pinned")
+	if len(r.passed) != 1 || len(r.failed) != 1 || strings.Count(before, "the reason") != 1 || !strings.Contains(before, ".ci/run race/failing") {
+		t.Errorf("it printed:\n%s", &out)
+	}
+}
+
+// Only measured jobs count, so that a new test can't fail this before anyone knows what it takes.
+func TestTheMeasuredJobsFitTwentyMinutesOn32Cores(t *testing.T) {
+	const building = 2 * time.Minute // from nothing
+	t.Chdir("../../..")
+	jobs, measured, err := load([]string{"lint", "planted", "generated", "release", "clients", "units"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !slices.Contains(namesOf(jobs), "long/e2e/TestTorture") {
+		t.Error("the torture's full size has not been noticed")
+	}
+	jobs = slices.DeleteFunc(jobs, func(j *job) bool { return j.part == known || measured[j.name].cores == 0 })
+	if took := building + estimate(jobs, 32); took > 20*time.Minute {
+		t.Errorf("they would take %v: make the costliest in %s cheaper", took, costsFile)
+	}
+}
