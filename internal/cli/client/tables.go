@@ -116,12 +116,8 @@ func (c *Client) Partitions(ctx context.Context, table string) ([]Partition, err
 func (c *Client) Hashes(ctx context.Context, table string, keys []string) ([]Hash, error) {
 	hashes := make([]Hash, 0, len(keys))
 	for chunk := range slices.Chunk(keys, maxLocateKeys) {
-		in := make([]object, len(chunk))
-		for i, key := range chunk {
-			in[i] = object{"pk": object{"S": key}}
-		}
 		var out struct{ Locations []struct{ Hash Hash } }
-		if err := c.Call(ctx, Operator+"LocateKeys", object{"TableName": table, "Keys": in}, &out); err != nil {
+		if err := c.Call(ctx, Operator+"LocateKeys", object{"TableName": table, "Keys": typedKeys(chunk)}, &out); err != nil {
 			return nil, fmt.Errorf("locating keys in %s: %w", table, err)
 		}
 		if len(out.Locations) != len(chunk) {
@@ -142,4 +138,28 @@ func (c *Client) Split(ctx context.Context, table string, at Hash) error {
 // Merge returns once none of the table's partitions starts at the hash.
 func (c *Client) Merge(ctx context.Context, table string, at Hash) error {
 	return c.Call(ctx, Operator+"MergePartitions", object{"TableName": table, "AtHash": at}, nil)
+}
+
+// MaxAnnounced is how many keys an announcement can list.
+const MaxAnnounced = 1000
+
+// Announce prepares the table for an event that begins now, and waits until its keys have been spread.
+func (c *Client) Announce(ctx context.Context, table string, keys []string, until time.Time) error {
+	err := c.Call(ctx, Operator+"PrepareTable", object{"TableName": table, "Keys": typedKeys(keys), "Until": until.Unix()}, nil)
+	for err == nil {
+		var out struct{ Announcement struct{ Spreading bool } }
+		if err = c.Call(ctx, Operator+"DescribePreparation", object{"TableName": table}, &out); !out.Announcement.Spreading {
+			break
+		}
+		wait.For(ctx, statusPoll)
+	}
+	return err
+}
+
+func typedKeys(keys []string) []object {
+	typed := make([]object, len(keys))
+	for i, key := range keys {
+		typed[i] = object{"pk": object{"S": key}}
+	}
+	return typed
 }

@@ -153,7 +153,7 @@ func (ps *preparations) split(now time.Duration, t *table, s *spreading, holders
 		}
 	}
 	for _, p := range holders {
-		hash, wanted := split.Apart(p.span, event.Hashes)
+		hash, wanted := split.Apart(p.span, event.Hashes, t.Settings)
 		switch {
 		case p.isPlaceholder() || p.asking: // a split is under way
 			done = false

@@ -20,6 +20,7 @@ type Backlog struct {
 	// take each token as it came, and a larger one would starve.
 	ordinary, others float64
 	least            float64 // what the first in line needs
+	large            float64 // likewise, of those that are large: see Claim.isLarge
 }
 
 func (b *Backlog) add(claim Claim) {
@@ -31,5 +32,8 @@ func (b *Backlog) add(claim Claim) {
 		b.ordinary += claim.Units
 	} else {
 		b.others += claim.Units
+	}
+	if b.large == 0 && claim.isLarge() {
+		b.large = claim.Units
 	}
 }

@@ -15,6 +15,9 @@ const (
 
 	// A claim is dear if it is for more than poolableSeconds of what is being minted: about what a pool can bring to one place.
 	poolableSeconds = 0.3
+	// Hot keys take each token as it comes, and leave a pool far less. So a large claim that isn't theirs is dear from contestedSeconds on.
+	// Less would have the first requests of a surge of large items use up the advances (journal/bug-f22-large-bystanders.md).
+	contestedSeconds = 0.05
 
 	// For an item, leaders may withhold its part of MostSeconds and shareMargin besides. A queue of items gets
 	// no more than that, or twice the part, since those who come after it would find most of the budget withheld.
@@ -65,6 +68,9 @@ type offer struct {
 // isHot also goes for scans and an outage's backlog, which rank with hot keys.
 func (c Claim) isHot() bool { return c.Watermark >= heat.HotWatermark }
 
+// isLarge reports whether the claim ranks above hot keys, but is too large for all others to leave tokens for it.
+func (c Claim) isLarge() bool { return !c.isHot() && c.Units > ModestUnits }
+
 // miss notes a dear claim that couldn't be paid. The smallest is gathered for first, and hot keys' last.
 func (g *gathering) miss(now time.Duration, c Claim) {
 	if !g.active(now) || c.isHot() == g.claim.isHot() && c.Units <= g.claim.Units || g.claim.isHot() && !c.isHot() {
@@ -79,6 +85,9 @@ func (g *gathering) active(now time.Duration) bool {
 
 // Dear reports whether the claim needs more tokens than a loan can bring.
 func (a *Account) Dear(now time.Duration, c Claim) bool {
+	if c.isLarge() && c.Units > contestedSeconds*a.minted(now)*a.pace() {
+		return true
+	}
 	if a.Terms.Alone {
 		return c.Units > fullSeconds*a.Terms.Budget*a.pace()
 	}

@@ -14,6 +14,8 @@ const (
 	fewHot = 16
 	// Mildness.Asked keeps at least this part of itself at each Age. It dips for a moment when leaders change, and steady keys would be refused.
 	lingering = 0.9
+	// Mild keys get at most this part of what a node serves its busy keys.
+	mildShare = 0.5
 	// Mild keys' watermarks lie between these parts of HotWatermark.
 	leastMild, mostMild = 0.4, 0.75
 )
@@ -61,6 +63,7 @@ func mildnessAmong(now time.Duration, keys []*Key) Mildness {
 	var m Mildness
 	var hot []*Key
 	var shares float64
+	announced := false // some key that is being refused
 	for _, k := range keys {
 		if !k.Hot(now) {
 			continue
@@ -69,6 +72,7 @@ func mildnessAmong(now time.Duration, keys []*Key) Mildness {
 		if k.attained() < clearlyLess*k.asked {
 			m.Refused++
 			shares += k.attained()
+			announced = announced || k.announced
 		}
 	}
 	first := slices.IndexFunc(hot, func(k *Key) bool { return k.asked*float64(m.Refused) > shares })
@@ -76,23 +80,33 @@ func mildnessAmong(now time.Duration, keys []*Key) Mildness {
 		return Mildness{}
 	}
 	m.Asked = clearlyLess * hot[first+(len(hot)-first)/4].wants()
-	m.Asked = min(m.Asked, fitting(keys, 0.5))
+	if announced { // the surge's keys are known, so another needn't ask for less than they do
+		m.Asked = max(m.Asked, mildShare*served(keys)*memory.Seconds())
+	}
+	m.Asked = min(m.Asked, fitting(keys, mildShare))
 	return m
 }
 
 // fitting returns the bar below which keys ask for no more than this part of what all of them are served. They are in order of wants.
 // It goes by the last moments: as a surge begins, its keys' counts are far behind their rates.
 func fitting(keys []*Key, part float64) float64 {
-	var room float64
+	room := part * served(keys)
 	for _, k := range keys {
-		room += part * (k.Served(Read) + k.Served(Write))
-	}
-	for _, k := range keys {
+		if k.announced { // it is never mild
+			continue
+		}
 		if room -= k.Demand(Read) + k.Demand(Write); room < 0 {
 			return k.wants()
 		}
 	}
 	return math.Inf(1)
+}
+
+func served(keys []*Key) (perSecond float64) {
+	for _, k := range keys {
+		perSecond += k.Served(Read) + k.Served(Write)
+	}
+	return perSecond
 }
 
 // Mildness is as of the last Age.

@@ -58,6 +58,7 @@ type Opening struct {
 	HotSize   int           `group:"The surge" help:"Their items' size in bytes. The default is near the calm mean, and costs one unit." default:"1000"`
 	HotList   int           `group:"The surge" help:"Part of each is a list of so many NULLs, and their writes are updates whose conditions walk it 36 times." placeholder:"N"`
 	Shift     time.Duration `group:"The surge" help:"Other keys take over this often; 0 never." default:"0s"`
+	Announce  bool          `group:"The surge" help:"List the hot keys in a PrepareTable beforehand."`
 	Retries   int           `group:"The surge" help:"How often a hot key's client tries again. Other clients do only as --game-servers." default:"${retries=0}"`
 	RetryWait time.Duration `group:"The surge" help:"Its pause after a refusal." default:"2ms"`
 	Polite    bool          `group:"The surge" help:"It doesn't try again when it is refused for being over a limit."`
@@ -83,6 +84,7 @@ func (o *Opening) checkShape() error {
 		need(isShare(o.Reads) && isShare(o.HotReads) && isShare(o.HotShare) && isShare(o.BurstShare) && isShare(o.Warm), "a share must be from 0 to 1"),
 		need(0 <= o.Retries && o.Retries < math.MaxUint8, "--retries must be from 0 to 254"),
 		need(o.WarmUp >= 0 && o.Calm > 0 && 0 <= o.Ramp && o.Ramp < o.Surge, "--calm must be positive, and --surge longer than --ramp"),
+		need(!o.Announce || o.HotKeys > 0 && o.HotKeys*len(o.shifts(o.surge())) <= client.MaxAnnounced, "--announce takes 1 to 1,000 hot keys, counting those of every --shift"),
 		checkSizes(o.ItemSizes...), checkSizes(o.HotSize, o.HotSize-load.ListSize(o.HotList)),
 	)
 	if err != nil {
@@ -172,7 +174,14 @@ func (o *Opening) plan(ctx context.Context, r *rig, t *trial, order []int) error
 		return err
 	}
 	o.addStreams(t, hotKeys, steadyKeys)
-	return nil
+	if !o.Announce {
+		return nil
+	}
+	owner, ok := r.Catalog.(*client.Client)
+	if !ok {
+		return errors.New("--announce works only with Heatsink")
+	}
+	return owner.Announce(ctx, t.Tables[0].Name, keyNames(hotKeys), time.Now().AddDate(0, 0, 1))
 }
 
 // shuffled returns the first table's partitions in an order that the seed fixes.

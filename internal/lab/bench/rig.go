@@ -276,13 +276,17 @@ func (r *rig) launch(t *trial, start time.Time, shared string) ([]*load.Child, e
 // locate notes the hash of each of the keys, in the trial's first table.
 func (r *rig) locate(ctx context.Context, t *trial, keys []uint32) error {
 	keys = slices.Compact(slices.Sorted(slices.Values(keys)))
-	names := make([]string, len(keys))
-	for i, key := range keys {
-		names[i] = load.KeyName(key)
-	}
-	hashes, err := r.Hashes(ctx, t.Tables[0].Name, names)
+	hashes, err := r.Hashes(ctx, t.Tables[0].Name, keyNames(keys))
 	for i, hash := range hashes {
 		t.Hashes[keys[i]] = hash
 	}
 	return err
+}
+
+func keyNames(keys []uint32) []string {
+	names := make([]string, len(keys))
+	for i, key := range keys {
+		names[i] = load.KeyName(key)
+	}
+	return names
 }

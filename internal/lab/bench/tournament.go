@@ -34,6 +34,7 @@ var tournamentPresets = presets{
 	{"shifting", "--overload=2 --shift=3s", "Other keys are hot every three seconds."},
 	{"crammed", "--pack=1 --reshape=off", "All 300 hot keys are in one partition, which may not split."},
 	{"small-table", "--budget=1000 --overload=2 --skew=0 --burst-share=1 --steady=0", "A hot key's fair share looks like one player's burst."},
+	{"announced", "--announce=true", "The owner has listed the hot keys ahead."},
 	{"one-key", "--hot-keys=1 --budget=11200 --surge=2m --openings=1", "One key at ten times the ceiling: the splits must stop."},
 	{"backup", "--backup=300", "Backups start with the surge, and run until it ends."},
 	{"no-surge", "--hot-keys=0", "Nothing happens, so the ratios show the machine's noise."},
