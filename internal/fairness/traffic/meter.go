@@ -58,7 +58,7 @@ func (c *Counter) CountHot(outcome wire.Refusal, hash uint64, key item.Key) {
 	c.meter.mu.Lock()
 	defer c.meter.mu.Unlock()
 	k := c.meter.sum.key(keyID{c.table, hash})
-	if k.Requests += float64(weight); overALimit(outcome) {
+	if k.Requests += float64(weight); outcome.OverALimit() {
 		k.Refused += float64(weight)
 	}
 	if k.Name == "" && len(key) > 0 {
@@ -80,10 +80,6 @@ func (c *Counter) CountReply(req *wire.Request, reply *wire.Reply) {
 	} else {
 		c.Count(outcome)
 	}
-}
-
-func overALimit(outcome wire.Refusal) bool {
-	return outcome == wire.Refusal_HOT_KEY || outcome == wire.Refusal_PARTITION_CEILING || outcome == wire.Refusal_TABLE_BUDGET
 }
 
 func nameOf(key item.Key) string {

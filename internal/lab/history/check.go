@@ -15,6 +15,8 @@ const (
 	Linearizable  Promise = "writes and strong reads are linearizable" // and so is what backups hold
 	WritesKept    Promise = "no acknowledged write is lost"
 	RefusalsVoid  Promise = "a refused write never shows"
+	ThrottledVoid Promise = "a retry is not throttled if its write took effect"
+	UnknownIsRare Promise = "a write is unknown only after a fault"
 	OnlyWritten   Promise = "reads return only what was written"
 	AtMostOnce    Promise = "a write takes effect at most once"
 	CountersExact Promise = "counters are exact"
@@ -52,12 +54,14 @@ func Check(h *History) *Report {
 	for _, it := range items {
 		checkKept(it, r.reporter(WritesKept))
 		checkRefusals(it, r.reporter(RefusalsVoid))
+		checkThrottled(it, r.reporter(ThrottledVoid))
 		checkWritten(it, r.reporter(OnlyWritten))
 		checkOnce(it, r.reporter(AtMostOnce))
 		checkCounter(it, r.reporter(CountersExact))
 		checkLinearizable(it, r.reporter(Linearizable))
 	}
 	checkAnswers(h, r.reporter(Answered))
+	checkUnknown(h, r.reporter(UnknownIsRare))
 	checkBystanders(h, r.reporter(NotRefused))
 	checkCeilings(h, items, r.reporter(WithinCeiling))
 	r.BudgetPeak = checkBudgets(h, items, r.reporter(WithinBudget))

@@ -17,6 +17,8 @@ type operation struct {
 	start  time.Duration // when the first attempt that could have an effect was sent; never, if none could
 	result *Attempt      // the first to come back decided, if any
 
+	attempts []*Attempt // of a write
+
 	seen  *Attempt // the first attempt to come back with this write in its item's list
 	found []uint64 // what stood before this write in that list
 }
@@ -82,6 +84,7 @@ func (it *item) addWrite(a *Attempt) {
 		it.writes[a.Op] = w
 		it.ops = append(it.ops, w)
 	}
+	w.attempts = append(w.attempts, a)
 	if !a.Outcome.Harmless() {
 		w.start = min(w.start, a.Sent)
 	}

@@ -12,7 +12,6 @@ import (
 	"heatsink/internal/fairness/heat"
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/lab/history"
-	"heatsink/internal/router/routing"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -45,6 +44,7 @@ type operation struct {
 	wire    *wire.Request
 	tries   int
 	decided bool
+	unknown bool   // some try has ended so
 	served  func() // if not nil, called when it is first done
 }
 
@@ -221,7 +221,7 @@ func (c *clients) begin(o *operation, to *host) *try {
 		c.lastOp++
 		o.Op = c.lastOp
 	} else { // each try is signed afresh, and a signed write's ID is kept longer
-		o.wire.SignedMs = c.w.wallMs()
+		o.wire.SignedMs, o.wire.MayRepeat = c.w.wallMs(), o.wire.MayRepeat || o.tries > 1
 	}
 	t := &try{clients: c, operation: o, to: to.address, attempt: history.Attempt{Request: o.Request, Sent: c.w.now}}
 	c.pending[t] = true
@@ -231,14 +231,15 @@ func (c *clients) begin(o *operation, to *host) *try {
 func (c *clients) tryThrough(o *operation, r *router) {
 	t := c.begin(o, r.host)
 	if r.sheds(o.table, o.wire.Hash, o.Kind.Writes()) {
-		t.hear(routing.Shed())
-		return
+		r.shed(o.table, o.wire.CloneVT(), t.hear)
+	} else {
+		r.send(o.table, o.wire.CloneVT(), t.hear)
 	}
-	r.send(o.table, o.wire.CloneVT(), t.hear)
 }
 
 func (c *clients) tryAt(o *operation, m *machine) {
 	t := c.begin(o, m.host)
+	t.attempt.Direct = true
 	w, p, req := c.w, m.process, o.wire.CloneVT()
 	req.Retry, req.LeaderUnreachable = o.tries > 1 && !w.oneIn(3), o.tries > 2 && w.oneIn(50)
 	c.hints.Stamp(w.now, req)
@@ -281,7 +282,9 @@ func (t *try) hear(reply *wire.Reply) {
 	case history.Unknown:
 		t.retry(w.between(0, 200*ms))
 	case history.Unavailable:
-		t.retry(w.between(0, time.Duration(o.tries)*40*ms))
+		if reply.Refusal != wire.Refusal_BUSY {
+			t.retry(w.between(0, time.Duration(o.tries)*40*ms))
+		}
 	}
 }
 
@@ -294,6 +297,9 @@ func (t *try) conclude(reply *wire.Reply) {
 	case reply.Status == wire.Reply_UNKNOWN:
 		t.end(history.Unknown)
 	case reply.Status == wire.Reply_MISADDRESSED, reply.Refusal == wire.Refusal_UNREACHABLE:
+		t.end(history.Unavailable)
+	case reply.Status == wire.Reply_REFUSED && !reply.Refusal.OverALimit():
+		t.attempt.Detail = reply.Refusal.String()
 		t.end(history.Unavailable)
 	case reply.Status == wire.Reply_REFUSED:
 		t.attempt.Detail = reply.Refusal.String()
@@ -334,6 +340,7 @@ func (t *try) end(outcome history.Outcome) {
 		t.ended, t.attempt.Outcome, t.attempt.Ended = true, outcome, w.now
 		delete(t.clients.pending, t)
 		if outcome == history.Unknown {
+			t.operation.unknown = true
 			t.clients.inDoubt = append(t.clients.inDoubt, t.operation)
 		}
 		w.history.Attempts = append(w.history.Attempts, t.attempt)

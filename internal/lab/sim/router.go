@@ -106,6 +106,21 @@ func (r *router) send(t *table, req *wire.Request, answer func(*wire.Reply)) {
 	r.setAlarm()
 }
 
+// shed refuses a request as package dynamo does: at once, unless it is a write that may be a retry.
+func (r *router) shed(t *table, req *wire.Request, answer func(*wire.Reply)) {
+	if !req.MayRepeat {
+		answer(routing.Shed())
+		return
+	}
+	r.send(t, &wire.Request{Kind: wire.Request_INQUIRY, Hash: req.Hash, Key: req.Key, RequestId: req.RequestId}, func(reply *wire.Reply) {
+		if req.Retry = reply.Status == wire.Reply_DONE; req.Retry {
+			r.send(t, req, answer)
+		} else {
+			answer(reply)
+		}
+	})
+}
+
 func (r *router) Answer(to func(*wire.Reply), reply *wire.Reply) { r.w.soon(func() { to(reply) }) }
 
 func (r *router) Refresh(t *routing.Table) {

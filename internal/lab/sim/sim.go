@@ -162,6 +162,7 @@ func (w *world) judge(play func()) Result {
 	for _, r := range w.routers {
 		stats := r.core.Stats(r.now())
 		w.counts["readers shared at routers"] += int(stats.Shared)
+		w.counts["request IDs inquired about"] += int(stats.Inquired)
 		w.counts["requests held at routers"] += int(stats.Held)
 	}
 	report := history.Check(&w.history)

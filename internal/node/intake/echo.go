@@ -18,13 +18,30 @@ func ReplySize(r *wire.Reply) int { return replyOverhead + len(r.Body) }
 type Echo struct {
 	latest atomic.Pointer[arrival] // nil once it has been echoed
 	pace   time.Duration           // the router's
+
+	// The node's clock less the router's, by the quickest of the recent batches, and when the last one came.
+	offset, heard time.Duration
 }
 
 // An arrival is what the next batch of replies needs of the last batch of requests.
 type arrival struct{ stamp, at, lateness time.Duration }
 
-// Hear takes a batch of requests.
+// maxDrift is a divisor: two machines' monotonic clocks part by far less than that fraction of the time.
+const maxDrift = 256
+
+// Hear takes a batch of requests, and shortens their timeouts by the time that it was held up on its way.
+// A write that has lain in a socket through a pause or a cut must not be logged after its router has called it unknown.
 func (e *Echo) Hear(now time.Duration, batch *wire.RequestBatch) {
+	offset := now - time.Duration(batch.SentNs)
+	if e.heard == 0 {
+		e.offset = offset
+	}
+	e.offset, e.heard = min(offset, e.offset+(now-e.heard)/maxDrift), now
+	if late := (offset - e.offset).Milliseconds(); late > 0 && batch.SentNs != 0 {
+		for _, req := range batch.Requests {
+			req.TimeoutMs = uint32(max(int64(req.TimeoutMs)-late, min(int64(req.TimeoutMs), 1)))
+		}
+	}
 	if batch.StampNs != 0 {
 		e.latest.Store(&arrival{time.Duration(batch.StampNs), now, time.Duration(batch.LatenessNs)})
 	}

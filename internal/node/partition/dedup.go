@@ -59,6 +59,12 @@ func (b Basis) Recall(r store.Reader, req *wire.Request) (Outcome, bool) {
 	return first, found && !q.mustRecordAgain(r, b, req, first)
 }
 
+// HasResult reports whether the write of this wire.WriteName has a result on record.
+func (b Basis) HasResult(r store.Reader, hash uint64, name [nameBytes]byte) bool {
+	_, found, _ := request{hash: hash, name: name}.recall(r, b)
+	return found
+}
+
 // A request is a write as its record knows it.
 type request struct {
 	hash   uint64

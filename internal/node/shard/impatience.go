@@ -15,10 +15,11 @@ const silenceLimit = queue.HotPatience
 // impatience keeps a flooding key's calls from waiting for followers that have fallen silent, as routers do for a silent leader.
 // They would tie up all their clients' connections in the second that it takes to give the followers up.
 //
-// That is only for keys that come faster than any steady one. A slower key may be a bystander that is taken for hot,
-// and a hitch of both followers would leave its write in doubt.
+// A write that is already in the log is waited for, since it may take effect. But no more join it.
 //
-// A late write may only be waiting for disks, and to end it would leave it in doubt for nothing.
+// That is only for keys that come faster than any steady one. A slower key may be a bystander that is taken for hot.
+//
+// A late write may only be waiting for disks, which is no reason to refuse the next.
 // So the leader first asks for a round of heartbeats, and goes by whether a majority answers that.
 type impatience struct {
 	l   *leadership
@@ -91,17 +92,11 @@ func (i *impatience) oldest() (since time.Duration, waits bool) {
 	return since, waits
 }
 
-// dismiss answers the impatient calls that wait for followers.
+// dismiss refuses the impatient calls that wait for followers, except the writes that are in the log.
 func (i *impatience) dismiss() {
 	l := i.l
-	proposed, reads := l.proposed, l.reads
-	l.proposed = slices.DeleteFunc(slices.Clone(proposed), proposal.impatient)
+	reads := l.reads
 	l.reads = slices.DeleteFunc(slices.Clone(reads), pendingRead.impatient)
-	for _, p := range proposed {
-		if p.impatient() {
-			l.s.leaveInDoubt(p.call, wire.Refusal_HOT_KEY)
-		}
-	}
 	for _, r := range reads {
 		if r.impatient() {
 			l.s.refuse(r.call, wire.Refusal_HOT_KEY, heat.RetryAfter)

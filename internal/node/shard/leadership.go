@@ -46,6 +46,7 @@ type leadership struct {
 	pace       share.Pace // of shared reads
 	impatience impatience
 	bars       bars
+	replays    replays
 
 	sweep          sweep
 	maintenanceDue time.Duration
@@ -253,7 +254,7 @@ func (l *leadership) abandon() {
 		if p.call == nil {
 			p.done(false)
 		} else {
-			l.s.leaveInDoubt(p.call, wire.Refusal_NOT_REFUSED)
+			l.s.leaveInDoubt(p.call)
 		}
 	}
 	calls := slices.Concat(l.held.Drain(), l.room.take(), l.writes.takeWaiting())

@@ -7,9 +7,6 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// maxRecalls bounds the searches for request IDs that are made before admission, which bounds all other jobs.
-const maxRecalls = 4096
-
 // read needs no second look at leadership: whatever has been applied here since the
 // call was cleared to read is committed, and no older than what it was owed.
 func (s *server) read(c *call) {
@@ -76,52 +73,6 @@ func (j *readJob) finish() {
 	if j.s.host.disk.End(&j.item); j.done && j.lasts() {
 		j.s.wasRead(j.call, result{j.desc.Id, j.outcome})
 	} else {
-		j.s.route(j.call)
-	}
-}
-
-// probeForID searches as a strong read would, since a leader that has been deposed lacks its successor's records.
-func (s *server) probeForID(g *group, c *call) {
-	if g.lead.writes.awaitsRecord(c) || len(g.lead.reads) >= maxRecalls {
-		s.refuse(c, wire.Refusal_BUSY, busyRetry)
-	} else {
-		g.lead.confirm(c)
-	}
-}
-
-// recall answers a write whose result is on record, and so is committed. If there is none, the call goes on.
-func (s *server) recall(g *group, c *call) {
-	if s.recalls == maxRecalls {
-		s.refuse(c, wire.Refusal_BUSY, busyRetry)
-		return
-	}
-	s.recalls++
-	j := &recallJob{s: s, call: c, partition: g.name.Partition, basis: partition.BasisOf(g.replica.State(), 0)}
-	j.Job = jobFor(c, j)
-	s.jobs = append(s.jobs, &j.Job)
-}
-
-type recallJob struct {
-	Job
-	s         *server
-	call      *call
-	partition uint64
-	basis     partition.Basis
-
-	outcome partition.Outcome
-	found   bool
-}
-
-func (j *recallJob) run(disk store.Reader, _ int) bool {
-	j.outcome, j.found = j.basis.Recall(disk, j.call.req)
-	return true
-}
-
-func (j *recallJob) finish() {
-	if j.s.recalls--; j.found {
-		j.s.answer(j.call, result{j.partition, j.outcome})
-	} else {
-		j.call.recalled = true
 		j.s.route(j.call)
 	}
 }

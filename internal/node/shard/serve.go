@@ -24,6 +24,7 @@ const (
 //	route → admit → evaluate → propose → applied    (a write)
 //	route → admit → confirmed → read                (a strong read; an eventual one skips the round)
 //	route → confirmed → recall                      (a probe for a request ID)
+//	route → inquire                                 (many request IDs at once)
 //	route → evaluate → propose → applied            (one that asks for a bar)
 //
 // Whenever a step comes to nothing, as after a split, it goes back to route with what it has paid.
@@ -129,6 +130,8 @@ func (s *server) route(c *call) {
 	switch {
 	case g == nil && s.tables.dropped(c.req.Table), g != nil && g.replica.State().Settings.Deleted:
 		s.reply(c, &wire.Reply{Status: wire.Reply_NO_TABLE}, 0)
+	case c.req.Kind == wire.Request_INQUIRY:
+		inquire(s, c)
 	case !g.leads():
 		if g != nil && c.req.LeaderUnreachable {
 			g.replica.RequestTransfer(s.now, c.req.UnreachableReplica, c.req.OnlyBadLink)
@@ -281,10 +284,10 @@ func (s *server) refuse(c *call, cause wire.Refusal, retryAfter time.Duration) {
 	s.reply(c, &wire.Reply{Status: wire.Reply_REFUSED, Refusal: cause, RetryAfterMs: uint32(retryAfter.Milliseconds())}, 0)
 }
 
-// leaveInDoubt ends a write that is in the log, and may yet apply. A cause tells its router not to look for another leader.
-func (s *server) leaveInDoubt(c *call, cause wire.Refusal) {
+// leaveInDoubt ends a write that is in the log, and may yet apply.
+func (s *server) leaveInDoubt(c *call) {
 	s.stats.Unknown++
-	s.reply(c, &wire.Reply{Status: wire.Reply_UNKNOWN, Refusal: cause}, c.ticket.Units)
+	s.reply(c, &wire.Reply{Status: wire.Reply_UNKNOWN}, c.ticket.Units)
 }
 
 // reply ends a call, which has cost the budget this many units.
@@ -300,7 +303,7 @@ func (s *server) reply(c *call, r *wire.Reply, used uint32) {
 	}
 	g := s.tables.holder(c.req.Table, c.req.Hash)
 	if g != nil && (lost || g.replica.State().Desc.Generation != c.req.Generation) {
-		r.Routes = []*wire.Route{g.route()}
+		r.Routes = append(r.Routes, g.route())
 	}
 	if g != nil && g.table.recorder != nil {
 		g.record(c, r, used)

@@ -31,6 +31,7 @@ type itemQueue struct {
 	place []byte
 
 	waiting   []*call
+	taken     []*call              // by the latest job, until it has been logged or discarded
 	busy      bool                 // with an evaluation that has yet to be logged
 	claimed   bool                 // by a sweep, which has yet to delete the item
 	overtaken bool                 // a sweep has claimed the item since the latest evaluation began
@@ -92,7 +93,7 @@ func (q *itemQueue) advance() {
 }
 
 func (q *itemQueue) release() {
-	q.busy = false
+	q.busy, q.taken = false, nil
 	q.advance()
 }
 
@@ -106,7 +107,24 @@ func (q *itemQueue) repeats(c *call, ahead []*call) bool {
 // awaitsRecord reports whether a write with the call's ID is queued for its item, or logged and not yet applied.
 func (w *writeQueues) awaitsRecord(c *call) bool {
 	q := w.byPlace[string(partition.Place(c.req.Table, c.req.Hash, c.req.Key))]
-	return q != nil && q.repeats(c, q.waiting)
+	return q != nil && (q.repeats(c, q.waiting) || q.repeats(c, q.taken))
+}
+
+// underWay returns the names of the writes that have been admitted, and may yet apply.
+func (w *writeQueues) underWay() (names [][16]byte) {
+	for _, q := range w.byPlace {
+		for _, c := range slices.Concat(q.waiting, q.taken) {
+			if c.req.Bar == 0 {
+				names = append(names, wire.WriteName(c.req.Key, c.req.RequestId))
+			}
+		}
+		for _, cmd := range q.unapplied {
+			if !cmd.Bar {
+				names = append(names, wire.WriteName(cmd.Key, cmd.RequestId))
+			}
+		}
+	}
+	return names
 }
 
 // mayLog reports whether the call is still this leader's to log.
@@ -133,6 +151,7 @@ func (q *itemQueue) evaluate() {
 		return
 	}
 	st := l.g.replica.State()
+	q.taken = j.calls
 	j.Job, j.holding, j.basis = jobFor(j.calls[0], j), holdingOf(l.g), partition.BasisOf(st, l.s.host.wallClock(st.Desc))
 	j.basis.LatestWallMs = l.s.host.latestWallClock(st.Desc)
 	j.basis.DisksFull = !l.g.replica.AsLeader().HasRoom(wire.Fullness_FULL)
@@ -278,7 +297,7 @@ func (w *writeQueues) applied(cmd *wire.WriteCommand) {
 // takeWaiting removes the calls that are neither in the log nor with a job that is running.
 func (w *writeQueues) takeWaiting() (calls []*call) {
 	for _, j := range w.evaluated {
-		calls, j.queue.busy = append(calls, j.calls...), false
+		calls, j.queue.busy, j.queue.taken = append(calls, j.calls...), false, nil
 	}
 	w.evaluated = nil
 	for _, q := range w.sorted() {

@@ -1,7 +1,6 @@
 package dynamo
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"sync"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"heatsink/internal/router/dynamo/request"
-	"heatsink/internal/router/httpd"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -20,10 +18,8 @@ const (
 	maxBatchJSON = 2 * maxBatchBytes
 	// entryBytes is the JSON that takes as long as decoding and sending an entry.
 	entryBytes = 512
-	// A repeated BatchWriteItem sends a refused item this many times more, this far apart, and any sends a refused bar so: see batchWrite.
-	insistence, insistencePause = 10, 100 * time.Millisecond
-	// It does so only with this much time left. A leader may keep a repeat for three quarters of that, and the bars need the rest.
-	timeToInsist = itemTimeout / 2
+	// A bar that is refused is sent again after this long: see batchWrite.
+	insistencePause = 100 * time.Millisecond
 )
 
 // A part is what a batch asks of one table, and what came of it.
@@ -58,7 +54,7 @@ func (c *call) prepare(batch request.Batch, right Right, id []byte) ([]*part, er
 		for i, compiled := range requests {
 			compiled.Hash, compiled.RequestId = t.hash(compiled.Key), id
 			if right == Write {
-				compiled.SignedMs, compiled.RandomId = c.signedMs, isRandomID(c, id)
+				compiled.SignedMs, compiled.RandomId, compiled.MayRepeat = c.signedMs, isRandomID(c, id), mayRepeat(c)
 				if err := checkEarlier(c, t.EarlierWrites(), compiled); err != nil {
 					return nil, err
 				}
@@ -70,40 +66,35 @@ func (c *call) prepare(batch request.Batch, right Right, id []byte) ([]*part, er
 	return parts, nil
 }
 
-// sendAll sends the entries side by side, so that none waits for another. Those
-// that are refused are sent again, at most this many times.
-func (c *call) sendAll(parts []*part, retries int) {
+// sendAll sends the entries side by side, so that none waits for another.
+func (c *call) sendAll(parts []*part) {
 	var sending sync.WaitGroup
 	for _, p := range parts {
 		for _, e := range p.entries {
 			sending.Add(1)
-			c.sendEntry(&p.table, e, retries, sending.Done)
+			c.sendEntry(&p.table, e, sending.Done)
 		}
 	}
 	c.leaveLane()
 	sending.Wait()
 }
 
-func (c *call) sendEntry(t *table, e *entry, retries int, done func()) {
-	compiled, a := e.compiled, account{t.id, e.compiled.Kind == wire.Request_WRITE}
-	if retries > 0 {
-		compiled = compiled.CloneVT() // Send keeps what it is given
-	}
+func (c *call) sendEntry(t *table, e *entry, done func()) {
+	a := account{t.id, e.compiled.Kind == wire.Request_WRITE}
 	answer := func(reply *wire.Reply) {
 		if c.costly() {
 			c.server.waste.note(time.Now(), a, reply, entryBytes+len(e.text))
 		}
-		if e.reply = reply; retries > 0 && reply.Status == wire.Reply_REFUSED && reply.Least == 0 && time.Until(c.deadline()) >= timeToInsist {
-			time.AfterFunc(insistencePause, func() { c.sendEntry(t, e, retries-1, done) })
-		} else {
-			t.Counter().CountReply(compiled, reply)
-			done()
-		}
+		e.reply = reply
+		t.Counter().CountReply(e.compiled, reply)
+		done()
 	}
 	if c.wasteful(a) {
-		answer(overBudget)
+		refuseWriteUnlessSeen(t, e.compiled, overBudget, c.deadline(), answer)
+	} else if refusal := t.Shed(e.compiled.Hash, a.write); refusal != nil {
+		refuseWriteUnlessSeen(t, e.compiled, refusal, c.deadline(), answer)
 	} else {
-		t.send(compiled, c.deadline(), answer)
+		t.Send(e.compiled, c.deadline(), answer)
 	}
 }
 
@@ -115,7 +106,10 @@ func (c *call) enterBatch(right Right) error {
 	if found := c.server.backend.KnownTable(name); found != nil && c.caller.Covers(found.Meta().Name) {
 		t = tableOf(found)
 	}
-	if err := c.weigh(&t, right == Write, len(c.body)+entries*entryBytes); err != nil || c.mayWait {
+	switch err := c.weigh(&t, right == Write, len(c.body)+entries*entryBytes); {
+	case err == error(&c.shed) && right == Write && mayRepeat(c): // only the decoding that is being refused could show that nothing was written
+		return &refusal{reason: wire.Refusal_BUSY, detail: "The table is so far over its budget that the router can't check whether an earlier attempt at this batch was written"}
+	case err != nil || c.mayWait:
 		return err
 	}
 	return errMustWait
@@ -142,7 +136,7 @@ func (c *call) batchGet() error {
 	if err != nil {
 		return err
 	}
-	c.sendAll(parts, 0)
+	c.sendAll(parts)
 	if err := c.prepareResponse(parts[0].table.flow(), replyBytes(parts)); err != nil {
 		return err
 	}
@@ -180,8 +174,8 @@ func (c *call) batchGet() error {
 // A client sends unprocessed items in a new call, under a new ID, so an item is
 // called unprocessed only if it is sure never to have been written under this one.
 // If any item's outcome is unknown, so is the call's. A refusal isn't enough either, since another attempt may write the item,
-// so the refused items' leaders must bar every earlier one, or say that it has been written. A known retry insists first,
-// since its SDK has few attempts left, and the call is refused if all of its items are.
+// so the refused items' leaders must bar every earlier one, or say that it has been written.
+// The call is refused if all of its items are, and as over a limit only if all of them are that.
 func (c *call) batchWrite() error {
 	if err := c.enterBatch(Write); err != nil {
 		return err
@@ -198,13 +192,10 @@ func (c *call) batchWrite() error {
 	if err != nil {
 		return err
 	}
-	attempt, retries := attemptOf(&c.http.Header), 0
-	if attempt == laterAttempt {
-		retries = insistence
-	}
-	c.sendAll(parts, retries)
+	attempt := attemptOf(&c.http.Header)
+	c.sendAll(parts)
 
-	var rejected error
+	var rejected, unavailable error
 	unsure := false
 	for _, p := range parts {
 		for _, e := range p.entries {
@@ -213,6 +204,8 @@ func (c *call) batchWrite() error {
 				unsure = true
 			} else if e.err != nil && e.reply.Status == wire.Reply_DONE {
 				rejected = cmp.Or(rejected, e.err)
+			} else if e.reply.Status == wire.Reply_REFUSED && !e.reply.Refusal.OverALimit() && mayRepeat(c) {
+				unavailable = e.err
 			}
 		}
 	}
@@ -220,7 +213,7 @@ func (c *call) batchWrite() error {
 	case unsure:
 		return errWriteUnknown
 	case !processed:
-		return cmp.Or(rejected, firstError)
+		return cmp.Or(rejected, unavailable, firstError)
 	case rejected != nil: // a rejection would promise that nothing was written
 		return errUnknown("Some items of the batch were written, and at least one was rejected. For that item: " + rejected.Error())
 	case firstError != nil && attempt != onlyAttempt && !barRefused(parts, attempt != anyAttempt, c.deadline()):
@@ -237,37 +230,6 @@ func (c *call) batchWrite() error {
 	c.putUnprocessed("UnprocessedItems", parts, func(*part) { c.put("[") }, "],")
 	c.finishBatch(batch.Capacity, parts)
 	return nil
-}
-
-// An attempt is what a call tells of earlier ones under its request ID.
-type attempt int
-
-const (
-	onlyAttempt  attempt = iota // it has no ID
-	firstAttempt                // its SDK has made none, but a load balancer may have sent this one before
-	laterAttempt                // there was one
-	anyAttempt                  // it doesn't tell
-)
-
-// attemptOf reads a header such as "amz-sdk-request: attempt=2; max=3". An SDK counts only the attempts that it has made itself.
-func attemptOf(header *httpd.Header) attempt {
-	counted := false
-	for field := range bytes.SplitSeq(header.Get("amz-sdk-request"), []byte(";")) {
-		number, ok := bytes.CutPrefix(bytes.TrimSpace(field), []byte("attempt="))
-		if ok && string(number) != "1" {
-			return laterAttempt
-		}
-		counted = counted || ok
-	}
-	switch {
-	case len(header.Get(ownIDHeader)) > 0:
-		return anyAttempt
-	case len(header.Get(sdkIDHeader)) == 0:
-		return onlyAttempt
-	case counted:
-		return firstAttempt
-	}
-	return anyAttempt
 }
 
 // barRefused reports whether no attempt so far has written, or ever will write, any item that is left unprocessed.
@@ -289,7 +251,7 @@ func barRefused(parts []*part, anyDate bool, deadline time.Time) bool {
 			probe := &wire.Request{Kind: wire.Request_PROBE, Hash: e.compiled.Hash, Key: e.compiled.Key, RequestId: e.compiled.RequestId}
 			probe.SignedMs, probe.RandomId, probe.Bar = e.compiled.SignedMs, e.compiled.RandomId, barFor(e.reply.Refusal)
 			probe.BarAnyDate, probe.Digest = anyDate, wire.WriteDigest(e.compiled.Body)
-			sendBar(&p.table, probe, insistence, deadline, func(reply *wire.Reply) {
+			sendBar(&p.table, probe, deadline, func(reply *wire.Reply) {
 				if saysWritten(reply) {
 					e.reply, e.err = reply, nil
 				} else if reply.Status != wire.Reply_DONE || len(reply.Body) > 0 {
@@ -308,12 +270,12 @@ func saysWritten(reply *wire.Reply) bool {
 	return reply.Status == wire.Reply_DONE && result.UnmarshalVT(reply.Body) == nil && result.Status == wire.WriteResult_WRITTEN
 }
 
-// sendBar insists, whatever the attempt. A hot key's bar is turned away as its other requests are, and giving up
+// sendBar insists for as long as the call may last. A hot key's bar is turned away as its other requests are, and giving up
 // would spare nobody: the client would have to send the whole batch again.
-func sendBar(t *table, probe *wire.Request, retries int, deadline time.Time, answer func(*wire.Reply)) {
+func sendBar(t *table, probe *wire.Request, deadline time.Time, answer func(*wire.Reply)) {
 	t.Send(probe.CloneVT(), deadline, func(reply *wire.Reply) {
-		if retries > 0 && reply.Status == wire.Reply_REFUSED && time.Until(deadline) >= 2*insistencePause {
-			time.AfterFunc(insistencePause, func() { sendBar(t, probe, retries-1, deadline, answer) })
+		if reply.Status == wire.Reply_REFUSED && time.Until(deadline) >= 2*insistencePause {
+			time.AfterFunc(insistencePause, func() { sendBar(t, probe, deadline, answer) })
 		} else {
 			answer(reply)
 		}

@@ -42,6 +42,7 @@ type call struct {
 	charged   int             // the bytes of its body, once they count against the caller
 	signedMs  int64           // the signature's date
 	screened  bool
+	seen      bool // its leader knows of an earlier attempt
 	tableGone bool
 
 	// A call for one item keeps these for its second step.
@@ -96,7 +97,7 @@ func (c *call) run(step func(*call) error) (answered bool) {
 		return false
 	case errTableGone:
 		if err = errNoTable; !c.tableGone {
-			c.tableGone, c.screened, c.out = true, false, c.out[:0]
+			c.tableGone, c.screened, c.seen, c.out = true, false, false, c.out[:0]
 			c.runAside((*call).begin)
 			return false
 		}

@@ -180,6 +180,12 @@ func (t *fakeTable) serve(r *wire.Request) *wire.Reply {
 		recorded, _ := partition.BasisOf(state, 0).Recall(t.disk, r)
 		return &wire.Reply{Status: wire.Reply_DONE, Body: recorded.Body}
 	}
+	if r.Kind == wire.Request_INQUIRY {
+		if partition.BasisOf(state, 0).HasResult(t.disk, r.Hash, wire.WriteName(r.Key, r.RequestId)) {
+			return &wire.Reply{Status: wire.Reply_DONE}
+		}
+		return &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_HOT_KEY}
+	}
 	stored, _ := t.disk.Get(partition.Place(state.Desc.Table, r.Hash, r.Key))
 	var result partition.Outcome
 	if r.Kind == wire.Request_WRITE || r.Bar != 0 {

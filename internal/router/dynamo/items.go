@@ -78,11 +78,15 @@ func (c *call) screen(right Right, keyParam string) error {
 	if t := &c.table; t.Table != nil && !c.screened {
 		if key := c.params.PartitionKey(keyParam, t.schema.Partition.Name); key != nil {
 			if err := c.askToShed(t.hash(key), key, right == Write); err != nil {
-				return err
+				return refuseUnlessSeen(c, keyParam)
 			}
 		}
 	}
-	return c.weigh(&c.table, right == Write, c.params.Work())
+	err := c.weigh(&c.table, right == Write, c.params.Work())
+	if err == error(&c.shed) {
+		return refuseUnlessSeen(c, keyParam)
+	}
+	return err
 }
 
 // askToShed may be called only once, since each time is another chance to be refused.
@@ -248,6 +252,7 @@ func (c *call) writeItem(kind wire.Write_Kind) error {
 		return err
 	}
 	compiled.SignedMs, compiled.RandomId, c.capacity = c.signedMs, isRandomID(c, compiled.RequestId), write.Capacity
+	compiled.MayRepeat, compiled.Retry = mayRepeat(c), c.seen
 	if err := checkEarlier(c, c.table.EarlierWrites(), compiled); err != nil {
 		return err
 	}

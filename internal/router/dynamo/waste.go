@@ -76,4 +76,6 @@ func (c *call) weigh(t *table, write bool, work int) error {
 
 func (c *call) costly() bool { return c.work > quickBytes }
 
-func (c *call) wasteful(a account) bool { return c.costly() && c.server.waste.exceeded(time.Now(), a) }
+func (c *call) wasteful(a account) bool {
+	return c.costly() && !c.seen && c.server.waste.exceeded(time.Now(), a)
+}

@@ -15,22 +15,24 @@ const lastTry = 100 * time.Millisecond
 // lastCongestedTry is the same for a write on a congested link. It outlasts three losses of a packet in a row.
 const lastCongestedTry = 1500 * time.Millisecond
 
-// A call is one request on its way, or a probe.
+// A call is one request on its way, or one that the router makes: a probe, a shared read or an inquiry.
 type call struct {
-	table    *Table
-	req      *wire.Request
-	began    time.Duration
-	deadline time.Duration
-	weight   int64             // of the router's capacity
-	answer   func(*wire.Reply) // nil for a probe, and for a shared read
-	group    *group            // the readers of a shared read
-	asker    *hold             // of a probe, if any
-	outcome  outcome
-	queued   queue.Request // its latest place in a window's line
-	rank     heat.Rank     // which line that is, and how it ranks there
-	inTurn   bool          // see window.grantTurn
-	held     time.Duration // how long it had been looking for its leader when it last found one
-	unread   time.Duration // how long it may have waited for its router to wake
+	table     *Table
+	req       *wire.Request
+	began     time.Duration
+	deadline  time.Duration
+	weight    int64             // of the router's capacity
+	answer    func(*wire.Reply) // nil if the router has made it
+	group     *group            // the readers of a shared read
+	inquirers []*call           // whose IDs an inquiry asks about
+	flight    *flight           // that counts it, if any
+	asker     *hold             // of a probe, if any
+	outcome   outcome
+	queued    queue.Request // its latest place in a window's line
+	rank      heat.Rank     // which line that is, and how it ranks there
+	inTurn    bool          // see window.grantTurn
+	held      time.Duration // how long it had been looking for its leader when it last found one
+	unread    time.Duration // how long it may have waited for its router to wake
 
 	// Of the latest try:
 	to      target
@@ -43,6 +45,9 @@ type call struct {
 
 func (c *call) hot() bool { return c.req.Heat > 0 }
 
+// impatient reports whether the call is to be refused sooner than wait. A write that may be in a log can't be.
+func (c *call) impatient() bool { return c.hot() && !c.outcome.doubt }
+
 // yields reports whether the call gets only what others leave of a window.
 func (c *call) yields() bool { return c.rank.Line != wire.Line_ORDINARY }
 
@@ -54,26 +59,41 @@ func (c *call) waited() time.Duration {
 	return c.unread + c.at - c.began
 }
 
-func (c *call) probe() bool { return c.answer == nil && c.group == nil }
+func (c *call) probe() bool { return c.answer == nil && c.req.Kind == wire.Request_PROBE }
 
 func (c *call) flow() queue.Flow { return queue.Flow{ID: c.req.Table, Hot: c.hot()} }
 
 // giveUp is when the call stops looking for a leader. A try that has found one may go on until the deadline.
 func (c *call) giveUp() time.Duration {
-	if c.hot() {
+	if c.impatient() {
 		return min(c.began+queue.HotPatience, c.deadline-lastTry)
 	}
 	return c.deadline - lastTry
 }
 
+// lastMoment is when its node is to drop the call. For a write that is a little before it can be called unknown, to allow for the clocks' rates.
+func (c *call) lastMoment() time.Duration {
+	if c.outcome.write {
+		return c.deadline - lastTry/2
+	}
+	return c.deadline
+}
+
 // Send takes a request. Env.Answer follows once, by the deadline, with DONE, REFUSED, NO_TABLE or, for a write, UNKNOWN.
 // The caller gives the request away, bytes and all, and must not change the reply. A write must have a request ID.
+//
+// An INQUIRY stands for a write that the caller is about to refuse as a hot key's, and has only its hash, key and request ID.
+// The answer is a refusal to pass on, or else DONE: the leader has seen that ID, and the write is to be sent as a Retry.
 func (r *Router) Send(now time.Duration, t *Table, req *wire.Request, deadline time.Duration, answer func(*wire.Reply)) {
 	r.now = now
 	req.Table = t.id
 	rank := r.shedder.Stamp(now, req)
 	c := &call{table: t, req: req, rank: rank, began: now, unread: r.unread(), deadline: deadline, weight: weigh(req), answer: answer}
 	c.outcome.write, req.Stale = req.Kind == wire.Request_WRITE, c.unread > longestFailover
+	c.outcome.mayRepeat, c.outcome.seen, req.MayRepeat = req.MayRepeat, req.Retry, false
+	if req.Kind == wire.Request_INQUIRY {
+		c.outcome.withheld = hotKey
+	}
 	switch {
 	case !r.capacity.enter(c.weight, req.Heat):
 		r.stats.OverCapacity++
@@ -92,8 +112,10 @@ func (r *Router) route(c *call) {
 		r.conclude(c, noTable)
 	case r.now >= c.giveUp():
 		r.conclude(c, leaderless)
-	case c.to.leader == nil || c.to.leader.silent(r.now, c.hot()):
+	case c.to.leader == nil || c.to.leader.silent(r.now, c.impatient()):
 		r.hold(c)
+	case c.outcome.withheld != nil:
+		r.inquire(c.to.leader, c)
 	default:
 		r.offer(c.to.leader, c)
 	}
@@ -119,6 +141,9 @@ func (r *Router) conclude(c *call, reply *wire.Reply) {
 	if c.probe() {
 		r.probed(c, reply)
 		return
+	} else if c.inquirers != nil {
+		r.inquired(c, reply)
+		return
 	}
 	answer, pause := c.outcome.after(reply)
 	if answer != nil {
@@ -142,14 +167,23 @@ func (r *Router) finish(c *call, reply *wire.Reply) {
 	if c.req.Kind == wire.Request_GET && (reply.GatherNs != 0 || !c.table.sharing.Empty()) {
 		c.table.sharing.Hear(r.now, c.req, reply)
 	}
-	if c.group != nil {
+	switch {
+	case c.group != nil:
 		r.spread(c.group, reply)
-	} else {
+	case c.inquirers != nil:
+		r.inquired(c, reply)
+	case c.outcome.mayRepeat && reply.Refusal.OverALimit():
+		r.checkRefusal(c, reply)
+	case reply == unanswered && r.now < c.deadline && !c.table.Dropped():
+		// Until then a try may yet be logged, after a retry had been told that nothing was.
+		r.at(c.deadline, func() { r.answer(c, reply) })
+	default:
 		r.answer(c, reply)
 	}
 }
 
 func (r *Router) answer(c *call, reply *wire.Reply) {
 	r.capacity.leave(c.weight)
+	c.table.flights.leave(r.now, c, reply.Status == wire.Reply_DONE)
 	r.env.Answer(c.answer, reply)
 }

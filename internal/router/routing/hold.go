@@ -74,7 +74,7 @@ func (r *Router) hold(c *call) {
 	if h.held.Queued(flow) >= heat.Flood { // the key is hot, even if no leader ever said so
 		c.req.Heat = max(c.req.Heat, 1)
 	}
-	if c.hot() && r.now-h.began >= queue.HotPatience {
+	if c.impatient() && r.now-h.began >= queue.HotPatience {
 		r.shedder.Refused(r.now, c.req.Table, c.req.Hash) // or a long outage would end with its requests held among the others
 		r.conclude(c, leaderless)
 		return
@@ -113,7 +113,7 @@ func (r *Router) lookAtHold(h *hold) {
 		return
 	}
 	waited := r.now - h.began
-	for _, c := range h.held.Sweep(func(c *call) bool { return r.now >= c.giveUp() || c.hot() && waited >= queue.HotPatience }) {
+	for _, c := range h.held.Sweep(func(c *call) bool { return r.now >= c.giveUp() || c.impatient() && waited >= queue.HotPatience }) {
 		r.conclude(c, leaderless)
 	}
 	r.askRound(h)

@@ -22,11 +22,12 @@ const (
 
 // A node is a storage node's address, and all that waits for it.
 type node struct {
-	address string
-	link    *liveness.Link
-	window  window
-	trial   trial
-	probes  probes
+	address   string
+	link      *liveness.Link
+	window    window
+	trial     trial
+	probes    probes
+	inquiries inquiries
 
 	stream   *Stream // nil if there is none
 	broken   bool    // its last stream failed, and it has said nothing since
@@ -47,7 +48,8 @@ type Stream struct {
 	tries     map[uint64]*call // under way, by ID
 	lastID    uint64
 	hot       int            // of the tries
-	parked    int            // likewise
+	hotWrites int            // of those, which are waited for once they have left
+	parked    int            // of the tries
 	yielding  int            // of those that aren't parked
 	overdue   int            // likewise
 	overdueOf map[uint64]int // those, by table
@@ -78,6 +80,9 @@ func (s *Stream) meanAge(now time.Duration) time.Duration {
 func (s *Stream) count(c *call, sign int) {
 	if c.hot() {
 		s.hot += sign
+		if c.outcome.write && c.sent {
+			s.hotWrites += sign
+		}
 	}
 	if c.parked {
 		s.parked += sign
@@ -184,12 +189,15 @@ func (r *Router) offer(n *node, c *call) {
 	switch size := n.windowSize(r.now); {
 	case n.tooLateFor(r.now, c):
 		r.turnAway(n, c)
+	case c.outcome.doubt: // it can no longer be refused, and has just given up a place in some window
+		r.transmit(n, c)
+	case c.table.flights.full(r.now, c):
+		r.shedder.Refused(r.now, c.req.Table, c.req.Hash)
+		r.finish(c, hotKey)
 	case n.admits(r.now, c, size):
 		r.transmit(n, c)
 	case c.hot():
 		r.turnAway(n, c)
-	case c.outcome.doubt: // it can no longer be refused, and has just given up a place in some window
-		r.transmit(n, c)
 	default:
 		r.watch(n)
 		n.stream.announce(c, n.window.mostNotices(c, size))
@@ -241,7 +249,7 @@ func (r *Router) turnAway(n *node, c *call) {
 	if c.hot() || c.rank.Line == wire.Line_MILDLY_HOT && !n.window.lines[wire.Line_ORDINARY].stands {
 		refusal = hotKey
 	}
-	r.finish(c, c.outcome.instead(refusal))
+	r.finish(c, refusal)
 }
 
 // release moves calls on from a node's window: as many as it has room for, or all if the node has fallen silent.
@@ -273,6 +281,7 @@ func (r *Router) transmit(n *node, c *call) {
 	c.req.Id, c.req.Generation = s.lastID, c.to.route.Desc.Generation
 	c.at, c.sent, c.parked, c.overdue = r.now, false, false, false
 	s.tries[s.lastID] = c
+	c.table.flights.enter(r.now, c)
 	s.count(c, +1)
 	r.watch(n)
 	for _, id := range s.outbox.Put(c.flow(), s.lastID, size(c.req)) {
@@ -315,12 +324,15 @@ func (r *Router) dial(n *node) {
 // Pack makes a batch of the tries that are still wanted. From here on they may have been sent.
 // It also returns how long to wait before the next batch.
 func (r *Router) Pack(now time.Duration, s *Stream, ids []uint64) (batch *wire.RequestBatch, gap time.Duration) {
-	batch = &wire.RequestBatch{Requests: make([]*wire.Request, 0, len(ids)), StampNs: int64(now), EchoNs: s.stamp, Ping: s.ping, LatenessNs: int64(r.account.Lateness())}
+	batch = &wire.RequestBatch{Requests: make([]*wire.Request, 0, len(ids)), SentNs: int64(now), StampNs: int64(now), EchoNs: s.stamp, Ping: s.ping, LatenessNs: int64(r.account.Lateness())}
 	for _, id := range ids {
 		if c := s.tries[id]; c != nil {
 			// It is under way with all of its batch. Counting only those ahead of it would halve the window on a paced link.
-			c.sent, c.behind = true, max(0, s.node.underWay()-1)
-			c.req.WaitedMs, c.req.TimeoutMs = uint32(c.waited().Milliseconds()), uint32(max((c.deadline-now).Milliseconds(), 1))
+			s.count(c, -1)
+			c.sent = true
+			s.count(c, +1)
+			c.behind = max(0, s.node.underWay()-1)
+			c.req.WaitedMs, c.req.TimeoutMs = uint32(c.waited().Milliseconds()), uint32(max((c.lastMoment()-now).Milliseconds(), 1))
 			batch.Requests = append(batch.Requests, c.req)
 		}
 	}
@@ -426,7 +438,7 @@ func (r *Router) look(n *node) {
 		// Dialling has a timeout of its own.
 		if s.opened != 0 && min(n.silentFor(r.now), r.now-s.opened) >= liveness.RedialAfter && r.now >= r.account.Rejoining(r.now) {
 			r.hangUp(n)
-		} else if r.now >= n.nextReview || suspected && !n.suspected || s.hot > 0 && n.silent(r.now, true) {
+		} else if r.now >= n.nextReview || suspected && !n.suspected || s.hot > s.hotWrites && n.silent(r.now, true) {
 			r.review(n, s)
 		}
 		n.suspected = suspected
@@ -477,7 +489,7 @@ func (r *Router) review(n *node, s *Stream) {
 	r.recall(s, func(c *call) bool {
 		s.park(c, late)
 		switch {
-		case c.deadline <= expiry || c.hot() && hotSilent:
+		case c.deadline <= expiry || hotSilent && c.impatient() && !(c.outcome.write && c.sent):
 			return true
 		case c.probe() || !suspected && c.at > late:
 			return false

@@ -12,6 +12,7 @@ var (
 	unsent      = &wire.Reply{Status: wire.Reply_MISADDRESSED}
 	leaderless  = &wire.Reply{Status: wire.Reply_MISADDRESSED} // and it may wait no longer
 	unanswered  = &wire.Reply{Status: wire.Reply_UNKNOWN}
+	seen        = &wire.Reply{Status: wire.Reply_DONE}
 	noTable     = &wire.Reply{Status: wire.Reply_NO_TABLE}
 	hotKey      = &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_HOT_KEY, RetryAfterMs: uint32(heat.RetryAfter.Milliseconds())}
 	busy        = &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY, RetryAfterMs: 50}
@@ -27,13 +28,16 @@ const freeTries = 4
 
 // An outcome follows one request through its tries, and decides what the client is told.
 //
-// It keeps one rule. "Refused" and "no such table" promise that the request had no
-// effect, so once a try of a write may have reached a log, only "done" or "unknown"
-// can be said, whatever later tries hear.
+// "Refused" and "no such table" promise that the request had no effect, so once a try of a write may have reached a log,
+// only "done" or "unknown" can be said, whatever later tries hear. The write is then tried until its deadline, however hot its key.
 type outcome struct {
 	write bool
 	doubt bool // some try may have applied, or may yet
 	tries int
+
+	mayRepeat bool        // its client may have made an earlier attempt, so a refusal must be checked (inquiry.go)
+	withheld  *wire.Reply // the refusal that is being checked
+	seen      bool        // the leader knows of an earlier attempt
 }
 
 // after takes the end of a try. It returns the client's answer, or else how long
@@ -48,8 +52,8 @@ func (o *outcome) after(reply *wire.Reply) (answer *wire.Reply, pause time.Durat
 		o.doubt = o.doubt || o.write && !harmless(reply)
 	case !o.doubt:
 		return reply, 0
-	case reply.Status == wire.Reply_NO_TABLE, reply.Refusal == wire.Refusal_HOT_KEY:
-		return unanswered, 0 // nobody is left to ask, or its key may not wait
+	case reply.Status == wire.Reply_NO_TABLE:
+		return unanswered, 0 // nobody is left to ask
 	}
 	o.tries++
 	excess := time.Duration(max(0, o.tries-freeTries))
@@ -71,8 +75,6 @@ func astray(reply *wire.Reply) bool {
 		return false
 	case wire.Reply_REFUSED:
 		return reply.Refusal == wire.Refusal_UNREACHABLE
-	case wire.Reply_UNKNOWN: // the leader may only have given up on a hot key's write
-		return reply.Refusal != wire.Refusal_HOT_KEY
 	default:
 		return true
 	}

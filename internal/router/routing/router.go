@@ -2,11 +2,12 @@
 // and says truthfully what became of each. It is a state machine, as a node's shard is: time is
 // an argument, and all I/O is left to an [Env]. Package dispatch gives it sockets, a clock and a lock.
 //
-// A call is always in one of four places, and [Router.route] chooses the next:
+// A call is always in one of five places, and [Router.route] chooses the next:
 //
 //	a node's stream    it has been sent, or is about to be (node.go)
 //	a node's queue     the node's window is full (window.go)
 //	a hold             its partition's leader is unknown or silent, and is being looked for (hold.go)
+//	an inquiry         it is to be refused, unless its leader has seen its request ID (inquiry.go)
 //	the agenda         it pauses between tries
 //
 // A call leaves a stream only for a reason: an answer, its deadline, a broken connection, or news of another leader.
@@ -57,7 +58,7 @@ type Outbox interface {
 // Stats are a Router's counters and gauges.
 type Stats struct {
 	Retries, Probes, Refreshes, Pings uint64
-	Held, Evicted, Shared             uint64
+	Held, Evicted, Shared, Inquired   uint64
 	OverCapacity, OverWindow          uint64
 
 	Holds, Queued int

@@ -26,6 +26,7 @@ type Table struct {
 	id      uint64
 	routes  routes
 	sharing share.Router[*call]
+	flights flights
 	dropped atomic.Bool
 
 	refreshing  bool
@@ -34,7 +35,7 @@ type Table struct {
 
 // NewTable starts from the given routes, which may be stale.
 func (r *Router) NewTable(id uint64, known []*wire.Route) *Table {
-	t := &Table{id: id, routes: newRoutes(r.nodeAt)}
+	t := &Table{id: id, routes: newRoutes(r.nodeAt), flights: flights{}}
 	t.Learn(known)
 	return t
 }

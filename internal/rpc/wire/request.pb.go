@@ -34,6 +34,8 @@ const (
 	// from anyone else, at once and with the route either way. One with a key and a request ID also asks
 	// whether the leader has a record of that ID on that item. Only then has the reply a body. See also bar.
 	Request_PROBE Request_Kind = 4
+	// Have these writes taken effect, or might they yet? It has no cost or effect, and any node answers it: see inquiry.go.
+	Request_INQUIRY Request_Kind = 5
 )
 
 // Enum value maps for Request_Kind.
@@ -44,13 +46,15 @@ var (
 		2: "QUERY",
 		3: "SCAN",
 		4: "PROBE",
+		5: "INQUIRY",
 	}
 	Request_Kind_value = map[string]int32{
-		"GET":   0,
-		"WRITE": 1,
-		"QUERY": 2,
-		"SCAN":  3,
-		"PROBE": 4,
+		"GET":     0,
+		"WRITE":   1,
+		"QUERY":   2,
+		"SCAN":    3,
+		"PROBE":   4,
+		"INQUIRY": 5,
 	}
 )
 
@@ -142,6 +146,7 @@ type RequestBatch struct {
 	NewestLevel   uint32                 `protobuf:"varint,131,opt,name=newest_level,json=newestLevel,proto3" json:"newest_level,omitempty"` // that the router supports
 	Requests      []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
 	StampNs       int64                  `protobuf:"varint,3,opt,name=stamp_ns,json=stampNs,proto3" json:"stamp_ns,omitempty"`          // the router's clock, for the next ReplyBatch to echo
+	SentNs        int64                  `protobuf:"varint,110,opt,name=sent_ns,json=sentNs,proto3" json:"sent_ns,omitempty"`           // the router's clock, from which the requests' timeouts count
 	Ping          bool                   `protobuf:"varint,4,opt,name=ping,proto3" json:"ping,omitempty"`                               // send one at once
 	LatenessNs    int64                  `protobuf:"varint,5,opt,name=lateness_ns,json=latenessNs,proto3" json:"lateness_ns,omitempty"` // the router's; see package liveness
 	Notices       []*Notice              `protobuf:"bytes,6,rep,name=notices,proto3" json:"notices,omitempty"`
@@ -204,6 +209,13 @@ func (x *RequestBatch) GetRequests() []*Request {
 func (x *RequestBatch) GetStampNs() int64 {
 	if x != nil {
 		return x.StampNs
+	}
+	return 0
+}
+
+func (x *RequestBatch) GetSentNs() int64 {
+	if x != nil {
+		return x.SentNs
 	}
 	return 0
 }
@@ -422,7 +434,8 @@ type Request struct {
 	TimeoutMs          uint32  `protobuf:"varint,11,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`                            // how long the router will still wait
 	WaitedMs           uint32  `protobuf:"varint,15,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`                               // how long ago it arose, if a failover, a pause or an earlier try has held it up
 	Stale              bool    `protobuf:"varint,32,opt,name=stale,proto3" json:"stale,omitempty"`                                                     // it was caught in an outage that lasted longer than a failover
-	Retry              bool    `protobuf:"varint,12,opt,name=retry,proto3" json:"retry,omitempty"`                                                     // an earlier attempt may have applied
+	Retry              bool    `protobuf:"varint,12,opt,name=retry,proto3" json:"retry,omitempty"`                                                     // an earlier attempt may have applied, so its result is to be looked for before admission
+	MayRepeat          bool    `protobuf:"varint,110,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`                           // its client may have made an earlier attempt. Only routers read this
 	Heat               float32 `protobuf:"fixed32,13,opt,name=heat,proto3" json:"heat,omitempty"`                                                      // what the router was last told of this key; zero if cold
 	Shed               float32 `protobuf:"fixed32,21,opt,name=shed,proto3" json:"shed,omitempty"`                                                      // how many requests like this the router refuses for each that it sends
 	LeaderUnreachable  bool    `protobuf:"varint,14,opt,name=leader_unreachable,json=leaderUnreachable,proto3" json:"leader_unreachable,omitempty"`    // sent to a follower because the leader doesn't answer this router
@@ -594,6 +607,13 @@ func (x *Request) GetStale() bool {
 func (x *Request) GetRetry() bool {
 	if x != nil {
 		return x.Retry
+	}
+	return false
+}
+
+func (x *Request) GetMayRepeat() bool {
+	if x != nil {
+		return x.MayRepeat
 	}
 	return false
 }
@@ -953,12 +973,13 @@ var File_request_proto protoreflect.FileDescriptor
 
 const file_request_proto_rawDesc = "" +
 	"\n" +
-	"\rrequest.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x0fadmission.proto\"\x93\x02\n" +
+	"\rrequest.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x0fadmission.proto\"\xac\x02\n" +
 	"\fRequestBatch\x12\x15\n" +
 	"\x05level\x18\x82\x01 \x01(\rR\x05level\x12\"\n" +
 	"\fnewest_level\x18\x83\x01 \x01(\rR\vnewestLevel\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.heatsink.v1.RequestR\brequests\x12\x19\n" +
-	"\bstamp_ns\x18\x03 \x01(\x03R\astampNs\x12\x12\n" +
+	"\bstamp_ns\x18\x03 \x01(\x03R\astampNs\x12\x17\n" +
+	"\asent_ns\x18n \x01(\x03R\x06sentNs\x12\x12\n" +
 	"\x04ping\x18\x04 \x01(\bR\x04ping\x12\x1f\n" +
 	"\vlateness_ns\x18\x05 \x01(\x03R\n" +
 	"latenessNs\x12-\n" +
@@ -978,7 +999,7 @@ const file_request_proto_rawDesc = "" +
 	"\bstamp_ns\x18\a \x01(\x03R\astampNs\x12\x1f\n" +
 	"\vlateness_ns\x18\x06 \x01(\x03R\n" +
 	"latenessNs\x12\x15\n" +
-	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xc1\x06\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xed\x06\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -1004,7 +1025,9 @@ const file_request_proto_rawDesc = "" +
 	"timeout_ms\x18\v \x01(\rR\ttimeoutMs\x12\x1b\n" +
 	"\twaited_ms\x18\x0f \x01(\rR\bwaitedMs\x12\x14\n" +
 	"\x05stale\x18  \x01(\bR\x05stale\x12\x14\n" +
-	"\x05retry\x18\f \x01(\bR\x05retry\x12\x12\n" +
+	"\x05retry\x18\f \x01(\bR\x05retry\x12\x1d\n" +
+	"\n" +
+	"may_repeat\x18n \x01(\bR\tmayRepeat\x12\x12\n" +
 	"\x04heat\x18\r \x01(\x02R\x04heat\x12\x12\n" +
 	"\x04shed\x18\x15 \x01(\x02R\x04shed\x12-\n" +
 	"\x12leader_unreachable\x18\x0e \x01(\bR\x11leaderUnreachable\x12/\n" +
@@ -1012,13 +1035,14 @@ const file_request_proto_rawDesc = "" +
 	"\ronly_bad_link\x183 \x01(\bR\vonlyBadLink\x12\x18\n" +
 	"\areaders\x18\x1e \x01(\rR\areaders\x12\x18\n" +
 	"\anoticed\x18\x1f \x01(\bR\anoticed\x12\x14\n" +
-	"\x05timed\x18( \x01(\bR\x05timed\":\n" +
+	"\x05timed\x18( \x01(\bR\x05timed\"G\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03GET\x10\x00\x12\t\n" +
 	"\x05WRITE\x10\x01\x12\t\n" +
 	"\x05QUERY\x10\x02\x12\b\n" +
 	"\x04SCAN\x10\x03\x12\t\n" +
-	"\x05PROBE\x10\x04J\x04\b\x14\x10\x15\"\x90\x04\n" +
+	"\x05PROBE\x10\x04\x12\v\n" +
+	"\aINQUIRY\x10\x05J\x04\b\x14\x10\x15\"\x90\x04\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x19.heatsink.v1.Reply.StatusR\x06status\x12\x12\n" +

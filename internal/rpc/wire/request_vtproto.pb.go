@@ -29,6 +29,7 @@ func (m *RequestBatch) CloneVT() *RequestBatch {
 	r.Level = m.Level
 	r.NewestLevel = m.NewestLevel
 	r.StampNs = m.StampNs
+	r.SentNs = m.SentNs
 	r.Ping = m.Ping
 	r.LatenessNs = m.LatenessNs
 	r.EchoNs = m.EchoNs
@@ -133,6 +134,7 @@ func (m *Request) CloneVT() *Request {
 	r.WaitedMs = m.WaitedMs
 	r.Stale = m.Stale
 	r.Retry = m.Retry
+	r.MayRepeat = m.MayRepeat
 	r.Heat = m.Heat
 	r.Shed = m.Shed
 	r.LeaderUnreachable = m.LeaderUnreachable
@@ -298,6 +300,9 @@ func (this *RequestBatch) EqualVT(that *RequestBatch) bool {
 		}
 	}
 	if this.EchoNs != that.EchoNs {
+		return false
+	}
+	if this.SentNs != that.SentNs {
 		return false
 	}
 	if this.Level != that.Level {
@@ -496,6 +501,9 @@ func (this *Request) EqualVT(that *Request) bool {
 	if this.Digest != that.Digest {
 		return false
 	}
+	if this.MayRepeat != that.MayRepeat {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -680,6 +688,13 @@ func (m *RequestBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.SentNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SentNs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.EchoNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoNs))
@@ -904,6 +919,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayRepeat {
+		i--
+		if m.MayRepeat {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Digest != 0 {
 		i -= 8
@@ -1402,6 +1429,9 @@ func (m *RequestBatch) SizeVT() (n int) {
 	if m.EchoNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EchoNs))
 	}
+	if m.SentNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SentNs))
+	}
 	if m.Level != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Level))
 	}
@@ -1560,6 +1590,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.Digest != 0 {
 		n += 10
+	}
+	if m.MayRepeat {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1840,6 +1873,25 @@ func (m *RequestBatch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EchoNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentNs", wireType)
+			}
+			m.SentNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SentNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2781,6 +2833,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Digest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayRepeat", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayRepeat = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -284,6 +284,25 @@ const copiesPerDecoding = 8
 // else. It returns nil if that fails, and leaves the reason for the full decoding to find.
 // The key is good until the next call.
 func (p *Params) PartitionKey(param, attribute string) item.Key {
+	p.key = item.AppendPartitionKey(p.key[:0], p.keyAttribute(param, attribute))
+	return p.key
+}
+
+// PrimaryKey is PartitionKey for the whole key, which the caller may keep.
+func (p *Params) PrimaryKey(param string, schema item.Schema) item.Key {
+	partition, err := item.ParseValue(p.keyAttribute(param, schema.Partition.Name))
+	var sort item.Value
+	if err == nil && schema.HasSort() {
+		sort, err = item.ParseValue(p.keyAttribute(param, schema.Sort.Name))
+	}
+	if err != nil {
+		return nil
+	}
+	return item.NewKey(partition, sort)
+}
+
+// keyAttribute returns the JSON of one attribute, or nil if it is missing or too long for a key.
+func (p *Params) keyAttribute(param, attribute string) []byte {
 	const longest = 16 << 10 // a key of 2 KiB, with every byte escaped
 	var found []byte
 	p.decoder.ResetBytes(p.raw(param))
@@ -297,6 +316,5 @@ func (p *Params) PartitionKey(param, attribute string) item.Key {
 	if len(found) > longest {
 		return nil
 	}
-	p.key = item.AppendPartitionKey(p.key[:0], found)
-	return p.key
+	return found
 }

@@ -1,0 +1,98 @@
+package shard
+
+import (
+	"slices"
+
+	"heatsink/internal/node/merge"
+	"heatsink/internal/node/partition"
+	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/wire"
+)
+
+// An inquiryJob tells a router which of the writes that it is about to refuse have taken effect, or may yet.
+//
+// A write is under way at its leader until it has been applied, and on record from then on. So one that is neither, looked at in that
+// order, has not been logged here. Nor has it anywhere else, if the leader has committed an entry and holds its lease. A round of
+// heartbeats would show that with no clock, but would make a storm of retries a storm between the nodes.
+type inquiryJob struct {
+	Job
+	s    *server
+	call *call
+
+	findings []wire.Finding
+	witness  []*witness // for each
+	routes   []*wire.Route
+	ran      bool
+}
+
+// A witness is one replica's part in an inquiry.
+type witness struct {
+	holding
+	finding  wire.Finding // Unseen if it can tell, and otherwise why not
+	underWay [][16]byte
+	basis    partition.Basis
+}
+
+func inquire(s *server, c *call) {
+	if s.recalls == maxRecalls {
+		s.refuse(c, wire.Refusal_BUSY, busyRetry)
+		return
+	}
+	j := &inquiryJob{s: s, call: c}
+	var asked []*witness
+	for hash, name := range wire.Inquired(c.req.Body) {
+		g := s.tables.holder(c.req.Table, hash)
+		at := slices.IndexFunc(asked, func(w *witness) bool { return w.g == g })
+		if at < 0 {
+			at, asked = len(asked), append(asked, j.ask(g))
+		}
+		w, finding := asked[at], asked[at].finding
+		if slices.Contains(w.underWay, name) {
+			finding = wire.Seen
+		}
+		j.findings, j.witness = append(j.findings, finding), append(j.witness, w)
+	}
+	s.recalls++
+	j.Job = jobFor(c, j)
+	s.jobs = append(s.jobs, &j.Job)
+}
+
+// ask takes what a group knows now. It accepts nil.
+func (j *inquiryJob) ask(g *group) *witness {
+	w, now := &witness{holding: holding{g: g}, finding: wire.NotLed}, j.s.now
+	if g == nil {
+		return w
+	}
+	j.s.host.peers.noteRequest(now, g)
+	switch {
+	case !g.leads():
+		j.routes = append(j.routes, g.route())
+	case !g.lead.open() || merge.Frozen(g.applied()) || g.replica.AsLeader().LeaseUntil() <= now:
+		w.finding = wire.AskAgain
+	default:
+		w.holding, w.finding, w.underWay, w.basis = holdingOf(g), wire.Unseen, g.lead.writes.underWay(), partition.BasisOf(g.replica.State(), 0)
+	}
+	return w
+}
+
+func (j *inquiryJob) run(disk store.Reader, _ int) bool {
+	i := 0
+	for hash, name := range wire.Inquired(j.call.req.Body) {
+		if j.findings[i] == wire.Unseen && j.witness[i].basis.HasResult(disk, hash, name) {
+			j.findings[i] = wire.Seen
+		}
+		i++
+	}
+	j.ran = true
+	return true
+}
+
+func (j *inquiryJob) finish() {
+	j.s.recalls--
+	for i, w := range j.witness {
+		if j.findings[i] == wire.Unseen && !(j.ran && w.lasts()) {
+			j.findings[i] = wire.AskAgain
+		}
+	}
+	j.s.reply(j.call, &wire.Reply{Status: wire.Reply_DONE, Body: j.findings, Routes: j.routes}, 0)
+}

@@ -1,0 +1,93 @@
+package dynamo
+
+import (
+	"bytes"
+	"time"
+
+	"heatsink/internal/router/httpd"
+	"heatsink/internal/rpc/wire"
+)
+
+// An attempt is what a call tells of earlier ones under its request ID.
+type attempt int
+
+const (
+	onlyAttempt  attempt = iota // it has no ID
+	firstAttempt                // its SDK has made none, but a load balancer may have sent this one before
+	laterAttempt                // there was one
+	anyAttempt                  // it doesn't tell
+)
+
+// attemptOf reads a header such as "amz-sdk-request: attempt=2; max=3". An SDK counts only the attempts that it has made itself.
+func attemptOf(header *httpd.Header) attempt {
+	counted := false
+	for field := range bytes.SplitSeq(header.Get("amz-sdk-request"), []byte(";")) {
+		number, ok := bytes.CutPrefix(bytes.TrimSpace(field), []byte("attempt="))
+		if ok && string(number) != "1" {
+			return laterAttempt
+		}
+		counted = counted || ok
+	}
+	switch {
+	case len(header.Get(ownIDHeader)) > 0:
+		return anyAttempt
+	case len(header.Get(sdkIDHeader)) == 0:
+		return onlyAttempt
+	case counted:
+		return firstAttempt
+	}
+	return anyAttempt
+}
+
+// mayRepeat reports whether the client of a write may have made an earlier attempt. Whoever sets its own ID doesn't tell.
+func mayRepeat(c *call) bool {
+	attempt := attemptOf(&c.http.Header)
+	return attempt == laterAttempt || attempt == anyAttempt
+}
+
+// refuseUnlessSeen ends a call for one item with c.shed, which is a refusal over a limit. If it is a write
+// that may be a retry, it first asks the leader about its ID, having decoded only the key.
+func refuseUnlessSeen(c *call, keyParam string) error {
+	if !c.shed.write || !mayRepeat(c) {
+		return &c.shed
+	}
+	key := c.params.PrimaryKey(keyParam, c.table.schema)
+	id, err := c.requestID()
+	if key == nil || err != nil { // no attempt can have been valid
+		return &c.shed
+	}
+	c.leaveLane()
+	c.mayWait = false
+	c.table.Send(inquiryAbout(c.table.hash(key), key, id), c.deadline(), func(reply *wire.Reply) {
+		c.resume(func(c *call) error {
+			if c.seen = reply.Status == wire.Reply_DONE; c.seen {
+				return errMustWait // and so it begins again
+			} else if reply.Refusal.OverALimit() {
+				return &c.shed
+			}
+			return c.undone(&c.table, reply, false)
+		})
+	})
+	return errSent
+}
+
+func inquiryAbout(hash uint64, key, id []byte) *wire.Request {
+	return &wire.Request{Kind: wire.Request_INQUIRY, Hash: hash, Key: key, RequestId: id}
+}
+
+// refuseWriteUnlessSeen is the same for an entry of a batch.
+func refuseWriteUnlessSeen(t *table, write *wire.Request, refusal *wire.Reply, deadline time.Time, answer func(*wire.Reply)) {
+	if !write.MayRepeat {
+		answer(refusal)
+		return
+	}
+	t.Send(inquiryAbout(write.Hash, write.Key, write.RequestId), deadline, func(reply *wire.Reply) {
+		if write.Retry = reply.Status == wire.Reply_DONE; write.Retry {
+			t.Send(write, deadline, answer)
+		} else if reply.Refusal.OverALimit() {
+			answer(refusal)
+		} else {
+			answer(reply)
+		}
+	})
+}

@@ -1,0 +1,98 @@
+package routing
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"heatsink/internal/rpc/wire"
+)
+
+// An application sees only its SDK's last attempt, and takes "throttled" to mean that nothing was stored. So before a
+// write that may be a retry is refused as over a limit, its leader is asked whether it has seen the request ID.
+//
+// An inquiry carries no item and takes no tokens. Those for one node are gathered, so that a storm of retries costs the
+// node one request for each router in each inquiryGap, and one lookup for each retry. See journal/bug-d43-throttled-but-stored.md.
+const (
+	// inquiryGap is the least time between two inquiries to a node, and so the most that a refusal waits for one to leave.
+	inquiryGap = 4 * time.Millisecond
+	// maxInquirers keeps an inquiry a small message, and its lookups a short job.
+	maxInquirers = 256
+)
+
+// inquiries are the calls that wait to ask one node about their IDs.
+type inquiries struct {
+	waiting []*call
+	next    time.Duration // not before
+}
+
+// unasked is for a write whose leader was too busy for the question.
+var unasked = &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY, RetryAfterMs: hotKey.RetryAfterMs}
+
+// checkRefusal holds a refusal back until the leader has said that no earlier attempt took effect.
+func (r *Router) checkRefusal(c *call, refusal *wire.Reply) {
+	if c.outcome.seen { // and yet it wasn't given the result, which must be still on its way through the log
+		r.answer(c, unasked)
+		return
+	}
+	c.outcome.withheld, c.began = refusal, r.now
+	r.route(c)
+}
+
+// inquire has a call's ID go with the node's next inquiry.
+func (r *Router) inquire(n *node, c *call) {
+	q := &n.inquiries
+	switch q.waiting = append(q.waiting, c); {
+	case len(q.waiting) > 1:
+	case r.now >= q.next:
+		r.sendInquiries(n)
+	default:
+		r.at(q.next, func() { r.sendInquiries(n) })
+	}
+}
+
+// sendInquiries makes a request for each table. It ranks as a hot key's, so it never waits for a window or in a queue.
+func (r *Router) sendInquiries(n *node) {
+	waiting := n.inquiries.waiting
+	n.inquiries = inquiries{next: r.now + inquiryGap}
+	r.stats.Inquired += uint64(len(waiting))
+	slices.SortStableFunc(waiting, func(a, b *call) int { return cmp.Compare(a.table.id, b.table.id) })
+	for len(waiting) > 0 {
+		first, count := waiting[0], 0
+		req := &wire.Request{Table: first.table.id, Hash: first.req.Hash, Kind: wire.Request_INQUIRY, Heat: 1}
+		inquiry := &call{table: first.table, req: req, to: first.to, began: r.now, deadline: first.deadline}
+		for ; count < min(len(waiting), maxInquirers) && waiting[count].table == first.table; count++ {
+			req.Body, inquiry.deadline = wire.AppendInquired(req.Body, waiting[count].req), min(inquiry.deadline, waiting[count].deadline)
+		}
+		inquiry.inquirers, waiting = waiting[:count], waiting[count:]
+		if n.broken {
+			r.inquired(inquiry, unsent)
+		} else {
+			r.offer(n, inquiry)
+		}
+	}
+}
+
+// inquired takes the end of an inquiry. It is never tried again as a whole, since its calls may by then have different leaders.
+func (r *Router) inquired(inquiry *call, reply *wire.Reply) {
+	answered := reply.Status == wire.Reply_DONE && len(reply.Body) == len(inquiry.inquirers)
+	for i, c := range inquiry.inquirers {
+		switch {
+		case reply.Status == wire.Reply_REFUSED:
+			r.answer(c, unasked)
+		case !answered || reply.Body[i] == wire.AskAgain:
+			r.conclude(c, unsent)
+		case reply.Body[i] == wire.NotLed:
+			r.answered(c, &wire.Reply{Status: wire.Reply_MISADDRESSED, Routes: reply.Routes})
+		case reply.Body[i] == wire.Unseen:
+			r.answer(c, c.outcome.withheld)
+		case c.req.Kind == wire.Request_INQUIRY:
+			r.answer(c, seen)
+		default:
+			c.req = c.req.CloneVT() // a stream may still be marshalling the last
+			c.req.Retry, c.req.Shed = true, 0
+			c.outcome.withheld, c.outcome.seen, c.began = nil, true, r.now
+			r.route(c)
+		}
+	}
+}

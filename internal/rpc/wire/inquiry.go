@@ -1,0 +1,39 @@
+package wire
+
+import (
+	"encoding/binary"
+	"iter"
+)
+
+// The body of an INQUIRY is a list of writes, each as its hash and its WriteName. The body of its reply has one Finding for each.
+const inquiredBytes = 8 + 16
+
+// A Finding is what a node knows of one write in an INQUIRY.
+type Finding = byte
+
+const (
+	Unseen   Finding = iota // it has no result, and is neither in the log nor about to be
+	Seen                    // it has a result, or may soon
+	AskAgain                // the node leads its hash, but can't prove that just now
+	NotLed                  // see the reply's routes
+)
+
+// AppendInquired adds a write to the body of an INQUIRY.
+func AppendInquired(body []byte, write *Request) []byte {
+	name := WriteName(write.Key, write.RequestId)
+	return append(binary.BigEndian.AppendUint64(body, write.Hash), name[:]...)
+}
+
+// Inquired yields the hash and the name of each write in the body of an INQUIRY.
+func Inquired(body []byte) iter.Seq2[uint64, [16]byte] {
+	return func(yield func(uint64, [16]byte) bool) {
+		for rest := body; len(rest) >= inquiredBytes && yield(binary.BigEndian.Uint64(rest), [16]byte(rest[8:])); {
+			rest = rest[inquiredBytes:]
+		}
+	}
+}
+
+// OverALimit reports whether clients are told of the refusal as throttling.
+func (r Refusal) OverALimit() bool {
+	return r == Refusal_HOT_KEY || r == Refusal_PARTITION_CEILING || r == Refusal_TABLE_BUDGET
+}
