@@ -34,36 +34,49 @@ func TestBadHistoriesAreCaught(t *testing.T) {
 		broken   Promise
 		attempts []Attempt
 	}{
-		"stale strong read":                        {Linearizable, []Attempt{first, try(2, Append, 2, 3, Done, 1), try(3, StrongRead, 4, 5, Done, 1), try(4, StrongRead, 6, 7, Done, 1, 2)}},
-		"undecided write comes and goes":           {Linearizable, []Attempt{first, try(2, Append, 2, 3, Unknown), try(3, StrongRead, 4, 5, Done, 1, 2), try(4, StrongRead, 6, 7, Done, 1)}},
-		"eventual read of a write that was undone": {Linearizable, []Attempt{first, try(2, Append, 2, 3, Unknown), try(3, EventualRead, 4, 5, Done, 1, 2), try(4, StrongRead, 6, 7, Done, 1)}},
-		"true condition fails":                     {Linearizable, []Attempt{first, try(2, Append, 2, 3, ConditionFailed, 1).ifLast(1)}},
-		"false condition holds":                    {Linearizable, []Attempt{first, try(2, Append, 2, 3, Done, 1).ifLast(9)}},
-		"deleted item returns":                     {Linearizable, []Attempt{first, try(2, Delete, 2, 3, Done, 1), try(3, StrongRead, 4, 5, Done, 1)}},
-		"backup misses an earlier write":           {Linearizable, []Attempt{first, try(2, BackupRead, 2, 9000, Done)}},
-		"backup holds a later write":               {Linearizable, []Attempt{try(2, BackupRead, 0, 9000, Done, 1), try(1, Append, 9001, 9002, Done)}},
-		"last write lost":                          {WritesKept, []Attempt{first, try(2, Put, 2, 3, Done, 1), try(3, StrongRead, 4, 5, Done, 1)}},
-		"history forks":                            {WritesKept, []Attempt{first, try(2, Append, 2, 3, Done, 1), try(3, Append, 4, 5, Done, 1)}},
-		"refused write shows":                      {RefusalsVoid, []Attempt{try(1, Append, 0, 1, Throttled), try(1, Append, 2, 3, Unavailable), try(2, EventualRead, 4, 5, Done, 1)}},
-		"refused attempt shows before the retry":   {RefusalsVoid, []Attempt{try(1, Append, 0, 1, Unavailable), try(2, StrongRead, 2, 3, Done, 1), try(1, Append, 4, 5, Done)}},
-		"invented value":                           {OnlyWritten, []Attempt{first, try(2, EventualRead, 2, 3, Done, 7)}},
-		"failed condition shows":                   {OnlyWritten, []Attempt{first, try(2, Append, 2, 3, ConditionFailed, 1).ifLast(9), try(3, EventualRead, 4, 5, Done, 1, 2)}},
-		"list with a hole":                         {OnlyWritten, []Attempt{first, try(2, Append, 2, 3, Done, 1), try(3, Append, 4, 5, Done, 1, 2), try(4, EventualRead, 6, 7, Done, 1, 3)}},
-		"appended twice":                           {AtMostOnce, []Attempt{try(1, Append, 0, 1, Unknown), try(1, Append, 2, 3, Unknown), try(2, StrongRead, 4, 5, Done, 1, 1)}},
-		"retry finds itself":                       {AtMostOnce, []Attempt{try(1, Put, 0, 1, Unknown), try(1, Put, 2, 3, Done, 1)}},
-		"replay differs":                           {AtMostOnce, []Attempt{first, try(2, Put, 2, 3, Done, 1), try(1, Append, 4, 5, Done, 2)}},
-		"counter too high":                         {CountersExact, []Attempt{first, try(2, StrongRead, 2, 3, Done, 1).counting(2)}},
-		"counter too low":                          {CountersExact, []Attempt{first, try(2, Reset, 2, 3, Done, 1), try(3, StrongRead, 4, 5, Done, 2)}},
-		"late answer":                              {Answered, []Attempt{try(1, Append, 0, 5001, Unavailable)}},
-		"no answer":                                {Answered, []Attempt{try(1, Append, 0, 1, Unanswered)}},
-		"strange answer":                           {Answered, []Attempt{try(1, Append, 0, 1, Malformed)}},
-		"read of unknown outcome":                  {Answered, []Attempt{try(1, StrongRead, 0, 1, Unknown)}},
-		"bystander throttled":                      {NotRefused, []Attempt{try(1, Append, 0, 1, Throttled).bystander()}},
-		"bystander not served":                     {NotRefused, []Attempt{try(1, StrongRead, 0, 1, Unavailable).bystander()}},
+		"stale strong read":                                {Linearizable, []Attempt{first, try(2, Append, 2, 3, Done, 1), try(3, StrongRead, 4, 5, Done, 1), try(4, StrongRead, 6, 7, Done, 1, 2)}},
+		"undecided write comes and goes":                   {Linearizable, []Attempt{first, try(2, Append, 2, 3, Unknown), try(3, StrongRead, 4, 5, Done, 1, 2), try(4, StrongRead, 6, 7, Done, 1)}},
+		"eventual read of a write that was undone":         {Linearizable, []Attempt{first, try(2, Append, 2, 3, Unknown), try(3, EventualRead, 4, 5, Done, 1, 2), try(4, StrongRead, 6, 7, Done, 1)}},
+		"true condition fails":                             {Linearizable, []Attempt{first, try(2, Append, 2, 3, ConditionFailed, 1).ifLast(1)}},
+		"false condition holds":                            {Linearizable, []Attempt{first, try(2, Append, 2, 3, Done, 1).ifLast(9)}},
+		"deleted item returns":                             {Linearizable, []Attempt{first, try(2, Delete, 2, 3, Done, 1), try(3, StrongRead, 4, 5, Done, 1)}},
+		"backup misses an earlier write":                   {Linearizable, []Attempt{first, try(2, BackupRead, 2, 9000, Done)}},
+		"backup holds a later write":                       {Linearizable, []Attempt{try(2, BackupRead, 0, 9000, Done, 1), try(1, Append, 9001, 9002, Done)}},
+		"last write lost":                                  {WritesKept, []Attempt{first, try(2, Put, 2, 3, Done, 1), try(3, StrongRead, 4, 5, Done, 1)}},
+		"history forks":                                    {WritesKept, []Attempt{first, try(2, Append, 2, 3, Done, 1), try(3, Append, 4, 5, Done, 1)}},
+		"refused write shows":                              {RefusalsVoid, []Attempt{try(1, Append, 0, 1, Throttled), try(1, Append, 2, 3, Unavailable), try(2, EventualRead, 4, 5, Done, 1)}},
+		"refused attempt shows before the retry":           {RefusalsVoid, []Attempt{try(1, Append, 0, 1, Unavailable), try(2, StrongRead, 2, 3, Done, 1), try(1, Append, 4, 5, Done)}},
+		"retry throttled after an unknown":                 {ThrottledVoid, []Attempt{try(1, Append, 0, 1, Unknown), try(1, Append, 2, 3, Throttled), try(2, StrongRead, 8, 9, Done, 1)}},
+		"retry throttled after a lost answer":              {ThrottledVoid, []Attempt{first, try(1, Append, 2, 3, Throttled)}},
+		"retry throttled between an effect and its replay": {ThrottledVoid, []Attempt{try(1, Append, 0, 1, Unknown), try(1, Append, 2, 3, Throttled), try(2, StrongRead, 4, 5, Done, 1), try(1, Append, 6, 7, Done)}},
+		"unknown with no fault":                            {UnknownIsRare, []Attempt{try(1, Append, 0, 1, Unknown)}},
+		"invented value":                                   {OnlyWritten, []Attempt{first, try(2, EventualRead, 2, 3, Done, 7)}},
+		"failed condition shows":                           {OnlyWritten, []Attempt{first, try(2, Append, 2, 3, ConditionFailed, 1).ifLast(9), try(3, EventualRead, 4, 5, Done, 1, 2)}},
+		"list with a hole":                                 {OnlyWritten, []Attempt{first, try(2, Append, 2, 3, Done, 1), try(3, Append, 4, 5, Done, 1, 2), try(4, EventualRead, 6, 7, Done, 1, 3)}},
+		"appended twice":                                   {AtMostOnce, []Attempt{try(1, Append, 0, 1, Unknown), try(1, Append, 2, 3, Unknown), try(2, StrongRead, 4, 5, Done, 1, 1)}},
+		"retry finds itself":                               {AtMostOnce, []Attempt{try(1, Put, 0, 1, Unknown), try(1, Put, 2, 3, Done, 1)}},
+		"replay differs":                                   {AtMostOnce, []Attempt{first, try(2, Put, 2, 3, Done, 1), try(1, Append, 4, 5, Done, 2)}},
+		"counter too high":                                 {CountersExact, []Attempt{first, try(2, StrongRead, 2, 3, Done, 1).counting(2)}},
+		"counter too low":                                  {CountersExact, []Attempt{first, try(2, Reset, 2, 3, Done, 1), try(3, StrongRead, 4, 5, Done, 2)}},
+		"late answer":                                      {Answered, []Attempt{try(1, Append, 0, 5001, Unavailable)}},
+		"no answer":                                        {Answered, []Attempt{try(1, Append, 0, 1, Unanswered)}},
+		"strange answer":                                   {Answered, []Attempt{try(1, Append, 0, 1, Malformed)}},
+		"read of unknown outcome":                          {Answered, []Attempt{try(1, StrongRead, 0, 1, Unknown)}},
+		"bystander throttled":                              {NotRefused, []Attempt{try(1, Append, 0, 1, Throttled).bystander()}},
+		"bystander not served":                             {NotRefused, []Attempt{try(1, StrongRead, 0, 1, Unavailable).bystander()}},
 	} {
 		if r := Check(&History{Attempts: c.attempts}); len(r.Violations[c.broken]) == 0 {
 			t.Errorf("%s: %q passed; found instead: %v", name, c.broken, r.Err())
 		}
+	}
+}
+
+func TestARetryMayBeThrottledIfALaterAttemptAccountsForTheWrite(t *testing.T) {
+	h := &History{Faults: []Fault{{To: time.Second}}, Attempts: []Attempt{
+		try(1, Append, 0, 1, Unknown), try(1, Append, 2, 3, Throttled), try(1, Append, 4, 5, Done), try(1, Append, 6, 7, Unavailable), try(2, StrongRead, 8, 9, Done, 1),
+	}}
+	if err := Check(h).Err(); err != nil {
+		t.Error(err)
 	}
 }
 
@@ -199,7 +212,7 @@ func TestLimitsHoldInEveryWindow(t *testing.T) {
 // honest returns the history of a correct store, in which about overlap requests
 // are in flight at once and one write in five loses its answer.
 func honest(rng *rand.Rand, n, overlap int, kinds []Kind) *History {
-	h := &History{}
+	h := &History{Faults: []Fault{{To: time.Hour}}}
 	var now Value
 	var acknowledged uint64
 	for i := range n {

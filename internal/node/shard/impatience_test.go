@@ -18,8 +18,8 @@ func (st *stage) floodUntilSilence() (count int64) {
 	return count
 }
 
-// The writes that are answered early stay in the log, between those of a key that waits.
-func TestAWriteThatWasLeftInDoubtForSilentFollowersAppliesOnce(t *testing.T) {
+// The writes that are already in the log wait there, between those of an ordinary key, and no more join them.
+func TestAFloodingKeysLoggedWritesWaitForSilentFollowersAndTheRestAreRefused(t *testing.T) {
 	st := newStage(t, "a", "b", "c")
 	count := st.floodUntilSilence()
 	var hot []*wire.Request
@@ -30,16 +30,16 @@ func TestAWriteThatWasLeftInDoubtForSilentFollowersAppliesOnce(t *testing.T) {
 		ordinary = append(ordinary, st.send("a", st.increment(100+i)))
 		st.run(5 * time.Millisecond)
 	}
-	var inDoubt []*wire.Request
+	var logged []*ticket
 	for i, k := range hotTickets {
-		if k.reply == nil || k.reply.Refusal != wire.Refusal_HOT_KEY {
+		if k.reply == nil {
+			logged = append(logged, k)
+		} else if k.reply.Status != wire.Reply_REFUSED || k.reply.Refusal != wire.Refusal_HOT_KEY {
 			t.Fatalf("the hot key's write %d got %v", i, k.reply)
-		} else if k.reply.Status == wire.Reply_UNKNOWN {
-			inDoubt = append(inDoubt, hot[i])
 		}
 	}
-	if len(inDoubt) == 0 || len(inDoubt) == len(hot) {
-		t.Fatalf("%d of %d were left in doubt: want the first ones, and the rest refused", len(inDoubt), len(hot))
+	if len(logged) == 0 || time.Duration(len(logged)-1)*5*time.Millisecond > 2*silenceLimit {
+		t.Fatalf("%d of %d wait: want the first ones, and the rest refused", len(logged), len(hot))
 	}
 	st.drop = nil
 	st.run(time.Second)
@@ -49,7 +49,12 @@ func TestAWriteThatWasLeftInDoubtForSilentFollowersAppliesOnce(t *testing.T) {
 		}
 		st.wantCount(100+uint64(i), 1)
 	}
-	st.wantCount(1, count+int64(len(inDoubt)))
+	for i, k := range logged {
+		if k.reply.GetStatus() != wire.Reply_DONE {
+			t.Fatalf("the hot key's write %d got %v", i, k.reply)
+		}
+	}
+	st.wantCount(1, count+int64(len(logged)))
 	for _, req := range hot {
 		st.do(req)
 	}
@@ -61,9 +66,9 @@ func TestAFloodingKeysWritesDoNotWaitBehindARepeatForSilentFollowers(t *testing.
 	st := newStage(t, "a", "b", "c")
 	st.floodUntilSilence()
 	first := st.increment(1)
-	tickets := []*ticket{st.send("a", first)}
+	st.send("a", first) // which is logged, and so must wait
 	st.run(40 * time.Millisecond)
-	tickets = append(tickets, st.send("a", first))
+	tickets := []*ticket{st.send("a", first)}
 	for range 20 {
 		tickets = append(tickets, st.send("a", st.increment(1)))
 		st.run(5 * time.Millisecond)

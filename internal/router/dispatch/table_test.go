@@ -102,7 +102,7 @@ func TestWriteIsAskedOfTheNextLeaderUnderTheSameID(t *testing.T) {
 }
 
 func TestWriteInDoubtIsNeverRefused(t *testing.T) {
-	for name, later := range map[string]*wire.Reply{"over budget": overBudget, "busy": busy, "unreachable": unreachable, "deleted": noTable} {
+	for name, later := range map[string]*wire.Reply{"hot": hotKey, "over budget": overBudget, "busy": busy, "unreachable": unreachable, "deleted": noTable} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				pending := w.swallow(put(1, "x"), always(later))
@@ -125,26 +125,18 @@ func (w *world) heat(hash uint64) {
 	w.expect(w.start(get(hash)), done, roundTrip)
 }
 
-func TestAWriteInDoubtWhoseKeyIsRefusedEndsAtOnce(t *testing.T) {
-	inWorld(t, func(w *world) {
-		pending := w.swallow(put(1, "x"), always(hotKey))
-		w.elect(1, "b")
-		w.expect(pending, unknown, hotLimit)
-	})
-}
-
 func TestAHotKeyDoesNotWaitForAPausedLeader(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.heat(1)
 		w.set("a", paused)
 		read, write, bystander := w.start(get(1)), w.start(put(1, "sent")), w.start(put(2, "y"))
 		w.expect(read, refused, hotLimit)
-		w.expect(write, unknown, hotLimit)
 		for i := range 10 { // before the node is shunned, and after
 			w.expect(w.start(put(1, i)), refused, hotLimit)
 			time.Sleep(70 * ms)
 		}
 		w.elect(1, "b")
+		w.expect(write, done, patience) // it had been sent, so it could only wait
 		w.expect(bystander, done, patience)
 		w.expect(w.start(put(1, "later")), done, hotLimit)
 	})

@@ -310,6 +310,7 @@ func (d *door) repeater(call, body string) *repeater {
 		call = dynamoDB + call
 	}
 	header := http.Header{"Host": {d.address}, "Content-Length": {fmt.Sprint(len(body))}, "Amz-Sdk-Invocation-Id": {"0b9c4f5e-3a51-4c56-9d0e-7f1f6f0c2a11"}}
+	header.Set("Amz-Sdk-Request", "attempt=1; max=3")
 	d.signer.Sign(header, d.address, call, []byte(body), time.Now())
 	request := bytes.NewBufferString("POST / HTTP/1.1\r\n")
 	header.Write(request)

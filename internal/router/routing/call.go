@@ -115,7 +115,7 @@ func (r *Router) route(c *call) {
 	case c.to.leader == nil || c.to.leader.silent(r.now, c.impatient()):
 		r.hold(c)
 	case c.outcome.withheld != nil:
-		r.inquire(c.to.leader, c)
+		c.to.leader.inquiries.add(r, c.to.leader, c)
 	default:
 		r.offer(c.to.leader, c)
 	}

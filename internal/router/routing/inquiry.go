@@ -39,22 +39,21 @@ func (r *Router) checkRefusal(c *call, refusal *wire.Reply) {
 	r.route(c)
 }
 
-// inquire has a call's ID go with the node's next inquiry.
-func (r *Router) inquire(n *node, c *call) {
-	q := &n.inquiries
+// add has a call's ID go with the node's next inquiry.
+func (q *inquiries) add(r *Router, n *node, c *call) {
 	switch q.waiting = append(q.waiting, c); {
 	case len(q.waiting) > 1:
 	case r.now >= q.next:
-		r.sendInquiries(n)
+		q.send(r, n)
 	default:
-		r.at(q.next, func() { r.sendInquiries(n) })
+		r.at(q.next, func() { q.send(r, n) })
 	}
 }
 
-// sendInquiries makes a request for each table. It ranks as a hot key's, so it never waits for a window or in a queue.
-func (r *Router) sendInquiries(n *node) {
-	waiting := n.inquiries.waiting
-	n.inquiries = inquiries{next: r.now + inquiryGap}
+// send makes a request for each table. It ranks as a hot key's, so it never waits for a window or in a queue.
+func (q *inquiries) send(r *Router, n *node) {
+	waiting := q.waiting
+	*q = inquiries{next: r.now + inquiryGap}
 	r.stats.Inquired += uint64(len(waiting))
 	slices.SortStableFunc(waiting, func(a, b *call) int { return cmp.Compare(a.table.id, b.table.id) })
 	for len(waiting) > 0 {

@@ -1,0 +1,61 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"heatsink/internal/rpc/wire"
+)
+
+func (st *stage) wantFinding(name string, write *wire.Request, want wire.Finding) {
+	st.t.Helper()
+	inquiry := &wire.Request{Table: write.Table, Hash: write.Hash, Kind: wire.Request_INQUIRY, Body: wire.AppendInquired(nil, write)}
+	if reply := st.ask(name, inquiry); len(reply.Body) != 1 || reply.Body[0] != want {
+		st.t.Fatalf("%s answered %v, want finding %d", name, reply, want)
+	}
+}
+
+func TestAnInquiryFindsAWriteFromItsAdmissionOnAndAcrossAFailover(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.do(st.increment(1))
+	write, other := st.increment(1), st.increment(1)
+	st.wantFinding("a", write, wire.Unseen)
+	st.wantFinding("b", write, wire.NotLed)
+
+	st.drop = func(_, to string, _ *wire.PeerMessage) bool { return to == "a" }
+	st.send("a", write)
+	st.run(10 * time.Millisecond)
+	st.wantFinding("a", write, wire.Seen)
+
+	st.drop = nil
+	st.kill("a")
+	st.wantCount(1, 2, "a")
+	st.wantFinding(st.leader(1), write, wire.Seen)
+	st.wantFinding(st.leader(1), other, wire.Unseen)
+}
+
+// A result that is given again takes no tokens, so it needs a bound of its own. That is not one of the table's limits.
+func TestFreeReplaysAreBounded(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	write := st.increment(1)
+	st.do(write)
+	write.Retry = true
+	ceiling := int(st.holder("a", 1).replica.State().Settings.Ceiling)
+	var tickets []*ticket
+	for range 3 * ceiling {
+		tickets = append(tickets, st.send("a", write))
+	}
+	st.run(100 * time.Millisecond)
+	replayed := 0
+	for _, k := range tickets {
+		if k.reply.GetStatus() == wire.Reply_DONE {
+			replayed++
+		} else if k.reply.GetRefusal() != wire.Refusal_BUSY {
+			t.Fatalf("got %v", k.reply)
+		}
+	}
+	if replayed == 0 || replayed > ceiling*11/10 {
+		t.Errorf("%d were replayed, at a ceiling of %d", replayed, ceiling)
+	}
+	st.wantCount(1, 1)
+}

@@ -1,0 +1,29 @@
+package dynamo
+
+import (
+	"net/http"
+	"testing"
+)
+
+// The first attempt is stored, and its answer lost. By the next one its key is being shed.
+func TestAShedRetryIsToldTheResultOfAnEarlierAttempt(t *testing.T) {
+	const batch = `{'RequestItems':{'players':[{'PutRequest':{'Item':{'pk':{'S':'ann'}}}}]}}`
+	for name, headers := range map[string]func(id string) []string{
+		"an SDK's retry":              func(id string) []string { return []string{sdkIDHeader, id, "amz-sdk-request", "attempt=2; max=3"} },
+		"an SDK that doesn't count":   func(id string) []string { return []string{sdkIDHeader, id} },
+		"an own ID":                   func(id string) []string { return []string{ownIDHeader, id} },
+		"an own ID in a new SDK call": func(id string) []string { return []string{ownIDHeader, id, "amz-sdk-request", "attempt=1; max=3"} },
+	} {
+		for call, body := range map[string]string{"UpdateItem": payAnn, "PutItem": putWith(text(30_000)), "BatchWriteItem": batch} {
+			t.Run(name+" of "+call, func(t *testing.T) {
+				d := openDoor(t)
+				first := d.call(call, body, headers("stored")...)
+				d.with(func() { d.hot[hashOf("ann")] = true })
+				if again := d.call(call, body, headers("stored")...); first.status != http.StatusOK || again.status != first.status || again.body != first.body {
+					t.Errorf("got %v, and then %v", first, again)
+				}
+				d.call(call, body, headers("new")...).fails(http.StatusBadRequest, "ProvisionedThroughputExceededException", "")
+			})
+		}
+	}
+}
