@@ -30,6 +30,7 @@ wrong answers don't suffer from that. Latencies do.
 
 **Keeping data**
 
+- [change](change.md): what a leader logs of an item, for indexes, combined writes and transactions alike
 - [consensus](consensus.md): Raft without its clock, one thread for a table, splits without elections
 - [liveness](liveness.md): nodes ping, groups sleep
 - [minting](minting.md): no token is minted twice, even behind a firewall
@@ -50,6 +51,7 @@ wrong answers don't suffer from that. Latencies do.
 
 **Around it**
 
+- [api-model](api-model.md): what the API model, OpenTofu and other stores' habits showed that our own clients never had
 - [protocol](protocol.md), [routing](routing.md)
 - [catalog](catalog.md), [control-recovery](control-recovery.md), [placement](placement.md)
 - [client-limits](client-limits.md): whom to evict when connections or memory run short

@@ -103,6 +103,7 @@ func (c *clients) operationOn(t *table, key string, hash uint64, kind history.Ki
 		o.wire.Units = units
 		o.wire.Kind, o.wire.Body, o.wire.RequestId = wire.Request_WRITE, body, fmt.Append(nil, "op", o.Op)
 	}
+	c.readThroughIndex(o)
 	return o
 }
 
@@ -322,6 +323,9 @@ func (t *try) read(body []byte) history.Outcome {
 	}
 	var result wire.ReadResult
 	must(result.UnmarshalVT(body))
+	if len(result.Items) > 1 {
+		t.clients.w.breach(history.IndexesExact, "%v found %d entries for one item", &t.attempt, len(result.Items))
+	}
 	if len(result.Items) > 0 {
 		t.attempt.Saw = valueOf(result.Items[0])
 	}

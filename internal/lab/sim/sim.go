@@ -186,6 +186,9 @@ func (w *world) play() {
 	w.build(Cluster{Nodes: 5, Routers: 3, Ceiling: 120, Delay: pick(w, ms/10, ms, 4*ms)},
 		controller.Policy{Grace: pick(w, 4*time.Second, usualPolicy.Grace), MergeAfter: pick(w, 2*time.Second, usualPolicy.MergeAfter), SplitBytes: usualPolicy.SplitBytes})
 	w.control.addTables()
+	if among(w.history.Seed, firstIndexSeed) {
+		w.control.addIndexes()
+	}
 	w.meddle()
 	w.clients.start()
 	if among(w.history.Seed, firstAbsenceSeed) || among(w.history.Seed, firstUpheavalSeed) {

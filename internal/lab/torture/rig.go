@@ -48,7 +48,8 @@ type Rig struct {
 	placements placements
 	tables     []client.Table
 	backups    []workload.Backup
-	stalled    error // why the script ended early
+	ladders    *workload.Ladders // nil unless they were asked for
+	stalled    error             // why the script ended early
 }
 
 // Start starts a cluster in cfg.Dir, where the history will go too.
@@ -200,6 +201,15 @@ func (r *Rig) Verdict(ctx context.Context) (*history.Report, error) {
 	}
 	if unrestored != nil {
 		report.Breach(Restores, unrestored.Error())
+	}
+	if r.ladders != nil {
+		comparing, cancel := context.WithTimeout(ctx, recoveryLimit)
+		defer cancel()
+		var differences []string
+		report.IndexComparisons, differences = r.ladders.Verdict(comparing)
+		for _, evidence := range differences {
+			report.Breach(history.IndexesExact, evidence)
+		}
 	}
 	for _, evidence := range unserved(h.Attempts[:played], after) {
 		report.Breach(Serves, evidence)

@@ -27,7 +27,7 @@ type part struct {
 	request.Part
 	table   table
 	entries []*entry
-	units   uint32
+	cost    price
 }
 
 // An entry is one item of a batch.
@@ -46,7 +46,7 @@ func (c *call) prepare(batch request.Batch, right Right, id []byte) ([]*part, er
 		if err != nil {
 			return nil, err
 		}
-		requests, err := asked.Compile(t.schema)
+		requests, err := asked.Compile(t.schema, t.indexes())
 		if err != nil {
 			return nil, c.misfit(&t, err)
 		}
@@ -151,7 +151,7 @@ func (c *call) batchGet() error {
 			if e.err = c.read(&p.table, e.reply, &result); e.err != nil {
 				continue
 			}
-			p.units += e.reply.Units
+			p.cost.units += e.reply.Units
 			if returned += result.Bytes; returned > maxBatchBytes || len(c.out) > maxBatchJSON {
 				e.err = errTooLarge
 			} else if len(result.Items) > 0 {
@@ -222,12 +222,15 @@ func (c *call) batchWrite() error {
 	for _, p := range parts {
 		for _, e := range p.entries {
 			if e.err == nil {
-				p.units += e.reply.Units
+				p.cost.add(priceOf(e.reply.Units, e.result().IndexUnits))
 			}
 		}
 	}
 	c.put("{")
 	c.putUnprocessed("UnprocessedItems", parts, func(*part) { c.put("[") }, "],")
+	if batch.Metrics {
+		c.out = appendCollections(c.out, parts)
+	}
 	c.finishBatch(batch.Capacity, parts)
 	return nil
 }
@@ -323,7 +326,7 @@ func (c *call) finishBatch(detail request.Capacity, parts []*part) {
 	if detail != request.NoCapacity {
 		c.put(`"ConsumedCapacity":[`)
 		for _, p := range parts {
-			c.putCapacity(detail, p.Table, p.units)
+			c.putCapacity(detail, &p.table, p.cost)
 		}
 		c.putEnd("],")
 	}
