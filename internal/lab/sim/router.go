@@ -252,7 +252,7 @@ func (s *stream) packRequests(ids []uint64, large bool) (write, time.Duration) {
 	}
 	batch = batch.CloneVT() // as a socket would
 	if large {
-		batch.StampNs = 0
+		batch.SentNs, batch.StampNs = batch.StampNs, 0
 	}
 	arrive := func() { s.atNode(s.process.machine, func() { s.takeRequests(batch) }) }
 	return write{bytes: frameBytes + batch.SizeVT(), arrive: arrive, lose: s.fail}, gap

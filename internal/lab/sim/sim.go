@@ -165,6 +165,9 @@ func (w *world) judge(play func()) Result {
 		w.counts["request IDs inquired about"] += int(stats.Inquired)
 		w.counts["requests held at routers"] += int(stats.Held)
 	}
+	for _, s := range w.troubles.spans {
+		w.history.Outages = append(w.history.Outages, history.Outage{Of: s.machine.address, From: s.from, To: cmp.Or(s.to, w.now)})
+	}
 	report := history.Check(&w.history)
 	for _, b := range w.breaches {
 		report.Breach(b.promise, b.evidence)

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -32,12 +33,13 @@ const maxDrift = 256
 // Hear takes a batch of requests, and shortens their timeouts by the time that it was held up on its way.
 // A write that has lain in a socket through a pause or a cut must not be logged after its router has called it unknown.
 func (e *Echo) Hear(now time.Duration, batch *wire.RequestBatch) {
-	offset := now - time.Duration(batch.SentNs)
+	sent := time.Duration(cmp.Or(batch.StampNs, batch.SentNs))
+	offset := now - sent
 	if e.heard == 0 {
 		e.offset = offset
 	}
 	e.offset, e.heard = min(offset, e.offset+(now-e.heard)/maxDrift), now
-	if late := (offset - e.offset).Milliseconds(); late > 0 && batch.SentNs != 0 {
+	if late := (offset - e.offset).Milliseconds(); late > 0 && sent != 0 {
 		for _, req := range batch.Requests {
 			req.TimeoutMs = uint32(max(int64(req.TimeoutMs)-late, min(int64(req.TimeoutMs), 1)))
 		}

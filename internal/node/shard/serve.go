@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"time"
 
 	"heatsink/internal/fairness/admission"
@@ -34,6 +35,7 @@ type call struct {
 	arrived     time.Duration
 	replicating time.Duration // when it last began to wait for followers, or zero
 	deadline    time.Duration
+	evaluateBy  time.Duration // when an admitted write is refused, since it might otherwise end as unknown; or zero
 	patience    time.Duration // when a hot key's call gives up on the queue that it is in, or zero
 	// The table that admitted it, while it holds a ticket that must be finished.
 	admitter *admission.Table
@@ -52,7 +54,7 @@ func (c *call) giveUp() time.Duration {
 	if c.req.TimeoutMs == 0 {
 		return c.patience
 	}
-	return earliest(c.deadline, c.patience)
+	return earliest(cmp.Or(c.evaluateBy, c.deadline), c.patience)
 }
 
 // flow is that of the call in a queue that tables share. Until admission has seen it, the router's word counts.
@@ -187,6 +189,7 @@ func (s *server) admit(g *group, c *call) {
 }
 
 func (s *server) write(g *group, c *call) {
+	c.evaluateBy = cmp.Or(c.evaluateBy, c.deadline-(c.deadline-s.now)/4)
 	if !hasRoom(g.replica.AsLeader(), c.req) { // the disks have filled while it waited
 		s.refuseForRoom(g, c)
 	} else if c.ticket.Hot && g.replica.AsLeader().SlowsHotKeys(s.now) {

@@ -324,7 +324,7 @@ func (r *Router) dial(n *node) {
 // Pack makes a batch of the tries that are still wanted. From here on they may have been sent.
 // It also returns how long to wait before the next batch.
 func (r *Router) Pack(now time.Duration, s *Stream, ids []uint64) (batch *wire.RequestBatch, gap time.Duration) {
-	batch = &wire.RequestBatch{Requests: make([]*wire.Request, 0, len(ids)), SentNs: int64(now), StampNs: int64(now), EchoNs: s.stamp, Ping: s.ping, LatenessNs: int64(r.account.Lateness())}
+	batch = &wire.RequestBatch{Requests: make([]*wire.Request, 0, len(ids)), StampNs: int64(now), EchoNs: s.stamp, Ping: s.ping, LatenessNs: int64(r.account.Lateness())}
 	for _, id := range ids {
 		if c := s.tries[id]; c != nil {
 			// It is under way with all of its batch. Counting only those ahead of it would halve the window on a paced link.

@@ -146,7 +146,7 @@ type RequestBatch struct {
 	NewestLevel   uint32                 `protobuf:"varint,131,opt,name=newest_level,json=newestLevel,proto3" json:"newest_level,omitempty"` // that the router supports
 	Requests      []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
 	StampNs       int64                  `protobuf:"varint,3,opt,name=stamp_ns,json=stampNs,proto3" json:"stamp_ns,omitempty"`          // the router's clock, for the next ReplyBatch to echo
-	SentNs        int64                  `protobuf:"varint,110,opt,name=sent_ns,json=sentNs,proto3" json:"sent_ns,omitempty"`           // the router's clock, from which the requests' timeouts count
+	SentNs        int64                  `protobuf:"varint,110,opt,name=sent_ns,json=sentNs,proto3" json:"sent_ns,omitempty"`           // in place of the stamp, in a batch that is too large to be timed
 	Ping          bool                   `protobuf:"varint,4,opt,name=ping,proto3" json:"ping,omitempty"`                               // send one at once
 	LatenessNs    int64                  `protobuf:"varint,5,opt,name=lateness_ns,json=latenessNs,proto3" json:"lateness_ns,omitempty"` // the router's; see package liveness
 	Notices       []*Notice              `protobuf:"bytes,6,rep,name=notices,proto3" json:"notices,omitempty"`
