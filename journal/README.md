@@ -140,6 +140,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D39](bug-d39-a-repeated-restore-without-its-backup.md) | a restore that had been made was rejected when repeated | fixed |
 | [D40](bug-d40-splits-put-off-expiry.md) | items that were older than time to live didn't expire while their partition kept splitting | fixed |
 | [D41](bug-d41-late-copies-of-merges-and-rejections.md) | a retried merge undid a later split, and a copy of a rejected call can take effect | **partly open** |
+| [D43](bug-d43-throttled-but-stored.md) | a write that the application was told was throttled had been stored | fixed |
 | [time to live's status](bug-disabled-too-soon.md) | it was `DISABLED` while items could still be deleted | fixed |
 
 **Hangs, crashes, and majorities that don't serve**
