@@ -24,7 +24,7 @@ func TestARetryOfAHotKeysWriteIsNotThrottledIfItTookEffect(t *testing.T) {
 				t.Parallel()
 				r := Play(t, Scenario{
 					Seed: 1, Cluster: Cluster{Nodes: 3, Routers: 3, Ceiling: 100}, ReadBudget: 1000, WriteBudget: 1000, Partitions: 1, OwnIDs: ownIDs, Faults: faults,
-					Traffic: Traffic{Duration: 10 * time.Second, Writes: 1, Hot: 200, HotKeys: 2, Retries: 60},
+					Traffic: Traffic{Duration: 10 * time.Second, Writes: 1, Hot: 600, HotKeys: 2, Retries: 60},
 				})
 				if r.Counts["request IDs inquired about"] == 0 || r.Report.Outcomes["unknown"] == 0 {
 					t.Errorf("the story needs writes that were unknown, and retries that were refused: %v", r.Report)

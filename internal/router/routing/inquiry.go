@@ -50,7 +50,8 @@ func (q *inquiries) add(r *Router, n *node, c *call) {
 	}
 }
 
-// send makes a request for each table. It ranks as a hot key's, so it never waits for a window or in a queue.
+// send makes a request for each table. It ranks as a hot key's, so it never waits long. Being
+// so little work for the node, it needs room in the window only if it is the link that is full.
 func (q *inquiries) send(r *Router, n *node) {
 	waiting := q.waiting
 	*q = inquiries{next: r.now + inquiryGap}
@@ -64,10 +65,13 @@ func (q *inquiries) send(r *Router, n *node) {
 			req.Body, inquiry.deadline = wire.AppendInquired(req.Body, waiting[count].req), min(inquiry.deadline, waiting[count].deadline)
 		}
 		inquiry.inquirers, waiting = waiting[:count], waiting[count:]
-		if n.broken {
+		switch {
+		case n.silent(r.now, true):
 			r.inquired(inquiry, unsent)
-		} else {
+		case n.link.Congested():
 			r.offer(n, inquiry)
+		default:
+			r.transmit(n, inquiry)
 		}
 	}
 }
