@@ -12,7 +12,7 @@ import (
 // Each fault here outlasts a request's deadline, while hot keys' writes are refused all around it and tried again.
 func TestARetryOfAHotKeysWriteIsNotThrottledIfItTookEffect(t *testing.T) {
 	t.Parallel()
-	const at, long = 4 * time.Second, 4100 * ms
+	const at, long = 6 * time.Second, 4100 * ms
 	pause := func(node int, d time.Duration) Fault { return Fault{Kind: Pause, Node: node, At: at, For: d} }
 	for name, faults := range map[string][]Fault{
 		"the followers pause": {pause(1, long), pause(2, long)},
@@ -24,7 +24,7 @@ func TestARetryOfAHotKeysWriteIsNotThrottledIfItTookEffect(t *testing.T) {
 				t.Parallel()
 				r := Play(t, Scenario{
 					Seed: 1, Cluster: Cluster{Nodes: 3, Routers: 3, Ceiling: 100}, ReadBudget: 1000, WriteBudget: 1000, Partitions: 1, OwnIDs: ownIDs, Faults: faults,
-					Traffic: Traffic{Duration: 10 * time.Second, Writes: 1, Hot: 600, HotKeys: 2, Retries: 60},
+					Traffic: Traffic{Duration: 12 * time.Second, Writes: 1, Hot: 600, HotKeys: 2, Retries: 60},
 				})
 				if r.Counts["request IDs inquired about"] == 0 || r.Report.Outcomes["unknown"] == 0 {
 					t.Errorf("the story needs writes that were unknown, and retries that were refused: %v", r.Report)
