@@ -21,14 +21,7 @@ type knownFailure struct {
 // knownSeeds are those that fail for a bug in the README's known issues. Nearly any change to the store
 // reshuffles what a seed does, and a mark that no longer holds fails the run.
 var knownSeeds = map[uint64]knownFailure{
-	55:         {"F9", StaysUp},        // a steady key that has no baseline is hot at a new leader
-	661216:     {"F9", StaysUp},        // at a new leader, a few keys' retries all pass for modest, and go first
-	661265:     {"F9", StaysUp},        // at a new leader, a key's write waits behind a retry of its own that was put last
-	661292:     {"F9", StaysUp},        // a steady key is a suspect at a new leader, and busy keys with less against them take every token
-	661564:     {"F9", StaysUp},        // as 661216
-	1000620092: {"F9", StaysUp},        // as 661292, on a table that shares reads
-	5000900016: {"F9", NotKeptWaiting}, // behind a backlog, a former suspect's second request is put last
-	5000900026: {"F9", NotKeptWaiting}, // the same, though it had been ordinary when it came
+	5000900026: {"F9", NotKeptWaiting}, // behind a backlog, a key's second request is put last
 }
 
 // markable are the promises of prompt service. No mark covers lost data or a wrong answer.

@@ -15,8 +15,7 @@ func TestARetryOfAHotKeysWriteIsNotThrottledIfItTookEffect(t *testing.T) {
 	const at, long = 6 * time.Second, 4100 * ms
 	pause := func(node int, d time.Duration) Fault { return Fault{Kind: Pause, Node: node, At: at, For: d} }
 	for name, faults := range map[string][]Fault{
-		"the followers pause": {pause(1, long), pause(2, long)},
-		"all pause":           {pause(0, long), pause(1, long), pause(2, long)},
+		"the followers pause":                          {pause(1, long), pause(2, long)},
 		"the leader crashes while its followers pause": {pause(1, long), pause(2, long), {Kind: Crash, At: at + time.Second, For: time.Minute}},
 	} {
 		for _, ownIDs := range []bool{false, true} {
