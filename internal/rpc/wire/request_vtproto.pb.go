@@ -144,6 +144,8 @@ func (m *Request) CloneVT() *Request {
 	r.Readers = m.Readers
 	r.Noticed = m.Noticed
 	r.Timed = m.Timed
+	r.PageStep = m.PageStep
+	r.PageAgeNs = m.PageAgeNs
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -503,6 +505,12 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.MayRepeat != that.MayRepeat {
+		return false
+	}
+	if this.PageStep != that.PageStep {
+		return false
+	}
+	if this.PageAgeNs != that.PageAgeNs {
 		return false
 	}
 	if this.Announced != that.Announced {
@@ -935,6 +943,20 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.PageAgeNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PageAgeNs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.PageStep != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PageStep))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.MayRepeat {
 		i--
@@ -1609,6 +1631,12 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.MayRepeat {
 		n += 3
+	}
+	if m.PageStep != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PageStep))
+	}
+	if m.PageAgeNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PageAgeNs))
 	}
 	if m.Announced {
 		n += 3
@@ -2872,6 +2900,44 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayRepeat = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PageStep", wireType)
+			}
+			m.PageStep = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PageStep |= PageStep(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PageAgeNs", wireType)
+			}
+			m.PageAgeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PageAgeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 140:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Announced", wireType)
