@@ -262,14 +262,3 @@ func (p *pager) putSummary() {
 	}
 	p.finish(p.page.Capacity, &p.table, price{units: p.units()})
 }
-
-// send is Shed and Send for a request that has already been decoded.
-func (t *table) send(compiled *wire.Request, deadline time.Time, answer func(*wire.Reply)) {
-	if compiled.Kind != wire.Request_SCAN {
-		if reply := t.Shed(compiled.Hash, compiled.Kind == wire.Request_WRITE); reply != nil {
-			answer(reply)
-			return
-		}
-	}
-	t.Send(compiled, deadline, answer)
-}
