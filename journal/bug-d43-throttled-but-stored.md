@@ -56,6 +56,9 @@ An SDK's first attempt, and any read, is refused as cheaply as before.
 In the simulation's 35 shapes of surge, with four fresh seeds, the same 1,457 of 540,083 bystanders' requests were refused before and after, and 5,805 waited over a second where 5,808 had.
 Under `retries` their p99 was 3.7 ms for 3.8, and in the two failovers 4.8 for 4.5 and 679 for 691. Hot keys' longest wait in a failover is now the failover's, for the few writes that had been sent.
 
+Of 200 fresh seeds with an outage's backlog, 17 broke a promise to bystanders, and 18 had before ([F9](bug-f9-bystanders-that-wait.md)). One of the 17 refused a bystander, which none of the 18 did.
+The change reshuffled the seeds that are marked for F9: seven no longer show it, and 5000000019 now does.
+
 ## What else changed
 
 - **A batch's retry no longer insists.** It sent each refused item ten times more, to reach a replay. That gave retries eleven chances at the tokens, and the inquiry now finds the replay.
