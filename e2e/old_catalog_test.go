@@ -16,214 +16,305 @@ import (
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 	. "heatsink/internal/lab/e2etest"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/lab/workload"
 )
 
-// A lostTTL is a cluster whose table was given time to live after a copy of the catalog had been made.
-type lostTTL struct {
+// An oldCatalog is a cluster whose only control process can go back to a copy of its folder.
+type oldCatalog struct {
 	*torture.Rig
 	t       *testing.T
 	control *cluster.Member
 	copy    string
 }
 
-func startLostTTL(t *testing.T, nodes int) *lostTTL {
+func startOldCatalog(t *testing.T, nodes int) *oldCatalog {
 	rig := Start(t, cluster.Config{Controls: 1, Nodes: nodes, Ceiling: RoomyCeiling}, Roomy)
-	c := &lostTTL{rig, t, rig.Machines.Members(cluster.Control)[0], filepath.Join(t.TempDir(), "catalog")}
-	t.Cleanup(c.Machines.Heal)
-	c.Machines.Down(c.control)
-	Check(t, errors.Join(c.control.CopyDisk(c.copy), c.Machines.Up(c.control)))
-	c.turnOn()
-	c.putDue("first")
-	c.awaitExpiry("first")
+	t.Cleanup(rig.Machines.Heal)
+	return &oldCatalog{rig, t, rig.Machines.Members(cluster.Control)[0], filepath.Join(t.TempDir(), "catalog")}
+}
+
+// startMissedTTL gives the table time to live after the copy has been made.
+func startMissedTTL(t *testing.T, nodes int) *oldCatalog {
+	c := startOldCatalog(t, nodes)
+	c.takeCopy()
+	c.setTTL(true)
+	c.wantExpiry("first")
 	return c
 }
 
-func (c *lostTTL) turnOn() {
-	Check(c.t, c.Operator.Call(Patiently(c.t), client.Dynamo+"UpdateTimeToLive",
-		Fields{"TableName": Table, "TimeToLiveSpecification": Fields{"AttributeName": "a", "Enabled": true}}, nil))
+func (c *oldCatalog) takeCopy() {
+	c.Machines.Down(c.control)
+	Check(c.t, errors.Join(c.control.CopyDisk(c.copy), c.Machines.Up(c.control)))
 }
 
-func (c *lostTTL) goBack() {
+func (c *oldCatalog) goBack() {
 	c.Machines.Down(c.control)
 	Check(c.t, errors.Join(c.control.RestoreDisk(c.copy), c.Machines.Up(c.control), c.Machines.AwaitReady(Patiently(c.t), c.control)))
 }
 
-func (c *lostTTL) putDue(key string) {
-	Check(c.t, workload.Until(Patiently(c.t), func() error {
-		return Send(c.Operator, 0, "PutItem", "", Put(key, fmt.Sprintf(`{"N":"%d"}`, time.Now().Unix()-10))).Err()
-	}))
+func (c *oldCatalog) cutFromControl(members ...*cluster.Member) {
+	c.Machines.Separate(members, c.Machines.Members(cluster.Control))
 }
 
-func (c *lostTTL) exists(key string) (found bool) {
+func (c *oldCatalog) call(name string, in Fields) {
+	c.t.Helper()
+	Check(c.t, c.Operator.Call(Patiently(c.t), client.Dynamo+name, in, nil))
+}
+
+// answer repeats a call until it is served or rejected.
+func (c *oldCatalog) answer(router int, call, body string) (answer *client.Answer) {
+	c.t.Helper()
 	Check(c.t, workload.Until(Patiently(c.t), func() error {
-		answer := Send(c.Operator, 0, "GetItem", "", fmt.Sprintf(`{"TableName":%q,"ConsistentRead":true,"Key":{"pk":{"S":%q}}}`, Table, key))
-		found = string(answer.Body()) != "{}"
+		if answer = Send(c.Operator, router, call, "", body); answer.Outcome.Retryable() {
+			return answer.Err()
+		}
+		return nil
+	}))
+	return answer
+}
+
+// want checks the first final answer, which must never be one from the past.
+func (c *oldCatalog) want(router int, call, body string, words ...string) {
+	c.t.Helper()
+	got := string(c.answer(router, call, body).Body())
+	for _, word := range words {
+		if !strings.Contains(got, word) {
+			c.t.Errorf("%s %s got %s, want %s", call, body, got, word)
+		}
+	}
+}
+
+// wantRefusal waits out the router's patience with control.
+func (c *oldCatalog) wantRefusal(call, body, reason string) {
+	c.t.Helper()
+	Check(c.t, workload.Until(Patiently(c.t), func() error {
+		var answer client.Answer
+		c.Operator.Send(client.Request{Target: client.Dynamo + call, Body: []byte(body)}, &answer)
+		if !answer.Outcome.Retryable() {
+			c.t.Fatalf("control has not heard from the nodes, and yet %s got: %s", call, answer.Body())
+		}
+		if strings.Contains(string(answer.Body()), reason) {
+			return nil
+		}
 		return answer.Err()
 	}))
-	return found
 }
 
-func (c *lostTTL) awaitExpiry(key string) {
+func named(table string) string { return fmt.Sprintf(`{"TableName":%q}`, table) }
+
+func creation(table, key string) string {
+	return fmt.Sprintf(`{"TableName":%q,"BillingMode":"PAY_PER_REQUEST","KeySchema":[{"AttributeName":%[2]q,"KeyType":"HASH"}],`+
+		`"AttributeDefinitions":[{"AttributeName":%[2]q,"AttributeType":"S"}]}`, table, key)
+}
+
+func (c *oldCatalog) create(table, key string) {
 	c.t.Helper()
-	for ctx := Patiently(c.t); c.exists(key); time.Sleep(100 * time.Millisecond) {
+	Check(c.t, c.answer(0, "CreateTable", creation(table, key)).Err())
+	c.await("DescribeTable", named(table), `"ACTIVE"`)
+}
+
+func (c *oldCatalog) delete(table string) {
+	c.t.Helper()
+	c.call("DeleteTable", Fields{"TableName": table})
+	c.await("DescribeTable", named(table), "ResourceNotFound")
+}
+
+func (c *oldCatalog) await(call, body, word string) {
+	c.t.Helper()
+	Check(c.t, workload.Until(Patiently(c.t), func() error {
+		if got := string(c.answer(0, call, body).Body()); !strings.Contains(got, word) {
+			return fmt.Errorf("%s got %s, want %s", call, got, word)
+		}
+		return nil
+	}))
+}
+
+func (c *oldCatalog) put(router int, table, key, value string) {
+	c.t.Helper()
+	Check(c.t, c.answer(router, "PutItem", fmt.Sprintf(`{"TableName":%q,"Item":{%q:{"S":%q}}}`, table, key, value)).Err())
+}
+
+func (c *oldCatalog) wantItem(router int, table, key, value string) {
+	c.t.Helper()
+	c.want(router, "GetItem", fmt.Sprintf(`{"TableName":%q,"ConsistentRead":true,"Key":{%q:{"S":%q}}}`, table, key, value), `"Item"`)
+}
+
+func ttl(on bool) string {
+	return fmt.Sprintf(`{"TableName":%q,"TimeToLiveSpecification":{"AttributeName":"a","Enabled":%v}}`, Table, on)
+}
+
+func (c *oldCatalog) setTTL(on bool) {
+	c.t.Helper()
+	Check(c.t, c.answer(0, "UpdateTimeToLive", ttl(on)).Err())
+	c.await("DescribeTimeToLive", named(Table), map[bool]string{true: `"ENABLED"`, false: `"DISABLED"`}[on])
+}
+
+func (c *oldCatalog) putDue(key string) {
+	Check(c.t, c.answer(0, "PutItem", Put(key, fmt.Sprintf(`{"N":"%d"}`, time.Now().Unix()-10))).Err())
+}
+
+func getItem(key string) string {
+	return fmt.Sprintf(`{"TableName":%q,"ConsistentRead":true,"Key":{"pk":{"S":%q}}}`, Table, key)
+}
+
+func (c *oldCatalog) wantExpiry(key string) {
+	c.t.Helper()
+	c.putDue(key)
+	for ctx := Patiently(c.t); string(c.answer(0, "GetItem", getItem(key)).Body()) != "{}"; time.Sleep(100 * time.Millisecond) {
 		Check(c.t, ctx.Err())
 	}
 }
 
-// wantNoExpiry gives control's verdict time to arrive first.
-func (c *lostTTL) wantNoExpiry(key string) {
-	c.t.Helper()
-	time.Sleep(8 * time.Second)
-	c.wantKept(key)
-}
-
-func (c *lostTTL) wantKept(key string) {
+func (c *oldCatalog) wantNoExpiry(key string) {
 	c.t.Helper()
 	c.putDue(key)
-	if time.Sleep(5 * time.Second); !c.exists(key) {
-		c.t.Fatalf("the item %q has expired by settings that the catalog has lost", key)
+	time.Sleep(5 * time.Second)
+	c.want(0, "GetItem", getItem(key), `"Item"`)
+}
+
+func TestAnOldCatalogKeepsLaterTablesAndChanges(t *testing.T) {
+	t.Parallel()
+	c := startOldCatalog(t, 4)
+	c.create("deleted", "pk")
+	c.create("again", "old")
+	c.takeCopy()
+	c.delete("deleted")
+	c.delete("again")
+	c.create("again", "new")
+	c.put(0, "again", "new", "item")
+	c.create("later", "pk")
+	c.put(0, "later", "pk", "item")
+	arn := "arn:aws:dynamodb:us-east-1:000000000000:table/" + Table
+	c.call("TagResource", Fields{"ResourceArn": arn, "Tags": []Fields{{"Key": "team", "Value": "red"}}})
+	c.call("UpdateTable", Fields{"TableName": Table, "DeletionProtectionEnabled": true, "ProvisionedThroughput": Fields{"ReadCapacityUnits": 9001, "WriteCapacityUnits": 9002}})
+
+	for round, goBack := range []func(){c.goBack, c.goBack, func() {
+		c.Machines.Down(c.control)
+		Check(t, errors.Join(c.control.Wipe(), c.Machines.Up(c.control)))
+	}} {
+		goBack()
+		c.wantItem(round, "later", "pk", "item") // router 0 knows these tables, and the others must ask control
+		c.wantItem(round, "again", "new", "item")
+		c.want(round, "ListTables", "{}", fmt.Sprintf(`["again","later",%q]`, Table))
+		c.want(round, "DescribeTable", named("deleted"), "ResourceNotFound")
+		c.want(round, "CreateTable", creation("later", "pk"), "ResourceInUse")
+		c.want(round, "DescribeTable", named(Table), "9001", "9002")
+		c.want(round, "ListTagsOfResource", fmt.Sprintf(`{"ResourceArn":%q}`, arn), "red")
+		c.want(round, "DeleteTable", named(Table), "protected")
+	}
+	c.delete("later")
+	c.create("deleted", "pk")
+	Check(t, c.AwaitHealth(t.Context()))
+}
+
+func TestTimeToLiveThatWasTurnedOffStaysOffThoughTwoUpdatesComeFirst(t *testing.T) {
+	t.Parallel()
+	c := startOldCatalog(t, 3)
+	c.setTTL(true)
+	c.wantExpiry("first")
+	c.takeCopy()
+	c.setTTL(false)
+	c.putDue("kept")
+
+	c.cutFromControl(c.Machines.Members(cluster.Node)...)
+	c.goBack()
+	update := func(i int) string {
+		return fmt.Sprintf(`{"TableName":%q,"ProvisionedThroughput":{"ReadCapacityUnits":%d,"WriteCapacityUnits":10000}}`, Table, 10_001+i)
+	}
+	c.wantRefusal("UpdateTable", update(0), "can't be sure")
+	time.AfterFunc(time.Second, c.Machines.Heal)
+	for i := range 2 { // the first is waiting at control when the nodes report
+		Check(t, c.answer(1, "UpdateTable", update(i)).Err())
+	}
+	time.Sleep(12 * time.Second)
+	c.want(0, "GetItem", getItem("kept"), `"Item"`)
+	c.want(0, "DescribeTimeToLive", named(Table), `"DISABLED"`)
+	c.want(0, "DescribeTable", named(Table), "10002")
+}
+
+// Items go on expiring as their owner last asked, and nobody is told otherwise.
+func TestTimeToLiveIsNotCalledDisabledWhileItsLeaderIsUnheard(t *testing.T) {
+	t.Parallel()
+	for name, followers := range map[string]int{"only a follower reaches control": 1, "no node does": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startMissedTTL(t, 3)
+			leader, others := LeaderOf(t, c.Rig)
+			c.cutFromControl(append(others[:followers], leader)...)
+			c.goBack()
+			c.wantExpiry("meanwhile")
+			if followers == 2 { // control has a leader that it can't hear hand over, if it hears another node
+				c.wantRefusal("DescribeTimeToLive", named(Table), "can't be sure")
+				c.wantRefusal("UpdateTimeToLive", ttl(false), "can't be sure")
+			} else if answer := Send(c.Operator, 0, "DescribeTimeToLive", "", named(Table)); strings.Contains(string(answer.Body()), "DISABLED") {
+				t.Errorf("it got %s", answer.Body())
+			}
+			c.Machines.Heal()
+			c.want(0, "DescribeTimeToLive", named(Table), `"ENABL`)
+			c.setTTL(false)
+			c.wantNoExpiry("kept")
+		})
 	}
 }
 
-func TestNothingExpiresByLostSettingsThoughOnlyAFollowerReachesControl(t *testing.T) {
-	t.Parallel()
-	c := startLostTTL(t, 3)
-	ms := c.Machines
-	leader, followers := LeaderOf(t, c.Rig)
-	ms.Separate([]*cluster.Member{leader, followers[0]}, ms.Members(cluster.Control))
-	c.goBack()
-	c.wantNoExpiry("under the old leader")
-	ms.Down(c.control, leader)
-	c.wantNoExpiry("under the next")
-}
-
 // leaveFormerNodes moves the table's partition, and shuts down the nodes that the old catalog names.
-func (c *lostTTL) leaveFormerNodes() {
+func (c *oldCatalog) leaveFormerNodes() {
 	leader, followers := LeaderOf(c.t, c.Rig)
 	former := append(followers, leader)
 	for _, m := range former {
 		ctx := Patiently(c.t)
 		Check(c.t, c.Operator.Call(ctx, client.Operator+"DrainNode", Fields{"Node": m.Address}, nil))
-		Check(c.t, workload.Until(ctx, func() error {
-			if replicas, err := m.Metric(ctx, "heatsink_node_replicas"); err != nil || replicas > 0 {
-				return errors.Join(err, errors.New("it has not been drained"))
-			}
-			return nil
-		}))
+		Check(c.t, workload.Until(ctx, func() error { return drained(ctx, m) }))
 	}
 	c.Machines.Down(former...)
 	c.putDue("moved") // so the router knows where it is
 }
 
-func TestNothingExpiresByLostSettingsThoughTheFormerNodesAreGoneAndTheLeaderIsCutOff(t *testing.T) {
+func drained(ctx context.Context, m *cluster.Member) error {
+	if replicas, err := m.Metric(ctx, "heatsink_node_replicas"); err != nil || replicas > 0 {
+		return errors.Join(err, errors.New("it has not been drained"))
+	}
+	return nil
+}
+
+func TestAnOldCatalogFindsAMovedPartitionAndItsTimeToLive(t *testing.T) {
 	t.Parallel()
-	c := startLostTTL(t, 6)
+	c := startMissedTTL(t, 6)
 	c.leaveFormerNodes()
-	leader, _ := LeaderOf(t, c.Rig)
-	c.Machines.Separate([]*cluster.Member{leader}, c.Machines.Members(cluster.Control))
 	c.goBack()
-	c.wantNoExpiry("kept")
-	c.turnOn() // control takes its word back, through the followers
-	c.awaitExpiry("kept")
-}
-
-func (c *lostTTL) status(ctx context.Context) (string, error) {
-	var answer struct {
-		TimeToLiveDescription struct{ TimeToLiveStatus string }
-	}
-	err := c.Operator.Call(ctx, client.Dynamo+"DescribeTimeToLive", Fields{"TableName": Table}, &answer)
-	return answer.TimeToLiveDescription.TimeToLiveStatus, err
-}
-
-func (c *lostTTL) wantNoStatus() {
-	c.t.Helper()
-	Check(c.t, workload.Until(Patiently(c.t), func() error {
-		var answer client.Answer
-		c.Operator.Send(client.Request{Target: client.Dynamo + "DescribeTimeToLive", Body: fmt.Appendf(nil, `{"TableName":%q}`, Table)}, &answer)
-		if answer.Outcome == client.Done {
-			c.t.Fatalf("control has not heard from the table's partition, and yet: %s", answer.Body())
-		}
-		if answer.Outcome.Refused() && strings.Contains(string(answer.Body()), "can't be sure") {
-			return nil
-		}
-		return answer.Err()
-	}))
-}
-
-func (c *lostTTL) awaitDisabled() {
-	c.t.Helper()
-	ctx := Patiently(c.t)
-	Check(c.t, workload.Until(ctx, func() error {
-		status, err := c.status(ctx)
-		if err == nil && status != "DISABLED" {
-			err = fmt.Errorf("time to live is %s", status)
-		}
-		return err
-	}))
-}
-
-// To the nodes, that is no different from control being down, through which items go on expiring.
-func TestTimeToLiveIsNotCalledDisabledWhileNoNodeReachesControl(t *testing.T) {
-	t.Parallel()
-	c := startLostTTL(t, 3)
-	c.Machines.Separate(c.Machines.Members(cluster.Node), c.Machines.Members(cluster.Control))
-	c.goBack()
-	c.wantNoStatus()
-	turnOff := Fields{"TableName": Table, "TimeToLiveSpecification": Fields{"AttributeName": "a", "Enabled": false}}
-	ctx, cancel := context.WithTimeout(t.Context(), 25*time.Second) // past the 15 s after which a router answers
-	defer cancel()
-	if err := c.Operator.Call(ctx, client.Dynamo+"UpdateTimeToLive", turnOff, nil); err == nil || client.IsType(err, "ValidationException") {
-		t.Errorf("turning it off got %v, want no final answer", err)
-	}
-	c.Machines.Heal()
-	c.awaitDisabled()
-	c.wantKept("kept")
-}
-
-func TestNothingExpiresByLostSettingsThoughNoNodeReachesControl(t *testing.T) {
-	if knownbug.FailsSlowly(t, "D23") {
-		return
-	}
-	c := startLostTTL(t, 3)
-	c.Machines.Separate(c.Machines.Members(cluster.Node), c.Machines.Members(cluster.Control))
-	c.goBack()
+	c.want(1, "DescribeTimeToLive", named(Table), `"ENABL`)
+	c.wantExpiry("second")
+	c.setTTL(false)
 	c.wantNoExpiry("kept")
 }
 
-func TestTimeToLiveIsNotCalledDisabledUntilAMovedPartitionHasBeenFound(t *testing.T) {
+// The router started after the copy was made, so no operator can see it. It and the nodes are cut off from control together.
+func TestNoWriteIsLostThroughARouterThatAnOldCatalogNeverKnew(t *testing.T) {
 	t.Parallel()
-	c := startLostTTL(t, 6)
-	c.leaveFormerNodes()
-	c.goBack()
-	c.wantNoStatus()
-	c.wantKept("while it is lost")
-	Check(t, c.Operator.Call(Patiently(t), client.Operator+"RebuildMap", Fields{"TableName": Table}, nil))
-	c.awaitDisabled()
-	c.wantKept("once it is found")
-}
-
-// It goes on serving the tables that the catalog has lost, so an operator who can't see it may use their names too soon.
-func TestStatusShowsACutOffRouterThatAnOldCatalogNeverKnew(t *testing.T) {
-	if knownbug.FailsSlowly(t, "D24") {
-		return
-	}
-	rig := Start(t, cluster.Config{Controls: 1}, Roomy)
-	c := &lostTTL{rig, t, rig.Machines.Members(cluster.Control)[0], filepath.Join(t.TempDir(), "catalog")}
-	t.Cleanup(c.Machines.Heal)
+	c := startOldCatalog(t, 6)
 	late := c.Machines.Members(cluster.Router)[2]
 	Check(t, late.Stop())
 	time.Sleep(2 * time.Second) // the catalog forgets a router that has said goodbye
-	c.Machines.Down(c.control)
-	Check(t, errors.Join(c.control.CopyDisk(c.copy), c.Machines.Up(c.control), late.Start(), late.WaitReady(Patiently(t))))
-	c.Machines.Separate([]*cluster.Member{late}, c.Machines.Members(cluster.Control))
+	c.takeCopy()
+	Check(t, errors.Join(late.Start(), late.WaitReady(Patiently(t))))
+	Check(t, c.AddTable(t.Context(), client.Table{Name: "later", ReadBudget: 100, WriteBudget: 100, Partitions: 1}))
+	c.put(2, "later", "pk", "before")
+	partitions, err := c.Operator.Partitions(t.Context(), "later")
+	Check(t, err)
+	cutOff := []*cluster.Member{late}
+	for _, address := range partitions[0].Replicas {
+		cutOff = append(cutOff, c.Machines.MemberAt(address))
+	}
+	c.cutFromControl(cutOff...)
 	c.goBack()
-	time.Sleep(5 * time.Second)
-	var described struct{ Processes []struct{ Role string } }
-	Check(t, c.Operator.Call(Patiently(t), client.Operator+"DescribeCluster", struct{}{}, &described))
-	if len(described.Processes) != 4 {
-		t.Errorf("of control and three routers, it shows %v", described.Processes)
+	c.wantRefusal("CreateTable", creation("later", "pk"), "may hold tables")
+	c.put(2, "later", "pk", "meanwhile")
+
+	c.cutFromControl(late) // and now only the router
+	c.want(0, "CreateTable", creation("later", "pk"), "ResourceInUse")
+	c.put(2, "later", "pk", "after")
+	for _, value := range []string{"before", "meanwhile", "after"} {
+		c.wantItem(1, "later", "pk", value)
 	}
 }

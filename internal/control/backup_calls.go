@@ -3,9 +3,6 @@ package control
 import (
 	"context"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"heatsink/internal/control/backups"
 	"heatsink/internal/control/client"
 	"heatsink/internal/rpc/wire"
@@ -18,10 +15,7 @@ func manage[T any](ctx context.Context, s *service, f func(*backups.Manager) (T,
 		return none, err
 	}
 	answer, err := f(l.backups)
-	if status.Code(err) == codes.Unavailable && err != errDeposed {
-		hint(ctx, client.Self)
-	}
-	return answer, err
+	return answer, keepCaller(ctx, err)
 }
 
 func (s *service) CreateBackup(ctx context.Context, request *wire.NewBackup) (*wire.Backup, error) {

@@ -27,6 +27,7 @@ type rig struct {
 	control  *client.Client
 	controls []*cluster.Member
 	tables   []string
+	wentBack bool // the catalog may be an old copy, and has to catch up
 }
 
 func start(t testing.TB, cfg cluster.Config) *rig {
@@ -135,6 +136,17 @@ func (r *rig) wantAllTables() {
 		}
 		return active
 	})
+	if r.timesMissed() > 0 && !r.wentBack {
+		r.t.Fatal("the catalog had lost something, and has had to take it from the nodes")
+	}
+}
+
+// timesMissed counts what control has had to catch up with.
+func (r *rig) timesMissed() (times int) {
+	for _, m := range r.controls {
+		times += timesInWholeLog(m, "the catalog had missed")
+	}
+	return times
 }
 
 // cutPower kills the members at once. They lose the marks that would prove their disks to be the latest.

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -52,7 +51,7 @@ func TestEveryMemberInTurnComesBackEmptyOrOld(t *testing.T) {
 	r.wantAllTables()
 }
 
-// Creating a table moves no cursor, so only the founding tells a router that tables may have been lost.
+// Only the founding tells a router that its cursor and its keys may be of a catalog that is gone.
 func TestARouterIsToldWhenTheCatalogHasGoneBackToAnOldCopy(t *testing.T) {
 	t.Parallel()
 	r := start(t, cluster.Config{Controls: 1})
@@ -330,24 +329,6 @@ func (r *rig) batter(dice, reboots *rand.Rand, blows int) {
 		}
 		for _, victim := range victims {
 			r.must(victim.Start())
-		}
-	}
-}
-
-func TestARouterIsNotShownWhileItMayServeTablesThatTheCatalogHasLost(t *testing.T) {
-	t.Parallel()
-	r := start(t, cluster.Config{Controls: 1})
-	changes, err := r.control.Watch(r.ctx, new(wire.WatchRequest))
-	r.must(err)
-	for _, founding := range []uint64{changes.Founding + 1, changes.Founding} {
-		router := &wire.Process{Role: wire.Process_ROUTER, Address: "router.example:8000"}
-		_, err := r.control.ReportMember(r.ctx, &wire.MemberReport{Member: router, Founding: founding})
-		r.must(err)
-		described, err := r.control.DescribeCluster(r.ctx, new(wire.Empty))
-		r.must(err)
-		shown := slices.ContainsFunc(described.Processes, func(p *wire.Process) bool { return p.Address == router.Address })
-		if shown != (founding == changes.Founding) {
-			t.Errorf("it has checked the founding %x, the catalog's is %x, and it is shown: %v", founding, changes.Founding, shown)
 		}
 	}
 }

@@ -142,7 +142,16 @@ func call[T any](ctx context.Context, s *service, f func(*controller.Controller,
 	if err != nil {
 		return none, err
 	}
-	return decide(ctx, l, f)
+	answer, err := decide(ctx, l, f)
+	return answer, keepCaller(ctx, err)
+}
+
+// keepCaller has the caller try again here, and learn the reason, if it is the controller that can't answer yet.
+func keepCaller(ctx context.Context, err error) error {
+	if status.Code(err) == codes.Unavailable && err != errDeposed {
+		hint(ctx, client.Self)
+	}
+	return err
 }
 
 // changeCluster makes a change whose answer is empty.
@@ -172,14 +181,11 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 	ack, voters := &wire.NodeReportAck{Ops: l.sender.collect(report.Node.Address)}, 0
 	l.with(func(st *controller.Controller, now time.Duration) {
 		ack.WantFull, ack.LostStores = st.Report(now, report), l.lost
-		ack.Ops = append(ack.Ops, st.JudgeExpiry(now, report)...)
 		ack.Replicated = st.Replicated(now, report.Node.Address)
 		ack.RefillsToBegin = st.RefillsToBegin(now, report.Node.Address)
 		ack.SetAsideUnneeded = report.CrowdedBySetAside && st.EarlierStoresUnneeded(now, report.Node)
 		voters = st.NodesInService()
-		if addresses, digest := st.NodeAddresses(report.NodesDigest); addresses != nil {
-			ack.Nodes = &wire.NodeList{Addresses: addresses, Digest: digest}
-		}
+		ack.Nodes = st.NodeListFor(report)
 	})
 	ack.Level = uint32(s.level.Level())
 	s.time.hearNode(report, voters, ack)
@@ -202,10 +208,6 @@ func (s *service) ReportMember(ctx context.Context, report *wire.MemberReport) (
 	}
 	answer := &wire.ClusterLevel{Level: uint32(s.level.Level())}
 	if s.tooOld(report.Member.Address, report.Member.Levels) {
-		return answer, nil
-	}
-	// Such a router may still serve tables that the catalog has lost. Operators wait to see it before they use their names again.
-	if report.Founding != 0 && report.Founding != l.term.Founding() && !report.Stopping {
 		return answer, nil
 	}
 	l.with(func(st *controller.Controller, now time.Duration) { st.ReportMember(now, report) })
@@ -234,10 +236,8 @@ func (s *service) changeTable(ctx context.Context, name string, change func(st *
 	})
 	if err == nil && settled != nil {
 		l.await(ctx, settled, settleWait)
-	} else if status.Code(err) == codes.Unavailable && err != errDeposed {
-		hint(ctx, client.Self)
 	}
-	return table, err
+	return table, keepCaller(ctx, err)
 }
 
 func (s *service) CreateTable(ctx context.Context, table *wire.Table) (*wire.Table, error) {
@@ -263,7 +263,7 @@ func (s *service) DescribeTable(ctx context.Context, table *wire.TableName) (*wi
 	if err != nil {
 		return nil, err
 	}
-	return decide(ctx, l, func(st *controller.Controller, _ time.Duration) (*wire.Table, error) {
+	return call(ctx, s, func(st *controller.Controller, _ time.Duration) (*wire.Table, error) {
 		found, err := st.DescribeTable(table.Name)
 		if found.Restoring() {
 			found.Restore.Problem = cmp.Or(l.backups.Problem(found.Id), found.Restore.Problem)
@@ -278,7 +278,10 @@ func (s *service) ListTables(ctx context.Context, request *wire.ListTablesReques
 		if request.WithHealth {
 			st.AddHealth(now, list)
 		}
-		return list, nil
+		if request.WithHealth || request.Busiest { // an operator must see what there is, most of all in trouble
+			return list, nil
+		}
+		return list, st.CheckComplete(list)
 	})
 }
 
@@ -309,7 +312,7 @@ func (s *service) DescribePartitions(ctx context.Context, table *wire.TableName)
 		return st.Survey(table.Name)
 	})
 	if err != nil {
-		return nil, err
+		return nil, keepCaller(ctx, err)
 	}
 	l.await(ctx, survey.Done, surveyWait)
 	return decide(ctx, l, func(*controller.Controller, time.Duration) (*wire.PartitionList, error) { return survey.Result(), nil })
@@ -431,7 +434,7 @@ func (s *service) RebuildMap(ctx context.Context, table *wire.TableName) (*wire.
 		return st.BeginMapRebuild(now, table.Name)
 	})
 	if err != nil {
-		return nil, err
+		return nil, keepCaller(ctx, err)
 	}
 	l.await(ctx, rebuild.Done, surveyWait)
 	return decide(ctx, l, func(st *controller.Controller, now time.Duration) (*wire.Table, error) {

@@ -107,6 +107,9 @@ func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAc
 	report.Levels = n.level.Report()
 	report.AsksIfReplicated = !n.replicated.Load() && n.ready() == nil
 	report.NodesDigest = n.allNodes.latest.Load().GetDigest()
+	if full {
+		report.Nodes = n.allNodes.latest.Load().GetAddresses()
+	}
 	report.CrowdedBySetAside = n.disk.CrowdedBySetAside()
 	for _, w := range n.workers {
 		if _, err := ask(n.life, w, func(now time.Duration) any { w.shard.Report(now, report); return nil }); err != nil {

@@ -36,7 +36,6 @@ func newBackend(ctx context.Context, control wire.ControlClient, dispatcher *dis
 	b := &backend{keys: newKeys(), tables: newTables(ctx, control, dispatcher), control: control}
 	go b.watch(ctx)
 	go b.recheck(ctx)
-	go b.forgetOrphans(ctx)
 	go b.fetcher.run(ctx)
 	return b
 }
@@ -69,11 +68,6 @@ func (b *backend) watch(ctx context.Context) {
 			}
 			wait.For(ctx, watchPause)
 			continue
-		}
-		if b.heardFounding.Store(changes.Founding); founding == 0 {
-			b.checkedFounding.Store(changes.Founding) // it knows no table yet
-		} else if founding != changes.Founding {
-			wait.Wake(b.refounded)
 		}
 		cursor, nodesDigest, founding = changes.Cursor, changes.NodesDigest, changes.Founding
 		b.date.Hear(asked, clock.Now(), changes.ClusterMs, changes.AgreedMs) // before the keys, which let requests in

@@ -82,6 +82,9 @@ func (f *fetcher) ask(ctx context.Context, batch []*want) int {
 }
 
 func usable(name string, found *wire.TableRoutes) (*wire.TableRoutes, error) {
+	if found.Unsure != "" {
+		return nil, status.Error(codes.Unavailable, found.Unsure)
+	}
 	if found.Table == nil {
 		return nil, status.Errorf(codes.NotFound, "Requested resource not found: Table: %s not found", name)
 	}

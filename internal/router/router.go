@@ -81,7 +81,7 @@ func Run(ctx context.Context, cfg Config) error {
 	reporting.Go(func() {
 		client.Reporter{
 			Role: wire.Process_ROUTER, Address: address, Ready: ready, Level: keeper, Traffic: backend.takeTraffic,
-			OutOfReach: dispatcher.OutOfReach, BadLinks: dispatcher.BadLinks, Founding: backend.checkedFounding.Load,
+			OutOfReach: dispatcher.OutOfReach, BadLinks: dispatcher.BadLinks,
 		}.Run(behind, control)
 	})
 	defer func() { stop(); reporting.Wait() }()

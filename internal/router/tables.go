@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -33,7 +32,11 @@ const (
 	maxRechecks = 64
 )
 
-var errNotLoaded = status.Error(codes.Unavailable, "this router doesn't know the table, and control hasn't answered")
+var (
+	errNotLoaded = status.Error(codes.Unavailable, "this router doesn't know the table, and control hasn't answered")
+	// A catalog that is an old copy can name a table that has been deleted, while the name is by now another's.
+	errUnsure = status.Error(codes.Unavailable, "control has yet to hear from the nodes which table has this name")
+)
 
 // tables caches, by name, the tables that this router has been asked for.
 // Nothing is ever evicted, since control may be down when it is next wanted.
@@ -43,11 +46,7 @@ type tables struct {
 	dispatcher *dispatch.Dispatcher
 	fetcher    *fetcher
 	rechecks   chan *table
-	refounded  chan struct{} // wakes forgetOrphans
 	meter      traffic.Meter
-
-	// The catalog's latest founding, and the last one after which the lost tables have been forgotten.
-	heardFounding, checkedFounding atomic.Uint64
 
 	mu    sync.RWMutex
 	known map[string]*table
@@ -76,7 +75,7 @@ type load struct {
 func newTables(ctx context.Context, control wire.ControlClient, dispatcher *dispatch.Dispatcher) *tables {
 	return &tables{
 		ctx: ctx, control: control, dispatcher: dispatcher,
-		fetcher: newFetcher(control), rechecks: make(chan *table, maxRechecks), refounded: make(chan struct{}, 1),
+		fetcher: newFetcher(control), rechecks: make(chan *table, maxRechecks),
 		known: map[string]*table{}, loads: map[string]*load{},
 	}
 }
@@ -155,7 +154,11 @@ func (ts *tables) run(name string, l *load) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	delete(ts.loads, name)
-	delete(ts.known, name)
+	if dropped := ts.known[name]; err == nil && found.Table.Unsure && dropped != nil && dropped.meta.Id == found.Table.Id {
+		err = errUnsure
+	} else if status.Code(err) != codes.Unavailable {
+		delete(ts.known, name)
+	}
 	if l.err = err; err == nil {
 		l.table = &table{Table: ts.dispatcher.NewTable(found.Table.Id, found.Routes, ts.catalog(found.Table)), meta: found.Table}
 		l.table.counter = ts.meter.Counter(name)
@@ -171,6 +174,8 @@ func (ts *tables) catalog(meta *wire.Table) dispatch.Catalog {
 		found, err := ts.fetcher.fetch(ctx, meta.Name)
 		if gone(meta, found.GetTable(), err) {
 			return nil, dispatch.ErrNoTable
+		} else if err == nil && found.Table.Id != meta.Id {
+			return nil, errUnsure
 		}
 		return found.GetRoutes(), err
 	}
@@ -178,14 +183,16 @@ func (ts *tables) catalog(meta *wire.Table) dispatch.Catalog {
 
 // gone reports whether control's answer about a name shows that the table was deleted.
 func gone(was, is *wire.Table, err error) bool {
-	return status.Code(err) == codes.NotFound || err == nil && (is.Id != was.Id || is.Status == wire.Table_DELETING)
+	return status.Code(err) == codes.NotFound || err == nil && !is.Unsure && (is.Id != was.Id || is.Status == wire.Table_DELETING)
 }
 
 // Forget implements dynamo.Backend.
 func (ts *tables) Forget(name string, id uint64) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	if t := ts.known[name]; t != nil && t.meta.Id == id {
+	if t := ts.known[name]; t != nil && t.meta.Id == id && t.meta.Unsure {
+		t.Drop() // and kept, so that it is recognized if control names it again
+	} else if t != nil && t.meta.Id == id {
 		delete(ts.known, name)
 	}
 }
@@ -244,50 +251,13 @@ func (ts *tables) recheck(ctx context.Context) {
 			cancel()
 			if gone(t.meta, is, err) {
 				ts.deleted(t.meta.Name, t.meta.Id)
-			} else if err != nil {
+			} else if err != nil || is.Id != t.meta.Id {
 				t.doubted.Store(true)
 			} else {
 				ts.heardOfMap(is.Name, is.MapVersion)
 			}
 			wait.For(ctx, rand.N(2*recheckGap))
 		}
-	}
-}
-
-// forgetOrphans checks every known table whenever the catalog has been founded anew. If that was on an old copy it has lost tables, and their
-// names are free. Their nodes serve them still, so a check at the next use would come after writes that no other router can ever read.
-func (ts *tables) forgetOrphans(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ts.refounded:
-		}
-		founding := ts.heardFounding.Load()
-		ts.mu.RLock()
-		unlisted := maps.Clone(ts.known)
-		ts.mu.RUnlock()
-		for after, more := "", len(unlisted) > 0; more; {
-			callCtx, cancel := context.WithTimeout(ctx, loadTimeout)
-			page, err := ts.control.ListTables(callCtx, &wire.ListTablesRequest{After: after})
-			cancel()
-			if err != nil {
-				if !wait.For(ctx, watchPause) {
-					return
-				}
-				continue
-			}
-			for _, is := range page.Tables {
-				if after = is.Name; unlisted[is.Name] != nil && !gone(unlisted[is.Name].meta, is, nil) {
-					delete(unlisted, is.Name)
-				}
-			}
-			more = page.More
-		}
-		for name, t := range unlisted {
-			ts.deleted(name, t.meta.Id)
-		}
-		ts.checkedFounding.Store(founding)
 	}
 }
 

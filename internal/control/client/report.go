@@ -28,7 +28,6 @@ type Reporter struct {
 	Traffic    func() *wire.Traffic // since it was last called; nil for control
 	OutOfReach func() []string      // the nodes that a router can't use; nil for control
 	BadLinks   func() []string      // those of them that are only behind a bad link; nil if OutOfReach is
-	Founding   func() uint64        // see wire.MemberReport; nil for control
 }
 
 // Run reports until ctx ends. A router then says that it has stopped on purpose.
@@ -54,9 +53,6 @@ func (r Reporter) report(since *time.Time) *wire.MemberReport {
 	}
 	if r.OutOfReach != nil {
 		report.OutOfReach, report.BadLinks = r.OutOfReach(), r.BadLinks()
-	}
-	if r.Founding != nil {
-		report.Founding = r.Founding()
 	}
 	return report
 }

@@ -3,9 +3,11 @@ package controller
 import (
 	"cmp"
 	"errors"
+	"log/slog"
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -26,6 +28,8 @@ type Backups struct {
 
 	tables    *tableSet
 	lifecycle *lifecycle
+	earlier   *earlierWrites
+	log       *slog.Logger
 	out       *outbox
 }
 
@@ -137,7 +141,7 @@ func (b *Backups) Create(call uint64, by, table string, backup *wire.Backup) (*w
 	if job := b.jobs[call]; job != nil {
 		return job.Backup, nil
 	}
-	t, err := b.tables.named(table)
+	t, err := b.tables.toChange(table)
 	if err := cmp.Or(err, b.checkRoom(by)); err != nil {
 		return nil, err
 	}
@@ -184,7 +188,7 @@ func (b *Backups) mayRestore(by string, backup *wire.Backup) error {
 // nor deletion protection. Of the tags it keeps Heatsink's own, which say how the table is to be served.
 func restoredTable(request *wire.RestoreRequest, backup *wire.Backup, dateMs int64) *wire.Table {
 	old := backup.Table
-	restore := &wire.Restore{Backup: backup.FullName(), BackupMs: backup.CreatedMs, BarsSet: true}
+	restore := &wire.Restore{Backup: backup.FullName(), BackupMs: backup.CreatedMs, BarsSet: true, Source: backup}
 	if request.Table == old.Name {
 		restore.UnrecordedMs = lastUnrecordedWrite(backup, dateMs)
 	}
@@ -207,17 +211,58 @@ func lastUnrecordedWrite(backup *wire.Backup, dateMs int64) int64 {
 	return min(cmp.Or(backup.EndedMs, dateMs), dateMs)
 }
 
+// beginRestore starts the job that loads a table.
+func (b *Backups) beginRestore(now time.Duration, table *wire.Table) {
+	backup := table.Restore.Source
+	job := &wire.BackupJob{Id: table.Id, Stage: wire.BackupJob_RESTORING, Backup: backup, By: table.CreatedBy, KeepsName: backup.Table.Name == table.Name}
+	if job.KeepsName { // a table of another cluster, or of a catalog that was lost, has listed no writes here. Nor has one that release 0.2 deleted
+		job.ForgottenUuidMs = b.barRestoredWrites(now, table, b.tables.tombstones[backup.Table.Id].GetWritesListed())
+	}
+	b.save(job)
+}
+
+// barRestoredWrites is for a table that is restored under its own name. It returns the latest date of a UUIDv7 that the table must count as forgotten, or zero.
+func (b *Backups) barRestoredWrites(now time.Duration, table *wire.Table, listed bool) (forgottenUUIDMs uint64) {
+	if !listed {
+		b.earlier.add(now, table.Name, &wire.RecentWrites{TooMany: true})
+	}
+	if unrecorded := table.Restore.UnrecordedMs; unrecorded != 0 {
+		b.earlier.barRetries(table.Name, unrecorded, listed)
+		forgottenUUIDMs = b.earlier.latestUUID(table.Name, unrecorded)
+	}
+	if notice := b.earlier.notice(table); notice != "" {
+		b.log.Warn("a table that is being restored will refuse some writes", "table", table.Name, "why", notice)
+	}
+	return forgottenUUIDMs
+}
+
+// follow makes the jobs agree with a record that has been taken from the nodes. A table that has opened may have been
+// written to since, so its old job must load nothing more. One that is still loading needs a job, and starts over.
+func (b *Backups) follow(now time.Duration, t *table) {
+	job, restore := b.jobs[t.Table.Id], t.Table.Restore
+	switch loading := restore != nil && restore.Stage == wire.Restore_LOADING; {
+	case !loading && job.GetStage() == wire.BackupJob_RESTORING:
+		b.end(job)
+	case loading && job == nil && restore.Source.GetTable() != nil:
+		b.beginRestore(now, t.Table)
+	}
+}
+
+func (b *Backups) end(job *wire.BackupJob) {
+	b.ForgetProgress(job.Id)
+	delete(b.jobs, job.Id)
+	b.out.delete(backupJobKey(job.Id))
+}
+
 // Finish ends a job whose work is done, unless it has been given other work since. A restored table then opens.
 func (b *Backups) Finish(done *wire.BackupJob) {
 	if !b.current(done) {
 		return
 	}
-	b.ForgetProgress(done.Id)
-	delete(b.jobs, done.Id)
-	b.out.delete(backupJobKey(done.Id))
+	b.end(done)
 	if t := b.tables.byID[done.Id]; done.Stage == wire.BackupJob_RESTORING && t != nil && t.Table.Status != wire.Table_DELETING {
 		meta := t.Table.CloneVT()
-		meta.Restore.Stage = wire.Restore_OPENING
+		meta.Restore.Stage, meta.Restore.Source = wire.Restore_OPENING, nil
 		b.lifecycle.revise(t, meta)
 	}
 }
@@ -242,6 +287,8 @@ func (b *Backups) Leaders(job *wire.BackupJob, table uint64) (*keyspace.Map[stri
 		return nil, status.Error(codes.NotFound, "the table has been deleted")
 	case t.Table.Status == wire.Table_CREATING:
 		return nil, status.Error(codes.Unavailable, "the table's partitions are being created")
+	case job.Stage == wire.BackupJob_RESTORING && !t.current():
+		return nil, t.checkCurrent()
 	default:
 		leaders := new(keyspace.Map[string])
 		for p := range t.all() {

@@ -31,6 +31,14 @@ func (s *Controller) NodeAddresses(known uint64) (addresses []string, digest uin
 	return slices.Sorted(maps.Keys(s.nodes.byAddress)), digest
 }
 
+// NodeListFor returns the list of all nodes if the reporter has another. It must first have told its own, which may be longer.
+func (s *Controller) NodeListFor(report *wire.NodeReport) *wire.NodeList {
+	if addresses, digest := s.NodeAddresses(report.NodesDigest); addresses != nil && s.nodes.byAddress[report.Node.Address].synced {
+		return &wire.NodeList{Addresses: addresses, Digest: digest}
+	}
+	return nil
+}
+
 // Lost returns the stores that an operator has declared lost.
 func (s *Controller) Lost() []uint64 { return s.nodes.lost }
 
@@ -119,7 +127,7 @@ func (s *Controller) takeStep(now time.Duration, step placement.Step) {
 // DescribeCluster returns the cluster's status. It looks at every partition.
 func (s *Controller) DescribeCluster(now time.Duration) *wire.ClusterStatus {
 	c := &wire.ClusterStatus{
-		Ceiling: s.cfg.Ceiling, CanCreateTables: s.nodes.warm(now) && s.placement.CanPlace(),
+		Ceiling: s.cfg.Ceiling, CanCreateTables: s.nodes.warm(now) && s.roll.sure && s.placement.CanPlace(), Waiting: s.strays.waiting(),
 		Tables: uint32(len(s.tables.byID)), Moves: uint32(s.placement.Moves()), Processes: s.processes.describe(now),
 	}
 	for _, address := range slices.Sorted(maps.Keys(s.nodes.byAddress)) {

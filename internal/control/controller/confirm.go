@@ -11,7 +11,7 @@ import (
 // malformed reports whether no replica could have said this, so that nothing may rely on its shape.
 func malformed(status *wire.PartitionStatus) bool {
 	desc := status.GetRoute().GetDesc()
-	return desc == nil || desc.First > desc.Last || !slices.ContainsFunc(desc.Members, (*wire.Member).Votes)
+	return desc == nil || desc.First > desc.Last || !slices.ContainsFunc(desc.Members, (*wire.Member).Votes) || status.SettingsVersion >= maxVersion
 }
 
 // confirmations keeps reports from changing the catalog on their own word.
@@ -23,7 +23,6 @@ func malformed(status *wire.PartitionStatus) bool {
 type confirmations struct {
 	held map[*table]map[claim]*wire.PartitionStatus // the latest of each, for as long as its question is out
 
-	nodes  *nodeSet
 	out    *outbox
 	log    *slog.Logger
 	accept func(time.Duration, *table, *wire.PartitionStatus)
@@ -44,12 +43,7 @@ func (t *table) agrees(status *wire.PartitionStatus) bool {
 		}
 	}
 	first, _ := t.partitions.Get(desc.First)
-	return status.SettingsVersion <= max(t.Settings.Version, first.settings) && !t.contradicts(status) && !(status.Opened && t.Settings.Restoring)
-}
-
-// contradicts reports whether the partition has other settings than the table's, under the same version.
-func (t *table) contradicts(status *wire.PartitionStatus) bool {
-	return status.SettingsVersion == t.Settings.Version && status.SettingsDigest != 0 && status.SettingsDigest != t.Settings.Digest()
+	return status.SettingsVersion <= max(t.Settings.Version, first.settings)
 }
 
 // hear takes a status from a node's report.
@@ -70,11 +64,11 @@ func (c *confirmations) hear(now time.Duration, reporter *node, t *table, status
 }
 
 // ask calls the reporter if it leads and holds the table, which is the usual case, and otherwise the partition's known members.
-// If most of those have nothing of the partition, it calls the reporter after all.
+// While the table is unsure, any node may hold it: the catalog may have missed moves, and the nodes that it knows may be gone.
 func (c *confirmations) ask(reporter *node, t *table, key claim) {
 	asked := c.held[t][key]
 	var witnesses []string
-	if slices.Contains(t.Directory.Hosts, key.reporter) {
+	if t.unsure || slices.Contains(t.Directory.Hosts, key.reporter) {
 		witnesses = append(witnesses, key.reporter)
 	}
 	p, _ := t.partitions.Get(key.first)
@@ -84,19 +78,10 @@ func (c *confirmations) ask(reporter *node, t *table, key claim) {
 		}
 	}
 	op := &wire.AdminOp{Table: t.Table.Id, Hash: key.first, Kind: &wire.AdminOp_Describe{Describe: &wire.Empty{}}}
-	pending, denials := len(witnesses), 0
+	pending := len(witnesses)
 	for _, address := range witnesses {
-		c.out.send(address, op, func(now time.Duration, result *wire.AdminResult) {
-			isMember := p.route.Desc.MemberOn(c.nodes.byAddress[address].identity().GetStore()) != nil // an empty disk denies everything
-			if succeeded(result) && len(result.Partitions) == 0 && isMember {
-				denials++
-			}
-			switch pending--; {
-			case pending > 0:
-			case denials > len(witnesses)/2 && t.Table.Status != wire.Table_CREATING && t.Table.Status != wire.Table_DELETING:
-				// The map is wrong by its own members' word, as after a step back to an old catalog, so there is nothing left to protect.
-				c.out.send(key.reporter, op, func(now time.Duration, _ *wire.AdminResult) { c.conclude(now, reporter, t, key, asked) })
-			default:
+		c.out.send(address, op, func(now time.Duration, _ *wire.AdminResult) {
+			if pending--; pending == 0 {
 				c.conclude(now, reporter, t, key, asked)
 			}
 		})
@@ -118,7 +103,7 @@ func (c *confirmations) conclude(now time.Duration, reporter *node, t *table, ke
 		return // the partition has changed again since, and its leaders will report that
 	}
 	if !reporter.behind {
-		c.log.Warn("no node that holds the table confirms a report; ignoring it. If the catalog has gone back to an old copy, run heatsink rebuild-map", "table", t.Table.Name, "in_the_name_of", key.reporter)
+		c.log.Warn("no node that holds the table confirms a report; ignoring it. If it is true, run heatsink rebuild-map", "table", t.Table.Name, "in_the_name_of", key.reporter)
 	}
 	reporter.behind = true // if it was true, and only the question was lost, the node will say it again
 }

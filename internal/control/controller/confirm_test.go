@@ -57,6 +57,7 @@ func TestAFalseReportChangesNoRecord(t *testing.T) {
 		"no members":             func(s *wire.PartitionStatus) { s.Route.Desc.Generation++; s.Route.Desc.Members = nil },
 		"an inverted range":      func(s *wire.PartitionStatus) { s.Route.Desc.Generation++; s.Route.Desc.First, s.Route.Desc.Last = 9, 3 },
 		"the last settings":      func(s *wire.PartitionStatus) { s.SettingsVersion = math.MaxUint64 - 1 },
+		"later settings":         func(s *wire.PartitionStatus) { s.SettingsVersion += 1000 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 4)
@@ -73,7 +74,7 @@ func TestAFalseReportChangesNoRecord(t *testing.T) {
 				t.Error("the records have changed")
 			}
 			w.must(w.UpdateTable(w.clock, &wire.TableUpdate{Name: "players", Billing: &wire.Billing{ReadUnits: 2, WriteUnits: 2}}))
-			if w.run(time.Second); g.settings.Version != 2 {
+			if w.run(time.Second); g.settings.Version != 1<<versionShift+2 {
 				t.Errorf("the next settings are %v", g.settings)
 			}
 		})

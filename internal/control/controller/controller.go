@@ -61,6 +61,9 @@ type Controller struct {
 	partitions    *partitionMap
 	directories   *directories
 	lifecycle     *lifecycle
+	roll          *rollCall
+	catchUp       *catchUp
+	strays        *strays
 	credit        *splitCredit
 	merger        *merger
 	confirmations *confirmations
@@ -102,8 +105,18 @@ func newController(cfg Config) *Controller {
 	}
 	s.credit = &splitCredit{wanting: map[*table]struct{}{}, tables: s.tables, ask: s.lifecycle.ask}
 	s.merger = &merger{surplus: map[*table]struct{}{}, after: cfg.MergeAfter, tables: s.tables, placement: s.placement, out: s.out, take: s.takeStep}
-	s.confirmations = &confirmations{held: map[*table]map[claim]*wire.PartitionStatus{}, nodes: s.nodes, out: s.out, log: cfg.Log, accept: s.observeReported}
-	s.Backups = &Backups{jobs: map[uint64]*wire.BackupJob{}, progress: map[uint64][]*wire.BackupManifest{}, tables: s.tables, lifecycle: s.lifecycle, out: s.out}
+	s.confirmations = &confirmations{held: map[*table]map[claim]*wire.PartitionStatus{}, out: s.out, log: cfg.Log, accept: s.observeReported}
+	s.Backups = &Backups{jobs: map[uint64]*wire.BackupJob{}, progress: map[uint64][]*wire.BackupManifest{}, tables: s.tables, lifecycle: s.lifecycle, earlier: s.earlier, out: s.out, log: cfg.Log}
+	s.roll = &rollCall{founding: cfg.Founding, nodes: s.nodes}
+	s.catchUp = &catchUp{
+		founding: cfg.Founding, behind: map[*table]*inquiry{}, due: map[*table]struct{}{},
+		tables: s.tables, nodes: s.nodes, roll: s.roll, lifecycle: s.lifecycle, backups: s.Backups, merger: s.merger, out: s.out, log: cfg.Log,
+	}
+	s.strays = &strays{
+		byID: map[uint64]*stray{}, byName: map[string][]*stray{}, due: map[*stray]struct{}{}, adopting: map[*stray]struct{}{}, awaited: map[*node]map[*stray]struct{}{},
+		tables: s.tables, nodes: s.nodes, roll: s.roll, out: s.out, log: cfg.Log, adopt: s.adoptStray,
+	}
+	s.tables.checkFree, s.Limits.checkAllKnown = s.strays.checkFree, s.strays.checkAllKnown
 	return s
 }
 
@@ -113,6 +126,9 @@ func (s *Controller) Flush(now time.Duration) Output {
 		s.nextReview = now + reviewEvery
 		s.review(now)
 	}
+	s.strays.flush(now)
+	s.roll.count(now)
+	s.catchUp.flush(now)
 	s.directories.flush(now)
 	s.lifecycle.flush(now)
 	s.decisions.flush(now)
@@ -127,6 +143,8 @@ func (s *Controller) review(now time.Duration) {
 	s.processes.review(now)
 	s.nodes.review(now)
 	s.Levels.review(now)
+	s.strays.review()
+	s.catchUp.review()
 	s.leftovers.review(now)
 	s.Limits.review(now)
 	s.recordOutages(now)

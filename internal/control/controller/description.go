@@ -9,6 +9,9 @@ import "heatsink/internal/rpc/wire"
 // An old copy of the catalog is always founded anew, so what it issues outranks whatever it has lost.
 const versionShift = 28
 
+// maxVersion is above every version that a founding can issue, and leaves room for as many again.
+const maxVersion = 1 << 63
+
 // logged returns the part of a table that its partitions keep. It is everything, including the fields of later releases,
 // but for what only says how far the partitions have got.
 func logged(meta *wire.Table) *wire.Table {
@@ -36,4 +39,11 @@ func (l *lifecycle) record(last *wire.Settings, meta *wire.Table) *wire.Settings
 	next.Description, _ = logged(meta).MarshalVT() // generated code, which can't fail
 	next.ProtoReflect().SetUnknown(last.ProtoReflect().GetUnknown())
 	return next
+}
+
+// wellFormed reports whether control could have issued these settings for the table, so that it may rely on their shape.
+func wellFormed(settings *wire.Settings, meta *wire.Table, id uint64) bool {
+	return meta.GetId() == id && validName.MatchString(meta.Name) && meta.PartitionKey != nil && meta.Billing != nil &&
+		settings.Version < maxVersion && settings.Ceiling > 0 && settings.SplitBytes > 0 &&
+		max(settings.ReadBudget, settings.WriteBudget) <= maxBudget && (meta.Restore != nil || !settings.Restoring)
 }

@@ -8,7 +8,7 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// maxRollback is more versions of a directory, or of a table's settings, than a catalog can have lost. Without a bound,
+// maxRollback is more versions of a directory than a catalog can have lost. Without a bound,
 // one false report could use up all the versions that there are, and nodes take only higher ones.
 const maxRollback = 1 << 24
 

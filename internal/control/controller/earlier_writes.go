@@ -100,6 +100,23 @@ func (e *earlierWrites) add(now time.Duration, name string, writes *wire.RecentW
 	e.out.put(earlierWritesPrefix+name, next)
 }
 
+// until returns the latest date of a write that the next table of that name must refuse, or zero.
+func (e *earlierWrites) until(name string) int64 {
+	return max(e.byName[name].GetAllUntilMs(), e.byName[name].GetListedUntilMs())
+}
+
+// assume is for a table that the catalog had missed, and with it perhaps the list of its predecessor's writes. It refuses all their dates.
+func (e *earlierWrites) assume(now time.Duration, meta *wire.Table) {
+	before, until := e.byName[meta.Name], meta.EarlierWritesUntilMs
+	if e.until(meta.Name) == until {
+		return
+	}
+	e.drop(meta.Name)
+	writes := &wire.EarlierWrites{StampMs: e.uptime.stamp(now), Signed: before.GetSigned(), AllUntilMs: until, ListedUntilMs: until}
+	e.load(meta.Name, writes)
+	e.out.put(earlierWritesPrefix+meta.Name, writes)
+}
+
 // barRetries is for a table that is restored with the effects of writes up to a date, and without their request IDs.
 // Unless those are all listed, nothing tells their retries from other writes' until the IDs have run out.
 // If not even the writes of fast clocks are, any may have been dated as far ahead as routers allow.

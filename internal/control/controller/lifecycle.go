@@ -24,7 +24,7 @@ const listingPatience = 10 * time.Second
 type progress struct {
 	created, creating uint8 // a bit for each of the first members
 	asking            bool
-	dropped           bool          // by one of its nodes, after a deletion that the catalog has lost
+	dropped           bool          // by one of its nodes, on the order of a control process whose catalog is gone
 	listed            bool          // its writes, for a table that is being deleted
 	listingSince      time.Duration // when it was first asked for them
 	tries             int
@@ -98,14 +98,14 @@ func (l *lifecycle) revise(t *table, meta *wire.Table) {
 
 // renewSettings issues the next version of the table's record, if one is due. The table is UPDATING only if nodes must act on it.
 // One that is being created keeps its first version, since all the replicas of a partition must start alike.
+// One that the catalog is catching up with waits for that.
 func (l *lifecycle) renewSettings(t *table) (renewed bool) {
 	inForce := l.policy.inForce(t, t.Table)
-	if inForce && t.described() || t.Table.Status == wire.Table_CREATING {
+	if inForce && t.described() || t.Table.Status == wire.Table_CREATING || !t.current() {
 		return false
 	}
 	last, next := t.Settings, l.record(t.Settings, t.Table)
 	for p := range t.all() {
-		next.Version = max(next.Version, p.settings+1)
 		p.tries, p.notBefore = 0, 0
 	}
 	if t.Settings = next; !inForce {
@@ -125,21 +125,6 @@ func (t *table) beginUpdate(earlier *wire.Settings) {
 	if t.Table.Status == wire.Table_ACTIVE {
 		t.Table.Status = wire.Table_UPDATING
 	}
-}
-
-// overrule is for a table whose partitions have logged settings that the catalog has lost, and reports whether it had time to live.
-// What was lost may have turned that off, so it must not come back by itself. It may have raised the budgets too.
-func (l *lifecycle) overrule(t *table, logged uint64) (hadTTL bool) {
-	const versionsApart = 1000 // another partition may have logged later ones, and must not pass for up to date
-	meta := t.Table.CloneVT()
-	hadTTL, meta.TtlAttribute, meta.TtlStopping, t.Lowered = meta.TtlAttribute != "", "", true, true
-	t.Settings = t.Settings.CloneVT()
-	t.Settings.Version = logged + versionsApart
-	t.Settings.Description = nil
-	t.beginUpdate(t.Settings)
-	meta.Status = t.Table.Status
-	l.revise(t, meta)
-	return hadTTL
 }
 
 func (l *lifecycle) advance(now time.Duration, t *table) {
@@ -165,7 +150,9 @@ func (l *lifecycle) arrived(now time.Duration, t *table) bool {
 	case wire.Table_CREATING:
 		step = l.create
 	case wire.Table_DELETING:
-		step = l.delete
+		if step = l.delete; !t.current() { // no later record could undo it
+			return false
+		}
 	}
 	for p := range t.all() {
 		arrived = step(now, p) && arrived
@@ -181,7 +168,7 @@ func (l *lifecycle) activate(now time.Duration, t *table) {
 		}
 		t.Table, t.Lowered = t.Table.CloneVT(), false
 		t.Table.Status, t.Table.TtlStopping = wire.Table_ACTIVE, false
-		if restore := t.Table.Restore; restore.GetStage() == wire.Restore_OPENING {
+		if restore := t.Table.Restore; restore.GetStage() == wire.Restore_OPENING && !t.Settings.Restoring {
 			restore.Stage = wire.Restore_DONE
 		}
 		l.tables.save(t)

@@ -15,7 +15,7 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-func wantCode(t *testing.T, what string, err error, code codes.Code) {
+func wantCode(t testing.TB, what string, err error, code codes.Code) {
 	t.Helper()
 	if status.Code(err) != code {
 		t.Errorf("%s: got %v, want %v", what, err, code)

@@ -185,12 +185,12 @@ func (ns *nodeSet) heard(now time.Duration, report *wire.NodeReport) *node {
 		n.askingSince = now
 	}
 	n.asksIfReplicated = report.AsksIfReplicated
-	if was := n.record.Node; was != nil && was.Store != report.Node.Store {
+	if was := n.record.Node; was.GetStore() != 0 && was.Store != report.Node.Store {
 		n.refillsDue = now + refillNotice
 	}
 	if !n.record.Node.EqualVT(report.Node) || n.record.Zone != report.Zone {
 		n.record.Node, n.record.Zone, n.synced = report.Node, report.Zone, false
-		ns.out.put(nodePrefix+address, n.record)
+		ns.save(n)
 	}
 	if ns.isLost(n) {
 		ns.log.Warn("a node that was declared lost has returned", "node", address)
@@ -211,6 +211,32 @@ func (ns *nodeSet) heard(now time.Duration, report *wire.NodeReport) *node {
 	ns.assess(now, n)
 	ns.placement.SetCongestion(address, time.Duration(report.QueueingNs), time.Duration(report.PaceNs), report.Slow)
 	return n
+}
+
+func (ns *nodeSet) save(n *node) { ns.out.put(nodePrefix+n.identity().Address, n.record) }
+
+// introduce records a node that others have named, and returns it if it is new. They may not know its store.
+func (ns *nodeSet) introduce(now time.Duration, id *wire.Identity) (added *node) {
+	n := ns.byAddress[id.Address]
+	if n == nil && id.Address != "" {
+		n = &node{record: &wire.NodeRecord{Node: id}}
+		ns.byAddress[id.Address], added = n, n
+	} else if n == nil || n.identity().Store != 0 || id.Store == 0 {
+		return nil
+	}
+	n.record.Node = id
+	ns.save(n)
+	ns.assess(now, n)
+	return added
+}
+
+// resync has nodes report in full before long.
+func (ns *nodeSet) resync(addresses []string) {
+	for _, address := range addresses {
+		if n := ns.byAddress[address]; n != nil {
+			n.behind = true
+		}
+	}
 }
 
 // missed notes that a command didn't reach the node.
@@ -244,10 +270,14 @@ func (ns *nodeSet) change(now time.Duration, change *wire.NodeChange) (*wire.Nod
 	if gone && n.up(now) && !ns.isLost(n) {
 		return nil, status.Errorf(codes.FailedPrecondition, "%s may still be running: stop it, and wait %v", change.Address, silence)
 	}
-	switch change.Action {
+	action := change.Action
+	if gone && n.identity().Store == 0 { // it is known only by its address, so there is no store to declare lost
+		action = wire.NodeChange_REMOVE
+	}
+	switch action {
 	case wire.NodeChange_DRAIN, wire.NodeChange_UNDRAIN:
 		n.record.Draining = change.Action == wire.NodeChange_DRAIN
-		ns.out.put(key, n.record)
+		ns.save(n)
 	case wire.NodeChange_DECLARE_LOST:
 		if !ns.isLost(n) {
 			ns.setLost(append(slices.Clone(ns.lost), n.identity().Store))

@@ -23,8 +23,8 @@ type partition struct {
 	ledAt time.Duration // when the route was news, or its leader last said that it leads
 	// A version that it has logged. Pieces start with their parent's, so a placeholder's holds for them.
 	settings uint64
-	// This controller has made it, or heard its leader. Until then it may have later settings than the catalog, which may be an old copy.
-	settingsKnown bool
+	// This controller has heard its leader. A follower may have missed the latest settings.
+	leaderHeard bool
 	figures
 	progress
 	history  split.History // of its load
@@ -101,7 +101,7 @@ func (m *partitionMap) observe(now time.Duration, t *table, status *wire.Partiti
 			p.ledAt = now
 		}
 		p.settings, seen.current = max(p.settings, status.SettingsVersion), true
-		p.settingsKnown = p.settingsKnown || status.Leading
+		p.leaderHeard = p.leaderHeard || status.Leading && status.Route.Term == p.route.Term
 		if status.Leading && status.Route.Term == p.route.Term && (reported || newer) && !p.isPlaceholder() {
 			p.figures = figures{status.Healthy, status.WantsCredit, status.Bytes, status.Items, status.Load, status.Indexes}
 			p.history.Note(now, m.window, float64(p.load))
@@ -147,7 +147,7 @@ func (m *partitionMap) renew(now time.Duration, p *partition, desc *wire.Descrip
 // cut ends p just below a hash, and returns a placeholder for the rest of its span.
 func (m *partitionMap) cut(now time.Duration, p *partition, hash uint64) *partition {
 	rest := &partition{table: p.table, span: keyspace.Range{First: hash, Last: p.span.Last}, route: p.route, ledAt: p.ledAt}
-	rest.settings, rest.settingsKnown = p.settings, p.settingsKnown
+	rest.settings, rest.leaderHeard = p.settings, p.leaderHeard
 	p.span.Last, p.figures = hash-1, figures{}
 	p.history, rest.history = split.NewHistory(now), split.NewHistory(now)
 	p.table.partitions.Set(rest.span, rest)
@@ -163,7 +163,7 @@ func (m *partitionMap) join(now time.Duration, p, next *partition) *partition {
 	m.placement.Remove(next.id())
 	m.out.delete(partitionKey(next.id()))
 	p.span.Last, p.settings = next.span.Last, max(p.settings, next.settings)
-	p.listed, p.settingsKnown = p.listed && next.listed, p.settingsKnown && next.settingsKnown
+	p.listed, p.leaderHeard = p.listed && next.listed, p.leaderHeard && next.leaderHeard
 	p.bytes, p.items = p.bytes+next.bytes, p.items+next.items
 	p.indexes = wire.AddCounts(wire.AddCounts(nil, p.indexes), next.indexes)
 	p.history.Join(now, m.window, next.history)
@@ -228,7 +228,7 @@ func (m *partitionMap) place(t *table, bytes int64, nodes *nodeSet, random *rand
 			id := nodes.byAddress[address].identity()
 			desc.Members = append(desc.Members, &wire.Member{Replica: uint64(j + 1), Store: id.GetStore(), Address: address, Boot: id.GetBoot()})
 		}
-		t.partitions.Set(span, &partition{table: t, span: span, route: &wire.Route{Desc: desc}, settingsKnown: true})
+		t.partitions.Set(span, &partition{table: t, span: span, route: &wire.Route{Desc: desc}})
 		m.out.put(partitionKey(ids[i]), desc)
 	}
 	return nil
@@ -242,15 +242,16 @@ func (m *partitionMap) remove(t *table) {
 	}
 }
 
-// replace forgets all that was known of the table's partitions. The statuses are their leaders', and cover every hash once.
-func (m *partitionMap) replace(now time.Duration, t *table, led []*wire.PartitionStatus) {
+// replace forgets all that was known of the table's partitions. The statuses cover every hash.
+func (m *partitionMap) replace(now time.Duration, t *table, statuses []*wire.PartitionStatus) {
 	m.remove(t)
 	m.tables.touch(t)
-	for _, status := range led {
-		desc := status.Route.Desc
-		p := &partition{table: t, span: desc.Range(), route: status.Route, ledAt: now, history: split.NewHistory(now)}
-		t.partitions.Set(p.span, p)
-		m.out.put(partitionKey(p.id()), desc)
+	for span, status := range newest(statuses).Overlapping(keyspace.All) {
+		p := &partition{table: t, span: span, route: status.Route, ledAt: now, history: split.NewHistory(now)}
+		t.partitions.Set(span, p)
+		m.out.put(partitionKey(p.id()), status.Route.Desc)
+	}
+	for _, status := range statuses {
 		m.observe(now, t, status, true)
 	}
 }

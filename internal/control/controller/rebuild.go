@@ -22,8 +22,11 @@ type MapRebuild struct {
 	led   []*wire.PartitionStatus
 }
 
-// BeginMapRebuild asks the nodes. It changes nothing.
+// BeginMapRebuild asks the nodes. It changes nothing, unless the name is a stray's: that is then adopted.
 func (s *Controller) BeginMapRebuild(now time.Duration, name string) (*MapRebuild, error) {
+	if stray := s.strays.named(name); stray != nil {
+		s.strays.believe(stray) // the caller tries again, and finds a table
+	}
 	t, err := s.tables.named(name)
 	if err != nil {
 		return nil, err
@@ -60,14 +63,8 @@ func (s *Controller) FinishMapRebuild(now time.Duration, r *MapRebuild) (*wire.T
 		return nil, err
 	}
 	s.partitions.replace(now, t, led)
-	for _, status := range led {
-		s.noticeLostChanges(t, status) // the old map may have made it pass for out of date when it came
-		for _, m := range status.Route.Desc.Members {
-			if n := s.nodes.byAddress[m.Address]; n != nil {
-				n.behind = true // what it has reported since it answered went with the old map
-			}
-		}
-	}
+	s.nodes.resync(s.directories.build(t, 0).Hosts) // what they have reported since they answered went with the old map
+	s.catchUp.watch(t)
 	meta := t.Table.CloneVT()
 	meta.MapVersion++
 	s.lifecycle.revise(t, meta)
@@ -80,13 +77,10 @@ func (s *Controller) FinishMapRebuild(now time.Duration, r *MapRebuild) (*wire.T
 
 // tile returns the newest of the statuses, in hash order. They must cover every hash, each with its whole range.
 func tile(statuses []*wire.PartitionStatus) (tiles []*wire.PartitionStatus, _ error) {
-	var newest keyspace.Map[*wire.PartitionStatus]
-	for _, s := range slices.SortedFunc(slices.Values(statuses), compareRoutes) {
-		newest.Set(s.Route.Desc.Range(), s)
-	}
+	latest := newest(statuses)
 	for hash := keyspace.All.First; ; {
-		s, found := newest.Get(hash)
-		if !found || s.Route.Desc.First != hash || !newestThroughout(&newest, s) {
+		s, found := latest.Get(hash)
+		if !found || s.Route.Desc.First != hash || !newestThroughout(latest, s) {
 			return nil, status.Errorf(codes.FailedPrecondition, "no leader has answered for the partition at %s, so the map is unchanged; try again once it has one", keyspace.Format(hash))
 		}
 		tiles = append(tiles, s)
@@ -95,6 +89,15 @@ func tile(statuses []*wire.PartitionStatus) (tiles []*wire.PartitionStatus, _ er
 		}
 		hash = s.Route.Desc.Last + 1
 	}
+}
+
+// newest returns the newest status for each hash that any covers.
+func newest(statuses []*wire.PartitionStatus) *keyspace.Map[*wire.PartitionStatus] {
+	latest := new(keyspace.Map[*wire.PartitionStatus])
+	for _, s := range slices.SortedStableFunc(slices.Values(statuses), compareRoutes) {
+		latest.Set(s.Route.Desc.Range(), s)
+	}
+	return latest
 }
 
 // newestThroughout reports whether the status is the newest for all of its range.

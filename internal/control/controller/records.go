@@ -30,6 +30,7 @@ const (
 	backupJobPrefix      = "backup-job/"      // ID
 	backupProgressPrefix = "backup-progress/" // a job's ID, the first hash of the record's first segment
 	tombstonePrefix      = "tombstone/"       // ID
+	strayPrefix          = "stray/"           // ID
 	routerPrefix         = "router/"          // address
 	historyPrefix        = "history/"         // the start of a minute
 	earlierDatesPrefix   = "earlier-dates/"   // see shelfOf
@@ -63,6 +64,7 @@ func Open(cfg Config, records map[string][]byte) (*Controller, error) {
 	s.history.unsaved = false // a node that the records show to be dead is no news
 	s.tickHistory(0)
 	s.tables.loaded()
+	s.roll.count(0)
 	s.changes.loaded(s.Keys.record.Changed)
 	for _, t := range inOrder(maps.Values(s.tables.byID)) {
 		for p := range t.all() {
@@ -70,6 +72,7 @@ func Open(cfg Config, records map[string][]byte) (*Controller, error) {
 		}
 		s.directories.invalidate(t)
 		s.adoptRestore(t)
+		s.catchUp.adopt(t)
 		s.lifecycle.adopt(t)
 		s.Limits.adopt(t)
 		s.merger.consider(t)
@@ -121,6 +124,11 @@ func (s *Controller) load(key string, value []byte) (err error) {
 		tombstone := new(wire.TableTombstone)
 		if err = tombstone.UnmarshalVT(value); err == nil {
 			s.tables.addTombstone(tombstone)
+		}
+	case prefix+"/" == strayPrefix:
+		record := new(wire.StrayTable)
+		if err = record.UnmarshalVT(value); err == nil {
+			s.strays.add(record)
 		}
 	case prefix+"/" == backupJobPrefix:
 		job := new(wire.BackupJob)

@@ -11,7 +11,11 @@ import (
 
 // Report takes a node's report, and returns whether its next one should be full.
 func (s *Controller) Report(now time.Duration, report *wire.NodeReport) (wantFull bool) {
+	joins := s.nodes.byAddress[report.Node.Address] == nil
 	n := s.nodes.heard(now, report)
+	if joins {
+		s.roll.excuse(n)
+	}
 	for _, status := range slices.Concat(report.Led, report.Leaderless) {
 		if t := s.tableOf(status); t != nil {
 			s.confirmations.hear(now, n, t, status)
@@ -25,31 +29,11 @@ func (s *Controller) Report(now time.Duration, report *wire.NodeReport) (wantFul
 		s.collectTombstones(now, report)
 	}
 	if report.Full {
-		s.reconcile(now, report)
+		s.roll.hearOfOthers(now, n, report.Nodes)
+		s.strays.hear(n, s.reconcile(now, report))
+		s.roll.count(now)
 	}
 	return n.wantsFull(now)
-}
-
-// JudgeExpiry stops time to live wherever a node would apply one that the catalog doesn't have, as after a step back to an old copy.
-// It needs no confirmation, which may never come: if a report is false, nothing that the catalog asks for has been stopped.
-//
-// The verdicts that it returns go with the answer to the report, so they reach even a node that control can't call.
-// One that lets items expire again is a command, and so waits until the catalog's change has been committed.
-func (s *Controller) JudgeExpiry(now time.Duration, report *wire.NodeReport) (disowned []*wire.AdminOp) {
-	for _, claim := range report.Expiry {
-		t := s.tables.byID[claim.Table]
-		if t == nil {
-			continue
-		}
-		verdict := &wire.SettingsVerdict{Digest: claim.Digest, Disowned: claim.TtlAttribute != t.Settings.TtlAttribute}
-		op := &wire.AdminOp{Table: claim.Table, Kind: &wire.AdminOp_JudgeSettings{JudgeSettings: verdict}}
-		if verdict.Disowned {
-			disowned = append(disowned, op) // even if it knows, since it passes that on, and another member may have missed it
-		} else if claim.Disowned {
-			s.nodes.tell(now, report.Node.Address, op)
-		}
-	}
-	return disowned
 }
 
 // Answer takes a command's result, which is nil if the node couldn't be reached.
@@ -87,7 +71,7 @@ func (s *Controller) observeReported(now time.Duration, t *table, status *wire.P
 func (s *Controller) observe(now time.Duration, t *table, status *wire.PartitionStatus, reported bool) {
 	seen := s.partitions.observe(now, t, status, reported)
 	if seen.current {
-		s.noticeLostChanges(t, status)
+		s.catchUp.hear(now, t, status)
 	}
 	if seen.current {
 		s.lifecycle.hear(t, status)
@@ -103,35 +87,20 @@ func (s *Controller) observe(now time.Duration, t *table, status *wire.Partition
 	}
 }
 
-// noticeLostChanges is for a partition that is ahead of the catalog, which must then have gone back to an old copy.
-func (s *Controller) noticeLostChanges(t *table, status *wire.PartitionStatus) {
-	lost := t.contradicts(status) || status.SettingsVersion > t.Settings.Version && status.SettingsVersion-t.Settings.Version < maxRollback
-	// No partition opens until all are loaded. Clients may have written since, so the old job must not load anything again.
-	if job := s.Backups.jobs[t.Table.Id]; status.Opened && job.GetStage() == wire.BackupJob_RESTORING {
-		s.Backups.Finish(job)
-	}
-	if lost {
-		hadTTL := s.lifecycle.overrule(t, status.SettingsVersion)
-		s.cfg.Log.Warn("the catalog has lost changes to a table; its earlier settings are put back, but for time to live", "table", t.Table.Name, "ttl_turned_off", hadTTL)
-	}
-}
-
-// reconcile sends a node whatever its list of tables shows that it has missed.
-func (s *Controller) reconcile(now time.Duration, report *wire.NodeReport) {
-	address, unknown := report.Node.Address, 0
+// reconcile sends a node whatever its list of tables shows that it has missed, and returns the tables that the catalog has never heard of.
+func (s *Controller) reconcile(now time.Duration, report *wire.NodeReport) (unknown []uint64) {
+	address := report.Node.Address
 	for id, version := range report.Directories {
 		switch t := s.tables.byID[id]; {
 		case s.tables.deleted(id):
 			s.nodes.tell(now, address, dropTable(id))
 		case t == nil:
-			unknown++
+			unknown = append(unknown, id)
 		default:
 			s.directories.check(now, address, t, version)
 		}
 	}
-	if unknown > 0 {
-		s.cfg.Log.Warn("a node holds tables that the catalog has never heard of; leaving them alone", "node", address, "tables", unknown)
-	}
+	return unknown
 }
 
 // collectTombstones shows a node the partitions that have replaced those which it keeps tombstones of.

@@ -27,13 +27,14 @@ func (s *Controller) CreateTable(now time.Duration, call uint64, wallMs int64, r
 	}
 	meta := request.CloneVT()
 	meta.Id, meta.CreatedMs, meta.Status, meta.Bytes, meta.Items = call, wallMs, wire.Table_CREATING, 0, 0
+	meta.EarlierWritesUntilMs = s.earlier.until(meta.Name)
 	if meta.Restore == nil {
 		meta.Seed = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.cfg.Rand.Uint64()), s.cfg.Rand.Uint64())
 	}
 	if err := s.mayCreate(now, meta); err != nil {
 		return nil, err
 	}
-	t := &table{TableRecord: &wire.TableRecord{Table: meta, Settings: s.lifecycle.record(nil, meta)}}
+	t := &table{TableRecord: &wire.TableRecord{Table: meta, Settings: s.lifecycle.record(nil, meta), CurrentFounding: s.cfg.Founding}}
 	if err := s.Limits.allow(meta.CreatedBy, &wire.Usage{}, initialUsage(t, request.Bytes)); err != nil {
 		return nil, err
 	}
@@ -59,29 +60,8 @@ func (s *Controller) RestoreTable(now time.Duration, call uint64, wallMs int64, 
 	if err != nil {
 		return nil, err
 	}
-	job := &wire.BackupJob{Id: call, Stage: wire.BackupJob_RESTORING, Backup: backup, By: request.By, KeepsName: backup.Table.Name == table.Name}
-	// A table of another cluster, or of a catalog that was lost, has listed no writes here. Nor has one that release 0.2 deleted.
-	listed := s.tables.tombstones[backup.Table.Id].GetWritesListed()
-	if job.KeepsName {
-		job.ForgottenUuidMs = s.barRestoredWrites(now, table, listed)
-	}
-	s.Backups.save(job)
+	s.Backups.beginRestore(now, table)
 	return table, nil
-}
-
-// barRestoredWrites is for a table that is restored under its own name. It returns the latest date of a UUIDv7 that the table must count as forgotten, or zero.
-func (s *Controller) barRestoredWrites(now time.Duration, table *wire.Table, listed bool) (forgottenUUIDMs uint64) {
-	if !listed {
-		s.earlier.add(now, table.Name, &wire.RecentWrites{TooMany: true})
-	}
-	if unrecorded := table.Restore.UnrecordedMs; unrecorded != 0 {
-		s.earlier.barRetries(table.Name, unrecorded, listed)
-		forgottenUUIDMs = s.earlier.latestUUID(table.Name, unrecorded)
-	}
-	if notice := s.earlier.notice(table); notice != "" {
-		s.cfg.Log.Warn("a table that is being restored will refuse some writes", "table", table.Name, "why", notice)
-	}
-	return forgottenUUIDMs
 }
 
 // adoptRestore sets the bars of an unfinished restore that release 0.2 began, which set none.
@@ -93,7 +73,7 @@ func (s *Controller) adoptRestore(t *table) {
 	t.Table = t.Table.CloneVT()
 	t.Table.Restore.BarsSet, t.Table.Restore.UnrecordedMs = true, min(t.Table.CreatedMs, s.date())
 	s.tables.save(t)
-	forgotten := s.barRestoredWrites(0, t.Table, false)
+	forgotten := s.Backups.barRestoredWrites(0, t.Table, false)
 	if job := s.Backups.jobs[t.Table.Id].CloneVT(); job != nil {
 		job.KeepsName, job.ForgottenUuidMs = true, forgotten
 		s.Backups.save(job)
@@ -109,8 +89,10 @@ func (s *Controller) mayCreate(now time.Duration, meta *wire.Table) error {
 			return err
 		}
 	}
-	switch {
-	case s.tables.byName[meta.Name] != nil:
+	switch t := s.tables.byName[meta.Name]; {
+	case t != nil && !t.vouchedFor():
+		return t.checkCurrent()
+	case t != nil:
 		return status.Errorf(codes.AlreadyExists, "Table already exists: %s", meta.Name)
 	case s.tables.deleted(meta.Id):
 		return status.Errorf(codes.FailedPrecondition, "table %s was created, and has already been deleted", meta.Name)
@@ -119,7 +101,7 @@ func (s *Controller) mayCreate(now time.Duration, meta *wire.Table) error {
 	case len(s.out.dirty) > maxDirty:
 		return status.Error(codes.Unavailable, "it is busy creating other tables")
 	}
-	return nil
+	return s.strays.checkFree(meta.Name)
 }
 
 // UpdateTable changes a table. An update may overtake another that is still on its way to the partitions.
@@ -127,7 +109,7 @@ func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*
 	if update.Rejection != nil && update.TtlAttributeWas == nil {
 		return nil, rejectionErr(update.Rejection)
 	}
-	t, err := s.tables.named(update.Name)
+	t, err := s.tables.toChange(update.Name)
 	if err != nil {
 		return nil, err
 	}
@@ -135,9 +117,6 @@ func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*
 		return nil, status.Errorf(codes.FailedPrecondition, "Attempt to change a resource which is still in use: another call has just changed the same setting of table %s. This call had no effect", update.Name)
 	}
 	if update.Rejection != nil {
-		if t.unsureOfTimeToLive() {
-			return nil, status.Error(codes.Unavailable, "it can't be sure of the table's time to live until it has heard from the leader of each partition")
-		}
 		return nil, rejectionErr(update.Rejection)
 	}
 	meta := t.Table.CloneVT()
@@ -168,7 +147,12 @@ func (s *Controller) DeleteTable(now time.Duration, call uint64, name string) (*
 	if id, repeated := s.changes.deletions[call]; repeated { // by now the name may be another table's
 		return &wire.Table{Name: name, Id: id, Status: wire.Table_DELETING, Billing: &wire.Billing{}}, nil
 	}
-	t, err := s.tables.named(name)
+	if stray := s.strays.named(name); stray != nil && s.strays.mayDiscard(stray) {
+		s.strays.bury(now, stray)
+		s.earlier.add(now, name, &wire.RecentWrites{TooMany: true})
+		return &wire.Table{Name: name, Id: stray.Id, Status: wire.Table_DELETING, Billing: &wire.Billing{}}, nil
+	}
+	t, err := s.tables.toChange(name)
 	if err != nil {
 		return nil, err
 	}
@@ -195,21 +179,14 @@ func (s *Controller) DescribeTable(name string) (*wire.Table, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !t.vouchedFor() {
+		return nil, t.checkCurrent()
+	}
 	found := t.describe()
-	found.TtlUnsure = t.unsureOfTimeToLive()
 	if found.Restore != nil {
 		found.Restore.Problem = s.earlier.notice(found)
 	}
 	return found, nil
-}
-
-func (t *table) unsureOfTimeToLive() bool {
-	for p := range t.all() {
-		if !p.settingsKnown {
-			return true
-		}
-	}
-	return false
 }
 
 // DescribeDecided returns the table that a change was made to. By now it may be gone, and the name another's.
@@ -225,12 +202,29 @@ func (s *Controller) ListTables(request *wire.ListTablesRequest) *wire.TableList
 	return s.tables.list(request)
 }
 
-// Routes returns a table and where its partitions are.
-func (s *Controller) Routes(name string) *wire.TableRoutes {
-	if t := s.tables.byName[name]; t != nil && !t.Table.Restoring() {
-		routes := t.routes()
-		routes.Earlier = s.earlier.barredIn(t.Table)
-		return routes
+// CheckComplete returns an error if the page may lack a table, or have one that has been deleted.
+func (s *Controller) CheckComplete(page *wire.TableList) error {
+	for _, listed := range page.Tables {
+		if t := s.tables.byID[listed.Id]; !s.catchUp.looked(t) {
+			return t.checkCurrent()
+		}
 	}
-	return &wire.TableRoutes{}
+	return s.strays.checkAllKnown()
+}
+
+// Routes returns a table and where its partitions are. One that is unsure is served, but none is said not to take requests unless that is sure.
+func (s *Controller) Routes(name string) *wire.TableRoutes {
+	t, err := s.tables.named(name)
+	if err == nil && (t.opening() || t.Table.Restoring() || t.Table.Status == wire.Table_DELETING || s.strays.byName[name] != nil && !t.vouchedFor()) {
+		err = t.checkCurrent()
+	}
+	switch {
+	case status.Code(err) == codes.Unavailable:
+		return &wire.TableRoutes{Unsure: status.Convert(err).Message()}
+	case err != nil || t.Table.Restoring():
+		return &wire.TableRoutes{}
+	}
+	routes := t.routes()
+	routes.Earlier = s.earlier.barredIn(t.Table)
+	return routes
 }

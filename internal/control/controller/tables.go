@@ -22,6 +22,7 @@ const maxListed = 1000
 type table struct {
 	*wire.TableRecord
 	partitions keyspace.Map[*partition] // without gaps
+	unsure     bool                     // since the catalog was founded, some partition has yet to show that it has no later record: see catchUp
 	loggedAt   time.Duration            // when all its partitions were first seen to have its settings, or zero
 	reservedAt map[uint64]time.Duration // for each of ReservedSplits that this controller has granted
 	recent     *wire.RecentWrites       // while it is being deleted: what its partitions have told this controller
@@ -48,7 +49,7 @@ func (t *table) describe() *wire.Table {
 		d.Items += p.items
 		d.IndexCounts = wire.AddCounts(d.IndexCounts, p.indexes)
 	}
-	d.Load = t.load()
+	d.Load, d.Unsure = t.load(), !t.current()
 	if d.Restoring() && d.Status != wire.Table_DELETING {
 		d.Status = wire.Table_CREATING
 	}
@@ -89,8 +90,9 @@ type tableSet struct {
 	buried     []*wire.TableTombstone // the same, oldest first
 	touched    map[*table]struct{}    // whose usage may have changed since the tallies last looked
 
-	out     *outbox
-	changes *changelog
+	checkFree func(name string) error // whether a name that no table here has may be that of one which the catalog has missed
+	out       *outbox
+	changes   *changelog
 }
 
 func newTableSet(out *outbox, changes *changelog) *tableSet {
@@ -150,9 +152,13 @@ func (ts *tableSet) remove(t *table) {
 	delete(ts.byName, name)
 	ts.touch(t)
 
-	tombstone := &wire.TableTombstone{Id: id, Name: name, Changed: ts.changes.next(), DeletedBy: t.DeletedBy, WritesListed: true}
 	ts.out.delete(tableKey(id))
-	ts.out.put(tombstonePrefix+keyspace.Format(id), tombstone)
+	ts.entomb(&wire.TableTombstone{Id: id, Name: name, DeletedBy: t.DeletedBy, WritesListed: true})
+}
+
+func (ts *tableSet) entomb(tombstone *wire.TableTombstone) {
+	tombstone.Changed = ts.changes.next()
+	ts.out.put(tombstonePrefix+keyspace.Format(tombstone.Id), tombstone)
 	ts.addTombstone(tombstone)
 	ts.changes.trim()
 	if len(ts.buried) > maxTombstones {
@@ -179,7 +185,16 @@ func (ts *tableSet) named(name string) (*table, error) {
 	if t := ts.byName[name]; t != nil {
 		return t, nil
 	}
-	return nil, status.Errorf(codes.NotFound, "Requested resource not found: Table: %s not found", name)
+	return nil, cmp.Or(ts.checkFree(name), status.Errorf(codes.NotFound, "Requested resource not found: Table: %s not found", name))
+}
+
+// toChange is named for a call that changes the table, or whose outcome depends on its record.
+func (ts *tableSet) toChange(name string) (*table, error) {
+	t, err := ts.named(name)
+	if err != nil {
+		return nil, err
+	}
+	return t, t.checkCurrent()
 }
 
 // list returns a page of tables.

@@ -40,7 +40,8 @@ type host struct {
 	diskFull    bool
 	directories map[uint64]*wire.Directory
 	collected   []uint64
-	disowned    map[uint64]bool // by digest
+	dropped     map[uint64]bool
+	nodes       []string // as control last listed them
 }
 
 type group struct {
@@ -59,11 +60,12 @@ func newWorld(t testing.TB, nodes int) *world {
 	w := &world{t: t, catalog: map[string][]byte{}, cfg: Config{
 		Policy:   Policy{Ceiling: 500, DefaultBudget: 2000, SplitBytes: 1 << 30, Grace: 20 * time.Second, MergeAfter: 5 * time.Minute},
 		FirstKey: &wire.AccessKey{Id: "first", Secret: "s", Tables: []string{"*"}, Admin: true},
+		Founding: 1,
 		Rand:     rand.New(rand.NewPCG(1, 2)), Log: slog.New(slog.DiscardHandler),
 	}}
 	for i := range uint64(nodes) {
 		id := &wire.Identity{Address: fmt.Sprintf("n%d", i), Store: 1000 + i, Boot: 1000 + i}
-		w.hosts = append(w.hosts, &host{id: id, full: true, directories: map[uint64]*wire.Directory{}, disowned: map[uint64]bool{}})
+		w.hosts = append(w.hosts, &host{id: id, full: true, directories: map[uint64]*wire.Directory{}, dropped: map[uint64]bool{}})
 	}
 	w.failOver()
 	w.run(time.Second)
@@ -135,23 +137,15 @@ func (w *world) report() {
 			for id, directory := range h.directories {
 				report.Directories[id] = directory.Version
 			}
-			report.Expiry = w.expiryClaims(h)
+			if h.full {
+				report.Nodes = h.nodes
+			}
 			h.full = w.Report(w.clock, report)
-			for _, op := range w.JudgeExpiry(w.clock, report) {
-				w.perform(h, op)
+			if list := w.NodeListFor(report); list != nil {
+				h.nodes = list.Addresses
 			}
 		}
 	}
-}
-
-func (w *world) expiryClaims(h *host) (claims []*wire.ExpiryClaim) {
-	for _, g := range w.groups {
-		if attribute := g.settings.TtlAttribute; attribute != "" && g.created[h.id.Address] {
-			digest := g.settings.Digest()
-			claims = append(claims, &wire.ExpiryClaim{Table: g.desc.Table, Digest: digest, TtlAttribute: attribute, Disowned: h.disowned[digest]})
-		}
-	}
-	return claims
 }
 
 func (w *world) host(address string) *host {
@@ -178,7 +172,6 @@ func (w *world) status(g *group, address string) *wire.PartitionStatus {
 	return &wire.PartitionStatus{
 		Route:   &wire.Route{Desc: g.desc, Leader: leader.GetReplica(), Term: g.term},
 		Leading: leader.GetAddress() == address, Healthy: len(w.working(g)) == 3, SettingsVersion: g.settings.Version, WantsCredit: g.wants, Load: g.load,
-		Opened: !g.settings.Restoring, SettingsDigest: g.settings.Digest(),
 	}
 }
 
@@ -195,15 +188,33 @@ func (w *world) perform(h *host, op *wire.AdminOp) *wire.AdminResult {
 	address, result := h.id.Address, &wire.AdminResult{Status: wire.AdminResult_OK}
 	switch kind := op.Kind.(type) {
 	case *wire.AdminOp_Create:
-		w.create(h, kind.Create)
+		if !h.dropped[op.Table] {
+			w.create(h, kind.Create)
+		}
 	case *wire.AdminOp_SetDirectory:
-		h.directories[op.Table] = kind.SetDirectory
+		if !h.dropped[op.Table] {
+			h.directories[op.Table] = kind.SetDirectory
+		}
 	case *wire.AdminOp_DropTable:
 		delete(h.directories, op.Table)
+		h.dropped[op.Table] = true
+		for _, g := range w.groups {
+			if g.desc.Table == op.Table {
+				delete(g.created, address)
+			}
+		}
 	case *wire.AdminOp_Collect:
 		h.collected = append(h.collected, kind.Collect.Id)
-	case *wire.AdminOp_JudgeSettings:
-		h.disowned[kind.JudgeSettings.Digest] = kind.JudgeSettings.Disowned
+	case *wire.AdminOp_Recall:
+		result.TableDropped, result.Directory = h.dropped[op.Table], h.directories[op.Table]
+		for _, g := range w.groups {
+			if g.desc.Table == op.Table && g.created[address] && g.desc.MemberOn(h.id.Store) != nil {
+				result.Partitions = append(result.Partitions, w.status(g, address))
+				if g.settings.Version > max(kind.Recall.KnownVersion, result.Settings.GetVersion()) {
+					result.Settings = g.settings
+				}
+			}
+		}
 	case *wire.AdminOp_ListWrites:
 		g := w.group(op.Table, op.Hash)
 		if result.Partitions = append(result.Partitions, w.status(g, address)); g.settings.Deleted {

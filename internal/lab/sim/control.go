@@ -247,7 +247,6 @@ func (p *process) sendReport(report *wire.NodeReport) {
 		ack.Ops = c.directories[p.self.Address]
 		delete(c.directories, p.self.Address)
 		ack.WantFull = c.Report(c.now(), report)
-		ack.Ops = append(ack.Ops, c.JudgeExpiry(c.now(), report)...)
 		answer(ack.SizeVT())
 	}, func(ok bool) {
 		pause := w.between(reportEvery*9/10, reportEvery*11/10)

@@ -36,10 +36,8 @@ func (s *Shard) Admin(now time.Duration, op *wire.AdminOp, done func(*wire.Admin
 	case *wire.AdminOp_Collect:
 		s.collect(kind.Collect, op.VouchedTo == s.cfg.Self.Boot)
 		done(&wire.AdminResult{Status: wire.AdminResult_OK})
-	case *wire.AdminOp_JudgeSettings:
-		s.takeVerdict(op.Table, kind.JudgeSettings)
-		s.passOnVerdict(op.Table, kind.JudgeSettings)
-		s.host.afterSync(func() { done(&wire.AdminResult{Status: wire.AdminResult_OK}) })
+	case *wire.AdminOp_Recall:
+		done(s.tables.recall(op.Table, kind.Recall.KnownVersion))
 	case *wire.AdminOp_Describe:
 		c.conclude(nil)
 	case *wire.AdminOp_DescribeTable:
@@ -94,6 +92,21 @@ func describeTable(tables *tableSet, id uint64) (led []*wire.PartitionStatus) {
 		}
 	}
 	return led
+}
+
+// recall tells control all that the node has of a table.
+func (ts *tableSet) recall(id, knownVersion uint64) *wire.AdminResult {
+	result := &wire.AdminResult{Status: wire.AdminResult_OK, TableDropped: ts.dropped(id)}
+	if t := ts.byID[id]; t != nil {
+		result.Directory = t.directory
+		for _, g := range t.ranges.Overlapping(keyspace.All) {
+			result.Partitions = append(result.Partitions, g.status())
+			if settings := g.replica.State().Settings; settings.Version > knownVersion {
+				result.Settings, knownVersion = settings, settings.Version
+			}
+		}
+	}
+	return result
 }
 
 // onLeader carries out an operation that only a partition's leader can.

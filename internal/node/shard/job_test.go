@@ -221,52 +221,6 @@ func TestAnExpiredItemIsDeletedThoughItIsBeingWritten(t *testing.T) {
 	})
 }
 
-func TestNoItemExpiresBySettingsThatControlHasDisowned(t *testing.T) {
-	st := newStage(t, "a", "b", "c")
-	settings := st.holder("a", 1).replica.State().Settings.CloneVT()
-	settings.Version, settings.TtlAttribute = settings.Version+1, "n"
-	st.admin(1, &wire.AdminOp{Kind: &wire.AdminOp_Configure{Configure: settings}})
-	judge := func(disowned bool) {
-		op := &wire.AdminOp{Table: testTable, Kind: &wire.AdminOp_JudgeSettings{JudgeSettings: &wire.SettingsVerdict{Digest: settings.Digest(), Disowned: disowned}}}
-		for _, name := range st.names {
-			a := st.actors[name]
-			a.do(func() { a.shard.Admin(st.now, op, func(*wire.AdminResult) {}) })
-		}
-		st.admin(1, op)
-	}
-	judge(true)
-	st.do(st.increment(1))
-	st.admin(1, splitOp())
-	st.run(30 * time.Second)
-	st.wantCount(1, 1)
-	for _, name := range st.names {
-		st.restart(name, nil)
-		st.run(10 * time.Second)
-	}
-	st.wantCount(1, 1)
-	if claims := st.claims(st.leader(1), false); len(claims) != 1 || !claims[0].Disowned {
-		t.Error("control isn't told, so it could never take its word back")
-	}
-	judge(false)
-	st.run(30 * time.Second)
-	st.wantCount(1, 0)
-}
-
-// Its followers hear from control, and go on giving it the date. Only its own node doesn't.
-func TestALeaderThatIsCutFromControlExpiresNothingByDisownedSettings(t *testing.T) {
-	st := newStage(t, "a", "b", "c")
-	settings := st.holder("a", 1).replica.State().Settings.CloneVT()
-	settings.Version, settings.TtlAttribute = settings.Version+1, "n"
-	st.admin(1, &wire.AdminOp{Kind: &wire.AdminOp_Configure{Configure: settings}})
-	op := &wire.AdminOp{Table: testTable, Kind: &wire.AdminOp_JudgeSettings{JudgeSettings: &wire.SettingsVerdict{Digest: settings.Digest(), Disowned: true}}}
-	for _, a := range []*actor{st.actors["b"], st.actors["c"]} {
-		a.do(func() { a.shard.Admin(st.now, op, func(*wire.AdminResult) {}) })
-	}
-	st.do(st.increment(1))
-	st.run(30 * time.Second)
-	st.wantCount(1, 1)
-}
-
 func TestAFollowerCatchesUpFromEntriesThatAJobHasRead(t *testing.T) {
 	st := newStage(t, "a", "b", "c")
 	st.sever("c", "a", "b")

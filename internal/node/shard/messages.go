@@ -41,9 +41,6 @@ func (s *Shard) Deliver(now time.Duration, from *wire.Identity, m *wire.PeerMess
 	case *wire.PeerMessage_Holder:
 		s.hearOf(kind.Holder)
 		return
-	case *wire.PeerMessage_Verdict:
-		s.takeVerdict(m.Table, kind.Verdict)
-		return
 	}
 	s.hearOf(m.GetRecoveryResponse().GetDesc())
 	if theirs := m.GetRecoveryRequest().GetDesc(); theirs != nil {

@@ -29,7 +29,6 @@ type reports struct {
 	changed    []*group
 	leaderless map[*group]time.Duration // since when
 	inquirers  []*group                 // whose replicas must hear what became of the pieces of a split that 0.2 proposed
-	claimants  []*table                 // whose time to live control must judge
 }
 
 // A reportEntry is a group's place in the reports.
@@ -37,7 +36,6 @@ type reportEntry struct {
 	changed, leaderless, inquires bool
 	last                          *wire.PartitionStatus // as last reported, while it leads
 	at                            time.Duration         // and when
-	claimed                       uint64                // the version of the last settings with time to live that it has put to control
 }
 
 // pressing reports whether a status that differs from the last can't wait.
@@ -57,10 +55,6 @@ func (r *reports) note(now time.Duration, g *group) {
 	if g.lead != nil && !g.report.changed {
 		g.report.changed = true
 		r.changed = append(r.changed, g)
-	}
-	if settings := g.replica.State().GetSettings(); settings.GetTtlAttribute() != "" && settings.Version != g.report.claimed {
-		g.report.claimed = settings.Version
-		r.claim(g.table)
 	}
 	if !g.report.inquires && len(g.replica.UnaccountedPieces()) > 0 {
 		g.report.inquires = true
@@ -92,7 +86,6 @@ func (s *Shard) Report(now time.Duration, report *wire.NodeReport) {
 	}
 	report.Led = append(report.Led, s.reports.takeChanges(now)...)
 	report.Leaderless = append(report.Leaderless, s.reports.stuck(now, s.cfg.Rand)...)
-	report.Expiry = append(report.Expiry, s.reports.takeClaims()...)
 	report.Tombstones = append(report.Tombstones, s.collector.report(now, s.cfg.Rand)...)
 	report.Tombstones = append(report.Tombstones, s.reports.inquiries()...)
 }
@@ -143,7 +136,7 @@ func (r *reports) startOver(now time.Duration, tables *tableSet, report *wire.No
 		report.Directories[id] = t.directory.GetVersion()
 	}
 	for g := range tables.groups {
-		g.report.last, g.report.claimed = nil, 0
+		g.report.last = nil
 		r.note(now, g)
 	}
 }
@@ -168,7 +161,6 @@ func (g *group) status() *wire.PartitionStatus {
 	status := &wire.PartitionStatus{
 		Route: g.route(), Leading: g.leads(), WaitingFor: wait.For, NeedsControl: wait.NeedsControl, Recovering: wait.Recovering,
 		SettingsVersion: st.GetSettings().GetVersion(), Bytes: st.GetBytes(), Items: st.GetItems(), Indexes: wire.AddCounts(nil, st.GetIndexes()),
-		Opened: st.GetSettings().GetVersion() > 0 && !st.Settings.Restoring, SettingsDigest: st.GetSettings().Digest(),
 	}
 	if status.Leading {
 		admission := g.table.admission.Status(g.name.Partition)

@@ -28,11 +28,7 @@ func (s *sweep) start() (again time.Duration) {
 	}
 	l, host := s.l, s.l.s.host
 	st := l.g.replica.State()
-	passed := host.passedDate(st.Desc)
-	if l.g.table.disowns(st.Settings) {
-		passed = 0 // the table may show time to live as off, so no item is due
-	}
-	s.step, again = s.sweeper.Next(st, l.g.replica.AsLeader().Clock(l.s.now), passed, host.wallClock(st.Desc))
+	s.step, again = s.sweeper.Next(st, l.g.replica.AsLeader().Clock(l.s.now), host.passedDate(st.Desc), host.wallClock(st.Desc))
 	if s.step != nil {
 		s.begin()
 	}

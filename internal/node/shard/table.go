@@ -15,11 +15,10 @@ import (
 	"heatsink/internal/sys/level"
 )
 
-// The records that a node keeps of a whole table.
+// The records that a node keeps of a whole table. Older stores may also have one of kind 'o', which means nothing now.
 const (
 	kindDirectory       = 'd'
 	kindIngestion       = 'i' // one for each range, whose first hash comes before this
-	kindDisowned        = 'o'
 	kindRangeTombstones = 'r'
 	kindSplits          = 's'
 	kindVacated         = 'v'
@@ -41,8 +40,6 @@ type table struct {
 	recorder  *heatmap.Recorder // nil unless an operator is looking
 	traffic   traffic
 	shared    SharedStats
-	disowned  []uint64 // digests of settings that groups here have logged, and whose time to live control says isn't the catalog's
-	claimsDue bool     // it is among the reports' claimants
 
 	watched    bool // it is in the collector's queue
 	tombstones int  // as of its last turn there
@@ -122,11 +119,6 @@ func (ts *tableSet) loadRecords(mine func(table uint64) bool) {
 			t.directory = new(wire.Directory)
 			must(level.Unmarshal(value, t.directory))
 			t.admission.SetDirectory(t.directory)
-		} else if key[len(key)-1] == kindDisowned && mine(id) {
-			t := ts.open(id)
-			for digest := range slices.Chunk(value, 8) {
-				t.disowned = append(t.disowned, binary.BigEndian.Uint64(digest))
-			}
 		}
 		return true
 	})
@@ -158,7 +150,6 @@ func (ts *tableSet) drop(now time.Duration, id uint64) {
 	}
 	ts.gate.Drop(now, id)
 	batch.Delete(tableKey(id, kindDirectory))
-	batch.Delete(tableKey(id, kindDisowned))
 	batch.Delete(tableKey(id, kindSplits))
 	batch.Delete(tableKey(id, kindVacated))
 	batch.Delete(tableKey(id, kindRangeTombstones))

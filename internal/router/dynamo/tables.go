@@ -178,14 +178,13 @@ func (t tableCalls) updateTimeToLive(ctx context.Context, scope Scope, in *reque
 	return Object{"TimeToLiveSpecification": in.TimeToLiveSpecification}, err
 }
 
-// describeTimeToLive gives no answer while items may be expiring by a time to live that the catalog has lost. Control can't tell
-// whether its catalog is an old copy, nor stop a partition that it doesn't hear. But nobody need be told that it has stopped.
+// describeTimeToLive gives no answer while some partition may be expiring items by a time to live that the catalog has missed.
 func (t tableCalls) describeTimeToLive(ctx context.Context, scope Scope, _ *request.OnTable) (any, error) {
-	// After an election, the nodes take about a second to report. A longer wait would hold up the caller's other calls.
+	// After a founding of the catalog, the nodes take about a second to report. A longer wait would hold up the caller's other calls.
 	const tries, pause = 12, 250 * time.Millisecond
 	for range tries {
 		table, err := t.find(ctx, scope.Table)
-		if !table.GetTtlUnsure() {
+		if !table.GetUnsure() {
 			return Object{"TimeToLiveDescription": timeToLive(table)}, err
 		}
 		wait.For(ctx, pause)

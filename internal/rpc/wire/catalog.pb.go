@@ -122,7 +122,7 @@ func (x BackupJob_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BackupJob_Stage.Descriptor instead.
 func (BackupJob_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{7, 0}
+	return file_catalog_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type CatalogStanding struct {
@@ -518,17 +518,18 @@ func (x *CatalogRoster) GetMembers() []*CatalogMember {
 
 // The catalog also holds a copy of each partition's Descriptor.
 type TableRecord struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Table          *Table                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	Settings       *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
-	Directory      *Directory             `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
-	Changed        uint64                 `protobuf:"varint,4,opt,name=changed,proto3" json:"changed,omitempty"`                                              // the cursor of its latest change that routers are told of
-	DeletedBy      uint64                 `protobuf:"fixed64,5,opt,name=deleted_by,json=deletedBy,proto3" json:"deleted_by,omitempty"`                        // the call
-	Lowered        bool                   `protobuf:"varint,6,opt,name=lowered,proto3" json:"lowered,omitempty"`                                              // a budget has been, since the table was last ACTIVE
-	Held           *Usage                 `protobuf:"bytes,80,opt,name=held,proto3" json:"held,omitempty"`                                                    // what it took before its latest update, which counts for as long as it is UPDATING
-	ReservedSplits []uint64               `protobuf:"fixed64,81,rep,packed,name=reserved_splits,json=reservedSplits,proto3" json:"reserved_splits,omitempty"` // hashes
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Table           *Table                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Settings        *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	Directory       *Directory             `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
+	Changed         uint64                 `protobuf:"varint,4,opt,name=changed,proto3" json:"changed,omitempty"`                                              // the cursor of its latest change that routers are told of
+	DeletedBy       uint64                 `protobuf:"fixed64,5,opt,name=deleted_by,json=deletedBy,proto3" json:"deleted_by,omitempty"`                        // the call
+	Lowered         bool                   `protobuf:"varint,6,opt,name=lowered,proto3" json:"lowered,omitempty"`                                              // a budget has been, since the table was last ACTIVE
+	Held            *Usage                 `protobuf:"bytes,80,opt,name=held,proto3" json:"held,omitempty"`                                                    // what it took before its latest update, which counts for as long as it is UPDATING
+	ReservedSplits  []uint64               `protobuf:"fixed64,81,rep,packed,name=reserved_splits,json=reservedSplits,proto3" json:"reserved_splits,omitempty"` // hashes
+	CurrentFounding uint64                 `protobuf:"varint,100,opt,name=current_founding,json=currentFounding,proto3" json:"current_founding,omitempty"`     // the latest founding since which no partition can know of a later record
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TableRecord) Reset() {
@@ -617,6 +618,82 @@ func (x *TableRecord) GetReservedSplits() []uint64 {
 	return nil
 }
 
+func (x *TableRecord) GetCurrentFounding() uint64 {
+	if x != nil {
+		return x.CurrentFounding
+	}
+	return 0
+}
+
+// A StrayTable is one that nodes hold and the catalog had missed. It keeps its name from being given out until it has been adopted.
+type StrayTable struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Settings      *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"` // the latest that have been heard of
+	Directory     *Directory             `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
+	Believed      bool                   `protobuf:"varint,4,opt,name=believed,proto3" json:"believed,omitempty"` // it needs no operator's word to be adopted
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StrayTable) Reset() {
+	*x = StrayTable{}
+	mi := &file_catalog_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StrayTable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StrayTable) ProtoMessage() {}
+
+func (x *StrayTable) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StrayTable.ProtoReflect.Descriptor instead.
+func (*StrayTable) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *StrayTable) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *StrayTable) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *StrayTable) GetDirectory() *Directory {
+	if x != nil {
+		return x.Directory
+	}
+	return nil
+}
+
+func (x *StrayTable) GetBelieved() bool {
+	if x != nil {
+		return x.Believed
+	}
+	return false
+}
+
 // A TableTombstone is the only proof on which a table's data is dropped.
 type TableTombstone struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -631,7 +708,7 @@ type TableTombstone struct {
 
 func (x *TableTombstone) Reset() {
 	*x = TableTombstone{}
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +720,7 @@ func (x *TableTombstone) String() string {
 func (*TableTombstone) ProtoMessage() {}
 
 func (x *TableTombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +733,7 @@ func (x *TableTombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableTombstone.ProtoReflect.Descriptor instead.
 func (*TableTombstone) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{6}
+	return file_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TableTombstone) GetId() uint64 {
@@ -710,7 +787,7 @@ type BackupJob struct {
 
 func (x *BackupJob) Reset() {
 	*x = BackupJob{}
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +799,7 @@ func (x *BackupJob) String() string {
 func (*BackupJob) ProtoMessage() {}
 
 func (x *BackupJob) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +812,7 @@ func (x *BackupJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupJob.ProtoReflect.Descriptor instead.
 func (*BackupJob) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{7}
+	return file_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BackupJob) GetId() uint64 {
@@ -788,17 +865,18 @@ func (x *BackupJob) GetForgottenUuidMs() uint64 {
 }
 
 type NodeRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          *Identity              `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Zone          string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
-	Draining      bool                   `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Node             *Identity              `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Zone             string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	Draining         bool                   `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
+	AnsweredFounding uint64                 `protobuf:"varint,100,opt,name=answered_founding,json=answeredFounding,proto3" json:"answered_founding,omitempty"` // the latest founding since which it can hold no table that the catalog hasn't heard of
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +888,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +901,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{8}
+	return file_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeRecord) GetNode() *Identity {
@@ -847,6 +925,13 @@ func (x *NodeRecord) GetDraining() bool {
 	return false
 }
 
+func (x *NodeRecord) GetAnsweredFounding() uint64 {
+	if x != nil {
+		return x.AnsweredFounding
+	}
+	return 0
+}
+
 type Keyring struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Keys    []*AccessKey           `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
@@ -859,7 +944,7 @@ type Keyring struct {
 
 func (x *Keyring) Reset() {
 	*x = Keyring{}
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +956,7 @@ func (x *Keyring) String() string {
 func (*Keyring) ProtoMessage() {}
 
 func (x *Keyring) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +969,7 @@ func (x *Keyring) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keyring.ProtoReflect.Descriptor instead.
 func (*Keyring) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{9}
+	return file_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Keyring) GetKeys() []*AccessKey {
@@ -918,7 +1003,7 @@ type KeyCall struct {
 
 func (x *KeyCall) Reset() {
 	*x = KeyCall{}
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1015,7 @@ func (x *KeyCall) String() string {
 func (*KeyCall) ProtoMessage() {}
 
 func (x *KeyCall) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1028,7 @@ func (x *KeyCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyCall.ProtoReflect.Descriptor instead.
 func (*KeyCall) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{10}
+	return file_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *KeyCall) GetCall() uint64 {
@@ -978,7 +1063,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1075,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1088,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{11}
+	return file_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Decision) GetName() []byte {
@@ -1072,7 +1157,7 @@ type DecisionBatch struct {
 
 func (x *DecisionBatch) Reset() {
 	*x = DecisionBatch{}
-	mi := &file_catalog_proto_msgTypes[12]
+	mi := &file_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1169,7 @@ func (x *DecisionBatch) String() string {
 func (*DecisionBatch) ProtoMessage() {}
 
 func (x *DecisionBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[12]
+	mi := &file_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1182,7 @@ func (x *DecisionBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionBatch.ProtoReflect.Descriptor instead.
 func (*DecisionBatch) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{12}
+	return file_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DecisionBatch) GetNumber() uint64 {
@@ -1124,7 +1209,7 @@ type ForgottenDates struct {
 
 func (x *ForgottenDates) Reset() {
 	*x = ForgottenDates{}
-	mi := &file_catalog_proto_msgTypes[13]
+	mi := &file_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1221,7 @@ func (x *ForgottenDates) String() string {
 func (*ForgottenDates) ProtoMessage() {}
 
 func (x *ForgottenDates) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[13]
+	mi := &file_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1234,7 @@ func (x *ForgottenDates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgottenDates.ProtoReflect.Descriptor instead.
 func (*ForgottenDates) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{13}
+	return file_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ForgottenDates) GetSigned() []*DateRange {
@@ -1169,7 +1254,7 @@ type ArchiveRecord struct {
 
 func (x *ArchiveRecord) Reset() {
 	*x = ArchiveRecord{}
-	mi := &file_catalog_proto_msgTypes[14]
+	mi := &file_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1266,7 @@ func (x *ArchiveRecord) String() string {
 func (*ArchiveRecord) ProtoMessage() {}
 
 func (x *ArchiveRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[14]
+	mi := &file_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1279,7 @@ func (x *ArchiveRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRecord.ProtoReflect.Descriptor instead.
 func (*ArchiveRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{14}
+	return file_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ArchiveRecord) GetUrl() string {
@@ -1213,7 +1298,7 @@ type LostStores struct {
 
 func (x *LostStores) Reset() {
 	*x = LostStores{}
-	mi := &file_catalog_proto_msgTypes[15]
+	mi := &file_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1310,7 @@ func (x *LostStores) String() string {
 func (*LostStores) ProtoMessage() {}
 
 func (x *LostStores) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[15]
+	mi := &file_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1323,7 @@ func (x *LostStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostStores.ProtoReflect.Descriptor instead.
 func (*LostStores) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{15}
+	return file_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LostStores) GetStores() []uint64 {
@@ -1289,7 +1374,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
 	"\bpeer_url\x18\x02 \x01(\tR\apeerUrl\"E\n" +
 	"\rCatalogRoster\x124\n" +
-	"\amembers\x18\x01 \x03(\v2\x1a.heatsink.v1.CatalogMemberR\amembers\"\xc4\x02\n" +
+	"\amembers\x18\x01 \x03(\v2\x1a.heatsink.v1.CatalogMemberR\amembers\"\xef\x02\n" +
 	"\vTableRecord\x12(\n" +
 	"\x05table\x18\x01 \x01(\v2\x12.heatsink.v1.TableR\x05table\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x124\n" +
@@ -1299,7 +1384,14 @@ const file_catalog_proto_rawDesc = "" +
 	"deleted_by\x18\x05 \x01(\x06R\tdeletedBy\x12\x18\n" +
 	"\alowered\x18\x06 \x01(\bR\alowered\x12&\n" +
 	"\x04held\x18P \x01(\v2\x12.heatsink.v1.UsageR\x04held\x12'\n" +
-	"\x0freserved_splits\x18Q \x03(\x06R\x0ereservedSplits\"\x92\x01\n" +
+	"\x0freserved_splits\x18Q \x03(\x06R\x0ereservedSplits\x12)\n" +
+	"\x10current_founding\x18d \x01(\x04R\x0fcurrentFounding\"\xa1\x01\n" +
+	"\n" +
+	"StrayTable\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
+	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x124\n" +
+	"\tdirectory\x18\x03 \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\x12\x1a\n" +
+	"\bbelieved\x18\x04 \x01(\bR\bbelieved\"\x92\x01\n" +
 	"\x0eTableTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1322,12 +1414,13 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"PUBLISHING\x10\x01\x12\f\n" +
 	"\bDELETING\x10\x02\x12\r\n" +
-	"\tRESTORING\x10\x03\"g\n" +
+	"\tRESTORING\x10\x03\"\x94\x01\n" +
 	"\n" +
 	"NodeRecord\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x1a\n" +
-	"\bdraining\x18\x03 \x01(\bR\bdraining\"{\n" +
+	"\bdraining\x18\x03 \x01(\bR\bdraining\x12+\n" +
+	"\x11answered_founding\x18d \x01(\x04R\x10answeredFounding\"{\n" +
 	"\aKeyring\x12*\n" +
 	"\x04keys\x18\x01 \x03(\v2\x16.heatsink.v1.AccessKeyR\x04keys\x12\x18\n" +
 	"\achanged\x18\x02 \x01(\x04R\achanged\x12*\n" +
@@ -1378,7 +1471,7 @@ func file_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_catalog_proto_goTypes = []any{
 	(Vouched)(0),            // 0: heatsink.v1.Vouched
 	(BackupJob_Stage)(0),    // 1: heatsink.v1.BackupJob.Stage
@@ -1388,57 +1481,60 @@ var file_catalog_proto_goTypes = []any{
 	(*CatalogMember)(nil),   // 5: heatsink.v1.CatalogMember
 	(*CatalogRoster)(nil),   // 6: heatsink.v1.CatalogRoster
 	(*TableRecord)(nil),     // 7: heatsink.v1.TableRecord
-	(*TableTombstone)(nil),  // 8: heatsink.v1.TableTombstone
-	(*BackupJob)(nil),       // 9: heatsink.v1.BackupJob
-	(*NodeRecord)(nil),      // 10: heatsink.v1.NodeRecord
-	(*Keyring)(nil),         // 11: heatsink.v1.Keyring
-	(*KeyCall)(nil),         // 12: heatsink.v1.KeyCall
-	(*Decision)(nil),        // 13: heatsink.v1.Decision
-	(*DecisionBatch)(nil),   // 14: heatsink.v1.DecisionBatch
-	(*ForgottenDates)(nil),  // 15: heatsink.v1.ForgottenDates
-	(*ArchiveRecord)(nil),   // 16: heatsink.v1.ArchiveRecord
-	(*LostStores)(nil),      // 17: heatsink.v1.LostStores
-	(*Table)(nil),           // 18: heatsink.v1.Table
-	(*Settings)(nil),        // 19: heatsink.v1.Settings
-	(*Directory)(nil),       // 20: heatsink.v1.Directory
-	(*Usage)(nil),           // 21: heatsink.v1.Usage
-	(*Backup)(nil),          // 22: heatsink.v1.Backup
-	(*Identity)(nil),        // 23: heatsink.v1.Identity
-	(*AccessKey)(nil),       // 24: heatsink.v1.AccessKey
-	(*Rejection)(nil),       // 25: heatsink.v1.Rejection
-	(*DateRange)(nil),       // 26: heatsink.v1.DateRange
-	(*Empty)(nil),           // 27: heatsink.v1.Empty
+	(*StrayTable)(nil),      // 8: heatsink.v1.StrayTable
+	(*TableTombstone)(nil),  // 9: heatsink.v1.TableTombstone
+	(*BackupJob)(nil),       // 10: heatsink.v1.BackupJob
+	(*NodeRecord)(nil),      // 11: heatsink.v1.NodeRecord
+	(*Keyring)(nil),         // 12: heatsink.v1.Keyring
+	(*KeyCall)(nil),         // 13: heatsink.v1.KeyCall
+	(*Decision)(nil),        // 14: heatsink.v1.Decision
+	(*DecisionBatch)(nil),   // 15: heatsink.v1.DecisionBatch
+	(*ForgottenDates)(nil),  // 16: heatsink.v1.ForgottenDates
+	(*ArchiveRecord)(nil),   // 17: heatsink.v1.ArchiveRecord
+	(*LostStores)(nil),      // 18: heatsink.v1.LostStores
+	(*Table)(nil),           // 19: heatsink.v1.Table
+	(*Settings)(nil),        // 20: heatsink.v1.Settings
+	(*Directory)(nil),       // 21: heatsink.v1.Directory
+	(*Usage)(nil),           // 22: heatsink.v1.Usage
+	(*Backup)(nil),          // 23: heatsink.v1.Backup
+	(*Identity)(nil),        // 24: heatsink.v1.Identity
+	(*AccessKey)(nil),       // 25: heatsink.v1.AccessKey
+	(*Rejection)(nil),       // 26: heatsink.v1.Rejection
+	(*DateRange)(nil),       // 27: heatsink.v1.DateRange
+	(*Empty)(nil),           // 28: heatsink.v1.Empty
 }
 var file_catalog_proto_depIdxs = []int32{
 	0,  // 0: heatsink.v1.CatalogStanding.vouched:type_name -> heatsink.v1.Vouched
 	5,  // 1: heatsink.v1.CatalogRoster.members:type_name -> heatsink.v1.CatalogMember
-	18, // 2: heatsink.v1.TableRecord.table:type_name -> heatsink.v1.Table
-	19, // 3: heatsink.v1.TableRecord.settings:type_name -> heatsink.v1.Settings
-	20, // 4: heatsink.v1.TableRecord.directory:type_name -> heatsink.v1.Directory
-	21, // 5: heatsink.v1.TableRecord.held:type_name -> heatsink.v1.Usage
-	1,  // 6: heatsink.v1.BackupJob.stage:type_name -> heatsink.v1.BackupJob.Stage
-	22, // 7: heatsink.v1.BackupJob.backup:type_name -> heatsink.v1.Backup
-	23, // 8: heatsink.v1.NodeRecord.node:type_name -> heatsink.v1.Identity
-	24, // 9: heatsink.v1.Keyring.keys:type_name -> heatsink.v1.AccessKey
-	12, // 10: heatsink.v1.Keyring.calls:type_name -> heatsink.v1.KeyCall
-	25, // 11: heatsink.v1.Decision.rejection:type_name -> heatsink.v1.Rejection
-	13, // 12: heatsink.v1.DecisionBatch.decisions:type_name -> heatsink.v1.Decision
-	26, // 13: heatsink.v1.ForgottenDates.signed:type_name -> heatsink.v1.DateRange
-	27, // 14: heatsink.v1.Catalog.Standing:input_type -> heatsink.v1.Empty
-	4,  // 15: heatsink.v1.Catalog.Join:input_type -> heatsink.v1.CatalogJoin
-	5,  // 16: heatsink.v1.Catalog.Promote:input_type -> heatsink.v1.CatalogMember
-	27, // 17: heatsink.v1.Catalog.Verify:input_type -> heatsink.v1.Empty
-	3,  // 18: heatsink.v1.Catalog.Pledge:input_type -> heatsink.v1.CatalogPledge
-	2,  // 19: heatsink.v1.Catalog.Standing:output_type -> heatsink.v1.CatalogStanding
-	6,  // 20: heatsink.v1.Catalog.Join:output_type -> heatsink.v1.CatalogRoster
-	27, // 21: heatsink.v1.Catalog.Promote:output_type -> heatsink.v1.Empty
-	27, // 22: heatsink.v1.Catalog.Verify:output_type -> heatsink.v1.Empty
-	27, // 23: heatsink.v1.Catalog.Pledge:output_type -> heatsink.v1.Empty
-	19, // [19:24] is the sub-list for method output_type
-	14, // [14:19] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	19, // 2: heatsink.v1.TableRecord.table:type_name -> heatsink.v1.Table
+	20, // 3: heatsink.v1.TableRecord.settings:type_name -> heatsink.v1.Settings
+	21, // 4: heatsink.v1.TableRecord.directory:type_name -> heatsink.v1.Directory
+	22, // 5: heatsink.v1.TableRecord.held:type_name -> heatsink.v1.Usage
+	20, // 6: heatsink.v1.StrayTable.settings:type_name -> heatsink.v1.Settings
+	21, // 7: heatsink.v1.StrayTable.directory:type_name -> heatsink.v1.Directory
+	1,  // 8: heatsink.v1.BackupJob.stage:type_name -> heatsink.v1.BackupJob.Stage
+	23, // 9: heatsink.v1.BackupJob.backup:type_name -> heatsink.v1.Backup
+	24, // 10: heatsink.v1.NodeRecord.node:type_name -> heatsink.v1.Identity
+	25, // 11: heatsink.v1.Keyring.keys:type_name -> heatsink.v1.AccessKey
+	13, // 12: heatsink.v1.Keyring.calls:type_name -> heatsink.v1.KeyCall
+	26, // 13: heatsink.v1.Decision.rejection:type_name -> heatsink.v1.Rejection
+	14, // 14: heatsink.v1.DecisionBatch.decisions:type_name -> heatsink.v1.Decision
+	27, // 15: heatsink.v1.ForgottenDates.signed:type_name -> heatsink.v1.DateRange
+	28, // 16: heatsink.v1.Catalog.Standing:input_type -> heatsink.v1.Empty
+	4,  // 17: heatsink.v1.Catalog.Join:input_type -> heatsink.v1.CatalogJoin
+	5,  // 18: heatsink.v1.Catalog.Promote:input_type -> heatsink.v1.CatalogMember
+	28, // 19: heatsink.v1.Catalog.Verify:input_type -> heatsink.v1.Empty
+	3,  // 20: heatsink.v1.Catalog.Pledge:input_type -> heatsink.v1.CatalogPledge
+	2,  // 21: heatsink.v1.Catalog.Standing:output_type -> heatsink.v1.CatalogStanding
+	6,  // 22: heatsink.v1.Catalog.Join:output_type -> heatsink.v1.CatalogRoster
+	28, // 23: heatsink.v1.Catalog.Promote:output_type -> heatsink.v1.Empty
+	28, // 24: heatsink.v1.Catalog.Verify:output_type -> heatsink.v1.Empty
+	28, // 25: heatsink.v1.Catalog.Pledge:output_type -> heatsink.v1.Empty
+	21, // [21:26] is the sub-list for method output_type
+	16, // [16:21] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -1455,7 +1551,7 @@ func file_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

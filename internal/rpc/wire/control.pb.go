@@ -397,21 +397,22 @@ type Table struct {
 	CreatedBy          string            `protobuf:"bytes,80,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"` // an access key, whose limits apply
 	Indexes            []*Index          `protobuf:"bytes,150,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	// Filled in by control.
-	Id          uint64        `protobuf:"fixed64,8,opt,name=id,proto3" json:"id,omitempty"`   // a name that is used again gets another ID
-	Seed        []byte        `protobuf:"bytes,9,opt,name=seed,proto3" json:"seed,omitempty"` // a keyspace.Seed; never shown to clients
-	Status      Table_Status  `protobuf:"varint,10,opt,name=status,proto3,enum=heatsink.v1.Table_Status" json:"status,omitempty"`
-	CreatedMs   int64         `protobuf:"varint,11,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`    // since 1970
-	ReadBudget  uint64        `protobuf:"varint,12,opt,name=read_budget,json=readBudget,proto3" json:"read_budget,omitempty"` // in force, in units a second
-	WriteBudget uint64        `protobuf:"varint,13,opt,name=write_budget,json=writeBudget,proto3" json:"write_budget,omitempty"`
-	Bytes       int64         `protobuf:"varint,14,opt,name=bytes,proto3" json:"bytes,omitempty"` // as last reported, with its indexes' entries
-	Items       int64         `protobuf:"varint,15,opt,name=items,proto3" json:"items,omitempty"`
-	IndexCounts []*IndexCount `protobuf:"bytes,151,rep,name=index_counts,json=indexCounts,proto3" json:"index_counts,omitempty"` // as in PartitionState
-	Partitions  uint32        `protobuf:"varint,16,opt,name=partitions,proto3" json:"partitions,omitempty"`
-	Load        float32       `protobuf:"fixed32,30,opt,name=load,proto3" json:"load,omitempty"`                                 // units admitted a second
-	TtlStopping bool          `protobuf:"varint,18,opt,name=ttl_stopping,json=ttlStopping,proto3" json:"ttl_stopping,omitempty"` // some partitions may still delete items by an earlier ttl_attribute
-	TtlUnsure   bool          `protobuf:"varint,24,opt,name=ttl_unsure,json=ttlUnsure,proto3" json:"ttl_unsure,omitempty"`       // only from DescribeTable: a partition that control has yet to hear from may go by one that the catalog has lost
-	Restore     *Restore      `protobuf:"bytes,70,opt,name=restore,proto3" json:"restore,omitempty"`                             // if it was made from a backup
-	MapVersion  uint64        `protobuf:"varint,17,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`    // raised by RebuildMap: routes of an earlier version may be false, whatever their generation
+	Id                   uint64        `protobuf:"fixed64,8,opt,name=id,proto3" json:"id,omitempty"`   // a name that is used again gets another ID
+	Seed                 []byte        `protobuf:"bytes,9,opt,name=seed,proto3" json:"seed,omitempty"` // a keyspace.Seed; never shown to clients
+	Status               Table_Status  `protobuf:"varint,10,opt,name=status,proto3,enum=heatsink.v1.Table_Status" json:"status,omitempty"`
+	CreatedMs            int64         `protobuf:"varint,11,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`    // since 1970
+	ReadBudget           uint64        `protobuf:"varint,12,opt,name=read_budget,json=readBudget,proto3" json:"read_budget,omitempty"` // in force, in units a second
+	WriteBudget          uint64        `protobuf:"varint,13,opt,name=write_budget,json=writeBudget,proto3" json:"write_budget,omitempty"`
+	Bytes                int64         `protobuf:"varint,14,opt,name=bytes,proto3" json:"bytes,omitempty"` // as last reported, with its indexes' entries
+	Items                int64         `protobuf:"varint,15,opt,name=items,proto3" json:"items,omitempty"`
+	IndexCounts          []*IndexCount `protobuf:"bytes,151,rep,name=index_counts,json=indexCounts,proto3" json:"index_counts,omitempty"` // as in PartitionState
+	Partitions           uint32        `protobuf:"varint,16,opt,name=partitions,proto3" json:"partitions,omitempty"`
+	Load                 float32       `protobuf:"fixed32,30,opt,name=load,proto3" json:"load,omitempty"`                                                                 // units admitted a second
+	TtlStopping          bool          `protobuf:"varint,18,opt,name=ttl_stopping,json=ttlStopping,proto3" json:"ttl_stopping,omitempty"`                                 // some partitions may still delete items by an earlier ttl_attribute
+	Unsure               bool          `protobuf:"varint,24,opt,name=unsure,proto3" json:"unsure,omitempty"`                                                              // the catalog may be an old copy, and a partition that control has yet to hear from may know of later changes
+	EarlierWritesUntilMs int64         `protobuf:"varint,100,opt,name=earlier_writes_until_ms,json=earlierWritesUntilMs,proto3" json:"earlier_writes_until_ms,omitempty"` // the latest date of a write to an earlier table of this name, if a late copy could come when this one was created
+	Restore              *Restore      `protobuf:"bytes,70,opt,name=restore,proto3" json:"restore,omitempty"`                                                             // if it was made from a backup
+	MapVersion           uint64        `protobuf:"varint,17,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`                                    // raised by RebuildMap: routes of an earlier version may be false, whatever their generation
 	// Only in a list that asked for health.
 	Traffic             *TableTraffic `protobuf:"bytes,90,opt,name=traffic,proto3" json:"traffic,omitempty"` // a second
 	UnhealthyPartitions uint32        `protobuf:"varint,91,opt,name=unhealthy_partitions,json=unhealthyPartitions,proto3" json:"unhealthy_partitions,omitempty"`
@@ -596,11 +597,18 @@ func (x *Table) GetTtlStopping() bool {
 	return false
 }
 
-func (x *Table) GetTtlUnsure() bool {
+func (x *Table) GetUnsure() bool {
 	if x != nil {
-		return x.TtlUnsure
+		return x.Unsure
 	}
 	return false
+}
+
+func (x *Table) GetEarlierWritesUntilMs() int64 {
+	if x != nil {
+		return x.EarlierWritesUntilMs
+	}
+	return 0
 }
 
 func (x *Table) GetRestore() *Restore {
@@ -1088,6 +1096,7 @@ type TableRoutes struct {
 	// Older generations come first.
 	Routes        []*Route       `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
 	Earlier       *EarlierWrites `protobuf:"bytes,3,opt,name=earlier,proto3" json:"earlier,omitempty"` // if the name was lately another table's
+	Unsure        string         `protobuf:"bytes,100,opt,name=unsure,proto3" json:"unsure,omitempty"` // instead of all that: why control can't yet say whether a table of that name takes requests
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1141,6 +1150,13 @@ func (x *TableRoutes) GetEarlier() *EarlierWrites {
 		return x.Earlier
 	}
 	return nil
+}
+
+func (x *TableRoutes) GetUnsure() string {
+	if x != nil {
+		return x.Unsure
+	}
+	return ""
 }
 
 // EarlierWrites tells late copies of writes to the deleted tables of one name. Its dates are those of signatures.
@@ -1402,7 +1418,7 @@ type Changes struct {
 	NodesDigest    uint64         `protobuf:"fixed64,42,opt,name=nodes_digest,json=nodesDigest,proto3" json:"nodes_digest,omitempty"`
 	NodesReachedMs int64          `protobuf:"varint,40,opt,name=nodes_reached_ms,json=nodesReachedMs,proto3" json:"nodes_reached_ms,omitempty"` // the steady date that most nodes have reached, or zero
 	AgreedMs       int64          `protobuf:"varint,45,opt,name=agreed_ms,json=agreedMs,proto3" json:"agreed_ms,omitempty"`                     // see clock.Tally.Agreed
-	// Drawn at each founding of the catalog, which may have been on an old copy. Cursors, keys and tables of another count for nothing.
+	// Drawn at each founding of the catalog, which may have been on an old copy. Cursors and keys of another count for nothing.
 	Founding      uint64 `protobuf:"fixed64,46,opt,name=founding,proto3" json:"founding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2094,6 +2110,7 @@ type Restore struct {
 	Problem       string                 `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`                                // what holds it up, or which writes the restored table has to refuse for now
 	UnrecordedMs  int64                  `protobuf:"varint,5,opt,name=unrecorded_ms,json=unrecordedMs,proto3" json:"unrecorded_ms,omitempty"` // writes to its name that took effect by then may have been restored without their request IDs; zero if none
 	BarsSet       bool                   `protobuf:"varint,6,opt,name=bars_set,json=barsSet,proto3" json:"bars_set,omitempty"`                // on late copies of the writes that it restores. False if release 0.2 began it
+	Source        *Backup                `protobuf:"bytes,100,opt,name=source,proto3" json:"source,omitempty"`                                // while it is LOADING, so that a catalog which has missed the job can carry it on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2168,6 +2185,13 @@ func (x *Restore) GetBarsSet() bool {
 		return x.BarsSet
 	}
 	return false
+}
+
+func (x *Restore) GetSource() *Backup {
+	if x != nil {
+		return x.Source
+	}
+	return nil
 }
 
 type AccessKey struct {
@@ -3047,7 +3071,7 @@ const file_control_proto_rawDesc = "" +
 	"\x04call\x18\x06 \x01(\x06R\x04call\"9\n" +
 	"\tRejection\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xe2\b\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\x92\t\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12>\n" +
 	"\rpartition_key\x18\x02 \x01(\v2\x19.heatsink.v1.KeyAttributeR\fpartitionKey\x124\n" +
@@ -3075,9 +3099,9 @@ const file_control_proto_rawDesc = "" +
 	"partitions\x18\x10 \x01(\rR\n" +
 	"partitions\x12\x12\n" +
 	"\x04load\x18\x1e \x01(\x02R\x04load\x12!\n" +
-	"\fttl_stopping\x18\x12 \x01(\bR\vttlStopping\x12\x1d\n" +
-	"\n" +
-	"ttl_unsure\x18\x18 \x01(\bR\tttlUnsure\x12.\n" +
+	"\fttl_stopping\x18\x12 \x01(\bR\vttlStopping\x12\x16\n" +
+	"\x06unsure\x18\x18 \x01(\bR\x06unsure\x125\n" +
+	"\x17earlier_writes_until_ms\x18d \x01(\x03R\x14earlierWritesUntilMs\x12.\n" +
 	"\arestore\x18F \x01(\v2\x14.heatsink.v1.RestoreR\arestore\x12\x1f\n" +
 	"\vmap_version\x18\x11 \x01(\x04R\n" +
 	"mapVersion\x123\n" +
@@ -3137,11 +3161,12 @@ const file_control_proto_rawDesc = "" +
 	"\x05names\x18\x01 \x03(\tR\x05names\">\n" +
 	"\n" +
 	"RoutesList\x120\n" +
-	"\x06tables\x18\x01 \x03(\v2\x18.heatsink.v1.TableRoutesR\x06tables\"\x99\x01\n" +
+	"\x06tables\x18\x01 \x03(\v2\x18.heatsink.v1.TableRoutesR\x06tables\"\xb1\x01\n" +
 	"\vTableRoutes\x12(\n" +
 	"\x05table\x18\x01 \x01(\v2\x12.heatsink.v1.TableR\x05table\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.heatsink.v1.RouteR\x06routes\x124\n" +
-	"\aearlier\x18\x03 \x01(\v2\x1a.heatsink.v1.EarlierWritesR\aearlier\"\xf6\x02\n" +
+	"\aearlier\x18\x03 \x01(\v2\x1a.heatsink.v1.EarlierWritesR\aearlier\x12\x16\n" +
+	"\x06unsure\x18d \x01(\tR\x06unsure\"\xf6\x02\n" +
 	"\rEarlierWrites\x12 \n" +
 	"\fall_until_ms\x18\x01 \x01(\x03R\n" +
 	"allUntilMs\x12&\n" +
@@ -3232,14 +3257,15 @@ const file_control_proto_rawDesc = "" +
 	"\abilling\x18\x03 \x01(\v2\x14.heatsink.v1.BillingR\abilling\x124\n" +
 	"\trejection\x18\x04 \x01(\v2\x16.heatsink.v1.RejectionR\trejection\x123\n" +
 	"\aindexes\x18\x96\x01 \x01(\v2\x18.heatsink.v1.IndexChoiceR\aindexes\x12\x0e\n" +
-	"\x02by\x18P \x01(\tR\x02by\"\x90\x02\n" +
+	"\x02by\x18P \x01(\tR\x02by\"\xbd\x02\n" +
 	"\aRestore\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.heatsink.v1.Restore.StageR\x05stage\x12/\n" +
 	"\x06backup\x18\x02 \x01(\v2\x17.heatsink.v1.BackupNameR\x06backup\x12\x1b\n" +
 	"\tbackup_ms\x18\x03 \x01(\x03R\bbackupMs\x12\x18\n" +
 	"\aproblem\x18\x04 \x01(\tR\aproblem\x12#\n" +
 	"\runrecorded_ms\x18\x05 \x01(\x03R\funrecordedMs\x12\x19\n" +
-	"\bbars_set\x18\x06 \x01(\bR\abarsSet\"+\n" +
+	"\bbars_set\x18\x06 \x01(\bR\abarsSet\x12+\n" +
+	"\x06source\x18d \x01(\v2\x13.heatsink.v1.BackupR\x06source\"+\n" +
 	"\x05Stage\x12\v\n" +
 	"\aLOADING\x10\x00\x12\v\n" +
 	"\aOPENING\x10\x01\x12\b\n" +
@@ -3473,72 +3499,73 @@ var file_control_proto_depIdxs = []int32{
 	49, // 30: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
 	2,  // 31: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
 	21, // 32: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
-	29, // 33: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
-	28, // 34: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	33, // 35: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	50, // 36: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	51, // 37: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
-	52, // 38: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
-	3,  // 39: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	53, // 40: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	54, // 41: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
-	6,  // 42: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
-	9,  // 43: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
-	8,  // 44: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
-	8,  // 45: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
-	10, // 46: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
-	12, // 47: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	8,  // 48: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	17, // 49: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	28, // 50: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	55, // 51: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	30, // 52: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	20, // 53: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	21, // 54: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	24, // 55: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	22, // 56: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	26, // 57: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	55, // 58: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	56, // 59: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	57, // 60: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
-	34, // 61: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	35, // 62: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	36, // 63: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	8,  // 64: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	36, // 65: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	37, // 66: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	58, // 67: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	59, // 68: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
-	6,  // 69: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	6,  // 70: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	6,  // 71: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	6,  // 72: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	11, // 73: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	13, // 74: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	16, // 75: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	18, // 76: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	28, // 77: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	31, // 78: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	55, // 79: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	23, // 80: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	23, // 81: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	25, // 82: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	23, // 83: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	6,  // 84: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	32, // 85: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	60, // 86: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	61, // 87: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
-	33, // 88: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	55, // 89: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	55, // 90: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	6,  // 91: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	55, // 92: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	38, // 93: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	67, // [67:94] is the sub-list for method output_type
-	40, // [40:67] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	23, // 33: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
+	29, // 34: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
+	28, // 35: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
+	33, // 36: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	50, // 37: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	51, // 38: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	52, // 39: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	3,  // 40: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
+	53, // 41: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	54, // 42: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	6,  // 43: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
+	9,  // 44: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
+	8,  // 45: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
+	8,  // 46: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
+	10, // 47: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
+	12, // 48: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
+	8,  // 49: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	17, // 50: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	28, // 51: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	55, // 52: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	30, // 53: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	20, // 54: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	21, // 55: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	24, // 56: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	22, // 57: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	26, // 58: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	55, // 59: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	56, // 60: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	57, // 61: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
+	34, // 62: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	35, // 63: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	36, // 64: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	8,  // 65: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	36, // 66: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	37, // 67: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	58, // 68: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	59, // 69: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
+	6,  // 70: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	6,  // 71: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	6,  // 72: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	6,  // 73: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	11, // 74: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	13, // 75: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	16, // 76: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	18, // 77: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	28, // 78: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	31, // 79: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	55, // 80: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	23, // 81: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	23, // 82: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	25, // 83: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	23, // 84: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	6,  // 85: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	32, // 86: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	60, // 87: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	61, // 88: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
+	33, // 89: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	55, // 90: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	55, // 91: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	6,  // 92: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	55, // 93: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	38, // 94: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	68, // [68:95] is the sub-list for method output_type
+	41, // [41:68] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

@@ -92,7 +92,8 @@ func (m *Table) CloneVT() *Table {
 	r.Partitions = m.Partitions
 	r.Load = m.Load
 	r.TtlStopping = m.TtlStopping
-	r.TtlUnsure = m.TtlUnsure
+	r.Unsure = m.Unsure
+	r.EarlierWritesUntilMs = m.EarlierWritesUntilMs
 	r.Restore = m.Restore.CloneVT()
 	r.MapVersion = m.MapVersion
 	r.Traffic = m.Traffic.CloneVT()
@@ -316,6 +317,7 @@ func (m *TableRoutes) CloneVT() *TableRoutes {
 	r := new(TableRoutes)
 	r.Table = m.Table.CloneVT()
 	r.Earlier = m.Earlier.CloneVT()
+	r.Unsure = m.Unsure
 	if rhs := m.Routes; rhs != nil {
 		tmpContainer := make([]*Route, len(rhs))
 		for k, v := range rhs {
@@ -642,6 +644,7 @@ func (m *Restore) CloneVT() *Restore {
 	r.Problem = m.Problem
 	r.UnrecordedMs = m.UnrecordedMs
 	r.BarsSet = m.BarsSet
+	r.Source = m.Source.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1057,7 +1060,7 @@ func (this *Table) EqualVT(that *Table) bool {
 	if this.TtlStopping != that.TtlStopping {
 		return false
 	}
-	if this.TtlUnsure != that.TtlUnsure {
+	if this.Unsure != that.Unsure {
 		return false
 	}
 	if this.Load != that.Load {
@@ -1073,6 +1076,9 @@ func (this *Table) EqualVT(that *Table) bool {
 		return false
 	}
 	if this.UnhealthyPartitions != that.UnhealthyPartitions {
+		return false
+	}
+	if this.EarlierWritesUntilMs != that.EarlierWritesUntilMs {
 		return false
 	}
 	if len(this.Indexes) != len(that.Indexes) {
@@ -1385,6 +1391,9 @@ func (this *TableRoutes) EqualVT(that *TableRoutes) bool {
 		}
 	}
 	if !this.Earlier.EqualVT(that.Earlier) {
+		return false
+	}
+	if this.Unsure != that.Unsure {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1888,6 +1897,9 @@ func (this *Restore) EqualVT(that *Restore) bool {
 		return false
 	}
 	if this.BarsSet != that.BarsSet {
+		return false
+	}
+	if !this.Source.EqualVT(that.Source) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2501,6 +2513,13 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xb2
 		}
 	}
+	if m.EarlierWritesUntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierWritesUntilMs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.UnhealthyPartitions != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnhealthyPartitions))
 		i--
@@ -2549,9 +2568,9 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf5
 	}
-	if m.TtlUnsure {
+	if m.Unsure {
 		i--
-		if m.TtlUnsure {
+		if m.Unsure {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -3184,6 +3203,15 @@ func (m *TableRoutes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Unsure) > 0 {
+		i -= len(m.Unsure)
+		copy(dAtA[i:], m.Unsure)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Unsure)))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.Earlier != nil {
 		size, err := m.Earlier.MarshalToSizedBufferVT(dAtA[:i])
@@ -4129,6 +4157,18 @@ func (m *Restore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Source != nil {
+		size, err := m.Source.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.BarsSet {
 		i--
@@ -5100,7 +5140,7 @@ func (m *Table) SizeVT() (n int) {
 	if m.TtlStopping {
 		n += 3
 	}
-	if m.TtlUnsure {
+	if m.Unsure {
 		n += 3
 	}
 	if m.Load != 0 {
@@ -5120,6 +5160,9 @@ func (m *Table) SizeVT() (n int) {
 	}
 	if m.UnhealthyPartitions != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnhealthyPartitions))
+	}
+	if m.EarlierWritesUntilMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarlierWritesUntilMs))
 	}
 	if len(m.Indexes) > 0 {
 		for _, e := range m.Indexes {
@@ -5328,6 +5371,10 @@ func (m *TableRoutes) SizeVT() (n int) {
 	if m.Earlier != nil {
 		l = m.Earlier.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Unsure)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5711,6 +5758,10 @@ func (m *Restore) SizeVT() (n int) {
 	}
 	if m.BarsSet {
 		n += 2
+	}
+	if m.Source != nil {
+		l = m.Source.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6940,7 +6991,7 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 			m.TtlStopping = bool(v != 0)
 		case 24:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TtlUnsure", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Unsure", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -6957,7 +7008,7 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.TtlUnsure = bool(v != 0)
+			m.Unsure = bool(v != 0)
 		case 30:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Load", wireType)
@@ -7088,6 +7139,25 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnhealthyPartitions |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierWritesUntilMs", wireType)
+			}
+			m.EarlierWritesUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierWritesUntilMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8456,6 +8526,38 @@ func (m *TableRoutes) UnmarshalVT(dAtA []byte) error {
 			if err := m.Earlier.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unsure", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Unsure = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -10874,6 +10976,42 @@ func (m *Restore) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.BarsSet = bool(v != 0)
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Source", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Source == nil {
+				m.Source = &Backup{}
+			}
+			if err := m.Source.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

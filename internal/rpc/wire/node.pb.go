@@ -453,7 +453,6 @@ type PeerMessage struct {
 	//	*PeerMessage_CannotLog
 	//	*PeerMessage_WhoHolds
 	//	*PeerMessage_Holder
-	//	*PeerMessage_Verdict
 	Kind          isPeerMessage_Kind `protobuf_oneof:"kind"`
 	ToStore       uint64             `protobuf:"fixed64,9,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"` // a new store at the same address must not take its predecessor's messages
 	unknownFields protoimpl.UnknownFields
@@ -597,15 +596,6 @@ func (x *PeerMessage) GetHolder() *Descriptor {
 	return nil
 }
 
-func (x *PeerMessage) GetVerdict() *SettingsVerdict {
-	if x != nil {
-		if x, ok := x.Kind.(*PeerMessage_Verdict); ok {
-			return x.Verdict
-		}
-	}
-	return nil
-}
-
 func (x *PeerMessage) GetToStore() uint64 {
 	if x != nil {
 		return x.ToStore
@@ -649,10 +639,6 @@ type PeerMessage_Holder struct {
 	Holder *Descriptor `protobuf:"bytes,62,opt,name=holder,proto3,oneof"` // the answer, if one has
 }
 
-type PeerMessage_Verdict struct {
-	Verdict *SettingsVerdict `protobuf:"bytes,24,opt,name=verdict,proto3,oneof"` // for the table, as control has just given it to the sender. The other addresses are zero
-}
-
 func (*PeerMessage_Raft) isPeerMessage_Kind() {}
 
 func (*PeerMessage_RecoveryRequest) isPeerMessage_Kind() {}
@@ -668,8 +654,6 @@ func (*PeerMessage_CannotLog) isPeerMessage_Kind() {}
 func (*PeerMessage_WhoHolds) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Holder) isPeerMessage_Kind() {}
-
-func (*PeerMessage_Verdict) isPeerMessage_Kind() {}
 
 // A RecoveryRequest asks another replica what it knows of the group.
 type RecoveryRequest struct {
@@ -1198,7 +1182,7 @@ type AdminOp struct {
 	//	*AdminOp_DropTable
 	//	*AdminOp_Collect
 	//	*AdminOp_ListWrites
-	//	*AdminOp_JudgeSettings
+	//	*AdminOp_Recall
 	//	*AdminOp_DescribeHeat
 	//	*AdminOp_Merge
 	Kind          isAdminOp_Kind `protobuf_oneof:"kind"`
@@ -1379,10 +1363,10 @@ func (x *AdminOp) GetListWrites() uint32 {
 	return 0
 }
 
-func (x *AdminOp) GetJudgeSettings() *SettingsVerdict {
+func (x *AdminOp) GetRecall() *Recall {
 	if x != nil {
-		if x, ok := x.Kind.(*AdminOp_JudgeSettings); ok {
-			return x.JudgeSettings
+		if x, ok := x.Kind.(*AdminOp_Recall); ok {
+			return x.Recall
 		}
 	}
 	return nil
@@ -1458,8 +1442,8 @@ type AdminOp_ListWrites struct {
 	ListWrites uint32 `protobuf:"varint,15,opt,name=list_writes,json=listWrites,proto3,oneof"` // any replica that has logged the table's deletion: at most so many
 }
 
-type AdminOp_JudgeSettings struct {
-	JudgeSettings *SettingsVerdict `protobuf:"bytes,16,opt,name=judge_settings,json=judgeSettings,proto3,oneof"` // any host, which passes it on to the other members
+type AdminOp_Recall struct {
+	Recall *Recall `protobuf:"bytes,100,opt,name=recall,proto3,oneof"` // any node: all that it has of the table, for a catalog that may have missed some of that
 }
 
 type AdminOp_DescribeHeat struct {
@@ -1494,7 +1478,7 @@ func (*AdminOp_Collect) isAdminOp_Kind() {}
 
 func (*AdminOp_ListWrites) isAdminOp_Kind() {}
 
-func (*AdminOp_JudgeSettings) isAdminOp_Kind() {}
+func (*AdminOp_Recall) isAdminOp_Kind() {}
 
 func (*AdminOp_DescribeHeat) isAdminOp_Kind() {}
 
@@ -1536,29 +1520,28 @@ func (*Empty) Descriptor() ([]byte, []int) {
 	return file_node_proto_rawDescGZIP(), []int{13}
 }
 
-// A SettingsVerdict says whether the catalog has the time to live of settings that a partition has logged. If not, no item expires by them.
-type SettingsVerdict struct {
+// A Recall is answered with the status of every replica that has data, the table's directory, and the latest settings that any has logged.
+type Recall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Digest        uint64                 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
-	Disowned      bool                   `protobuf:"varint,2,opt,name=disowned,proto3" json:"disowned,omitempty"`
+	KnownVersion  uint64                 `protobuf:"varint,1,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"` // the settings are left out unless they are later
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SettingsVerdict) Reset() {
-	*x = SettingsVerdict{}
+func (x *Recall) Reset() {
+	*x = Recall{}
 	mi := &file_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SettingsVerdict) String() string {
+func (x *Recall) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SettingsVerdict) ProtoMessage() {}
+func (*Recall) ProtoMessage() {}
 
-func (x *SettingsVerdict) ProtoReflect() protoreflect.Message {
+func (x *Recall) ProtoReflect() protoreflect.Message {
 	mi := &file_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1570,23 +1553,16 @@ func (x *SettingsVerdict) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SettingsVerdict.ProtoReflect.Descriptor instead.
-func (*SettingsVerdict) Descriptor() ([]byte, []int) {
+// Deprecated: Use Recall.ProtoReflect.Descriptor instead.
+func (*Recall) Descriptor() ([]byte, []int) {
 	return file_node_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *SettingsVerdict) GetDigest() uint64 {
+func (x *Recall) GetKnownVersion() uint64 {
 	if x != nil {
-		return x.Digest
+		return x.KnownVersion
 	}
 	return 0
-}
-
-func (x *SettingsVerdict) GetDisowned() bool {
-	if x != nil {
-		return x.Disowned
-	}
-	return false
 }
 
 type CreateReplica struct {
@@ -1760,7 +1736,9 @@ type AdminResult struct {
 	Partitions    []*PartitionStatus     `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	Heat          *HeatReport            `protobuf:"bytes,30,opt,name=heat,proto3" json:"heat,omitempty"`                                     // for describe_heat, if the node holds the table
 	Writes        *RecentWrites          `protobuf:"bytes,4,opt,name=writes,proto3" json:"writes,omitempty"`                                  // for list_writes
-	TableDropped  bool                   `protobuf:"varint,5,opt,name=table_dropped,json=tableDropped,proto3" json:"table_dropped,omitempty"` // with MISADDRESSED: the node has dropped the table, so its deletion has been finished
+	TableDropped  bool                   `protobuf:"varint,5,opt,name=table_dropped,json=tableDropped,proto3" json:"table_dropped,omitempty"` // with MISADDRESSED, and for recall: the node has dropped the table, so its deletion has been finished
+	Settings      *Settings              `protobuf:"bytes,100,opt,name=settings,proto3" json:"settings,omitempty"`                            // for recall
+	Directory     *Directory             `protobuf:"bytes,101,opt,name=directory,proto3" json:"directory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1835,6 +1813,20 @@ func (x *AdminResult) GetTableDropped() bool {
 		return x.TableDropped
 	}
 	return false
+}
+
+func (x *AdminResult) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *AdminResult) GetDirectory() *Directory {
+	if x != nil {
+		return x.Directory
+	}
+	return nil
 }
 
 // RecentWrites are those whose IDs a deleted partition remembers.
@@ -1979,15 +1971,13 @@ type PartitionStatus struct {
 	SettingsVersion uint64                 `protobuf:"varint,4,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
 	Bytes           int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Items           int64                  `protobuf:"varint,6,opt,name=items,proto3" json:"items,omitempty"`
-	Indexes         []*IndexCount          `protobuf:"bytes,150,rep,name=indexes,proto3" json:"indexes,omitempty"`                                      // as in PartitionState
-	Load            float32                `protobuf:"fixed32,7,opt,name=load,proto3" json:"load,omitempty"`                                            // units admitted a second
-	WaitingFor      string                 `protobuf:"bytes,8,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`                // why this replica can't take part yet
-	WantsCredit     bool                   `protobuf:"varint,9,opt,name=wants_credit,json=wantsCredit,proto3" json:"wants_credit,omitempty"`            // it would split for heat, but has no credit left
-	SplitReason     string                 `protobuf:"bytes,10,opt,name=split_reason,json=splitReason,proto3" json:"split_reason,omitempty"`            // the latest decision to split, or not to
-	Recovering      bool                   `protobuf:"varint,21,opt,name=recovering,proto3" json:"recovering,omitempty"`                                // it waits because its disk may be an old copy
-	NeedsControl    bool                   `protobuf:"varint,20,opt,name=needs_control,json=needsControl,proto3" json:"needs_control,omitempty"`        // it can't recover without control's descriptor
-	Opened          bool                   `protobuf:"varint,22,opt,name=opened,proto3" json:"opened,omitempty"`                                        // its settings say that it takes no loads from a backup
-	SettingsDigest  uint64                 `protobuf:"fixed64,23,opt,name=settings_digest,json=settingsDigest,proto3" json:"settings_digest,omitempty"` // a catalog that has gone back to an old copy can give two settings one version
+	Indexes         []*IndexCount          `protobuf:"bytes,150,rep,name=indexes,proto3" json:"indexes,omitempty"`                               // as in PartitionState
+	Load            float32                `protobuf:"fixed32,7,opt,name=load,proto3" json:"load,omitempty"`                                     // units admitted a second
+	WaitingFor      string                 `protobuf:"bytes,8,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`         // why this replica can't take part yet
+	WantsCredit     bool                   `protobuf:"varint,9,opt,name=wants_credit,json=wantsCredit,proto3" json:"wants_credit,omitempty"`     // it would split for heat, but has no credit left
+	SplitReason     string                 `protobuf:"bytes,10,opt,name=split_reason,json=splitReason,proto3" json:"split_reason,omitempty"`     // the latest decision to split, or not to
+	Recovering      bool                   `protobuf:"varint,21,opt,name=recovering,proto3" json:"recovering,omitempty"`                         // it waits because its disk may be an old copy
+	NeedsControl    bool                   `protobuf:"varint,20,opt,name=needs_control,json=needsControl,proto3" json:"needs_control,omitempty"` // it can't recover without control's descriptor
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2113,89 +2103,6 @@ func (x *PartitionStatus) GetNeedsControl() bool {
 	return false
 }
 
-func (x *PartitionStatus) GetOpened() bool {
-	if x != nil {
-		return x.Opened
-	}
-	return false
-}
-
-func (x *PartitionStatus) GetSettingsDigest() uint64 {
-	if x != nil {
-		return x.SettingsDigest
-	}
-	return 0
-}
-
-// An ExpiryClaim says that replicas on a node have logged settings with time to live. Control answers with a SettingsVerdict, if one is due.
-type ExpiryClaim struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
-	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"` // of the settings
-	TtlAttribute  string                 `protobuf:"bytes,3,opt,name=ttl_attribute,json=ttlAttribute,proto3" json:"ttl_attribute,omitempty"`
-	Disowned      bool                   `protobuf:"varint,4,opt,name=disowned,proto3" json:"disowned,omitempty"` // by the last verdict
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ExpiryClaim) Reset() {
-	*x = ExpiryClaim{}
-	mi := &file_node_proto_msgTypes[21]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ExpiryClaim) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ExpiryClaim) ProtoMessage() {}
-
-func (x *ExpiryClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[21]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ExpiryClaim.ProtoReflect.Descriptor instead.
-func (*ExpiryClaim) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{21}
-}
-
-func (x *ExpiryClaim) GetTable() uint64 {
-	if x != nil {
-		return x.Table
-	}
-	return 0
-}
-
-func (x *ExpiryClaim) GetDigest() uint64 {
-	if x != nil {
-		return x.Digest
-	}
-	return 0
-}
-
-func (x *ExpiryClaim) GetTtlAttribute() string {
-	if x != nil {
-		return x.TtlAttribute
-	}
-	return ""
-}
-
-func (x *ExpiryClaim) GetDisowned() bool {
-	if x != nil {
-		return x.Disowned
-	}
-	return false
-}
-
 // A NodeReport goes to control about once a second. Unless it is full, it names
 // only what has changed, so idle partitions cost nothing.
 type NodeReport struct {
@@ -2208,7 +2115,7 @@ type NodeReport struct {
 	Leaderless        []*PartitionStatus     `protobuf:"bytes,5,rep,name=leaderless,proto3" json:"leaderless,omitempty"`                                                                                // for some seconds: waiting, or removed without knowing
 	Directories       map[uint64]uint64      `protobuf:"bytes,6,rep,name=directories,proto3" json:"directories,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // in a full report: every table held, and its directory's version
 	Tombstones        []*Descriptor          `protobuf:"bytes,50,rep,name=tombstones,proto3" json:"tombstones,omitempty"`                                                                               // some of those that it keeps, in case their partitions have been merged away
-	Expiry            []*ExpiryClaim         `protobuf:"bytes,24,rep,name=expiry,proto3" json:"expiry,omitempty"`                                                                                       // those that are new, and all that are disowned
+	Nodes             []string               `protobuf:"bytes,100,rep,name=nodes,proto3" json:"nodes,omitempty"`                                                                                        // in a full report: its NodeList, which may name nodes that an old catalog lacks
 	Stopping          bool                   `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	DiskFull          bool                   `protobuf:"varint,8,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	CrowdedBySetAside bool                   `protobuf:"varint,71,opt,name=crowded_by_set_aside,json=crowdedBySetAside,proto3" json:"crowded_by_set_aside,omitempty"` // it would delete the stores that it has set aside, if they aren't needed
@@ -2227,7 +2134,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2239,7 +2146,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2252,7 +2159,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{22}
+	return file_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeReport) GetNode() *Identity {
@@ -2311,9 +2218,9 @@ func (x *NodeReport) GetTombstones() []*Descriptor {
 	return nil
 }
 
-func (x *NodeReport) GetExpiry() []*ExpiryClaim {
+func (x *NodeReport) GetNodes() []string {
 	if x != nil {
-		return x.Expiry
+		return x.Nodes
 	}
 	return nil
 }
@@ -2422,7 +2329,7 @@ type NodeReportAck struct {
 
 func (x *NodeReportAck) Reset() {
 	*x = NodeReportAck{}
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2341,7 @@ func (x *NodeReportAck) String() string {
 func (*NodeReportAck) ProtoMessage() {}
 
 func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2354,7 @@ func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReportAck.ProtoReflect.Descriptor instead.
 func (*NodeReportAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{23}
+	return file_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeReportAck) GetLevel() uint32 {
@@ -2545,7 +2452,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2557,7 +2464,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2570,7 +2477,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{24}
+	return file_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NodeList) GetAddresses() []string {
@@ -2626,7 +2533,7 @@ const file_node_proto_rawDesc = "" +
 	"\x04ping\x18\x04 \x01(\v2\x11.heatsink.v1.PingR\x04ping\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.heatsink.v1.PeerMessageR\bmessages\x12\x15\n" +
 	"\x06gap_ns\x18\x05 \x01(\x03R\x05gapNs\x12\x12\n" +
-	"\x04last\x18\x06 \x01(\bR\x04last\"\xf7\x04\n" +
+	"\x04last\x18\x06 \x01(\bR\x04last\"\xc3\x04\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x12\n" +
@@ -2640,10 +2547,9 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"cannot_log\x182 \x01(\x04H\x00R\tcannotLog\x12\x1d\n" +
 	"\twho_holds\x18= \x01(\x06H\x00R\bwhoHolds\x121\n" +
-	"\x06holder\x18> \x01(\v2\x17.heatsink.v1.DescriptorH\x00R\x06holder\x128\n" +
-	"\averdict\x18\x18 \x01(\v2\x1c.heatsink.v1.SettingsVerdictH\x00R\averdict\x12\x19\n" +
+	"\x06holder\x18> \x01(\v2\x17.heatsink.v1.DescriptorH\x00R\x06holder\x12\x19\n" +
 	"\bto_store\x18\t \x01(\x06R\atoStoreB\x06\n" +
-	"\x04kind\"\xa7\x01\n" +
+	"\x04kindJ\x04\b\x18\x10\x19\"\xa7\x01\n" +
 	"\x0fRecoveryRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
@@ -2687,7 +2593,7 @@ const file_node_proto_rawDesc = "" +
 	"\x06levels\x18\x82\x01 \x01(\v2\x13.heatsink.v1.LevelsR\x06levels\"Y\n" +
 	"\rAdminResponse\x122\n" +
 	"\aresults\x18\x01 \x03(\v2\x18.heatsink.v1.AdminResultR\aresults\x12\x14\n" +
-	"\x05nodes\x18` \x03(\tR\x05nodes\"\x92\a\n" +
+	"\x05nodes\x18` \x03(\tR\x05nodes\"\x80\a\n" +
 	"\aAdminOp\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x1e\n" +
@@ -2710,15 +2616,14 @@ const file_node_proto_rawDesc = "" +
 	"drop_table\x18\r \x01(\v2\x12.heatsink.v1.EmptyH\x00R\tdropTable\x123\n" +
 	"\acollect\x18\x0e \x01(\v2\x17.heatsink.v1.DescriptorH\x00R\acollect\x12!\n" +
 	"\vlist_writes\x18\x0f \x01(\rH\x00R\n" +
-	"listWrites\x12E\n" +
-	"\x0ejudge_settings\x18\x10 \x01(\v2\x1c.heatsink.v1.SettingsVerdictH\x00R\rjudgeSettings\x12@\n" +
+	"listWrites\x12-\n" +
+	"\x06recall\x18d \x01(\v2\x13.heatsink.v1.RecallH\x00R\x06recall\x12@\n" +
 	"\rdescribe_heat\x18\x1e \x01(\v2\x19.heatsink.v1.HeatQuestionH\x00R\fdescribeHeat\x12/\n" +
 	"\x05merge\x182 \x01(\v2\x17.heatsink.v1.MergeOrderH\x00R\x05mergeB\x06\n" +
-	"\x04kind\"\a\n" +
-	"\x05Empty\"E\n" +
-	"\x0fSettingsVerdict\x12\x16\n" +
-	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x1a\n" +
-	"\bdisowned\x18\x02 \x01(\bR\bdisowned\"\xa5\x01\n" +
+	"\x04kindJ\x04\b\x10\x10\x11\"\a\n" +
+	"\x05Empty\"-\n" +
+	"\x06Recall\x12#\n" +
+	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xa5\x01\n" +
 	"\rCreateReplica\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x124\n" +
@@ -2730,7 +2635,7 @@ const file_node_proto_rawDesc = "" +
 	"\vMoveReplica\x12\x1d\n" +
 	"\n" +
 	"from_store\x18\x01 \x01(\x06R\tfromStore\x12%\n" +
-	"\x02to\x18\x02 \x01(\v2\x15.heatsink.v1.IdentityR\x02to\"\xcf\x02\n" +
+	"\x02to\x18\x02 \x01(\v2\x15.heatsink.v1.IdentityR\x02to\"\xb8\x03\n" +
 	"\vAdminResult\x127\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1f.heatsink.v1.AdminResult.StatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12<\n" +
@@ -2739,7 +2644,9 @@ const file_node_proto_rawDesc = "" +
 	"partitions\x12+\n" +
 	"\x04heat\x18\x1e \x01(\v2\x17.heatsink.v1.HeatReportR\x04heat\x121\n" +
 	"\x06writes\x18\x04 \x01(\v2\x19.heatsink.v1.RecentWritesR\x06writes\x12#\n" +
-	"\rtable_dropped\x18\x05 \x01(\bR\ftableDropped\".\n" +
+	"\rtable_dropped\x18\x05 \x01(\bR\ftableDropped\x121\n" +
+	"\bsettings\x18d \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x124\n" +
+	"\tdirectory\x18e \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\".\n" +
 	"\x06Status\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x00\x12\x06\n" +
@@ -2758,7 +2665,7 @@ const file_node_proto_rawDesc = "" +
 	"\x06signed\x18\n" +
 	" \x03(\v2\x16.heatsink.v1.DateRangeR\x06signed\x124\n" +
 	"\tforgotten\x18\v \x03(\v2\x16.heatsink.v1.DateRangeR\tforgotten\x12$\n" +
-	"\x0enewest_uuid_ms\x18\f \x01(\x04R\fnewestUuidMs\"\x81\x04\n" +
+	"\x0enewest_uuid_ms\x18\f \x01(\x04R\fnewestUuidMs\"\xc0\x03\n" +
 	"\x0fPartitionStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.heatsink.v1.RouteR\x05route\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -2776,14 +2683,7 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"recovering\x18\x15 \x01(\bR\n" +
 	"recovering\x12#\n" +
-	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\x12\x16\n" +
-	"\x06opened\x18\x16 \x01(\bR\x06opened\x12'\n" +
-	"\x0fsettings_digest\x18\x17 \x01(\x06R\x0esettingsDigestJ\x04\b\x18\x10\x19\"|\n" +
-	"\vExpiryClaim\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12#\n" +
-	"\rttl_attribute\x18\x03 \x01(\tR\fttlAttribute\x12\x1a\n" +
-	"\bdisowned\x18\x04 \x01(\bR\bdisowned\"\xf0\x06\n" +
+	"\rneeds_control\x18\x14 \x01(\bR\fneedsControlJ\x04\b\x16\x10\x19\"\xda\x06\n" +
 	"\n" +
 	"NodeReport\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +
@@ -2797,8 +2697,8 @@ const file_node_proto_rawDesc = "" +
 	"\vdirectories\x18\x06 \x03(\v2(.heatsink.v1.NodeReport.DirectoriesEntryR\vdirectories\x127\n" +
 	"\n" +
 	"tombstones\x182 \x03(\v2\x17.heatsink.v1.DescriptorR\n" +
-	"tombstones\x120\n" +
-	"\x06expiry\x18\x18 \x03(\v2\x18.heatsink.v1.ExpiryClaimR\x06expiry\x12\x1a\n" +
+	"tombstones\x12\x14\n" +
+	"\x05nodes\x18d \x03(\tR\x05nodes\x12\x1a\n" +
 	"\bstopping\x18\a \x01(\bR\bstopping\x12\x1b\n" +
 	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12/\n" +
 	"\x14crowded_by_set_aside\x18G \x01(\bR\x11crowdedBySetAside\x12\x17\n" +
@@ -2815,7 +2715,7 @@ const file_node_proto_rawDesc = "" +
 	"\fnodes_digest\x18` \x01(\x06R\vnodesDigest\x1a>\n" +
 	"\x10DirectoriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc5\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x18\x10\x19\"\xc5\x03\n" +
 	"\rNodeReportAck\x12\x15\n" +
 	"\x05level\x18\x82\x01 \x01(\rR\x05level\x12(\n" +
 	"\x10refills_to_begin\x18\\ \x01(\bR\x0erefillsToBegin\x12\x1e\n" +
@@ -2852,7 +2752,7 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_node_proto_goTypes = []any{
 	(AdminResult_Status)(0),  // 0: heatsink.v1.AdminResult.Status
 	(*Identity)(nil),         // 1: heatsink.v1.Identity
@@ -2869,88 +2769,87 @@ var file_node_proto_goTypes = []any{
 	(*AdminResponse)(nil),    // 12: heatsink.v1.AdminResponse
 	(*AdminOp)(nil),          // 13: heatsink.v1.AdminOp
 	(*Empty)(nil),            // 14: heatsink.v1.Empty
-	(*SettingsVerdict)(nil),  // 15: heatsink.v1.SettingsVerdict
+	(*Recall)(nil),           // 15: heatsink.v1.Recall
 	(*CreateReplica)(nil),    // 16: heatsink.v1.CreateReplica
 	(*MergeOrder)(nil),       // 17: heatsink.v1.MergeOrder
 	(*MoveReplica)(nil),      // 18: heatsink.v1.MoveReplica
 	(*AdminResult)(nil),      // 19: heatsink.v1.AdminResult
 	(*RecentWrites)(nil),     // 20: heatsink.v1.RecentWrites
 	(*PartitionStatus)(nil),  // 21: heatsink.v1.PartitionStatus
-	(*ExpiryClaim)(nil),      // 22: heatsink.v1.ExpiryClaim
-	(*NodeReport)(nil),       // 23: heatsink.v1.NodeReport
-	(*NodeReportAck)(nil),    // 24: heatsink.v1.NodeReportAck
-	(*NodeList)(nil),         // 25: heatsink.v1.NodeList
-	nil,                      // 26: heatsink.v1.NodeReport.DirectoriesEntry
-	(*RaftMessage)(nil),      // 27: heatsink.v1.RaftMessage
-	(*AdmissionMessage)(nil), // 28: heatsink.v1.AdmissionMessage
-	(*LogPosition)(nil),      // 29: heatsink.v1.LogPosition
-	(*Descriptor)(nil),       // 30: heatsink.v1.Descriptor
-	(*PartitionState)(nil),   // 31: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 32: heatsink.v1.Directory
-	(*Levels)(nil),           // 33: heatsink.v1.Levels
-	(*Settings)(nil),         // 34: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 35: heatsink.v1.HeatQuestion
-	(*HeatReport)(nil),       // 36: heatsink.v1.HeatReport
-	(*DateRange)(nil),        // 37: heatsink.v1.DateRange
-	(*Route)(nil),            // 38: heatsink.v1.Route
-	(*IndexCount)(nil),       // 39: heatsink.v1.IndexCount
+	(*NodeReport)(nil),       // 22: heatsink.v1.NodeReport
+	(*NodeReportAck)(nil),    // 23: heatsink.v1.NodeReportAck
+	(*NodeList)(nil),         // 24: heatsink.v1.NodeList
+	nil,                      // 25: heatsink.v1.NodeReport.DirectoriesEntry
+	(*RaftMessage)(nil),      // 26: heatsink.v1.RaftMessage
+	(*AdmissionMessage)(nil), // 27: heatsink.v1.AdmissionMessage
+	(*LogPosition)(nil),      // 28: heatsink.v1.LogPosition
+	(*Descriptor)(nil),       // 29: heatsink.v1.Descriptor
+	(*PartitionState)(nil),   // 30: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 31: heatsink.v1.Directory
+	(*Levels)(nil),           // 32: heatsink.v1.Levels
+	(*Settings)(nil),         // 33: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 34: heatsink.v1.HeatQuestion
+	(*HeatReport)(nil),       // 35: heatsink.v1.HeatReport
+	(*DateRange)(nil),        // 36: heatsink.v1.DateRange
+	(*Route)(nil),            // 37: heatsink.v1.Route
+	(*IndexCount)(nil),       // 38: heatsink.v1.IndexCount
 }
 var file_node_proto_depIdxs = []int32{
 	1,  // 0: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
 	3,  // 1: heatsink.v1.PeerBatch.lineage:type_name -> heatsink.v1.Lineage
 	2,  // 2: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
 	5,  // 3: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
-	27, // 4: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
+	26, // 4: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
 	6,  // 5: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
 	7,  // 6: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
-	28, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	29, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
-	30, // 9: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
-	15, // 10: heatsink.v1.PeerMessage.verdict:type_name -> heatsink.v1.SettingsVerdict
-	29, // 11: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	30, // 12: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	30, // 13: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	29, // 14: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
-	1,  // 15: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	31, // 16: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	32, // 17: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
-	8,  // 18: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
-	13, // 19: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	33, // 20: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
-	19, // 21: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
-	16, // 22: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	34, // 23: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
-	14, // 24: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	18, // 25: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
-	14, // 26: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
-	14, // 27: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	32, // 28: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
-	14, // 29: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	30, // 30: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	15, // 31: heatsink.v1.AdminOp.judge_settings:type_name -> heatsink.v1.SettingsVerdict
-	35, // 32: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	17, // 33: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	30, // 34: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	34, // 35: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	32, // 36: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 37: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 38: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	21, // 39: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	36, // 40: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	20, // 41: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	37, // 42: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	37, // 43: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	38, // 44: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	39, // 45: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
-	1,  // 46: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	33, // 47: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
-	21, // 48: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	21, // 49: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	26, // 50: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	30, // 51: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	22, // 52: heatsink.v1.NodeReport.expiry:type_name -> heatsink.v1.ExpiryClaim
+	27, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
+	28, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
+	29, // 9: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
+	28, // 10: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	29, // 11: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	29, // 12: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	28, // 13: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	1,  // 14: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
+	30, // 15: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	31, // 16: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	8,  // 17: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
+	13, // 18: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
+	32, // 19: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
+	19, // 20: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	16, // 21: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
+	33, // 22: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	14, // 23: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
+	18, // 24: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	14, // 25: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
+	14, // 26: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
+	31, // 27: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	14, // 28: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
+	29, // 29: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	15, // 30: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
+	34, // 31: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	17, // 32: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	29, // 33: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	33, // 34: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	31, // 35: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	1,  // 36: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 37: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	21, // 38: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	35, // 39: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	20, // 40: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	33, // 41: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
+	31, // 42: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
+	36, // 43: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	36, // 44: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	37, // 45: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	38, // 46: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
+	1,  // 47: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	32, // 48: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
+	21, // 49: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	21, // 50: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	25, // 51: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	29, // 52: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
 	13, // 53: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	25, // 54: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	24, // 54: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
 	11, // 55: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
 	12, // 56: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
 	56, // [56:57] is the sub-list for method output_type
@@ -2981,7 +2880,6 @@ func file_node_proto_init() {
 		(*PeerMessage_CannotLog)(nil),
 		(*PeerMessage_WhoHolds)(nil),
 		(*PeerMessage_Holder)(nil),
-		(*PeerMessage_Verdict)(nil),
 	}
 	file_node_proto_msgTypes[12].OneofWrappers = []any{
 		(*AdminOp_Create)(nil),
@@ -2996,7 +2894,7 @@ func file_node_proto_init() {
 		(*AdminOp_DropTable)(nil),
 		(*AdminOp_Collect)(nil),
 		(*AdminOp_ListWrites)(nil),
-		(*AdminOp_JudgeSettings)(nil),
+		(*AdminOp_Recall)(nil),
 		(*AdminOp_DescribeHeat)(nil),
 		(*AdminOp_Merge)(nil),
 	}
@@ -3006,7 +2904,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -218,15 +218,6 @@ func (m *PeerMessage_Holder) CloneVT() isPeerMessage_Kind {
 	return r
 }
 
-func (m *PeerMessage_Verdict) CloneVT() isPeerMessage_Kind {
-	if m == nil {
-		return (*PeerMessage_Verdict)(nil)
-	}
-	r := new(PeerMessage_Verdict)
-	r.Verdict = m.Verdict.CloneVT()
-	return r
-}
-
 func (m *RecoveryRequest) CloneVT() *RecoveryRequest {
 	if m == nil {
 		return (*RecoveryRequest)(nil)
@@ -525,12 +516,12 @@ func (m *AdminOp_ListWrites) CloneVT() isAdminOp_Kind {
 	return r
 }
 
-func (m *AdminOp_JudgeSettings) CloneVT() isAdminOp_Kind {
+func (m *AdminOp_Recall) CloneVT() isAdminOp_Kind {
 	if m == nil {
-		return (*AdminOp_JudgeSettings)(nil)
+		return (*AdminOp_Recall)(nil)
 	}
-	r := new(AdminOp_JudgeSettings)
-	r.JudgeSettings = m.JudgeSettings.CloneVT()
+	r := new(AdminOp_Recall)
+	r.Recall = m.Recall.CloneVT()
 	return r
 }
 
@@ -568,13 +559,12 @@ func (m *Empty) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *SettingsVerdict) CloneVT() *SettingsVerdict {
+func (m *Recall) CloneVT() *Recall {
 	if m == nil {
-		return (*SettingsVerdict)(nil)
+		return (*Recall)(nil)
 	}
-	r := new(SettingsVerdict)
-	r.Digest = m.Digest
-	r.Disowned = m.Disowned
+	r := new(Recall)
+	r.KnownVersion = m.KnownVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -582,7 +572,7 @@ func (m *SettingsVerdict) CloneVT() *SettingsVerdict {
 	return r
 }
 
-func (m *SettingsVerdict) CloneMessageVT() proto.Message {
+func (m *Recall) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -651,6 +641,8 @@ func (m *AdminResult) CloneVT() *AdminResult {
 	r.Heat = m.Heat.CloneVT()
 	r.Writes = m.Writes.CloneVT()
 	r.TableDropped = m.TableDropped
+	r.Settings = m.Settings.CloneVT()
+	r.Directory = m.Directory.CloneVT()
 	if rhs := m.Partitions; rhs != nil {
 		tmpContainer := make([]*PartitionStatus, len(rhs))
 		for k, v := range rhs {
@@ -734,8 +726,6 @@ func (m *PartitionStatus) CloneVT() *PartitionStatus {
 	r.SplitReason = m.SplitReason
 	r.Recovering = m.Recovering
 	r.NeedsControl = m.NeedsControl
-	r.Opened = m.Opened
-	r.SettingsDigest = m.SettingsDigest
 	if rhs := m.Indexes; rhs != nil {
 		tmpContainer := make([]*IndexCount, len(rhs))
 		for k, v := range rhs {
@@ -751,26 +741,6 @@ func (m *PartitionStatus) CloneVT() *PartitionStatus {
 }
 
 func (m *PartitionStatus) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *ExpiryClaim) CloneVT() *ExpiryClaim {
-	if m == nil {
-		return (*ExpiryClaim)(nil)
-	}
-	r := new(ExpiryClaim)
-	r.Table = m.Table
-	r.Digest = m.Digest
-	r.TtlAttribute = m.TtlAttribute
-	r.Disowned = m.Disowned
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *ExpiryClaim) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -823,12 +793,10 @@ func (m *NodeReport) CloneVT() *NodeReport {
 		}
 		r.Tombstones = tmpContainer
 	}
-	if rhs := m.Expiry; rhs != nil {
-		tmpContainer := make([]*ExpiryClaim, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Expiry = tmpContainer
+	if rhs := m.Nodes; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Nodes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1199,31 +1167,6 @@ func (this *PeerMessage_Admission) EqualVT(thatIface isPeerMessage_Kind) bool {
 		}
 		if q == nil {
 			q = &AdmissionMessage{}
-		}
-		if !p.EqualVT(q) {
-			return false
-		}
-	}
-	return true
-}
-
-func (this *PeerMessage_Verdict) EqualVT(thatIface isPeerMessage_Kind) bool {
-	that, ok := thatIface.(*PeerMessage_Verdict)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if p, q := this.Verdict, that.Verdict; p != q {
-		if p == nil {
-			p = &SettingsVerdict{}
-		}
-		if q == nil {
-			q = &SettingsVerdict{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -1875,31 +1818,6 @@ func (this *AdminOp_ListWrites) EqualVT(thatIface isAdminOp_Kind) bool {
 	return true
 }
 
-func (this *AdminOp_JudgeSettings) EqualVT(thatIface isAdminOp_Kind) bool {
-	that, ok := thatIface.(*AdminOp_JudgeSettings)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if p, q := this.JudgeSettings, that.JudgeSettings; p != q {
-		if p == nil {
-			p = &SettingsVerdict{}
-		}
-		if q == nil {
-			q = &SettingsVerdict{}
-		}
-		if !p.EqualVT(q) {
-			return false
-		}
-	}
-	return true
-}
-
 func (this *AdminOp_DescribeHeat) EqualVT(thatIface isAdminOp_Kind) bool {
 	that, ok := thatIface.(*AdminOp_DescribeHeat)
 	if !ok {
@@ -1950,6 +1868,31 @@ func (this *AdminOp_Merge) EqualVT(thatIface isAdminOp_Kind) bool {
 	return true
 }
 
+func (this *AdminOp_Recall) EqualVT(thatIface isAdminOp_Kind) bool {
+	that, ok := thatIface.(*AdminOp_Recall)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Recall, that.Recall; p != q {
+		if p == nil {
+			p = &Recall{}
+		}
+		if q == nil {
+			q = &Recall{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Empty) EqualVT(that *Empty) bool {
 	if this == that {
 		return true
@@ -1966,23 +1909,20 @@ func (this *Empty) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *SettingsVerdict) EqualVT(that *SettingsVerdict) bool {
+func (this *Recall) EqualVT(that *Recall) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.Digest != that.Digest {
-		return false
-	}
-	if this.Disowned != that.Disowned {
+	if this.KnownVersion != that.KnownVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *SettingsVerdict) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*SettingsVerdict)
+func (this *Recall) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Recall)
 	if !ok {
 		return false
 	}
@@ -2093,6 +2033,12 @@ func (this *AdminResult) EqualVT(that *AdminResult) bool {
 		return false
 	}
 	if !this.Heat.EqualVT(that.Heat) {
+		return false
+	}
+	if !this.Settings.EqualVT(that.Settings) {
+		return false
+	}
+	if !this.Directory.EqualVT(that.Directory) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2239,12 +2185,6 @@ func (this *PartitionStatus) EqualVT(that *PartitionStatus) bool {
 	if this.Recovering != that.Recovering {
 		return false
 	}
-	if this.Opened != that.Opened {
-		return false
-	}
-	if this.SettingsDigest != that.SettingsDigest {
-		return false
-	}
 	if len(this.Indexes) != len(that.Indexes) {
 		return false
 	}
@@ -2267,34 +2207,6 @@ func (this *PartitionStatus) EqualVT(that *PartitionStatus) bool {
 
 func (this *PartitionStatus) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*PartitionStatus)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *ExpiryClaim) EqualVT(that *ExpiryClaim) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Table != that.Table {
-		return false
-	}
-	if this.Digest != that.Digest {
-		return false
-	}
-	if this.TtlAttribute != that.TtlAttribute {
-		return false
-	}
-	if this.Disowned != that.Disowned {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *ExpiryClaim) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*ExpiryClaim)
 	if !ok {
 		return false
 	}
@@ -2379,23 +2291,6 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 	if this.WallMs != that.WallMs {
 		return false
 	}
-	if len(this.Expiry) != len(that.Expiry) {
-		return false
-	}
-	for i, vx := range this.Expiry {
-		vy := that.Expiry[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &ExpiryClaim{}
-			}
-			if q == nil {
-				q = &ExpiryClaim{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
 	if this.SteadyMs != that.SteadyMs {
 		return false
 	}
@@ -2430,6 +2325,15 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 	}
 	if this.NodesDigest != that.NodesDigest {
 		return false
+	}
+	if len(this.Nodes) != len(that.Nodes) {
+		return false
+	}
+	for i, vx := range this.Nodes {
+		vy := that.Nodes[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if !this.Levels.EqualVT(that.Levels) {
 		return false
@@ -3018,27 +2922,6 @@ func (m *PeerMessage_Admission) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x42
-	}
-	return len(dAtA) - i, nil
-}
-func (m *PeerMessage_Verdict) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *PeerMessage_Verdict) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.Verdict != nil {
-		size, err := m.Verdict.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xc2
 	}
 	return len(dAtA) - i, nil
 }
@@ -3888,27 +3771,6 @@ func (m *AdminOp_ListWrites) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x78
 	return len(dAtA) - i, nil
 }
-func (m *AdminOp_JudgeSettings) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *AdminOp_JudgeSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.JudgeSettings != nil {
-		size, err := m.JudgeSettings.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x82
-	}
-	return len(dAtA) - i, nil
-}
 func (m *AdminOp_DescribeHeat) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -3951,6 +3813,27 @@ func (m *AdminOp_Merge) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *AdminOp_Recall) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *AdminOp_Recall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Recall != nil {
+		size, err := m.Recall.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Empty) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3984,7 +3867,7 @@ func (m *Empty) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *SettingsVerdict) MarshalVT() (dAtA []byte, err error) {
+func (m *Recall) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -3997,12 +3880,12 @@ func (m *SettingsVerdict) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *SettingsVerdict) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Recall) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *SettingsVerdict) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Recall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -4014,21 +3897,10 @@ func (m *SettingsVerdict) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Disowned {
+	if m.KnownVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownVersion))
 		i--
-		if m.Disowned {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.Digest != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Digest))
-		i--
-		dAtA[i] = 0x9
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -4219,6 +4091,30 @@ func (m *AdminResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Directory != nil {
+		size, err := m.Directory.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xaa
+	}
+	if m.Settings != nil {
+		size, err := m.Settings.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.Heat != nil {
 		size, err := m.Heat.MarshalToSizedBufferVT(dAtA[:i])
@@ -4450,26 +4346,6 @@ func (m *PartitionStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xb2
 		}
 	}
-	if m.SettingsDigest != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SettingsDigest))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb9
-	}
-	if m.Opened {
-		i--
-		if m.Opened {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb0
-	}
 	if m.Recovering {
 		i--
 		if m.Recovering {
@@ -4572,68 +4448,6 @@ func (m *PartitionStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ExpiryClaim) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *ExpiryClaim) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *ExpiryClaim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Disowned {
-		i--
-		if m.Disowned {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
-	}
-	if len(m.TtlAttribute) > 0 {
-		i -= len(m.TtlAttribute)
-		copy(dAtA[i:], m.TtlAttribute)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TtlAttribute)))
-		i--
-		dAtA[i] = 0x1a
-	}
-	if m.Digest != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Digest))
-		i--
-		dAtA[i] = 0x11
-	}
-	if m.Table != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Table))
-		i--
-		dAtA[i] = 0x9
-	}
-	return len(dAtA) - i, nil
-}
-
 func (m *NodeReport) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4675,6 +4489,17 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x92
+	}
+	if len(m.Nodes) > 0 {
+		for iNdEx := len(m.Nodes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Nodes[iNdEx])
+			copy(dAtA[i:], m.Nodes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Nodes[iNdEx])))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xa2
+		}
 	}
 	if m.NodesDigest != 0 {
 		i -= 8
@@ -4744,20 +4569,6 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
-	}
-	if len(m.Expiry) > 0 {
-		for iNdEx := len(m.Expiry) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Expiry[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x1
-			i--
-			dAtA[i] = 0xc2
-		}
 	}
 	if m.WallMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallMs))
@@ -5271,18 +5082,6 @@ func (m *PeerMessage_Admission) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *PeerMessage_Verdict) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Verdict != nil {
-		l = m.Verdict.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
 func (m *PeerMessage_Committed) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5669,18 +5468,6 @@ func (m *AdminOp_ListWrites) SizeVT() (n int) {
 	n += 1 + protohelpers.SizeOfVarint(uint64(m.ListWrites))
 	return n
 }
-func (m *AdminOp_JudgeSettings) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.JudgeSettings != nil {
-		l = m.JudgeSettings.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
 func (m *AdminOp_DescribeHeat) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5705,6 +5492,18 @@ func (m *AdminOp_Merge) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *AdminOp_Recall) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Recall != nil {
+		l = m.Recall.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Empty) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5715,17 +5514,14 @@ func (m *Empty) SizeVT() (n int) {
 	return n
 }
 
-func (m *SettingsVerdict) SizeVT() (n int) {
+func (m *Recall) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Digest != 0 {
-		n += 9
-	}
-	if m.Disowned {
-		n += 2
+	if m.KnownVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5815,6 +5611,14 @@ func (m *AdminResult) SizeVT() (n int) {
 	}
 	if m.Heat != nil {
 		l = m.Heat.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Settings != nil {
+		l = m.Settings.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Directory != nil {
+		l = m.Directory.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -5918,40 +5722,11 @@ func (m *PartitionStatus) SizeVT() (n int) {
 	if m.Recovering {
 		n += 3
 	}
-	if m.Opened {
-		n += 3
-	}
-	if m.SettingsDigest != 0 {
-		n += 10
-	}
 	if len(m.Indexes) > 0 {
 		for _, e := range m.Indexes {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *ExpiryClaim) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Table != 0 {
-		n += 9
-	}
-	if m.Digest != 0 {
-		n += 9
-	}
-	l = len(m.TtlAttribute)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Disowned {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6012,12 +5787,6 @@ func (m *NodeReport) SizeVT() (n int) {
 	if m.WallMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WallMs))
 	}
-	if len(m.Expiry) > 0 {
-		for _, e := range m.Expiry {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	if m.SteadyMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SteadyMs))
 	}
@@ -6042,6 +5811,12 @@ func (m *NodeReport) SizeVT() (n int) {
 	}
 	if m.NodesDigest != 0 {
 		n += 10
+	}
+	if len(m.Nodes) > 0 {
+		for _, s := range m.Nodes {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.Levels != nil {
 		l = m.Levels.SizeVT()
@@ -7170,47 +6945,6 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ToStore = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 24:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Verdict", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Kind.(*PeerMessage_Verdict); ok {
-				if err := oneof.Verdict.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &SettingsVerdict{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Kind = &PeerMessage_Verdict{Verdict: v}
-			}
-			iNdEx = postIndex
 		case 28:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Committed", wireType)
@@ -8968,47 +8702,6 @@ func (m *AdminOp) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Kind = &AdminOp_ListWrites{ListWrites: v}
-		case 16:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field JudgeSettings", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Kind.(*AdminOp_JudgeSettings); ok {
-				if err := oneof.JudgeSettings.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &SettingsVerdict{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Kind = &AdminOp_JudgeSettings{JudgeSettings: v}
-			}
-			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DescribeHeat", wireType)
@@ -9101,6 +8794,47 @@ func (m *AdminOp) UnmarshalVT(dAtA []byte) error {
 			}
 			m.VouchedTo = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recall", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*AdminOp_Recall); ok {
+				if err := oneof.Recall.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Recall{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &AdminOp_Recall{Recall: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9174,7 +8908,7 @@ func (m *Empty) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *SettingsVerdict) UnmarshalVT(dAtA []byte) error {
+func (m *Recall) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -9197,27 +8931,17 @@ func (m *SettingsVerdict) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: SettingsVerdict: wiretype end group for non-group")
+			return fmt.Errorf("proto: Recall: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: SettingsVerdict: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Recall: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
-			}
-			m.Digest = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Digest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Disowned", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownVersion", wireType)
 			}
-			var v int
+			m.KnownVersion = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9227,12 +8951,11 @@ func (m *SettingsVerdict) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.KnownVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Disowned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9816,6 +9539,78 @@ func (m *AdminResult) UnmarshalVT(dAtA []byte) error {
 				m.Heat = &HeatReport{}
 			}
 			if err := m.Heat.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Settings", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Settings == nil {
+				m.Settings = &Settings{}
+			}
+			if err := m.Settings.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 101:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Directory", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Directory == nil {
+				m.Directory = &Directory{}
+			}
+			if err := m.Directory.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -10497,36 +10292,6 @@ func (m *PartitionStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Recovering = bool(v != 0)
-		case 22:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Opened", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Opened = bool(v != 0)
-		case 23:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SettingsDigest", wireType)
-			}
-			m.SettingsDigest = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.SettingsDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Indexes", wireType)
@@ -10561,129 +10326,6 @@ func (m *PartitionStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *ExpiryClaim) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: ExpiryClaim: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ExpiryClaim: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Table", wireType)
-			}
-			m.Table = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Table = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 2:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
-			}
-			m.Digest = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Digest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TtlAttribute", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.TtlAttribute = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Disowned", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Disowned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11098,40 +10740,6 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 24:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Expiry", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Expiry = append(m.Expiry, &ExpiryClaim{})
-			if err := m.Expiry[len(m.Expiry)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SteadyMs", wireType)
@@ -11286,6 +10894,38 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NodesDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Nodes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Nodes = append(m.Nodes, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Levels", wireType)

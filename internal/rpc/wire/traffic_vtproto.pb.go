@@ -109,7 +109,6 @@ func (m *MemberReport) CloneVT() *MemberReport {
 	r.Stopping = m.Stopping
 	r.SpanMs = m.SpanMs
 	r.Traffic = m.Traffic.CloneVT()
-	r.Founding = m.Founding
 	if rhs := m.OutOfReach; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -422,9 +421,6 @@ func (this *MemberReport) EqualVT(that *MemberReport) bool {
 		if vx != vy {
 			return false
 		}
-	}
-	if this.Founding != that.Founding {
-		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -851,14 +847,6 @@ func (m *MemberReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Founding != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Founding))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb1
 	}
 	if len(m.BadLinks) > 0 {
 		for iNdEx := len(m.BadLinks) - 1; iNdEx >= 0; iNdEx-- {
@@ -1389,9 +1377,6 @@ func (m *MemberReport) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.Founding != 0 {
-		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2221,16 +2206,6 @@ func (m *MemberReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.BadLinks = append(m.BadLinks, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
-		case 22:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Founding", wireType)
-			}
-			m.Founding = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Founding = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -11,7 +11,6 @@ package wire
 //go:generate ./generate.sh
 
 import (
-	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"heatsink/internal/data/keyspace"
@@ -59,15 +58,6 @@ func (d *Descriptor) MemberOn(store uint64) *Member {
 
 // Votes reports whether the member counts toward any quorum.
 func (m *Member) Votes() bool { return m != nil && m.Role != Member_LEARNER }
-
-// Digest tells settings of one version apart. It is zero for none.
-func (s *Settings) Digest() uint64 {
-	if s == nil {
-		return 0
-	}
-	coded, _ := s.MarshalVT()
-	return xxhash.Sum64(coded)
-}
 
 // Supersedes reports whether r is newer than a route that overlaps it.
 func (r *Route) Supersedes(old *Route) bool {

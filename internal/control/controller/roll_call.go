@@ -1,0 +1,93 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"heatsink/internal/control/placement"
+	"heatsink/internal/rpc/wire"
+)
+
+// A rollCall follows each founding of the catalog, which may have been on an old copy that lacks tables and nodes.
+// A table serves only once a majority of each partition's nodes hold it. So when all nodes but one have
+// said which tables they hold, no table has been missed, and a name that the catalog doesn't know is free.
+type rollCall struct {
+	founding uint64
+	over     bool     // all but one have answered. Nodes that join from then on are not waited for
+	sure     bool     // it is over, or there are too few nodes for any table to have been made
+	absent   []string // as of the last count, while it isn't over
+
+	nodes *nodeSet
+}
+
+func (r *rollCall) awaits(n *node) bool { return n.record.AnsweredFounding != r.founding }
+
+// excuse is for a node of which the catalog has just heard for the first time.
+func (r *rollCall) excuse(n *node) {
+	if r.over {
+		r.answered(n)
+	}
+}
+
+// answered takes a node of whose tables the catalog now knows every one.
+func (r *rollCall) answered(n *node) {
+	if r.awaits(n) {
+		n.record.AnsweredFounding = r.founding
+		r.nodes.save(n)
+	}
+}
+
+// hearOfOthers takes the list of all nodes that an earlier control gave to this one.
+func (r *rollCall) hearOfOthers(now time.Duration, from *node, addresses []string) {
+	if !r.over && r.awaits(from) {
+		for _, address := range addresses {
+			r.nodes.introduce(now, &wire.Identity{Address: address})
+		}
+	}
+}
+
+// hearOfMembers takes a descriptor that is newer than the catalog's.
+func (r *rollCall) hearOfMembers(now time.Duration, desc *wire.Descriptor) {
+	for _, m := range desc.Members {
+		if n := r.nodes.introduce(now, &wire.Identity{Address: m.Address, Store: m.Store, Boot: m.Boot}); n != nil {
+			r.excuse(n)
+		}
+	}
+}
+
+func (r *rollCall) count(now time.Duration) {
+	if r.over {
+		return
+	}
+	present := 0
+	r.absent = nil
+	for address, n := range r.nodes.byAddress {
+		if !r.awaits(n) {
+			present++
+		} else if !r.nodes.isLost(n) {
+			r.absent = append(r.absent, address)
+		}
+	}
+	const majority = placement.Replicas/2 + 1
+	r.over = len(r.absent) < majority && present >= majority
+	r.sure = r.over || len(r.absent) < majority && now >= silence // a catalog that knows no node may just not have heard from one yet
+}
+
+// waitingFor says why the catalog may lack tables, or returns "".
+func (r *rollCall) waitingFor() string {
+	const shown = 8
+	switch slices.Sort(r.absent); {
+	case r.sure:
+		return ""
+	case len(r.absent) < 2:
+		return "the nodes have yet to say which tables they hold"
+	}
+	list := strings.Join(r.absent[:min(len(r.absent), shown)], ", ")
+	if len(r.absent) > shown {
+		list += fmt.Sprintf(" and %d more", len(r.absent)-shown)
+	}
+	return "the catalog may be an old copy, and the nodes " + list + " may hold tables that it lacks. " +
+		"Bring back all but one of them, or run heatsink declare-lost for those whose disks are gone for good"
+}
