@@ -311,7 +311,8 @@ func TestNoWriteIsLostThroughARouterThatAnOldCatalogNeverKnew(t *testing.T) {
 	c.wantRefusal("CreateTable", creation("later", "pk"), "may hold tables")
 	c.put(2, "later", "pk", "meanwhile")
 
-	c.cutFromControl(late) // and now only the router
+	c.Machines.Heal()
+	c.cutFromControl(late)
 	c.want(0, "CreateTable", creation("later", "pk"), "ResourceInUse")
 	c.put(2, "later", "pk", "after")
 	for _, value := range []string{"before", "meanwhile", "after"} {

@@ -141,8 +141,11 @@ func (b *Backups) Create(call uint64, by, table string, backup *wire.Backup) (*w
 	if job := b.jobs[call]; job != nil {
 		return job.Backup, nil
 	}
-	t, err := b.tables.toChange(table)
-	if err := cmp.Or(err, b.checkRoom(by)); err != nil {
+	t, err := b.tables.named(table)
+	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(t.checkCurrent(), b.checkRoom(by)); err != nil {
 		return nil, err
 	}
 	if backup.Table = t.describe(); backup.Table.Status == wire.Table_CREATING || backup.Table.Status == wire.Table_DELETING {

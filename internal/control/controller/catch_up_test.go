@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"heatsink/internal/rpc/wire"
 )
@@ -37,6 +38,17 @@ func (w *world) update(update *wire.TableUpdate) {
 	update.Name = "players"
 	w.must(w.UpdateTable(w.clock, update))
 	w.run(5 * time.Second)
+}
+
+// insist repeats a change as a router would, while a new controller waits for the nodes.
+func (w *world) insist(change func() (*wire.Table, error)) {
+	w.t.Helper()
+	for _, err := change(); err != nil; _, err = change() {
+		if status.Code(err) != codes.Unavailable || w.clock > silence {
+			w.t.Fatal(err)
+		}
+		w.run(RetryEvery)
+	}
 }
 
 func budgets(units uint64) *wire.TableUpdate {
@@ -107,15 +119,26 @@ func TestTimeToLiveStaysOffThoughTwoUpdatesPassTheLostVersion(t *testing.T) {
 		return true
 	}
 	for _, units := range []uint64{600, 700} {
-		for _, err := w.UpdateTable(w.clock, budgets(units)); err != nil; _, err = w.UpdateTable(w.clock, budgets(units)) {
-			if wantCode(t, "an early update", err, codes.Unavailable); w.clock > silence {
-				t.Fatal("it still waits")
-			}
-			w.run(RetryEvery)
-		}
+		w.insist(func() (*wire.Table, error) { return w.UpdateTable(w.clock, budgets(units)) })
 	}
 	w.run(10 * time.Second)
 	w.wantSettings("", 700)
+}
+
+func TestTimeToLiveStaysOffThoughTheCatalogGoesBackWithoutAFounding(t *testing.T) {
+	w := newWorld(t, 3)
+	w.activeTable("players", 500)
+	w.update(&wire.TableUpdate{TtlAttribute: new("expires")})
+	old := maps.Clone(w.catalog)
+	w.update(&wire.TableUpdate{TtlAttribute: new("")})
+	w.catalog = old
+	w.failOver()
+	for _, units := range []uint64{600, 700} { // before any node has reported
+		_, err := w.UpdateTable(w.clock, budgets(units))
+		wantCode(t, "an early update", err, codes.Unavailable)
+	}
+	w.run(10 * time.Second)
+	w.wantSettings("", 500)
 }
 
 // Only one partition has logged the change. New flags would have control issue a record by itself.
@@ -153,9 +176,11 @@ func TestAnElectionMakesNothingUnsure(t *testing.T) {
 	w.losing(func() {})
 	w.hosts[0].down, w.hosts[1].down = true, true
 	w.failOver()
-	w.must(w.UpdateTable(w.clock, budgets(600)))
 	_, err := w.DescribeTable("absent")
 	wantCode(t, "a table that doesn't exist", err, codes.NotFound)
+	w.wantStatus("players", wire.Table_ACTIVE)
+	w.run(silence)
+	w.must(w.UpdateTable(w.clock, budgets(600)))
 }
 
 // The first copy has a change that reached no partition. The second catalog has made a later one.

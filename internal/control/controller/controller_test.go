@@ -226,6 +226,7 @@ func TestRoutersKeepTheirPlaceAcrossAFailover(t *testing.T) {
 	if changes.LostTrack || changes.Keys != nil || len(changes.Tables) != 1 || !changes.Tables[0].EqualVT(want) {
 		t.Errorf("after a deletion: %v", changes)
 	}
+	w.run(time.Second)
 	for range maxChanges + 1 {
 		w.must(w.UpdateTable(w.clock, &wire.TableUpdate{Name: "quiet"}))
 	}

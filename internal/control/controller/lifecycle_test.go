@@ -116,9 +116,9 @@ func TestLifecycleSurvivesFailoverAtAnyStep(t *testing.T) {
 
 		w.must(w.CreateTable(w.clock, w.call(), 0, spec("players", 500)))
 		stumbleUntil("active", active, func(g *group) bool { return w.leader(g) != nil })
-		w.must(w.UpdateTable(w.clock, &wire.TableUpdate{Name: "players", Billing: &wire.Billing{ReadUnits: 7, WriteUnits: 7}}))
+		w.insist(func() (*wire.Table, error) { return w.UpdateTable(w.clock, budgets(7)) })
 		stumbleUntil("updated", active, func(g *group) bool { return g.settings.ReadBudget == 7 })
-		w.must(w.DeleteTable(w.clock, w.call(), "players"))
+		w.insist(func() (*wire.Table, error) { return w.DeleteTable(w.clock, w.call(), "players") })
 		stumbleUntil("deleted", func() bool { return w.tables.byName["players"] == nil }, func(g *group) bool { return g.settings.Deleted })
 	}
 }
@@ -164,6 +164,7 @@ func TestTimeToLiveIsStoppingUntilEveryPartitionHasStopped(t *testing.T) {
 	w.must(w.UpdateTable(w.clock, &wire.TableUpdate{Name: "players", TtlAttribute: new("")}))
 	w.run(5 * time.Second)
 	w.failOver()
+	w.run(silence)
 	w.must(w.UpdateTable(w.clock, &wire.TableUpdate{Name: "players", SetTags: map[string]string{reshapeTag: "off"}}))
 	w.run(5 * time.Second)
 	if !w.wantStatus("players", wire.Table_UPDATING).TtlStopping {
@@ -235,6 +236,7 @@ func TestASecondTryIsNotASecondCall(t *testing.T) {
 	if again := w.must(w.CreateTable(w.clock, create, 0, spec("players", 1))); again.Id != first.Id {
 		t.Errorf("created %v, and then %v", first, again)
 	}
+	w.run(time.Second)
 	w.must(w.DeleteTable(w.clock, remove, "players"))
 	w.run(time.Second)
 	w.activeTable("players", 1)

@@ -23,7 +23,7 @@ type partition struct {
 	ledAt time.Duration // when the route was news, or its leader last said that it leads
 	// A version that it has logged. Pieces start with their parent's, so a placeholder's holds for them.
 	settings uint64
-	// This controller has heard its leader. A follower may have missed the latest settings.
+	// This controller has made it, or heard its leader. A follower may have missed the latest settings.
 	leaderHeard bool
 	figures
 	progress
@@ -228,7 +228,7 @@ func (m *partitionMap) place(t *table, bytes int64, nodes *nodeSet, random *rand
 			id := nodes.byAddress[address].identity()
 			desc.Members = append(desc.Members, &wire.Member{Replica: uint64(j + 1), Store: id.GetStore(), Address: address, Boot: id.GetBoot()})
 		}
-		t.partitions.Set(span, &partition{table: t, span: span, route: &wire.Route{Desc: desc}})
+		t.partitions.Set(span, &partition{table: t, span: span, route: &wire.Route{Desc: desc}, leaderHeard: true})
 		m.out.put(partitionKey(ids[i]), desc)
 	}
 	return nil

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -23,6 +24,11 @@ type rollCall struct {
 }
 
 func (r *rollCall) awaits(n *node) bool { return n.record.AnsweredFounding != r.founding }
+
+// anyAbsent includes the one node that isn't waited for, and those that are said to be lost.
+func (r *rollCall) anyAbsent() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(r.nodes.byAddress)), r.awaits)
+}
 
 // excuse is for a node of which the catalog has just heard for the first time.
 func (r *rollCall) excuse(n *node) {

@@ -44,6 +44,7 @@ type stray struct {
 	hosts   []string                           // that may hold it, in order
 	answers map[string][]*wire.PartitionStatus // by address: its replicas there
 	asking  map[string]bool
+	ready   bool // to be adopted, once its name is free
 }
 
 func strayKey(id uint64) string { return strayPrefix + keyspace.Format(id) }
@@ -139,7 +140,8 @@ func (ss *strays) flush(now time.Duration) {
 		if len(s.asking) > 0 || !warm && !slices.ContainsFunc(s.replicas(), (*wire.PartitionStatus).GetLeading) {
 			continue
 		}
-		if delete(ss.adopting, s); s.Believed && s.meta != nil && ss.tables.byName[s.meta.Name] == nil && s.whole() {
+		delete(ss.adopting, s)
+		if s.ready = s.Believed && s.meta != nil && s.whole(); s.ready && ss.tables.byName[s.meta.Name] == nil {
 			ss.forget(s)
 			ss.adopt(now, s)
 		}
@@ -279,7 +281,11 @@ func (ss *strays) checkAllKnown() error {
 	if why := ss.roll.waitingFor(); why != "" {
 		return status.Error(codes.Unavailable, why)
 	}
-	if len(ss.adopting) > 0 {
+	adopting := len(ss.adopting) > 0
+	for name, all := range ss.byName {
+		adopting = adopting || ss.tables.byName[name] == nil && slices.ContainsFunc(all, func(s *stray) bool { return s.ready })
+	}
+	if adopting {
 		return status.Error(codes.Unavailable, "it is taking from the nodes the tables that the catalog had missed")
 	}
 	return nil

@@ -84,6 +84,7 @@ func TestATableThatAnOldCatalogHasMissedIsKept(t *testing.T) {
 			w.wantSameTable(was)
 			w.wantTrueMap("players")
 			w.failOver()
+			w.run(time.Second)
 			w.update(budgets(1500))
 			w.wantSettings("expires", 1500)
 			w.wantWaiting("")
@@ -117,6 +118,9 @@ func TestANameThatWasUsedAgainIsTheLaterTables(t *testing.T) {
 		w.run(RetryEvery)
 		if found := w.Routes("players"); found.Unsure == "" && found.Table.GetId() != later.Id && !found.Table.GetUnsure() {
 			t.Fatalf("routers are told %v", found)
+		}
+		if list := w.ListTables(&wire.ListTablesRequest{}); w.CheckComplete(list) == nil && (len(list.Tables) != 1 || list.Tables[0].Id != later.Id) {
+			t.Fatalf("the tables are listed as %v", list)
 		}
 	}
 	w.wantSameTable(later)
@@ -266,6 +270,25 @@ func TestACreationThatTheCatalogHasMissedIsFinished(t *testing.T) {
 		w.deliver = nil
 	})
 	w.wantSettings("", 500)
+}
+
+// The router's second try of a call reaches the old catalog, and the first has left a replica on the one node that is away.
+func TestTwoTriesOfACreationNeverMakeTwoTablesWithOneID(t *testing.T) {
+	w := newWorld(t, 4)
+	call := w.call()
+	var first *wire.Table
+	w.losing(func() {
+		first = w.must(w.CreateTable(w.clock, call, 0, spec("players", 1)))
+		reached := w.commit()[0]
+		w.perform(w.host(reached.Address), reached.Op)
+		setDown(true, w.host(reached.Address))
+	})
+	second := w.must(w.CreateTable(w.clock, call, 0, spec("players", 1)))
+	setDown(false, w.hosts...)
+	w.run(5 * time.Second)
+	if third := w.must(w.CreateTable(w.clock, call, 0, spec("players", 1))); second.Id == first.Id || third.Id != second.Id {
+		t.Errorf("the three tries have made the tables %x, %x and %x", first.Id, second.Id, third.Id)
+	}
 }
 
 func TestATableThatLacksAPartitionCanBeDeleted(t *testing.T) {

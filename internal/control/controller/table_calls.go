@@ -2,6 +2,7 @@ package controller
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -14,19 +15,32 @@ import (
 // maxDirty holds creations back while the catalog is slower than they are.
 const maxDirty = 50000
 
+var errJustElected = status.Error(codes.Unavailable, "it has just been elected, and is waiting to hear from the nodes")
+
 // Settled reports whether the table is active, or gone.
 func (s *Controller) Settled(id uint64) bool {
 	_, unsettled := s.lifecycle.unsettled[s.tables.byID[id]]
 	return !unsettled
 }
 
-// CreateTable places a new table. The call becomes its ID, by which a second try is known.
+// tableIDFor returns the ID of the table that a call makes, by which a second try is known. It is the call's number, unless the
+// catalog may have missed a first try whose replicas are on a node that is away. Those must never pass for this table's.
+func (s *Controller) tableIDFor(call uint64) uint64 {
+	known := func(id uint64) bool { return s.tables.byID[id] != nil || s.tables.deleted(id) }
+	if other := call ^ bits.Reverse64(s.cfg.Founding); !known(call) && (known(other) || s.roll.anyAbsent()) {
+		return other
+	}
+	return call
+}
+
+// CreateTable places a new table.
 func (s *Controller) CreateTable(now time.Duration, call uint64, wallMs int64, request *wire.Table) (*wire.Table, error) {
-	if t := s.tables.byID[call]; t != nil {
+	id := s.tableIDFor(call)
+	if t := s.tables.byID[id]; t != nil {
 		return t.describe(), nil
 	}
 	meta := request.CloneVT()
-	meta.Id, meta.CreatedMs, meta.Status, meta.Bytes, meta.Items = call, wallMs, wire.Table_CREATING, 0, 0
+	meta.Id, meta.CreatedMs, meta.Status, meta.Bytes, meta.Items = id, wallMs, wire.Table_CREATING, 0, 0
 	meta.EarlierWritesUntilMs = s.earlier.until(meta.Name)
 	if meta.Restore == nil {
 		meta.Seed = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.cfg.Rand.Uint64()), s.cfg.Rand.Uint64())
@@ -50,7 +64,7 @@ func (s *Controller) CreateTable(now time.Duration, call uint64, wallMs int64, r
 // RestoreTable creates a table that is to be filled from a backup. It gets the backup's
 // hash seed, so that each stretch of the backup belongs to one stretch of the table.
 func (s *Controller) RestoreTable(now time.Duration, call uint64, wallMs int64, request *wire.RestoreRequest, backup *wire.Backup) (*wire.Table, error) {
-	if t := s.tables.byID[call]; t != nil {
+	if t := s.tables.byID[s.tableIDFor(call)]; t != nil {
 		return t.describe(), nil
 	}
 	if err := s.Backups.mayRestore(request.By, backup); err != nil {
@@ -99,7 +113,7 @@ func (s *Controller) mayCreate(now time.Duration, meta *wire.Table) error {
 	case s.tables.deleted(meta.Id):
 		return status.Errorf(codes.FailedPrecondition, "table %s was created, and has already been deleted", meta.Name)
 	case !s.nodes.warm(now):
-		return status.Error(codes.Unavailable, "it has just been elected, and is waiting to hear from the nodes")
+		return errJustElected
 	case len(s.out.dirty) > maxDirty:
 		return status.Error(codes.Unavailable, "it is busy creating other tables")
 	}
@@ -111,7 +125,7 @@ func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*
 	if update.Rejection != nil && update.TtlAttributeWas == nil {
 		return nil, rejectionErr(update.Rejection)
 	}
-	t, err := s.tables.toChange(update.Name)
+	t, err := s.tables.toChange(now, update.Name)
 	if err != nil {
 		return nil, err
 	}
@@ -155,7 +169,7 @@ func (s *Controller) DeleteTable(now time.Duration, call uint64, name string) (*
 		s.earlier.add(now, name, &wire.RecentWrites{TooMany: true})
 		return &wire.Table{Name: name, Id: stray.Id, Status: wire.Table_DELETING, Billing: &wire.Billing{}}, nil
 	}
-	t, err := s.tables.toChange(name)
+	t, err := s.tables.toChange(now, name)
 	if err != nil {
 		return nil, err
 	}

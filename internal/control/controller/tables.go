@@ -188,11 +188,17 @@ func (ts *tableSet) named(name string) (*table, error) {
 	return nil, cmp.Or(ts.checkFree(name), status.Errorf(codes.NotFound, "Requested resource not found: Table: %s not found", name))
 }
 
-// toChange is named for a call that changes the table, or whose outcome depends on its record.
-func (ts *tableSet) toChange(name string) (*table, error) {
+// toChange is named for a call that changes the table. After an election it gives the leaders a moment to report,
+// in case the catalog has gone back without a founding, as it can if a whole machine is rolled back with its memory.
+func (ts *tableSet) toChange(now time.Duration, name string) (*table, error) {
 	t, err := ts.named(name)
 	if err != nil {
 		return nil, err
+	}
+	for p := range t.all() {
+		if !p.leaderHeard && now < silence {
+			return nil, errJustElected
+		}
 	}
 	return t, t.checkCurrent()
 }
