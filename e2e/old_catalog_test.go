@@ -6,6 +6,7 @@ package e2e
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -85,20 +86,17 @@ func (c *oldCatalog) want(router int, call, body string, words ...string) {
 	}
 }
 
-// wantRefusal waits out the router's patience with control.
-func (c *oldCatalog) wantRefusal(call, body, reason string) {
+// heldUp makes a call that control must not answer yet. What it returns waits for the outcome.
+func (c *oldCatalog) heldUp(call, body string) func() error {
 	c.t.Helper()
-	Check(c.t, workload.Until(Patiently(c.t), func() error {
-		var answer client.Answer
-		c.Operator.Send(client.Request{Target: client.Dynamo + call, Body: []byte(body)}, &answer)
-		if !answer.Outcome.Retryable() {
-			c.t.Fatalf("control has not heard from the nodes, and yet %s got: %s", call, answer.Body())
-		}
-		if strings.Contains(string(answer.Body()), reason) {
-			return nil
-		}
-		return answer.Err()
-	}))
+	ctx, outcome := Patiently(c.t), make(chan error, 1)
+	go func() { outcome <- c.Operator.Call(ctx, client.Dynamo+call, json.RawMessage(body), nil) }()
+	select {
+	case err := <-outcome:
+		c.t.Fatalf("control has not heard from the nodes, and yet %s was answered: %v", call, err)
+	case <-time.After(5 * time.Second): // longer than control waits for nodes after an election
+	}
+	return func() error { return <-outcome }
 }
 
 func named(table string) string { return fmt.Sprintf(`{"TableName":%q}`, table) }
@@ -222,11 +220,9 @@ func TestTimeToLiveThatWasTurnedOffStaysOffThoughTwoUpdatesComeFirst(t *testing.
 	update := func(i int) string {
 		return fmt.Sprintf(`{"TableName":%q,"ProvisionedThroughput":{"ReadCapacityUnits":%d,"WriteCapacityUnits":10000}}`, Table, 10_001+i)
 	}
-	c.wantRefusal("UpdateTable", update(0), "can't be sure")
-	time.AfterFunc(time.Second, c.Machines.Heal)
-	for i := range 2 { // the first is waiting at control when the nodes report
-		Check(t, c.answer(1, "UpdateTable", update(i)).Err())
-	}
+	first := c.heldUp("UpdateTable", update(0))
+	c.Machines.Heal()
+	Check(t, errors.Join(first(), c.answer(1, "UpdateTable", update(1)).Err()))
 	time.Sleep(12 * time.Second)
 	c.want(0, "GetItem", getItem("kept"), `"Item"`)
 	c.want(0, "DescribeTimeToLive", named(Table), `"DISABLED"`)
@@ -244,15 +240,14 @@ func TestTimeToLiveIsNotCalledDisabledWhileItsLeaderIsUnheard(t *testing.T) {
 			c.cutFromControl(append(others[:followers], leader)...)
 			c.goBack()
 			c.wantExpiry("meanwhile")
-			if followers == 2 { // control has a leader that it can't hear hand over, if it hears another node
-				c.wantRefusal("DescribeTimeToLive", named(Table), "can't be sure")
-				c.wantRefusal("UpdateTimeToLive", ttl(false), "can't be sure")
-			} else if answer := Send(c.Operator, 0, "DescribeTimeToLive", "", named(Table)); strings.Contains(string(answer.Body()), "DISABLED") {
+			var answer client.Answer
+			if c.Operator.Send(client.Request{Target: client.Dynamo + "DescribeTimeToLive", Body: []byte(named(Table))}, &answer); !answer.Outcome.Retryable() {
 				t.Errorf("it got %s", answer.Body())
 			}
+			turnOff := c.heldUp("UpdateTimeToLive", ttl(false))
 			c.Machines.Heal()
-			c.want(0, "DescribeTimeToLive", named(Table), `"ENABL`)
-			c.setTTL(false)
+			Check(t, turnOff())
+			c.await("DescribeTimeToLive", named(Table), `"DISABLED"`)
 			c.wantNoExpiry("kept")
 		})
 	}
@@ -308,12 +303,14 @@ func TestNoWriteIsLostThroughARouterThatAnOldCatalogNeverKnew(t *testing.T) {
 	}
 	c.cutFromControl(cutOff...)
 	c.goBack()
-	c.wantRefusal("CreateTable", creation("later", "pk"), "may hold tables")
+	again := c.heldUp("CreateTable", creation("later", "pk"))
 	c.put(2, "later", "pk", "meanwhile")
 
 	c.Machines.Heal()
 	c.cutFromControl(late)
-	c.want(0, "CreateTable", creation("later", "pk"), "ResourceInUse")
+	if err := again(); !client.IsType(err, "ResourceInUseException") {
+		t.Errorf("creating it again got %v", err)
+	}
 	c.put(2, "later", "pk", "after")
 	for _, value := range []string{"before", "meanwhile", "after"} {
 		c.wantItem(1, "later", "pk", value)

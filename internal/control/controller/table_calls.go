@@ -23,6 +23,9 @@ func (s *Controller) Settled(id uint64) bool {
 	return !unsettled
 }
 
+// Deleted reports whether the catalog knows that there was such a table, and that it is gone.
+func (s *Controller) Deleted(id uint64) bool { return s.tables.deleted(id) }
+
 // tableIDFor returns the ID of the table that a call makes, by which a second try is known. It is the call's number, unless the
 // catalog may have missed a first try whose replicas are on a node that is away. Those must never pass for this table's.
 func (s *Controller) tableIDFor(call uint64) uint64 {

@@ -221,6 +221,8 @@ func (w *world) sendProbe(p *probe) {
 func (w *world) descriptors(t *table, hash uint64) (all []*wire.Descriptor) {
 	if route, ok := t.routes.Get(hash); ok {
 		all = append(all, route.Desc)
+	} else if route, ok := newestRoute(t.forgotten, hash); ok {
+		all = append(all, route.Desc)
 	}
 	for _, m := range w.machines {
 		if m.process != nil {

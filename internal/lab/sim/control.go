@@ -30,6 +30,7 @@ type control struct {
 	w          *world
 	policy     controller.Policy
 	catalog    map[string][]byte
+	founding   uint64
 	elected    time.Duration
 	nudged     bool
 	restrained bool // its orders to move or merge partitions all fail
@@ -41,11 +42,12 @@ type control struct {
 
 // A table is one that has been asked for.
 type table struct {
-	id     uint64
-	name   string
-	spec   *wire.Table
-	active bool // its creator has been told so
-	routes routeMap
+	id        uint64
+	name      string
+	spec      *wire.Table
+	active    bool // its creator has been told so
+	routes    routeMap
+	forgotten []*wire.Route // control's last map of it before an old catalog
 }
 
 // A routeMap reads control's map of a table.
@@ -57,8 +59,10 @@ type routeMap struct {
 // all returns the routes, oldest first.
 func (m routeMap) all() []*wire.Route { return m.control.Routes(m.name).Routes }
 
-func (m routeMap) Get(hash uint64) (*wire.Route, bool) {
-	for _, route := range slices.Backward(m.all()) {
+func (m routeMap) Get(hash uint64) (*wire.Route, bool) { return newestRoute(m.all(), hash) }
+
+func newestRoute(oldestFirst []*wire.Route, hash uint64) (*wire.Route, bool) {
+	for _, route := range slices.Backward(oldestFirst) {
 		if route.Desc.Range().Contains(hash) {
 			return route, true
 		}
@@ -76,7 +80,7 @@ func newControl(w *world, policy controller.Policy) *control {
 // failOver replaces the controller with one that knows only what was committed.
 func (c *control) failOver() {
 	successor, err := controller.Open(controller.Config{
-		Policy: c.policy, FirstKey: &wire.AccessKey{Id: "first"},
+		Policy: c.policy, Founding: c.founding, FirstKey: &wire.AccessKey{Id: "first"},
 		Rand: rand.New(rand.NewPCG(c.w.id(), 0)), Log: slog.New(slog.DiscardHandler),
 	}, maps.Clone(c.catalog))
 	must(err)
@@ -120,6 +124,9 @@ func (c *control) flush() {
 		}
 	}
 	for _, id := range out.Settled {
+		if c.w.owner != nil {
+			c.w.owner.settled(id)
+		}
 		if t := c.creating[id]; t != nil {
 			t.active = true
 			delete(c.creating, id)
@@ -227,6 +234,9 @@ func (p *process) order(op *wire.AdminOp, done func(*wire.AdminResult)) {
 func (p *process) report(full bool) {
 	report := &wire.NodeReport{Node: p.self, Full: full, Stopping: p.stopping, DiskFull: p.machine.fullness >= wire.Fullness_FULL}
 	report.PaceNs, report.Slow = int64(liveness.Pace(p.tracker.Lateness())), p.tracker.Slow()
+	if full {
+		report.Nodes = p.machine.allNodes
+	}
 	report.QueueingNs = int64(p.congestion.Queueing(p.now()))
 	left := len(p.workers)
 	for _, k := range p.workers {
@@ -243,10 +253,12 @@ func (p *process) report(full bool) {
 
 func (p *process) sendReport(report *wire.NodeReport) {
 	w, c, ack := p.w, p.w.control, &wire.NodeReportAck{}
+	var list *wire.NodeList
 	w.call(p.machine.host, c.host, callTimeout, func(answer func(bytes int)) {
 		ack.Ops = c.directories[p.self.Address]
 		delete(c.directories, p.self.Address)
 		ack.WantFull = c.Report(c.now(), report)
+		list = c.NodeListFor(report)
 		answer(ack.SizeVT())
 	}, func(ok bool) {
 		pause := w.between(reportEvery*9/10, reportEvery*11/10)
@@ -254,6 +266,9 @@ func (p *process) sendReport(report *wire.NodeReport) {
 		p.reportLost = !ok
 		if full && !report.Full {
 			pause = 0
+		}
+		if ok && list != nil {
+			p.machine.allNodes = list.Addresses
 		}
 		if ok {
 			for _, op := range ack.Ops {

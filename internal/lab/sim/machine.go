@@ -30,6 +30,8 @@ type machine struct {
 	itemCache int
 	fullness  wire.Fullness
 	logLimits replica.LogLimits
+
+	allNodes []string // as control last listed them
 }
 
 type disk struct {

@@ -53,6 +53,7 @@ const (
 	MintsOnce         history.Promise = "no token is minted twice"
 	FallsSilent       history.Promise = "idle groups send nothing"
 	Bounded           history.Promise = "a shard's jobs are bounded"
+	KeepsChanges      history.Promise = "an old catalog keeps later tables and changes"
 	DoesNotCrash      history.Promise = "no node panics or spins"
 )
 
@@ -93,6 +94,7 @@ type world struct {
 	clients   *clients
 	troubles  troubles
 	faults    *faults
+	owner     *owner // nil unless the catalog goes back
 
 	lastKnown []*wire.Descriptor // when the machines that stay down went down
 	swapped   *machine           // the last to be given an old or empty disk
@@ -188,6 +190,9 @@ func (w *world) play() {
 	if among(w.history.Seed, firstIndexSeed) {
 		w.control.addIndexes()
 	}
+	if among(w.history.Seed, firstOldCatalogSeed) {
+		w.goBackNowAndThen()
+	}
 	w.meddle()
 	w.clients.start()
 	if among(w.history.Seed, firstAbsenceSeed) || among(w.history.Seed, firstUpheavalSeed) {
@@ -205,6 +210,9 @@ func (w *world) play() {
 		w.awaitRebuilds()
 	}
 	w.clients.stop()
+	if w.owner != nil {
+		w.owner.finish()
+	}
 	w.checkEnding()
 }
 

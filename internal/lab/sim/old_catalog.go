@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"maps"
+	"strconv"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/rpc/wire"
+)
+
+// firstOldCatalogSeed begins the seeds in which control goes back to old copies of its catalog, amid all the other faults.
+const firstOldCatalogSeed = 21_000_000_000
+
+const serialTag, passingTable = "serial", "passing"
+
+// An owner changes tables while the catalog goes back. It counts on a change once every partition has logged that.
+type owner struct {
+	w      *world
+	copies []map[string][]byte // the first is of a cluster that has no table, and may have no node
+
+	serial       int
+	asked, bound map[*table]int // the latest tag that control has accepted, and the least that it may show
+
+	// One more table is created and deleted over and over, under one name.
+	passing uint64          // the one that is known to exist, or zero
+	gone    map[uint64]bool // those that are known not to
+}
+
+func (w *world) goBackNowAndThen() {
+	o := &owner{w: w, asked: map[*table]int{}, bound: map[*table]int{}, gone: map[uint64]bool{}}
+	o.copies, w.owner = append(o.copies, maps.Clone(w.control.catalog)), o
+	repeat := func(gap time.Duration, do func()) {
+		w.every(w.around(gap), func() bool {
+			if len(w.control.creating) == 0 && w.now < faultsEnd { // nothing is promised of a table that was never active
+				do()
+			}
+			return w.now < faultsEnd
+		})
+	}
+	repeat(700*ms, func() { o.copies = append(o.copies, maps.Clone(w.control.catalog)) })
+	repeat(pick(w, time.Second, 3*time.Second, 5*time.Second), o.goBack)
+	repeat(200*ms, o.change)
+	repeat(400*ms, o.replace)
+	repeat(20*ms, o.check)
+}
+
+func (o *owner) goBack() {
+	c := o.w.control
+	for _, t := range c.tables {
+		if routes := t.routes.all(); routes != nil {
+			t.forgotten = routes
+		}
+	}
+	c.catalog = maps.Clone(pick(o.w, o.copies...))
+	c.founding++
+	c.failOver()
+	clear(o.asked)
+	o.w.log("control goes back to an old catalog")
+	o.w.counts["old catalogs"]++
+}
+
+func (o *owner) change() {
+	c, t := o.w.control, pick(o.w, o.w.control.tables...)
+	o.serial++
+	if _, err := c.UpdateTable(c.now(), &wire.TableUpdate{Name: t.name, SetTags: map[string]string{serialTag: strconv.Itoa(o.serial)}}); err == nil {
+		o.asked[t] = o.serial
+		c.nudge()
+	}
+}
+
+func (o *owner) replace() {
+	c := o.w.control
+	if o.passing == 0 {
+		_, _ = c.CreateTable(c.now(), o.w.id(), 0, &wire.Table{Name: passingTable, PartitionKey: &wire.KeyAttribute{Name: "pk"}, Billing: &wire.Billing{ReadUnits: 1, WriteUnits: 1}})
+	} else if _, err := c.DeleteTable(c.now(), o.w.id(), passingTable); err == nil {
+		o.passing = 0
+	}
+	c.nudge()
+}
+
+// settled takes the news that the table's partitions have all logged its record, or that it is gone.
+func (o *owner) settled(id uint64) {
+	c := o.w.control
+	for _, t := range c.tables {
+		if t.id == id && o.asked[t] > o.bound[t] {
+			o.bound[t] = o.asked[t]
+			o.w.counts["changes logged"]++
+		}
+	}
+	if found, err := c.DescribeTable(passingTable); err == nil && found.Id == id && !found.Unsure {
+		o.passing = id
+	} else if c.Deleted(id) {
+		o.gone[id] = true
+		if o.passing == id { // by a deletion that an earlier catalog had accepted
+			o.passing = 0
+		}
+	}
+}
+
+func (o *owner) check() {
+	w, c := o.w, o.w.control
+	for _, t := range c.tables {
+		found, err := c.DescribeTable(t.name)
+		if shown, _ := strconv.Atoi(found.GetTags()[serialTag]); status.Code(err) != codes.Unavailable && (found.GetId() != t.id || shown < o.bound[t]) {
+			w.breach(KeepsChanges, "%s had logged change %d, and is described as %v, %v", t.name, o.bound[t], found, err)
+		}
+	}
+	found, err := c.DescribeTable(passingTable)
+	if status.Code(err) != codes.Unavailable && !found.GetUnsure() && (o.gone[found.GetId()] || o.passing != 0 && found.GetId() != o.passing && !c.Deleted(o.passing)) {
+		w.breach(KeepsChanges, "the table of that name is %x, and it is described as %v, %v", o.passing, found, err)
+	}
+}
+
+// finish waits for the catalog to have caught up, and leaves only the tables that clients use.
+func (o *owner) finish() {
+	c := o.w.control
+	o.w.await(KeepsChanges, func() string {
+		o.check()
+		for _, t := range c.tables {
+			if found, err := c.DescribeTable(t.name); err != nil || found.Unsure || found.Status != wire.Table_ACTIVE {
+				return "control has not caught up with " + t.name + ": " + found.String() + status.Convert(err).Message()
+			}
+		}
+		_, err := c.DeleteTable(c.now(), o.w.id(), passingTable)
+		if c.nudge(); status.Code(err) != codes.NotFound {
+			return "the passing table can't be deleted: " + status.Convert(err).Message()
+		}
+		return ""
+	})
+}
