@@ -218,6 +218,7 @@ func (r *rig) setAside(m *cluster.Member, pattern string) string {
 
 func (r *rig) goBackTo(aside string) {
 	cluster.Each(r.controls, (*cluster.Member).Kill)
+	r.excused = r.timesMissed()
 	for _, m := range r.controls {
 		logs, err := filepath.Glob(filepath.Join(m.Dir, "etcd-*"))
 		r.must(err)

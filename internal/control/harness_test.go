@@ -27,7 +27,7 @@ type rig struct {
 	control  *client.Client
 	controls []*cluster.Member
 	tables   []string
-	wentBack bool // the catalog may be an old copy, and has to catch up
+	excused  int // how often control had had to catch up when the test last went back to a catalog on purpose
 }
 
 func start(t testing.TB, cfg cluster.Config) *rig {
@@ -136,7 +136,7 @@ func (r *rig) wantAllTables() {
 		}
 		return active
 	})
-	if r.timesMissed() > 0 && !r.wentBack {
+	if r.timesMissed() > r.excused { // the nodes would hide a loss
 		r.t.Fatal("the catalog had lost something, and has had to take it from the nodes")
 	}
 }

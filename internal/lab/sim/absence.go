@@ -116,7 +116,11 @@ func (p *process) callOperator(report *wire.NodeReport) {
 
 // lacksWitness reports whether a voter's disk is gone, and no replica that is up has heard of its refill.
 func (w *world) lacksWitness(desc *wire.Descriptor) bool {
-	known := w.descriptors(w.control.tables[slices.IndexFunc(w.control.tables, func(t *table) bool { return t.id == desc.Table })], desc.First)
+	t := &table{id: desc.Table, routes: routeMap{w.control, passingTable}} // unless it is one that clients use
+	if i := slices.IndexFunc(w.control.tables, func(t *table) bool { return t.id == desc.Table }); i >= 0 {
+		t = w.control.tables[i]
+	}
+	known := w.descriptors(t, desc.First)
 	return slices.ContainsFunc(desc.Members, func(m *wire.Member) bool {
 		refilled := func(d *wire.Descriptor) bool {
 			replaces := func(n *wire.Member) bool { return n.Replaces == m.Replica && n.Address == m.Address }
