@@ -17,6 +17,7 @@ import (
 	"heatsink/internal/router/dispatch"
 	"heatsink/internal/router/dynamo"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/clock"
 	"heatsink/internal/sys/wait"
 )
 
@@ -47,6 +48,7 @@ type tables struct {
 	fetcher    *fetcher
 	rechecks   chan *table
 	meter      traffic.Meter
+	date       clock.Clock
 
 	mu    sync.RWMutex
 	known map[string]*table
@@ -59,6 +61,10 @@ type table struct {
 	meta    *wire.Table
 	counter *traffic.Counter
 	earlier atomic.Pointer[wire.EarlierWrites]
+
+	preparation atomic.Pointer[wire.Preparation]
+	date        func() time.Time
+
 	// doubted is set when its deletion could have been missed. It is served meanwhile: its
 	// nodes would say so. But a request that fails the old key schema never reaches them.
 	doubted atomic.Bool
@@ -98,13 +104,17 @@ func (ts *tables) KnownTable(name []byte) dynamo.Table {
 		return nil
 	}
 	if t.doubted.Load() && t.doubted.Swap(false) {
-		select {
-		case ts.rechecks <- t:
-		default:
-			t.doubted.Store(true)
-		}
+		ts.recheckSoon(t)
 	}
 	return t
+}
+
+func (ts *tables) recheckSoon(t *table) {
+	select {
+	case ts.rechecks <- t:
+	default:
+		t.doubted.Store(true)
+	}
 }
 
 func (ts *tables) await(name string, deadline time.Time) (dynamo.Table, error) {
@@ -160,7 +170,8 @@ func (ts *tables) run(name string, l *load) {
 		delete(ts.known, name)
 	}
 	if l.err = err; err == nil {
-		l.table = &table{Table: ts.dispatcher.NewTable(found.Table.Id, found.Routes, ts.catalog(found.Table)), meta: found.Table}
+		l.table = &table{Table: ts.dispatcher.NewTable(found.Table.Id, found.Routes, ts.catalog(found.Table)), meta: found.Table, date: ts.date.Now}
+		l.table.preparation.Store(found.Table.Preparation)
 		l.table.counter = ts.meter.Counter(name)
 		l.table.doubted.Store(l.doubted)
 		l.table.inherit(found.Earlier)
@@ -254,6 +265,7 @@ func (ts *tables) recheck(ctx context.Context) {
 			} else if err != nil || is.Id != t.meta.Id {
 				t.doubted.Store(true)
 			} else {
+				t.preparation.Store(is.Preparation)
 				ts.heardOfMap(is.Name, is.MapVersion)
 			}
 			wait.For(ctx, rand.N(2*recheckGap))

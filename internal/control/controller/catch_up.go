@@ -23,14 +23,14 @@ type catchUp struct {
 	behind   map[*table]*inquiry // unsure, or with a partition that is ahead
 	due      map[*table]struct{} // to be looked at by the next flush
 
-	tables    *tableSet
-	nodes     *nodeSet
-	roll      *rollCall
-	lifecycle *lifecycle
-	backups   *Backups
-	merger    *merger
-	out       *outbox
-	log       *slog.Logger
+	tables     *tableSet
+	nodes      *nodeSet
+	roll       *rollCall
+	lifecycle  *lifecycle
+	backups    *Backups
+	out        *outbox
+	log        *slog.Logger
+	reconsider func(*table)
 }
 
 // An inquiry is what the nodes have been asked about one table.
@@ -228,7 +228,7 @@ func (c *catchUp) resume(now time.Duration, t *table) {
 	c.backups.follow(now, t)
 	c.tables.announce(t)
 	c.lifecycle.unsettle(t)
-	c.merger.consider(t)
+	c.reconsider(t)
 	c.watch(t)
 }
 

@@ -66,6 +66,7 @@ type Controller struct {
 	strays        *strays
 	credit        *splitCredit
 	merger        *merger
+	preparations  *preparations
 	confirmations *confirmations
 	history       *history
 	processes     *processSet
@@ -105,12 +106,16 @@ func newController(cfg Config) *Controller {
 	}
 	s.credit = &splitCredit{wanting: map[*table]struct{}{}, tables: s.tables, ask: s.lifecycle.ask}
 	s.merger = &merger{surplus: map[*table]struct{}{}, after: cfg.MergeAfter, tables: s.tables, placement: s.placement, out: s.out, take: s.takeStep}
+	s.preparations = &preparations{
+		byTable: map[*table]*spreading{}, due: map[*table]struct{}{}, date: s.date, tables: s.tables, lifecycle: s.lifecycle, placement: s.placement,
+		levels: s.Levels, merger: s.merger, reserve: s.reserveIfLimited, take: s.takeStep,
+	}
 	s.confirmations = &confirmations{held: map[*table]map[claim]*wire.PartitionStatus{}, out: s.out, log: cfg.Log, accept: s.observeReported}
 	s.Backups = &Backups{jobs: map[uint64]*wire.BackupJob{}, progress: map[uint64][]*wire.BackupManifest{}, tables: s.tables, lifecycle: s.lifecycle, earlier: s.earlier, out: s.out, log: cfg.Log}
 	s.roll = &rollCall{founding: cfg.Founding, nodes: s.nodes}
 	s.catchUp = &catchUp{
 		founding: cfg.Founding, behind: map[*table]*inquiry{}, due: map[*table]struct{}{},
-		tables: s.tables, nodes: s.nodes, roll: s.roll, lifecycle: s.lifecycle, backups: s.Backups, merger: s.merger, out: s.out, log: cfg.Log,
+		tables: s.tables, nodes: s.nodes, roll: s.roll, lifecycle: s.lifecycle, backups: s.Backups, out: s.out, log: cfg.Log, reconsider: s.reconsider,
 	}
 	s.strays = &strays{
 		byID: map[uint64]*stray{}, byName: map[string][]*stray{}, due: map[*stray]struct{}{}, adopting: map[*stray]struct{}{}, awaited: map[*node]map[*stray]struct{}{},
@@ -129,6 +134,9 @@ func (s *Controller) Flush(now time.Duration) Output {
 	s.strays.flush(now)
 	s.roll.count(now)
 	s.catchUp.flush(now)
+	if s.nodes.warm(now) {
+		s.preparations.flush(now)
+	}
 	s.directories.flush(now)
 	s.lifecycle.flush(now)
 	s.decisions.flush(now)
@@ -154,8 +162,15 @@ func (s *Controller) review(now time.Duration) {
 		for _, step := range s.placement.Plan(now) {
 			s.takeStep(now, step)
 		}
+		s.preparations.review(now)
 		s.merger.review(now)
 	}
+}
+
+// reconsider tells the parts that work from a table's description that this is new to them.
+func (s *Controller) reconsider(t *table) {
+	s.merger.consider(t)
+	s.preparations.consider(t)
 }
 
 func (s *Controller) date() int64 {

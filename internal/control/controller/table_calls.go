@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/bits"
 	"time"
@@ -144,7 +145,7 @@ func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*
 	}
 	apply(update, meta)
 	meta.Billing = s.cfg.noLower(t.Table.Billing, meta.Billing)
-	if err := s.cfg.check(meta); err != nil {
+	if err := cmp.Or(s.preparations.apply(now, update, meta), s.cfg.check(meta)); err != nil {
 		return nil, err
 	}
 	if meta.Status == wire.Table_DELETING || (meta.Status == wire.Table_CREATING || meta.Restoring()) && !s.cfg.inForce(t, meta) {
@@ -159,6 +160,7 @@ func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*
 	t.hold()
 	s.lifecycle.revise(t, meta)
 	s.merger.consider(t)
+	s.preparations.consider(t)
 	return t.describe(), nil
 }
 
@@ -203,6 +205,7 @@ func (s *Controller) DescribeTable(name string) (*wire.Table, error) {
 		return nil, t.checkCurrent()
 	}
 	found := t.describe()
+	found.Preparation, found.Spread = t.Table.Preparation, s.preparations.describe(t)
 	if found.Restore != nil {
 		found.Restore.Problem = s.earlier.notice(found)
 	}

@@ -47,7 +47,8 @@ type table struct {
 	spec      *wire.Table
 	active    bool // its creator has been told so
 	routes    routeMap
-	forgotten []*wire.Route // control's last map of it before an old catalog
+	forgotten []*wire.Route     // control's last map of it before an old catalog
+	event     *wire.Preparation // as routers know it
 }
 
 // A routeMap reads control's map of a table.
@@ -81,7 +82,7 @@ func newControl(w *world, policy controller.Policy) *control {
 func (c *control) failOver() {
 	successor, err := controller.Open(controller.Config{
 		Policy: c.policy, Founding: c.founding, FirstKey: &wire.AccessKey{Id: "first"},
-		Rand: rand.New(rand.NewPCG(c.w.id(), 0)), Log: slog.New(slog.DiscardHandler),
+		Rand: rand.New(rand.NewPCG(c.w.id(), 0)), Log: slog.New(slog.DiscardHandler), Date: c.w.wallMs,
 	}, maps.Clone(c.catalog))
 	must(err)
 	c.Controller, c.elected, c.directories = successor, c.w.now, map[string][]*wire.AdminOp{}
