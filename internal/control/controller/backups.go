@@ -239,6 +239,22 @@ func (b *Backups) barRestoredWrites(now time.Duration, table *wire.Table, listed
 	return forgottenUUIDMs
 }
 
+// adoptRestore sets the bars of an unfinished restore that release 0.2 began, which set none.
+// The backup had ended by the time the table was created. Loading starts over, since it is loads that tell partitions which UUIDv7s to refuse.
+func (b *Backups) adoptRestore(t *table) {
+	if meta := t.Table; !meta.Restoring() || meta.Restore.BarsSet || meta.Restore.Backup.GetTable() != meta.Name {
+		return
+	}
+	t.Table = t.Table.CloneVT()
+	t.Table.Restore.BarsSet, t.Table.Restore.UnrecordedMs = true, min(t.Table.CreatedMs, b.earlier.date())
+	b.tables.save(t)
+	forgotten := b.barRestoredWrites(0, t.Table, false)
+	if job := b.jobs[t.Table.Id].CloneVT(); job != nil {
+		job.KeepsName, job.ForgottenUuidMs = true, forgotten
+		b.save(job)
+	}
+}
+
 // follow makes the jobs agree with a record that has been taken from the nodes. A table that has opened may have been
 // written to since, so its old job must load nothing more. One that is still loading needs a job, and starts over.
 func (b *Backups) follow(now time.Duration, t *table) {

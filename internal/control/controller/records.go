@@ -71,12 +71,11 @@ func Open(cfg Config, records map[string][]byte) (*Controller, error) {
 			s.partitions.tellPlacement(p)
 		}
 		s.directories.invalidate(t)
-		s.adoptRestore(t)
+		s.Backups.adoptRestore(t)
 		s.catchUp.adopt(t)
 		s.lifecycle.adopt(t)
 		s.Limits.adopt(t)
-		s.merger.consider(t)
-		s.preparations.consider(t)
+		s.reconsider(t)
 	}
 	return s, nil
 }

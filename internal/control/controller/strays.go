@@ -30,12 +30,15 @@ type strays struct {
 	awaited  map[*node]map[*stray]struct{} // for each node that is answering the roll call, the strays that it has yet to describe
 	adopting map[*stray]struct{}           // that are believed, and whose nodes are being asked
 
-	tables *tableSet
-	nodes  *nodeSet
-	roll   *rollCall
-	out    *outbox
-	log    *slog.Logger
-	adopt  func(time.Duration, *stray)
+	tables      *tableSet
+	nodes       *nodeSet
+	partitions  *partitionMap
+	directories *directories
+	earlier     *earlierWrites
+	roll        *rollCall
+	catchUp     *catchUp
+	out         *outbox
+	log         *slog.Logger
 }
 
 type stray struct {
@@ -326,22 +329,22 @@ func (ss *strays) waiting() (lines []string) {
 	return lines
 }
 
-// adoptStray makes a table of it. That is unsure until its leaders have been heard, like any other after a founding.
-func (s *Controller) adoptStray(now time.Duration, found *stray) {
+// adopt makes a table of a stray. That is unsure until its leaders have been heard, like any other after a founding.
+func (ss *strays) adopt(now time.Duration, found *stray) {
 	t := &table{TableRecord: &wire.TableRecord{Table: found.meta, Settings: found.Settings}}
 	replicas := found.replicas()
 	for _, status := range newest(replicas).Overlapping(keyspace.All) {
-		s.roll.hearOfMembers(now, status.Route.Desc)
+		ss.roll.hearOfMembers(now, status.Route.Desc)
 	}
-	s.partitions.replace(now, t, replicas)
-	t.Directory = s.directories.build(t, 0)
-	s.tables.add(t)
-	s.directories.publish(now, t, found.Directory.GetVersion()+1)
-	s.earlier.assume(now, t.Table)
-	s.catchUp.adopt(t)
-	if s.catchUp.resume(now, t); found.unfinished() && !t.Settings.Deleted {
+	ss.partitions.replace(now, t, replicas)
+	t.Directory = ss.directories.build(t, 0)
+	ss.tables.add(t)
+	ss.directories.publish(now, t, found.Directory.GetVersion()+1)
+	ss.earlier.assume(now, t.Table)
+	ss.catchUp.adopt(t)
+	if ss.catchUp.resume(now, t); found.unfinished() && !t.Settings.Deleted {
 		t.Table.Status, t.Table.TtlStopping, t.Lowered = wire.Table_CREATING, false, false
 	}
-	s.nodes.resync(t.Directory.Hosts) // what they have reported of it was ignored
-	s.cfg.Log.Warn("the catalog had missed a table, and has taken it from its nodes", "table", t.Table.Name)
+	ss.nodes.resync(t.Directory.Hosts) // what they have reported of it was ignored
+	ss.log.Warn("the catalog had missed a table, and has taken it from its nodes", "table", t.Table.Name)
 }

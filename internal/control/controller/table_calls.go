@@ -84,22 +84,6 @@ func (s *Controller) RestoreTable(now time.Duration, call uint64, wallMs int64, 
 	return table, nil
 }
 
-// adoptRestore sets the bars of an unfinished restore that release 0.2 began, which set none.
-// The backup had ended by the time the table was created. Loading starts over, since it is loads that tell partitions which UUIDv7s to refuse.
-func (s *Controller) adoptRestore(t *table) {
-	if meta := t.Table; !meta.Restoring() || meta.Restore.BarsSet || meta.Restore.Backup.GetTable() != meta.Name {
-		return
-	}
-	t.Table = t.Table.CloneVT()
-	t.Table.Restore.BarsSet, t.Table.Restore.UnrecordedMs = true, min(t.Table.CreatedMs, s.date())
-	s.tables.save(t)
-	forgotten := s.Backups.barRestoredWrites(0, t.Table, false)
-	if job := s.Backups.jobs[t.Table.Id].CloneVT(); job != nil {
-		job.KeepsName, job.ForgottenUuidMs = true, forgotten
-		s.Backups.save(job)
-	}
-}
-
 func (s *Controller) mayCreate(now time.Duration, meta *wire.Table) error {
 	if err := s.cfg.check(meta); err != nil {
 		return err
@@ -159,8 +143,7 @@ func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*
 	}
 	t.hold()
 	s.lifecycle.revise(t, meta)
-	s.merger.consider(t)
-	s.preparations.consider(t)
+	s.reconsider(t)
 	return t.describe(), nil
 }
 
