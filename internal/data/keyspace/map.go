@@ -40,6 +40,15 @@ func (m *Map[V]) Overlapping(r Range) iter.Seq2[Range, V] {
 	}
 }
 
+// Starts returns the first hash within r of each of the first n entries that overlap it.
+func (m *Map[V]) Starts(r Range, n int) (starts []uint64) {
+	from, to := m.span(r)
+	for _, e := range m.entries[from:min(to, from+n)] {
+		starts = append(starts, max(e.First, r.First))
+	}
+	return starts
+}
+
 // Set puts the value under r. An entry that r covers only in part keeps the rest of its range.
 func (m *Map[V]) Set(r Range, value V) { m.replace(r, entry[V]{r, value}) }
 

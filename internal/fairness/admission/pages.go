@@ -17,6 +17,9 @@ const (
 	lineSeconds = 30
 	// turnLife is well above the time between two tries of a waiting request.
 	turnLife = 25 * retryGap
+	// A large read needs a full ceiling, and hot keys never leave one. So once pages have had nothing for
+	// ceilingPatience, one may take from the lower half, provided that ordinary keys have left the level at its watermark.
+	ceilingPatience = 500 * time.Millisecond
 	// leastQueryUnits is what a Query may cost on any budget and still rank as its key does. A dearer one is a page like a Scan's.
 	leastQueryUnits = 4
 )
@@ -56,11 +59,13 @@ type pageLine struct {
 // PageLimits returns the limits of a read that has been admitted.
 func (t *Table) PageLimits(now time.Duration, tk *Ticket) budget.PageLimits {
 	limits := budget.PageLimitsOf(t.settings.GetReadBudget(), t.settings.GetCeiling())
-	limits.ReadBytes = int(tk.partition.ceiling.PageRead(now)) * item.ReadUnitBytes
-	if tk.step == whole && !tk.scan {
-		limits.ReadBytes = max(limits.ReadBytes, int(min(leastQueryUnits, t.settings.GetCeiling()))*item.ReadUnitBytes)
+	ceiling := t.settings.GetCeiling()
+	units := min(ceiling/4, 1<<10)    // more would be a large item to the ceiling
+	if tk.step == whole && !tk.scan { // a hot key's Query can't wait for the ceiling to fill
+		units = min(units, uint64(tk.partition.ceiling.Spare(now)))
 		limits.SmallUnits = max(limits.SmallUnits, leastQueryUnits)
 	}
+	limits.ReadBytes = int(max(units, min(leastQueryUnits, ceiling))) * item.ReadUnitBytes
 	return limits
 }
 
@@ -83,12 +88,16 @@ func (t *Table) tryPage(now time.Duration, tk *Ticket) obstacle {
 	p, account := tk.partition, &t.live.accounts[tk.kind]
 	onCeiling, onBudget := tk.claims()
 	onBudget.Page, onBudget.Since = tk.largePage, tk.pageSince
+	watermark := onCeiling.Watermark
+	if now-max(tk.arrived, p.pageRead) > ceilingPatience {
+		onCeiling.Watermark = 0
+	}
 	switch ofCeiling := tk.step.paysCeiling(); {
 	case t.live.pages.shutsOut(tk, t.settings), onBudget.Page && t.live.pages.Behind(now, tk.pageSince):
 		return atLevel
 	case tk.step != reading && (account.Level(now) < onBudget.Watermark || account.Yields(now, onBudget)):
 		return atLevel
-	case ofCeiling && (p.pageTurn.Behind(now, tk.pageSince) || p.ceiling.Level(now) < onCeiling.Watermark || p.ceiling.Yields(now, onCeiling)):
+	case ofCeiling && (p.pageTurn.Behind(now, tk.pageSince) || p.ceiling.Level(now) < watermark || p.ceiling.Yields(now, budget.Claim{Units: onCeiling.Units, Watermark: watermark})):
 		return atCeiling
 	case ofCeiling && !t.gate.ceilingAllows(now, t, p, onCeiling):
 		return atRefill
@@ -96,7 +105,7 @@ func (t *Table) tryPage(now time.Duration, tk *Ticket) obstacle {
 		return atFlight
 	case ofCeiling:
 		p.ceiling.Take(onCeiling)
-		p.pageTurn = budget.Turn{}
+		p.pageTurn, p.pageRead = budget.Turn{}, now
 	default:
 		var paid bool
 		if tk.receipt, paid = account.Pay(now, onBudget); !paid {

@@ -139,3 +139,29 @@ func TestNoPageBeginsBehindHalfAMinuteOfOthers(t *testing.T) {
 	want(t, "its verdict", d.Verdict, admission.Refused)
 	want(t, "the cause", d.Cause, wire.Refusal_TABLE_BUDGET)
 }
+
+func TestAFloodAndAScanShareACeiling(t *testing.T) {
+	n, flood, scan := newLone(100_000, 500), 0, 0
+	var read *admission.Ticket
+	for end := n.now + 20*time.Second; n.now < end; n.pass(time.Millisecond) {
+		if tk, d := n.offer(&wire.Request{Hash: 7, Units: 1}); d.Verdict == admission.Admitted {
+			n.Finish(n.now, tk, 1)
+			flood++
+		}
+		d, decided := n.resolved[read]
+		if read == nil {
+			read, d = n.offer(&wire.Request{Kind: wire.Request_SCAN, PageStep: wire.PageStep_LATER_READ, Units: 125})
+			decided = d.Verdict != admission.Waiting
+		}
+		if decided && d.Verdict == admission.Admitted {
+			n.Finish(n.now, read, 125)
+			scan += 125
+		}
+		if decided {
+			read = nil
+		}
+	}
+	if flood < 3000 || scan < 3000 || flood+scan > 10_250 {
+		t.Errorf("of 10,000 units the flood got %d and the scan %d", flood, scan)
+	}
+}

@@ -37,11 +37,10 @@ func PageLimitsOf(readBudget, ceiling uint64) PageLimits {
 	}
 }
 
-// PageRead returns how many units one read of a page should cost: what the ceiling can spare now, and never so much that it is a large item.
-// The least is what lies between a page's floor and its watermark, so a read that has been let by can be paid for.
-func (c *Ceiling) PageRead(now time.Duration) float64 {
+// Spare returns how many units a hot key's request could take now, if the level lets it by. It has already taken one.
+func (c *Ceiling) Spare(now time.Duration) float64 {
 	c.fill(now)
-	return max(1, c.depth()/10, min(c.tokens+1, c.depth())-c.depth()/2)
+	return max(c.depth()/10, c.tokens+1-c.depth()/2)
 }
 
 // A Turn makes the pages that wait for a limit take it in order of age. If they shared it, many would be half done when their time ran out,

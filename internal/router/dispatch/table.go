@@ -65,6 +65,12 @@ func (t *Table) Do(req *wire.Request, deadline time.Time) *wire.Reply {
 	return <-answer
 }
 
+// Starts is routing.Table.Starts.
+func (t *Table) Starts(first, last uint64, n int) []uint64 {
+	defer t.leave(t.enter())
+	return t.state.Starts(first, last, n)
+}
+
 // learn reports whether any of the routes was news.
 func (t *Table) learn(routes []*wire.Route) bool {
 	defer t.leave(t.enter())

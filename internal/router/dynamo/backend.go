@@ -57,6 +57,9 @@ type Table interface {
 	// The reply is never MISADDRESSED, and is UNKNOWN only for a write. A PROBE needs only a hash.
 	Send(request *wire.Request, deadline time.Time, answer func(*wire.Reply))
 
+	// Starts returns first, and then where the following partitions are thought to start, up to last: at most n hashes in all. It doesn't wait.
+	Starts(first, last uint64, n int) []uint64
+
 	// Partitions describes the table's partitions as freshly as it can: in hash
 	// order, without gaps or overlaps.
 	Partitions(ctx context.Context) ([]*wire.PartitionStatus, error)

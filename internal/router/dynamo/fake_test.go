@@ -205,6 +205,11 @@ func (t *fakeTable) serve(r *wire.Request) *wire.Reply {
 	return &wire.Reply{Status: wire.Reply_DONE, Body: result.Body, Units: result.Units, Partition: state.Desc.Id}
 }
 
+func (t *fakeTable) Starts(first, last uint64, n int) (starts []uint64) {
+	t.with(func() { starts = t.partitions.Starts(keyspace.Range{First: first, Last: last}, n) })
+	return starts
+}
+
 func (t *fakeTable) Partitions(context.Context) (list []*wire.PartitionStatus, _ error) {
 	t.with(func() {
 		for _, state := range t.partitions.Overlapping(keyspace.All) {

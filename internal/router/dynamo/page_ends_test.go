@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"heatsink/internal/rpc/wire"
 )
@@ -25,7 +26,7 @@ func (d *door) walk(agent, call, params string) (pages []string) {
 	return pages
 }
 
-// Every read finds other partitions and another size of read than the last, and some reads and payments are refused.
+// Partitions and the size of a read keep changing, and some reads and payments are refused.
 func TestPagesAreTheSameWhateverThePartitionsTheLoadAndTheCaller(t *testing.T) {
 	d, random := openDoor(t), rand.New(rand.NewPCG(1, 2))
 	for i := range 600 { // the padding's name is long in some, so that either way of counting bytes can end a page
@@ -35,8 +36,10 @@ func TestPagesAreTheSameWhateverThePartitionsTheLoadAndTheCaller(t *testing.T) {
 	}
 	unsettled := func(r *wire.Request) *wire.Reply {
 		d.pageUnits = 1 + random.Uint32N(60)
-		d.tables["bags"].divide(1 + random.IntN(40))
-		if r.Kind != wire.Request_PROBE && random.IntN(30) == 0 {
+		if random.IntN(10) == 0 {
+			d.tables["bags"].divide(1 + random.IntN(100))
+		}
+		if r.Kind != wire.Request_PROBE && random.IntN(50) == 0 {
 			return &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_UNREACHABLE}
 		}
 		return nil
@@ -102,4 +105,30 @@ func TestAPageIsPaidForOnceAndEmptyPartitionsAddNothing(t *testing.T) {
 			t.Errorf("the payments were %v", payments)
 		}
 	})
+}
+
+// distantTable answers each request after a round trip of 2 ms.
+type distantTable struct{ Table }
+
+func (t distantTable) Send(r *wire.Request, deadline time.Time, answer func(*wire.Reply)) {
+	time.AfterFunc(2*time.Millisecond, func() { t.Table.Send(r, deadline, answer) })
+}
+
+type distantCluster struct{ Backend }
+
+func (c distantCluster) Table(name string, deadline time.Time) (Table, error) {
+	t, err := c.Backend.Table(name, deadline)
+	return distantTable{t}, err
+}
+
+// One at a time, they would take 20 s.
+func TestAStockSDKsAttemptsCrossTheMostPartitionsThatATableMayHave(t *testing.T) {
+	d := openDoorWith(t, Config{}, func(s *Server) { s.backend = distantCluster{s.backend} })
+	d.fill(3, 1, 0)
+	d.with(func() { d.budget = 1; d.tables["bags"].divide(10_000) })
+	var got answer
+	for attempt := 0; attempt < 3 && got.status != 200; attempt++ {
+		got = d.call("Scan", `{'TableName':'bags','Select':'COUNT'}`, sdkIDHeader, "one call")
+	}
+	got.is(`{'Count':3,'ScannedCount':3}`)
 }

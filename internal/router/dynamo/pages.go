@@ -47,6 +47,7 @@ type pageProgress struct {
 	began            time.Time // the call's first attempt, as far as this router knows
 	size             uint32    // at which it is full, as the latest read told; zero before the first
 	scanned, matched uint32
+	crossed          uint32 // partitions, since a read ahead was last in vain
 	bytes            uint32 // of the items that were scanned, as they are priced
 	stored           uint32 // and as DynamoDB counts them toward a page's size
 	effort           int    // of the filter
@@ -128,7 +129,11 @@ func (p *pager) fill() error {
 		if reads > 0 && time.Until(p.deadline()) < lastRead {
 			return errPageLate
 		}
-		if err := p.readOn(); err != nil {
+		read := p.readOn
+		if p.partitionsWanted() > 1 {
+			read = p.readAhead
+		}
+		if err := read(); err != nil {
 			return err
 		}
 	}
@@ -152,12 +157,11 @@ func (p *pager) room() uint32 {
 	return 1 + uint32(uint64(p.size-p.stored)*uint64(p.bytes)/uint64(p.stored))
 }
 
+// itemsLeft is zero if there is no Limit.
+func (p *pager) itemsLeft() uint32 { return p.page.Limit - min(p.scanned, p.page.Limit) }
+
 func (p *pager) readOn() error {
-	var items uint32
-	if p.page.Limit > 0 {
-		items = p.page.Limit - p.scanned
-	}
-	compiled, err := p.cursor.Compile(p.bytes, items, p.room())
+	compiled, err := p.cursor.Compile(p.bytes, p.itemsLeft(), p.room())
 	if err != nil {
 		return err
 	}
@@ -172,27 +176,42 @@ func (p *pager) readOn() error {
 	if err := p.read(&p.table, reply, result); err != nil {
 		return err
 	}
-	work := len(reply.Body)
+	if !result.Unpaid {
+		p.table.Counter().CountReply(compiled, reply)
+	}
+	return p.accept(result, len(reply.Body))
+}
+
+// accept adds a read to the page. Its reply had so many bytes.
+func (p *pager) accept(result *wire.ReadResult, work int) error {
 	for _, it := range result.Items {
 		work += p.cost.Effort(it) // a step takes about as long as a byte
 	}
 	if err := p.enterLane(p.table.flow(), min(work, expr.MaxEffort)); err != nil {
 		return err
 	}
-	if !result.Unpaid {
-		p.table.Counter().CountReply(compiled, reply)
+	if result.Stop == wire.ReadResult_PARTITION {
+		p.crossed++
 	}
-	err = p.take(result)
+	err := p.take(result)
 	p.cursor.Advance(result)
 	p.latest, result.Items = result, nil
 	return err
 }
 
-// await sends a request for the page, and waits for the reply.
-func (p *pager) await(compiled *wire.Request, deadline time.Time) (*wire.Reply, error) {
+// prepareToWait gives up the call's lane, and counts what it has read against the router's memory.
+func (p *pager) prepareToWait() error {
 	p.leaveLane()
 	if p.http.Out = p.out; p.latest != nil && !p.http.HoldOut() {
-		return nil, errPageNoRoom
+		return errPageNoRoom
+	}
+	return nil
+}
+
+// await sends a request for the page, and waits for the reply.
+func (p *pager) await(compiled *wire.Request, deadline time.Time) (*wire.Reply, error) {
+	if err := p.prepareToWait(); err != nil {
+		return nil, err
 	}
 	for replies := make(chan *wire.Reply, 1); ; {
 		sent := compiled.CloneVT() // Send keeps what it is given

@@ -62,6 +62,11 @@ func (t *Table) Routes() *keyspace.Map[*wire.Route] {
 	return known
 }
 
+// Starts returns first, and then where the following partitions are thought to start, up to last: at most n hashes in all.
+func (t *Table) Starts(first, last uint64, n int) []uint64 {
+	return t.routes.Starts(keyspace.Range{First: first, Last: last}, n)
+}
+
 // Leader returns the address of the node that is taken to lead the hash, or "".
 func (t *Table) Leader(hash uint64) string {
 	if leader := t.routes.at(hash).leader; leader != nil {

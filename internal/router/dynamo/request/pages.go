@@ -114,6 +114,9 @@ func (p *Params) selection(projected bool) (countOnly bool) {
 	return selected == count
 }
 
+// LastHash returns the last that a Scan covers.
+func (page *Page) LastHash() uint64 { return page.segment.Last }
+
 // Start returns the position at which the page begins.
 func (page *Page) Start(schema item.Schema, seed keyspace.Seed) (Cursor, error) {
 	start := page.startScan
