@@ -79,7 +79,7 @@ func TestPagesAreTheSameUnderLoadSplitsMergesAndFailovers(t *testing.T) {
 		})
 	}
 	rig.Under(t.Context(), Crowd(players, 100, workload.Scores), func(ctx context.Context) (err error) {
-		for range Size(1, 4) {
+		for range Size(2, 5) {
 			err = errors.Join(err, rig.Inflict(ctx, "kill-leader"), rig.Inflict(ctx, "pause-leader"))
 		}
 		return err

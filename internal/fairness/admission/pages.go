@@ -62,7 +62,7 @@ func (t *Table) PageLimits(now time.Duration, tk *Ticket) budget.PageLimits {
 	ceiling := t.settings.GetCeiling()
 	units := min(ceiling/4, 1<<10)    // more would be a large item to the ceiling
 	if tk.step == whole && !tk.scan { // a hot key's Query can't wait for the ceiling to fill
-		units = min(units, uint64(tk.partition.ceiling.Spare(now)))
+		units = min(units, uint64(tk.partition.ceiling.Spare(now, float64(tk.Units))))
 		limits.SmallUnits = max(limits.SmallUnits, leastQueryUnits)
 	}
 	limits.ReadBytes = int(max(units, min(leastQueryUnits, ceiling))) * item.ReadUnitBytes

@@ -37,10 +37,10 @@ func PageLimitsOf(readBudget, ceiling uint64) PageLimits {
 	}
 }
 
-// Spare returns how many units a hot key's request could take now, if the level lets it by. It has already taken one.
-func (c *Ceiling) Spare(now time.Duration) float64 {
+// Spare returns how many units a hot key's request could have in all, if it has taken some and the level lets it by.
+func (c *Ceiling) Spare(now time.Duration, taken float64) float64 {
 	c.fill(now)
-	return max(c.depth()/10, c.tokens+1-c.depth()/2)
+	return max(c.depth()/10, c.tokens+taken-c.depth()/2)
 }
 
 // A Turn makes the pages that wait for a limit take it in order of age. If they shared it, many would be half done when their time ran out,
