@@ -27,6 +27,7 @@ type rig struct {
 	control  *client.Client
 	controls []*cluster.Member
 	tables   []string
+	excused  int // how often control had had to catch up when the test last went back to a catalog on purpose
 }
 
 func start(t testing.TB, cfg cluster.Config) *rig {
@@ -135,6 +136,17 @@ func (r *rig) wantAllTables() {
 		}
 		return active
 	})
+	if r.timesMissed() > r.excused { // the nodes would hide a loss
+		r.t.Fatal("the catalog had lost something, and has had to take it from the nodes")
+	}
+}
+
+// timesMissed counts what control has had to catch up with.
+func (r *rig) timesMissed() (times int) {
+	for _, m := range r.controls {
+		times += timesInWholeLog(m, "the catalog had missed")
+	}
+	return times
 }
 
 // cutPower kills the members at once. They lose the marks that would prove their disks to be the latest.
