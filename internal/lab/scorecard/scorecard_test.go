@@ -36,16 +36,26 @@ func named(shapes ...string) *regexp.Regexp {
 //
 // Any change to the store reshuffles the runs. So a bound that isn't zero lies a fifth above the worst of ten other sets of seeds.
 func TestNoChangeMakesTheScoresWorse(t *testing.T) {
+	crowds := named("returning", "tiny", "slow250", "slow250-return", "slow500", "ticks3", "ticks10")
+	large := named("large-both", "large-cold", "large-alone", "large-spread", "large-thin")
 	for _, part := range []struct {
 		name            string
+		announce        sim.Announcement
 		shapes          *regexp.Regexp
 		refused, over1s int
 	}{
-		{"usual", named("packed", "joiners", "huge-slow"), 0, 0},
-		{"hard", named("returning", "tiny", "slow250", "slow250-return", "slow500", "ticks3", "ticks10", "large-both", "large-cold"), 550, 600},
+		{"usual", sim.Unannounced, named("packed", "joiners", "huge-slow"), 0, 0},
+		{"crowds", sim.Unannounced, crowds, 475, 515},
+		{"crowds announced", sim.Announced, crowds, 0, 0},
+		{"crowds half announced", sim.HalfMissed, crowds, 140, 225},
+		{"large", sim.Unannounced, large, 5, 45},
+		{"large announced", sim.Announced, large, 0, 5},
+		{"others announced", sim.Announced, named("shifting", "links300"), 0, 0},
+		{"listed", sim.Listed, named("returning", "huge-slow"), 0, 0},
+		{"far too many announced", sim.FarTooMany, named("slow500", "ticks3"), 0, 0},
 	} {
 		t.Run(part.name, func(t *testing.T) {
-			card, text := play(t, Config{First: 1, Seeds: 3, Shapes: part.shapes})
+			card, text := play(t, Config{First: 1, Seeds: 3, Shapes: part.shapes, Announce: []sim.Announcement{part.announce}})
 			var sum totals
 			for _, row := range card.Rows {
 				sum.add(row.Score)

@@ -230,20 +230,10 @@ func TestKeysThatAreHotInSmallTicksRefuseNobodyWhoComesAlone(t *testing.T) {
 }
 
 // Promise 6.
-func TestASurgeOfLargeWritesRefusesNoBystanderWithALargeItem(t *testing.T) {
+func TestASurgeOfLargeWritesRefusesNoBystanderAndKeepsNoneWaitingForASecond(t *testing.T) {
 	t.Parallel()
-	if b := Play(t, surgeOfLargeWrites(), OpenBug("F9", NotKeptWaiting)).Bystanders(); b.Refused > 0 {
-		t.Errorf("%d of %d bystanders were refused", b.Refused, b.Requests)
-	}
-}
-
-func TestASurgeOfLargeWritesKeepsNoBystanderWaitingForASecond(t *testing.T) {
-	if knownbug.Fails(t, "F9") {
-		return
-	}
-	t.Parallel()
-	if b := Play(t, surgeOfLargeWrites()).Bystanders(); b.Longest > time.Second {
-		t.Errorf("one waited for %v", b.Longest)
+	if b := Play(t, surgeOfLargeWrites()).Bystanders(); b.Refused > 0 || b.Longest > time.Second {
+		t.Errorf("%+v", b)
 	}
 }
 
