@@ -21,9 +21,9 @@ func loanOf(now time.Duration, tokens float64) *wire.AdmissionMessage {
 func TestACallRightBehindALoanDoesNotTakeItBack(t *testing.T) {
 	const now = time.Minute
 	call := &wire.AdmissionMessage{Kind: wire.AdmissionMessage_CALL, Want: 1000, Need: 1000, Level: 1}
-	a, claim := borrowing(), Claim{Units: 250}
+	a, claim := borrowing(), Claim{Units: 50} // a dearer one is gathered for
 	a.Await(claim)
-	a.Receive(now, "b", loanOf(now, 260))
+	a.Receive(now, "b", loanOf(now, 60))
 	a.Receive(now, "b", call)
 	if _, paid := a.Pay(now, claim); !paid {
 		t.Error("a loan was taken back")

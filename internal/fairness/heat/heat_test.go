@@ -227,7 +227,7 @@ func TestAShedderShedsItsShareOfOneKeyForAWhile(t *testing.T) {
 	s.Hear(0, []*wire.HeatHint{{Table: 1, Hash: 7, ShedReads: 0.75, Heat: 99}})
 	count := func(now time.Duration, table, hash uint64, write bool) (shed int) {
 		for range 1000 {
-			if s.Shed(now, table, hash, write) {
+			if s.Shed(now, table, hash, nil, write) {
 				shed++
 			}
 		}
@@ -250,7 +250,7 @@ func TestAShedderShedsItsShareOfOneKeyForAWhile(t *testing.T) {
 func TestSomethingAlwaysGetsThroughAShedder(t *testing.T) {
 	s, req := NewShedder(func() float64 { return 0.9999 }), &wire.Request{Hash: 7}
 	s.Hear(0, []*wire.HeatHint{{Hash: 7, ShedReads: 1}})
-	if s.Stamp(0, req); s.Shed(0, 0, 7, false) || req.Shed > 1e4 {
+	if s.Stamp(0, req); s.Shed(0, 0, 7, nil, false) || req.Shed > 1e4 {
 		t.Errorf("it is shed, or stands for %v others", req.Shed)
 	}
 }
@@ -293,7 +293,7 @@ func BenchmarkShed(b *testing.B) {
 	for name, hash := range map[string]uint64{"cold": 8, "hot": 7} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				s.Shed(0, 1, hash, false)
+				s.Shed(0, 1, hash, nil, false)
 			}
 		})
 	}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"heatsink/internal/data/item"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -57,10 +58,10 @@ func (s *Shedder) Hear(now time.Duration, hints []*wire.HeatHint) {
 	}
 }
 
-// Shed reports whether to refuse a request as HOT_KEY. Ask once, as it arrives.
-func (s *Shedder) Shed(now time.Duration, table, hash uint64, write bool) bool {
+// Shed reports whether to refuse a request as HOT_KEY. Ask once, as it arrives. The key matters only if ShedsByItem, and is nil for a Query.
+func (s *Shedder) Shed(now time.Duration, table, hash uint64, key item.Key, write bool) bool {
 	p, ok := s.stripes[hash%stripes].get(now, tableKey{table, hash})
-	return ok && s.random() < float64(p.share(now, write))
+	return ok && !p.spares(key) && s.random() < float64(p.share(now, write))
 }
 
 // Stamp writes into a request that wasn't shed what is known of its key. After it,
@@ -72,6 +73,9 @@ func (s *Shedder) Stamp(now time.Duration, req *wire.Request) Rank {
 	var rank Rank
 	if ok && req.Kind != wire.Request_SCAN && req.PageStep == wire.PageStep_FIRST_READ {
 		share := p.share(now, req.Kind == wire.Request_WRITE)
+		if p.spares(req.Key) {
+			share = 0
+		}
 		req.Heat, req.Shed = p.hint.Heat, share/(1-share)
 		rank = Rank{min(max(p.hint.Line, wire.Line_ORDINARY), wire.Line_MILDLY_HOT), p.hint.Asked}
 	}

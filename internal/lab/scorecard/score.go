@@ -45,7 +45,7 @@ func (t *tally) add(r *sim.Record) {
 			if !o.Admitted && !o.Unknown {
 				t.HotWait = max(t.HotWait, o.LastTry())
 			}
-		case r.Scenario.Announce.Names(o.Request): // a bystander that is named by mistake ranks as hot
+		case r.Scenario.Announce.Names(o.Request) && o.Class != sim.Entry: // a bystander that is named by mistake ranks as hot
 		case o.At < surgeAt:
 			if o.Admitted {
 				t.calm = append(t.calm, took)

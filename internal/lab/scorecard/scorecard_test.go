@@ -44,7 +44,7 @@ func TestNoChangeMakesTheScoresWorse(t *testing.T) {
 		shapes          *regexp.Regexp
 		refused, over1s int
 	}{
-		{"usual", sim.Unannounced, named("packed", "joiners", "huge-slow"), 0, 0},
+		{"usual", sim.Unannounced, named("packed", "joiners", "huge-slow", "entries"), 0, 0},
 		{"crowds", sim.Unannounced, crowds, 475, 515},
 		{"crowds announced", sim.Announced, crowds, 0, 0},
 		{"crowds half announced", sim.HalfMissed, crowds, 140, 225},

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"time"
 
 	"heatsink/internal/data/keyspace"
@@ -25,13 +26,14 @@ const eventPrefix, mostListed = "cup#", 1000
 func (a Announcement) Names(r Request) bool {
 	const mix = 0x9e3779b97f4a7c15 // the hash itself decides a key's place and its size
 	quarter := r.Hash * mix >> 62
+	hot := r.Class == Hot || r.Class == Entry
 	switch a {
 	case Announced, Listed:
-		return r.Class == Hot
+		return hot
 	case HalfMissed:
-		return r.Class == Hot && quarter < 2
+		return hot && quarter < 2
 	case FarTooMany:
-		return r.Class == Hot || r.Table == 0 && quarter > 0
+		return hot || r.Table == 0 && quarter > 0
 	}
 	return false
 }
@@ -39,10 +41,14 @@ func (a Announcement) Names(r Request) bool {
 func (a Announcement) made() bool { return a != "" && a != Unannounced }
 
 func (a Announcement) keyOf(r Request) string {
+	key := keyspace.Format(r.Hash)
 	if a.Names(r) {
-		return eventPrefix + keyspace.Format(r.Hash)
+		key = eventPrefix + key
 	}
-	return keyspace.Format(r.Hash)
+	if r.Item != 0 {
+		key += fmt.Sprint("/", r.Item)
+	}
+	return key
 }
 
 // announce prepares the table, and reports whether that was in force, and its keys spread, in time.

@@ -109,7 +109,13 @@ func (c *clients) operationOn(t *table, key string, hash uint64, kind history.Ki
 
 func keyOf(i int) string { return fmt.Sprint("key", i) }
 
-func encoded(key string) item.Key { return item.NewKey(item.String(key), item.Value{}) }
+// encoded takes what follows a slash for a sort key.
+func encoded(key string) item.Key {
+	if partition, sort, found := strings.Cut(key, "/"); found {
+		return item.NewKey(item.String(partition), item.String(sort))
+	}
+	return item.NewKey(item.String(key), item.Value{})
+}
 
 func hashOf(t *table, key string) uint64 {
 	return keyspace.Seed{byte(t.id), byte(t.id >> 8)}.Hash(encoded(key))
@@ -231,7 +237,7 @@ func (c *clients) begin(o *operation, to *host) *try {
 
 func (c *clients) tryThrough(o *operation, r *router) {
 	t := c.begin(o, r.host)
-	if r.sheds(o.table, o.wire.Hash, o.Kind.Writes()) {
+	if r.sheds(o.table, o.wire.Hash, o.wire.Key, o.Kind.Writes()) {
 		r.shed(o.table, o.wire.CloneVT(), t.hear)
 	} else {
 		r.send(o.table, o.wire.CloneVT(), t.hear)

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"heatsink/internal/data/item"
 	"heatsink/internal/fairness/heat"
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/node/intake"
@@ -93,8 +94,8 @@ func (r *router) setAlarm() {
 }
 
 // sheds is asked once for each request, before send.
-func (r *router) sheds(t *table, hash uint64, write bool) bool {
-	return r.shedder.Shed(r.now(), t.id, hash, write)
+func (r *router) sheds(t *table, hash uint64, key item.Key, write bool) bool {
+	return r.shedder.Shed(r.now(), t.id, hash, key, write)
 }
 
 func (r *router) send(t *table, req *wire.Request, answer func(*wire.Reply)) {

@@ -8,7 +8,7 @@ import (
 
 // Shapes are the surges by which package scorecard judges the rules of fairness. Most are far harder than a tournament's opening.
 func Shapes() []Opening {
-	return slices.Concat(openingShapes(), crowdShapes(), burstShapes(), largeItemShapes(), linkShapes(), faultShapes())
+	return slices.Concat(openingShapes(), crowdShapes(), burstShapes(), itemShapes(), largeItemShapes(), linkShapes(), faultShapes())
 }
 
 const second = time.Second
@@ -114,6 +114,18 @@ func ticksTogether(seed uint64) []Request {
 		}
 	}
 	return script
+}
+
+// itemShapes flood one item under each hot key. Those who use the keys' other items count as bystanders.
+func itemShapes() []Opening {
+	s := Scenario{
+		Cluster: Cluster{Nodes: 3, Routers: 2, Ceiling: 500}, ReadBudget: 2000, WriteBudget: 2000, Partitions: 16, Reshape: true,
+		Traffic: Traffic{Duration: 14 * second, Writes: 0.8, SurgeAt: 4 * second, Hot: 3000, HotKeys: 1, Entries: 50},
+	}
+	return []Opening{
+		shapeOf("entries", s),
+		shapeOf("entries-budget", s, func(s *Scenario, t *Traffic) { s.WriteBudget, t.HotKeys, t.Skew = 500, 20, 1 }),
+	}
 }
 
 func largeItemShapes() []Opening {

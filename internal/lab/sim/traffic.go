@@ -19,6 +19,7 @@ const (
 	Steady              // a key that always sends 2, 5 or 10 a second, beside the hot keys if Beside is set
 	Hot
 	Neighbour // a player of another table
+	Entry     // a player who has an item of its own under a hot key
 )
 
 // Traffic is what clients offer, open loop. Rates are requests a second.
@@ -51,6 +52,7 @@ type Traffic struct {
 	Warm          float64       // requests a second to each hot key before the surge
 	WarmShare     float64       // or this share of what each will get
 	Churn         time.Duration // each hot key gives way to a new one this often; zero for never
+	Entries       float64       // requests a second to other items of the hot keys, each of which comes once
 	Retries       int           // further attempts at a hot key's request that is refused
 	// If Tick is not zero, each hot key gets an equal part of Hot in one burst this often, with no ramp.
 	Tick time.Duration
@@ -60,7 +62,8 @@ type Traffic struct {
 type Request struct {
 	At    time.Duration
 	Hash  uint64
-	Table int // zero, unless it is a neighbour's
+	Table int    // zero, unless it is a neighbour's
+	Item  uint32 // its sort key; zero for none
 	Units uint32
 	Class Class
 	Write bool
@@ -147,6 +150,7 @@ func (g *generator) surge() {
 			g.add(at, draw(at), Hot)
 		}
 	})
+	g.poisson(g.Entries, 0, g.Duration, func(at time.Duration) { g.add(at, draw(at), Entry) })
 }
 
 func (g *generator) ticks() {
@@ -196,6 +200,11 @@ func (g *generator) add(at time.Duration, hash uint64, class Class) {
 		r.Units = max(1, g.HotUnits)
 	} else if len(g.ColdUnits) > 0 {
 		r.Units = g.ColdUnits[hash%uint64(len(g.ColdUnits))]
+	}
+	if class == Entry {
+		r.Item = 2 + uint32(len(g.requests))
+	} else if class == Hot && g.Entries > 0 {
+		r.Item = 1
 	}
 	if !r.Write { // a unit is four times as large
 		r.Units = (r.Units + 3) / 4

@@ -202,7 +202,7 @@ func TestReadersAreNotShedWhileTheBudgetHasRoom(t *testing.T) {
 		for key := range uint64(keys) {
 			switch req := get(key + 1); {
 			case st.rand.IntN(10) != 0:
-			case !shedder.Shed(st.now, testTable, req.Hash, false):
+			case !shedder.Shed(st.now, testTable, req.Hash, nil, false):
 				shedder.Stamp(st.now, req)
 				st.send("a", req)
 			case tick >= 2000: // by when all are known to be hot

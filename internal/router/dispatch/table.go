@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"heatsink/internal/data/item"
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/router/routing"
 	"heatsink/internal/rpc/wire"
@@ -38,13 +39,16 @@ func (t *Table) Dropped() bool { return t.state.Dropped() }
 
 // Shed returns a refusal if the key's leader has said that it would refuse this
 // request anyway, and otherwise nil. Ask once, before any work is spent on the request.
-func (t *Table) Shed(hash uint64, write bool) *wire.Reply {
-	if !t.shedder.Shed(t.now(), t.id, hash, write) {
+func (t *Table) Shed(hash uint64, key item.Key, write bool) *wire.Reply {
+	if !t.shedder.Shed(t.now(), t.id, hash, key, write) {
 		return nil
 	}
 	t.metrics.shed.Inc()
 	return routing.Shed()
 }
+
+// ShedsByItem reports whether Shed needs the whole primary key.
+func (t *Table) ShedsByItem(hash uint64) bool { return t.shedder.ShedsByItem(t.now(), t.id, hash) }
 
 // Send returns at once, and calls answer once, by the deadline, with DONE, REFUSED, NO_TABLE or, for a
 // write, UNKNOWN. The caller gives the request away, bytes and all, and must not change the reply.

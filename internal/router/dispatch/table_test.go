@@ -435,10 +435,10 @@ func TestHintsShedOnlyTheirKey(t *testing.T) {
 		w.expect(w.start(get(1)), done, roundTrip)
 		shed := 0
 		for range 100 {
-			if w.Shed(1, true).GetRefusal() == wire.Refusal_HOT_KEY {
+			if w.Shed(1, nil, true).GetRefusal() == wire.Refusal_HOT_KEY {
 				shed++
 			}
-			if w.Shed(1, false) != nil || w.Shed(2, true) != nil {
+			if w.Shed(1, nil, false) != nil || w.Shed(2, nil, true) != nil {
 				t.Fatal("shed what no hint named")
 			}
 		}

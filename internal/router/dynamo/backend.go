@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"heatsink/internal/data/item"
 	"heatsink/internal/fairness/traffic"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/clock"
@@ -50,7 +51,10 @@ type Table interface {
 
 	// Shed returns a refusal if this request for the hash should go no further, and
 	// otherwise nil. It is asked once before each Send but a Scan's, before the request is decoded.
-	Shed(hash uint64, write bool) *wire.Reply
+	Shed(hash uint64, key item.Key, write bool) *wire.Reply
+
+	// ShedsByItem reports whether Shed needs the whole primary key. If not, the hash is enough.
+	ShedsByItem(hash uint64) bool
 
 	// Send takes over a request that has its hash, kind, key, body, request ID, date, strong and units. It doesn't
 	// wait, and calls answer once, by the deadline, having retried as needed. That mustn't wait either.

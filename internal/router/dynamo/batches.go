@@ -91,7 +91,7 @@ func (c *call) sendEntry(t *table, e *entry, done func()) {
 	}
 	if c.wasteful(a) {
 		refuseWriteUnlessSeen(t, e.compiled, overBudget, c.deadline(), answer)
-	} else if refusal := t.Shed(e.compiled.Hash, a.write); refusal != nil {
+	} else if refusal := t.Shed(e.compiled.Hash, e.compiled.Key, a.write); refusal != nil {
 		refuseWriteUnlessSeen(t, e.compiled, refusal, c.deadline(), answer)
 	} else {
 		t.Send(e.compiled, c.deadline(), answer)

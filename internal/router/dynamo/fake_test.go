@@ -148,7 +148,7 @@ func (t *fakeTable) EarlierWrites() *wire.EarlierWrites { return t.earlier }
 
 var hotKeyReply = &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_HOT_KEY, RetryAfterMs: 40}
 
-func (t *fakeTable) Shed(hash uint64, _ bool) (reply *wire.Reply) {
+func (t *fakeTable) Shed(hash uint64, _ item.Key, _ bool) (reply *wire.Reply) {
 	t.with(func() {
 		if t.asked++; t.hot[hash] {
 			reply = hotKeyReply
@@ -156,6 +156,8 @@ func (t *fakeTable) Shed(hash uint64, _ bool) (reply *wire.Reply) {
 	})
 	return reply
 }
+
+func (*fakeTable) ShedsByItem(uint64) bool { return false }
 
 func (t *fakeTable) Send(r *wire.Request, deadline time.Time, answer func(*wire.Reply)) {
 	if reply := t.do(r, deadline); r.Kind == wire.Request_WRITE {

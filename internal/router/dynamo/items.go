@@ -77,7 +77,11 @@ func (c *call) screen(right Right, keyParam string) error {
 	}
 	if t := &c.table; t.Table != nil && !c.screened {
 		if key := c.params.PartitionKey(keyParam, t.schema.Partition.Name); key != nil {
-			if err := c.askToShed(t.hash(key), key, right == Write); err != nil {
+			hash := t.hash(key)
+			if t.schema.HasSort() && t.ShedsByItem(hash) {
+				key = c.params.PrimaryKey(keyParam, t.schema)
+			}
+			if err := c.askToShed(hash, key, right == Write); err != nil {
 				return refuseUnlessSeen(c, keyParam)
 			}
 		}
@@ -92,7 +96,7 @@ func (c *call) screen(right Right, keyParam string) error {
 // askToShed may be called only once, since each time is another chance to be refused.
 func (c *call) askToShed(hash uint64, key item.Key, write bool) error {
 	c.screened = true
-	if reply := c.table.Shed(hash, write); reply != nil {
+	if reply := c.table.Shed(hash, key, write); reply != nil {
 		c.table.Counter().CountHot(reply.Refusal, hash, key)
 		c.shed = c.table.refusal(reply, write)
 		return &c.shed

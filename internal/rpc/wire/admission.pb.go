@@ -207,8 +207,9 @@ type HeatHint struct {
 	Table uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
 	Hash  uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
 	// The share of the key's reads, and of its writes, to refuse at the router.
-	ShedReads  float32 `protobuf:"fixed32,3,opt,name=shed_reads,json=shedReads,proto3" json:"shed_reads,omitempty"`
-	ShedWrites float32 `protobuf:"fixed32,4,opt,name=shed_writes,json=shedWrites,proto3" json:"shed_writes,omitempty"`
+	ShedReads  float32  `protobuf:"fixed32,3,opt,name=shed_reads,json=shedReads,proto3" json:"shed_reads,omitempty"`
+	ShedWrites float32  `protobuf:"fixed32,4,opt,name=shed_writes,json=shedWrites,proto3" json:"shed_writes,omitempty"`
+	Items      []uint64 `protobuf:"fixed64,140,rep,packed,name=items,proto3" json:"items,omitempty"` // if there are any, the shares are of these items' requests, and no others are refused
 	// Zero unless the key is hot. Routers repeat it in their requests, which is how it reaches a new leader.
 	Heat float32 `protobuf:"fixed32,5,opt,name=heat,proto3" json:"heat,omitempty"`
 	// A hint may instead say only where the key's requests wait for a router's window,
@@ -275,6 +276,13 @@ func (x *HeatHint) GetShedWrites() float32 {
 		return x.ShedWrites
 	}
 	return 0
+}
+
+func (x *HeatHint) GetItems() []uint64 {
+	if x != nil {
+		return x.Items
+	}
+	return nil
 }
 
 func (x *HeatHint) GetHeat() float32 {
@@ -716,14 +724,15 @@ var File_admission_proto protoreflect.FileDescriptor
 
 const file_admission_proto_rawDesc = "" +
 	"\n" +
-	"\x0fadmission.proto\x12\vheatsink.v1\"\xcb\x01\n" +
+	"\x0fadmission.proto\x12\vheatsink.v1\"\xe2\x01\n" +
 	"\bHeatHint\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x1d\n" +
 	"\n" +
 	"shed_reads\x18\x03 \x01(\x02R\tshedReads\x12\x1f\n" +
 	"\vshed_writes\x18\x04 \x01(\x02R\n" +
-	"shedWrites\x12\x12\n" +
+	"shedWrites\x12\x15\n" +
+	"\x05items\x18\x8c\x01 \x03(\x06R\x05items\x12\x12\n" +
 	"\x04heat\x18\x05 \x01(\x02R\x04heat\x12%\n" +
 	"\x04line\x18\a \x01(\x0e2\x11.heatsink.v1.LineR\x04line\x12\x14\n" +
 	"\x05asked\x18\b \x01(\x02R\x05askedJ\x04\b\x06\x10\a\"P\n" +

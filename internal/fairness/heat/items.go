@@ -1,0 +1,159 @@
+package heat
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"heatsink/internal/data/item"
+)
+
+const (
+	// An item is hot within its key if it has had a part in itemSlots of the key's requests, and at least hotItemRequests lately.
+	itemSlots       = 16
+	hotItemRequests = 4
+	// Routers spare a key's other items only while those take at most this part of what is let through.
+	// Beyond that the key's flood is spread over them, and has to be shed too.
+	sparedShare = 0.75
+)
+
+// itemOf tells a key's items apart. It is zero for a Query, and on a table with no sort key.
+func itemOf(key item.Key) uint64 {
+	if len(key) == 0 || len(key.Partition()) == len(key) {
+		return 0
+	}
+	return xxhash.Sum64(key)
+}
+
+// items finds the hottest items of one key, so that they can pay first: a leaderboard's header may be flooded while its entries are not.
+// It is Misra and Gries's summary, so a count is never too high, and no quiet item is taken for hot. The counts fade as the key's do.
+type items struct {
+	slots [itemSlots]struct {
+		id       uint64
+		requests float64
+	}
+	requests    float64
+	asked, cool [Kinds]float64 // units, for all items and for the cool ones
+	latestCool  bool
+}
+
+func (s *items) fade(by float64) {
+	for i := range s.slots {
+		s.slots[i].requests *= by
+	}
+	s.requests *= by
+	for kind := range Kinds {
+		s.asked[kind] *= by
+		s.cool[kind] *= by
+	}
+}
+
+// count takes so many requests for one item, of this price each.
+func (s *items) count(id uint64, kind Kind, requests, units float64) {
+	s.requests += requests
+	s.asked[kind] += requests * units
+	hot := s.add(id, requests) >= s.bar()
+	if s.latestCool = !hot && s.anyHot(); !hot {
+		s.cool[kind] += requests * units
+	}
+}
+
+// add returns the item's count.
+func (s *items) add(id uint64, requests float64) float64 {
+	least := &s.slots[0]
+	for i := range s.slots {
+		slot := &s.slots[i]
+		if slot.id == id {
+			slot.requests += requests
+			return slot.requests
+		}
+		if slot.requests < least.requests {
+			least = slot
+		}
+	}
+	cut := min(requests, least.requests)
+	for i := range s.slots {
+		s.slots[i].requests -= cut
+	}
+	if requests > cut {
+		least.id, least.requests = id, requests-cut
+	}
+	return requests - cut
+}
+
+func (s *items) bar() float64 { return max(hotItemRequests, s.requests/itemSlots) }
+
+func (s *items) anyHot() bool {
+	for _, slot := range s.slots {
+		if slot.requests >= s.bar() {
+			return true
+		}
+	}
+	return false
+}
+
+// countItem follows a request. A key's items are told apart only once it has had more than half a burst, for items with a sort key.
+func (k *Key) countItem(o Offer) {
+	if len(o.Key) == 0 || k.items == nil && k.requests <= burstRequests/2 {
+		return
+	}
+	id := itemOf(o.Key)
+	if k.items == nil && id != 0 {
+		k.items = new(items)
+	}
+	if k.items != nil {
+		k.items.count(id, o.Kind, 1+o.Shed, float64(o.Units))
+	}
+}
+
+// ForCoolItem reports whether the key's latest request was for none of its hot items, and it has some. The key may be nil.
+func (k *Key) ForCoolItem() bool { return k != nil && k.items != nil && k.items.latestCool }
+
+// ForCoolItem returns the class for a hot key's request that is for a cool item. While the cool items ask for clearly less than the key is served,
+// they have the lowest of hot keys' watermarks. What they take counts against the key, so it gets no more in all.
+func (c Class) ForCoolItem(k *Key, kind Kind) Class {
+	lower := func(mark, asked, served float64) float64 {
+		if !c.Hot || asked >= clearlyLess*served {
+			return mark
+		}
+		return HotWatermark
+	}
+	cool := k.items.cool
+	c.Ceiling, c.Budget = lower(c.Ceiling, cool[Read]+cool[Write], k.attained()), lower(c.Budget, cool[kind], k.flows[kind].attained)
+	return c
+}
+
+// aim turns the shares of a key's requests that are to be shed into shares of its hot items' requests, and names those items.
+// It changes nothing if they can't bear all the shedding.
+func (s *items) aim(shares [Kinds]float64) (aimed [Kinds]float64, hot []uint64) {
+	if s == nil || shares == [Kinds]float64{} {
+		return shares, nil
+	}
+	for kind, share := range shares {
+		if share == 0 {
+			continue
+		}
+		cool := s.cool[kind] / s.asked[kind]
+		if s.asked[kind] == 0 || cool > sparedShare*(1-share) {
+			return shares, nil
+		}
+		aimed[kind] = share / (1 - cool)
+	}
+	for _, slot := range s.slots {
+		if slot.requests >= s.bar() {
+			hot = append(hot, slot.id)
+		}
+	}
+	return aimed, hot
+}
+
+// ShedsByItem reports whether only some of the key's items are being shed, so that Shed needs a request's sort key too.
+func (s *Shedder) ShedsByItem(now time.Duration, table, hash uint64) bool {
+	p, ok := s.stripes[hash%stripes].get(now, tableKey{table, hash})
+	return ok && len(p.hint.Items) > 0
+}
+
+func (p posted) spares(key item.Key) bool {
+	return len(p.hint.Items) > 0 && !slices.Contains(p.hint.Items, itemOf(key))
+}
