@@ -133,6 +133,11 @@ func projectionOf(paths []Path) Projection {
 	return p
 }
 
+// Within is as for an Expr.
+func (p Projection) Within(among func(name string) bool) bool {
+	return !slices.ContainsFunc(p, func(e edit) bool { return !among(e.path[0].name) })
+}
+
 // Apply returns the parts of the item that the projection names and the item has.
 // The elements picked from a list close ranks, in their old order.
 func (p Projection) Apply(it item.Item) item.Item {

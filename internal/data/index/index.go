@@ -121,3 +121,9 @@ func (x Index) KeyAt(position item.Item) (item.Key, error) {
 	}
 	return key, nil
 }
+
+// FetchedSize returns the bytes that reading an entry and then its item count for, toward a page's price and its size.
+// As in DynamoDB, each item is rounded up to whole units, while the entries are added up first.
+func FetchedSize(entrySize, itemSize int) int {
+	return entrySize + int(item.ReadUnits(itemSize))*item.ReadUnitBytes
+}

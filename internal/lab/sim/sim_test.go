@@ -55,6 +55,10 @@ func TestSeedsThatReshapeAllTheTimeAndLoseAMachine(t *testing.T) {
 	runSeeds(t, firstUpheavalSeed+*first, (*seeds+3)/4, "partitions probed", "splits ordered", "merges ordered")
 }
 
+func TestSeedsWithLocalIndexes(t *testing.T) {
+	runSeeds(t, firstIndexSeed+*first, (*seeds+3)/4, "reads through an index", "entries compared")
+}
+
 // runSeeds also wants the runs to have met each of the extra things, as often as there are seeds.
 func runSeeds(t *testing.T, first, seeds uint64, extra ...string) {
 	totals := runAll(t, first, seeds)

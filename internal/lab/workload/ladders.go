@@ -205,10 +205,15 @@ func entriesOf(items []attributes, sort string, kept []string, reverse bool) (en
 	return entries
 }
 
-// Verdict compares the whole table with its indexes, once the clients have stopped. It returns how often they were compared, and every difference.
+// CompareAll compares the whole table with its indexes. No client may be writing.
+func (l *Ladders) CompareAll(ctx context.Context) error {
+	return l.compare(ctx, "Scan", object{"TableName": l.Table, "Limit": 5})
+}
+
+// Verdict calls CompareAll once the clients have stopped. It returns how often they were compared, and every difference.
 func (l *Ladders) Verdict(ctx context.Context) (comparisons int, differences []string) {
 	played := l.comparisons
-	if err := l.compare(ctx, "Scan", object{"TableName": l.Table, "Limit": 5}); err != nil {
+	if err := l.CompareAll(ctx); err != nil {
 		l.differences = append(l.differences, err.Error())
 	}
 	if played == 0 {

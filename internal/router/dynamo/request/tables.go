@@ -212,15 +212,12 @@ func (r *CreateTable) Table() (string, error) {
 
 // Build returns the table that is asked for.
 func (r *CreateTable) Build() (*wire.Table, error) {
-	if len(r.LocalSecondaryIndexes) > 0 {
-		return nil, Unsupported("indexes (LocalSecondaryIndexes)")
-	}
 	name, err := r.Table()
 	if err := cmp.Or(err, r.constrain(), r.supported()); err != nil {
 		return nil, err
 	}
 	if len(r.GlobalSecondaryIndexes) > 0 {
-		return nil, Unsupported("indexes (GlobalSecondaryIndexes)")
+		return nil, Unsupported("global indexes (GlobalSecondaryIndexes)")
 	}
 	if len(r.AttributeDefinitions) < len(r.KeySchema) {
 		return nil, item.Invalid("Invalid KeySchema: Some index key attribute have no definition")
