@@ -31,7 +31,7 @@ func (r *Rig) Ladders(ctx context.Context) (func(context.Context), error) {
 				r.mergeAround(ctx, rng, l.Table, pick(rng, l.Keys))
 			}
 		})
-		// Each key's turn takes some 60 units, and together they stay under half a ceiling.
-		l.Play(ctx, r.seed, time.Duration(len(l.Keys))*120*time.Second/time.Duration(r.ceiling))
+		// A turn takes some 16 write units and 30 read units, so together they stay under the budget.
+		l.Play(ctx, r.seed, time.Duration(len(l.Keys))*45*time.Second/time.Duration(r.ceiling))
 	}, nil
 }

@@ -107,7 +107,7 @@ func TestTheSegmentsOfAnIndexHoldEachEntryOnce(t *testing.T) {
 	d, want := openGames(t), []string{"ann0", "ann1"}
 	for i := range 20 {
 		d.call("PutItem", `{'TableName':'games','Item':`+game(fmt.Sprint("p", i/2), i%2, `,'map':{'S':'x'}`)+`}`).is(`{}`)
-		want = append(want, fmt.Sprint("p", i/2, i%2))
+		want = append(want, fmt.Sprintf("p%d%d", i/2, i%2))
 	}
 	var got []string
 	for segment := range 4 {
@@ -150,8 +150,8 @@ func TestWritesTellWhatTheirIndexesCost(t *testing.T) {
 	d.call("BatchWriteItem", `{'RequestItems':{'games':[{'DeleteRequest':{'Key':`+game("ann", 2, "")+`}},{'DeleteRequest':{'Key':`+game("ann", 3, "")+`}}],
 		'bags':[{'DeleteRequest':{'Key':`+game("ann", 2, "")+`}}]},`+wanted+`}`).
 		is(`{'UnprocessedItems':{},'ItemCollectionMetrics':{'games':[` + anns + `]},'ConsumedCapacity':[
-			{'TableName':'games','CapacityUnits':3,'Table':{'CapacityUnits':2},'LocalSecondaryIndexes':{'by-score':{'CapacityUnits':1}}},
-			{'TableName':'bags','CapacityUnits':1,'Table':{'CapacityUnits':1}}]}`)
+			{'TableName':'bags','CapacityUnits':1,'Table':{'CapacityUnits':1}},
+			{'TableName':'games','CapacityUnits':3,'Table':{'CapacityUnits':2},'LocalSecondaryIndexes':{'by-score':{'CapacityUnits':1}}}]}`)
 
 	d.with(func() {
 		state, _ := d.tables["games"].partitions.Get(hashOf("ann"))
