@@ -30,6 +30,7 @@ wrong answers don't suffer from that. Latencies do.
 
 **Keeping data**
 
+- [local-indexes](local-indexes.md): where entries are filed, copies against pointers, and a collection's size without a counter
 - [change](change.md): what a leader logs of an item, for indexes, combined writes and transactions alike
 - [consensus](consensus.md): Raft without its clock, one thread for a table, splits without elections
 - [liveness](liveness.md): nodes ping, groups sleep

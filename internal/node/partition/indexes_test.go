@@ -3,6 +3,7 @@ package partition
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"heatsink/internal/data/expr"
 	"heatsink/internal/data/item"
+	"heatsink/internal/fairness/budget"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 )
@@ -192,5 +194,42 @@ func TestAFullCollectionOnlyShrinks(t *testing.T) {
 		if got := tb.price(step.write); got != step.want {
 			t.Errorf("got %s, want %s", got, step.want)
 		}
+	}
+}
+
+func TestDeletingATableDeletesItsIndexes(t *testing.T) {
+	for _, span := range Spans(newIndexedTable().parts[0].state) {
+		if !slices.ContainsFunc(store.TableSpans(7), func(all store.Span) bool { return all.Contains(span.Start) }) {
+			t.Errorf("%q would be left", span.Start)
+		}
+	}
+}
+
+// A busyEngine has a write come between the start of a scan and all that follows.
+type busyEngine struct {
+	store.Engine
+	write func()
+}
+
+func (e busyEngine) Scan(span store.Span, reverse bool, visit func(key, value []byte) bool) {
+	e.Engine.Scan(span, reverse, func(key, value []byte) bool { e.write(); return visit(key, value) })
+}
+
+func (e busyEngine) View(spans []store.Span) store.View {
+	defer e.write()
+	return e.Engine.View(spans)
+}
+
+func TestAFetchedItemIsAsOldAsItsEntry(t *testing.T) {
+	tb, key := newIndexedTable(), keyOf(1, 1)
+	first, keys := put(key, number("m", 1), number("n", 1)), key.Partition().Prefixed()
+	tb.do(first)
+	p := tb.parts[0]
+	body := marshal(&wire.RangeRead{Start: keys.Start, End: keys.End, Index: &wire.IndexRead{Index: 1, Fetch: true}})
+	engine := busyEngine{p.disk, func() { tb.do(put(key, number("m", 9))) }}
+	o, _ := ReadRange(engine, p.state.Desc, &wire.Request{Kind: wire.Request_QUERY, Hash: hashOf(key), Body: body}, budget.PageLimits{Bytes: 1 << 20}, unlimited)
+	var page wire.ReadResult
+	if must(0, page.UnmarshalVT(o.Body)); len(page.Items) != 1 || !slices.Equal(page.Items[0], first.Item) || o.Units != 2 {
+		t.Errorf("got %v for %d units", &page, o.Units)
 	}
 }
