@@ -2,8 +2,10 @@ package partition
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"heatsink/internal/data/index"
+	"heatsink/internal/data/item"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 )
@@ -21,6 +23,52 @@ func entryPlace(table uint64, index uint32, hash uint64, key []byte) []byte {
 
 func indexSpan(desc *wire.Descriptor, index uint32) store.Span {
 	return store.Hashes(indexPrefix(desc.Table, index), desc.Range())
+}
+
+// A source is what a Query or a Scan steps through: a table's items, or an index's entries. After its prefix, either is filed by hash and key.
+type source struct {
+	store.Reader
+	table  uint64
+	prefix []byte
+	frozen store.View // if items are fetched. They must be of the same moment as their entries, or they would come out of order
+}
+
+func openSource(engine store.Engine, table uint64, through *wire.IndexRead) source {
+	if through == nil {
+		return source{Reader: engine, prefix: store.Items.Key(table)}
+	}
+	s := source{Reader: engine, table: table, prefix: indexPrefix(table, through.Index)}
+	if through.Fetch {
+		s.frozen = engine.View(nil)
+		s.Reader = s.frozen
+	}
+	return s
+}
+
+func (s source) close() {
+	if s.frozen != nil {
+		s.frozen.Close()
+	}
+}
+
+func (s source) key(hash uint64, key []byte) []byte {
+	return slices.Concat(s.prefix, binary.BigEndian.AppendUint64(make([]byte, 0, 8), hash), key)
+}
+
+// split is the inverse of key.
+func (s source) split(stored []byte) (hash uint64, key item.Key) {
+	stored = stored[len(s.prefix):]
+	return binary.BigEndian.Uint64(stored), stored[8:]
+}
+
+// row returns what a read gives for a stored pair, with the size that it is charged for, and the effort that it took.
+func (s source) row(stored, value []byte) (r row, effort int) {
+	if r, effort = decodeRow(value), visitEffort; s.frozen != nil {
+		hash, key := s.split(stored)
+		fetched := load(s, placeOf(s.table, hash, index.ItemKey(key)))
+		r, effort = row{fetched.item, index.FetchedSize(r.size, fetched.size)}, lookupEffort
+	}
+	return r, effort + len(r.item)/bytesPerEffort
 }
 
 // A collection is the items under one partition key, with their entries. Its size is known only from its partition's,

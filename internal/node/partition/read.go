@@ -23,7 +23,7 @@ func Get(stored []byte) Outcome {
 }
 
 // ReadRange answers a QUERY or a SCAN whose hash lies in the partition. It gives up if that would take more than maxEffort steps.
-func ReadRange(r store.Reader, desc *wire.Descriptor, req *wire.Request, limits budget.PageLimits, maxEffort int) (o Outcome, ok bool) {
+func ReadRange(r store.Engine, desc *wire.Descriptor, req *wire.Request, limits budget.PageLimits, maxEffort int) (o Outcome, ok bool) {
 	p := page{PageLimits: limits, effortLeft: maxEffort}
 	result := p.read(r, desc, req)
 	if p.effortLeft < 0 {
@@ -38,19 +38,21 @@ func outcomeOf(result *wire.ReadResult) Outcome {
 	return Outcome{Body: marshal(result), Units: item.ReadUnits(int(result.Bytes)), Unpaid: result.Unpaid}
 }
 
-func (p *page) read(r store.Reader, desc *wire.Descriptor, req *wire.Request) *wire.ReadResult {
+func (p *page) read(engine store.Engine, desc *wire.Descriptor, req *wire.Request) *wire.ReadResult {
 	var read wire.RangeRead
 	if err := read.UnmarshalVT(req.Body); err != nil {
 		return &wire.ReadResult{Invalid: err.Error()}
 	}
 	p.limit, p.taken, p.enoughBytes = int(read.Limit), int(read.Taken), int(read.MaxBytes)
-	start := placeOf(desc.Table, req.Hash, read.Start)
+	p.source = openSource(engine, desc.Table, read.Index)
+	defer p.source.close()
+	start := p.source.key(req.Hash, read.Start)
 	if req.Kind == wire.Request_QUERY {
-		p.fill(r, store.Span{Start: start, End: placeOf(desc.Table, req.Hash, read.End)}, read.Reverse)
+		p.fill(store.Span{Start: start, End: p.source.key(req.Hash, read.End)}, read.Reverse)
 		return &p.result
 	}
 	hashes := keyspace.Range{First: req.Hash, Last: min(read.LastHash, desc.Last)}
-	p.fill(r, store.Span{Start: start, End: store.Hashes(store.Items.Key(desc.Table), hashes).End}, false)
+	p.fill(store.Span{Start: start, End: store.Hashes(p.source.prefix, hashes).End}, false)
 	if p.result.Stop == wire.ReadResult_END && desc.Last < read.LastHash {
 		p.result.Stop, p.result.NextHash = wire.ReadResult_PARTITION, desc.Last+1
 	}
@@ -64,6 +66,7 @@ type page struct {
 	taken       int // the bytes of the page's earlier reads
 	enoughBytes int // if not zero, the item that reaches this is the read's last
 	effortLeft  int
+	source      source
 	result      wire.ReadResult
 }
 
@@ -78,16 +81,20 @@ func (p *page) before(size int) wire.ReadResult_Stop {
 	return wire.ReadResult_END
 }
 
-func (p *page) fill(r store.Reader, span store.Span, reverse bool) {
+func (p *page) fill(span store.Span, reverse bool) {
 	if bytes.Compare(span.Start, span.End) >= 0 {
 		return
 	}
-	var last place
-	r.Scan(span, reverse, func(key, value []byte) bool {
-		if p.effortLeft -= visitEffort + len(value)/bytesPerEffort; p.effortLeft < 0 {
+	var last []byte
+	p.source.Scan(span, reverse, func(key, value []byte) bool {
+		next, effort := p.source.row(key, value)
+		if p.effortLeft -= effort; p.effortLeft < 0 {
 			return false
 		}
-		next := decodeRow(value)
+		if !next.exists() {
+			p.result.Invalid = "The index has an entry for an item that doesn't exist, so its data is damaged"
+			return false
+		}
 		if p.result.Stop = p.before(next.size); p.result.Stop != wire.ReadResult_END {
 			return false
 		}
@@ -99,6 +106,6 @@ func (p *page) fill(r store.Reader, span store.Span, reverse bool) {
 		return p.result.Stop == wire.ReadResult_END
 	})
 	if last != nil {
-		p.result.LastKey, p.result.NextHash = last.key(), last.hash()
+		p.result.NextHash, p.result.LastKey = p.source.split(last)
 	}
 }

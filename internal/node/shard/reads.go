@@ -71,7 +71,7 @@ func (j *readJob) run(disk store.Reader, effort int) bool {
 	if req := j.call.req; req.Kind == wire.Request_GET {
 		j.outcome, j.done = partition.Get(j.item.From(disk)), true
 	} else {
-		j.outcome, j.done = partition.ReadRange(disk, j.desc, req, j.limits, effort)
+		j.outcome, j.done = partition.ReadRange(j.s.host.cfg.Engine, j.desc, req, j.limits, effort)
 	}
 	return j.done
 }

@@ -305,12 +305,11 @@ func TestWhatIsUnsupportedIsRejectedByName(t *testing.T) {
 	const table = `'TableName':'new','BillingMode':'PAY_PER_REQUEST','KeySchema':[{'AttributeName':'pk','KeyType':'HASH'}],` +
 		`'AttributeDefinitions':[{'AttributeName':'pk','AttributeType':'S'}]`
 	d.call("TransactWriteItems", `{}`).fails(400, "UnknownOperationException", "TransactWriteItems")
-	d.call("Scan", `{'TableName':'players','IndexName':'by-gold'}`).fails(400, "ValidationException", "IndexName")
 	d.call("GetItem", `{`+ann+`,'ConditionExpression':'a = b'}`).fails(400, "ValidationException", "ConditionExpression")
 	d.call("BatchWriteItem", `{'RequestItems':{'players':[{'DeleteRequest':{'Key':{'pk':{'S':'a'}},'Expected':{}}}]}}`).fails(400, "ValidationException", "Expected")
 	d.call("UpdateTable", `{'TableName':'players','ReplicaUpdates':[{}]}`).fails(400, "ValidationException", "ReplicaUpdates")
 	for name, value := range map[string]string{
-		"GlobalSecondaryIndexes": `[{}]`, "LocalSecondaryIndexes": `[{}]`, "StreamSpecification": `{'StreamEnabled':true}`,
+		"GlobalSecondaryIndexes": `[{}]`, "StreamSpecification": `{'StreamEnabled':true}`,
 		"SSESpecification": `{'Enabled':true}`, "TableClass": `'STANDARD_INFREQUENT_ACCESS'`, "ResourcePolicy": `'{}'`,
 	} {
 		d.call("CreateTable", `{`+table+`,'`+name+`':`+value+`}`).fails(400, "ValidationException", name)

@@ -50,7 +50,8 @@ type pageProgress struct {
 	bytes            uint32 // of the items that were scanned, as they are priced
 	stored           uint32 // and as DynamoDB counts them toward a page's size
 	effort           int    // of the filter
-	lastKey          item.Key
+	fetched          uint32 // the units of fetching items for an index's entries
+	lastKey          item.Item
 	latest           *wire.ReadResult // without its items
 	state            pageState
 }
@@ -76,7 +77,7 @@ func (c *call) readPage(kind wire.Request_Kind) error {
 	if err := c.opened(err); err != nil {
 		return err
 	}
-	if p.cursor, err = p.page.Start(p.table.schema, p.table.seed); err != nil {
+	if p.cursor, err = p.page.Start(p.table.schema, p.table.indexes(), p.table.seed); err != nil {
 		return c.misfit(&c.table, err)
 	}
 	if kind == wire.Request_QUERY && !c.screened {
@@ -225,15 +226,16 @@ func (p *pager) take(result *wire.ReadResult) (err error) {
 		if p.effort += p.cost.Effort(it); p.full() {
 			break
 		}
-		p.stored += uint32(p.table.schema.StoredSize(it))
+		stored, fetched := p.page.Source.Weigh(it)
+		p.stored, p.fetched = p.stored+uint32(stored), p.fetched+fetched
 		if taken++; p.page.Filter.Holds(it) {
 			if p.matched++; !p.page.CountOnly {
-				p.putItem("", p.page.Projection.Apply(it))
+				p.putItem("", p.page.Projection.Apply(p.page.Source.Selected(it)))
 			}
 		}
 	}
 	for _, it := range result.Items[taken:] {
-		p.bytes -= uint32(item.Item(it).Size())
+		p.bytes -= uint32(p.page.Source.Priced(it))
 	}
 	// Like DynamoDB, a page that stops at its Limit or its size doesn't say whether more follows.
 	if p.full() || result.Stop == wire.ReadResult_FULL {
@@ -243,7 +245,7 @@ func (p *pager) take(result *wire.ReadResult) (err error) {
 	}
 	switch p.scanned += uint32(taken); {
 	case taken > 0:
-		p.lastKey, err = p.table.schema.KeyOfItem(result.Items[taken-1])
+		p.lastKey = p.page.Source.EvaluatedKey(result.Items[taken-1])
 	case p.scanned == 0 && len(result.Items) > 0:
 		err = expr.ErrEffort // no page could get past this item
 	}
@@ -258,9 +260,9 @@ func (p *pager) full() bool {
 func (p *pager) putSummary() {
 	p.put(`"Count":`, strconv.Itoa(int(p.matched)), `,"ScannedCount":`, strconv.Itoa(int(p.scanned)), ",")
 	if p.state == pageFull {
-		p.putItem(`"LastEvaluatedKey":`, p.table.schema.Attributes(p.lastKey))
+		p.putItem(`"LastEvaluatedKey":`, p.lastKey)
 	}
-	p.finish(p.page.Capacity, &p.table, price{units: p.units()})
+	p.finish(p.page.Capacity, &p.table, priceOf(p.units(), p.page.Source.IndexUnits(p.units(), p.fetched)))
 }
 
 // send is Shed and Send for a request that has already been decoded.

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 
 	"heatsink/internal/data/expr"
+	"heatsink/internal/data/index"
 	"heatsink/internal/data/item"
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/rpc/wire"
@@ -21,8 +22,11 @@ type Page struct {
 	Filter    expr.Expr
 	Limit     uint32 // of items read, before the filter; zero for none
 	CountOnly bool
+	Source    Source // known after Start
 
 	kind         wire.Request_Kind
+	indexName    string
+	selectsAll   bool
 	startKey     item.Item
 	keyCondition expr.Expr      // of a Query
 	reverse      bool           // of a Query
@@ -33,7 +37,8 @@ type Page struct {
 func (p *Params) Page(kind wire.Request_Kind) (Page, error) {
 	page := Page{kind: kind, Capacity: p.capacity(), startKey: p.attributes("ExclusiveStartKey")}
 	if p.has("IndexName") {
-		return page, Unsupported("indexes (IndexName)")
+		page.indexName = p.text("IndexName")
+		p.broken.tableName("IndexName", page.indexName)
 	}
 	if kind == wire.Request_QUERY {
 		p.query(&page)
@@ -41,7 +46,7 @@ func (p *Params) Page(kind wire.Request_Kind) (Page, error) {
 		p.scan(&page)
 	}
 	page.Limit = uint32(min(p.integer("Limit"), math.MaxInt32))
-	page.CountOnly = p.selection(page.Projection != nil)
+	p.selection(&page)
 	return page, p.finish()
 }
 
@@ -100,34 +105,43 @@ func (p *Params) segment() keyspace.Range {
 	return keyspace.All
 }
 
-func (p *Params) selection(projected bool) (countOnly bool) {
+func (p *Params) selection(page *Page) {
 	const specific, count, all, allProjected = 0, 1, 2, 3
 	selected := p.enum("Select", "SPECIFIC_ATTRIBUTES", "COUNT", "ALL_ATTRIBUTES", "ALL_PROJECTED_ATTRIBUTES")
-	switch {
-	case selected == allProjected:
+	projection := "ProjectionExpression"
+	if p.has("AttributesToGet") {
+		projection = "AttributesToGet"
+	}
+	switch projected := page.Projection != nil; {
+	case selected == count && projected:
+		p.fail(item.Invalid("Cannot specify the " + projection + " when choosing to get only the Count"))
+	case selected >= all && projected:
+		p.fail(item.Invalid("Cannot specify the " + projection + " when choosing to get " + p.text("Select")))
+	case selected == allProjected && page.indexName == "":
 		p.fail(item.Invalid("ALL_PROJECTED_ATTRIBUTES can be used only when Querying using an IndexName"))
 	case selected == specific && !projected:
 		p.fail(item.Invalid("Must specify the AttributesToGet or ProjectionExpression when choosing to get SPECIFIC_ATTRIBUTES"))
-	case (selected == count || selected == all) && projected:
-		p.fail(item.Invalid("Cannot specify the AttributesToGet or ProjectionExpression when choosing to get " + p.text("Select")))
 	}
-	return selected == count
+	page.CountOnly, page.selectsAll = selected == count, selected == all
 }
 
 // Start returns the position at which the page begins.
-func (page *Page) Start(schema item.Schema, seed keyspace.Seed) (Cursor, error) {
+func (page *Page) Start(schema item.Schema, indexes []index.Index, seed keyspace.Seed) (_ Cursor, err error) {
+	if page.Source, err = page.sourceOf(schema, indexes); err != nil {
+		return Cursor{}, err
+	}
 	start := page.startScan
 	if page.kind == wire.Request_QUERY {
 		start = page.startQuery
 	}
-	c, err := start(schema, seed)
+	c, err := start(seed)
 	return c, cmp.Or(err, page.Projection.CheckKeyPaths(schema), page.Filter.CheckKeyPaths(schema))
 }
 
-func (page *Page) startScan(schema item.Schema, seed keyspace.Seed) (Cursor, error) {
+func (page *Page) startScan(seed keyspace.Seed) (Cursor, error) {
 	c := Cursor{page: page, Hash: page.segment.First}
 	if page.startKey != nil {
-		key, err := schema.Key(page.startKey)
+		key, err := page.Source.position(page.startKey)
 		if err != nil {
 			return c, errStartKey(err)
 		}
@@ -139,7 +153,8 @@ func (page *Page) startScan(schema item.Schema, seed keyspace.Seed) (Cursor, err
 	return c, nil
 }
 
-func (page *Page) startQuery(schema item.Schema, seed keyspace.Seed) (Cursor, error) {
+func (page *Page) startQuery(seed keyspace.Seed) (Cursor, error) {
+	schema := page.Source.key()
 	keys, err := expr.KeyRange(page.keyCondition, schema)
 	if err != nil {
 		return Cursor{}, err
@@ -149,10 +164,11 @@ func (page *Page) startQuery(schema item.Schema, seed keyspace.Seed) (Cursor, er
 			return Cursor{}, item.Invalid("Filter Expression can only contain non-primary key attributes: Primary key attribute: " + name)
 		}
 	}
+	keys = page.Source.positions(keys)
 	c := Cursor{page: page, partition: keys.Start.Partition(), keys: keys}
 	c.Hash = seed.Hash(c.partition)
 	if page.startKey != nil {
-		key, err := schema.Key(page.startKey)
+		key, err := page.Source.position(page.startKey)
 		if err != nil {
 			return c, errStartKey(err)
 		}
@@ -182,7 +198,7 @@ type Cursor struct {
 func (c *Cursor) Compile(taken, items, bytes uint32) (*wire.Request, error) {
 	read := wire.RangeRead{
 		Start: c.keys.Start, End: c.keys.End, Reverse: c.page.reverse,
-		LastHash: c.page.segment.Last, Limit: items, MaxBytes: bytes, Taken: taken,
+		Index: c.page.Source.through, LastHash: c.page.segment.Last, Limit: items, MaxBytes: bytes, Taken: taken,
 	}
 	body, err := read.MarshalVT()
 	return &wire.Request{Kind: c.page.kind, Hash: c.Hash, Key: c.partition, Body: body, Strong: c.page.Strong, Units: 1}, err

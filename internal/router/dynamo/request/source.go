@@ -1,0 +1,95 @@
+package request
+
+import (
+	"slices"
+
+	"heatsink/internal/data/index"
+	"heatsink/internal/data/item"
+	"heatsink/internal/rpc/wire"
+)
+
+// A Source is what a page reads: a table, or one of its indexes. It has all that differs between the two.
+type Source struct {
+	table   item.Schema
+	index   *index.Index // nil for the table itself
+	through *wire.IndexRead
+	trims   bool // items are fetched only for the filter, and the client is to get their entries
+}
+
+// sourceOf has items fetched from the table only if the page needs an attribute that its index doesn't project.
+func (page *Page) sourceOf(table item.Schema, indexes []index.Index) (Source, error) {
+	if page.indexName == "" {
+		return Source{table: table}, nil
+	}
+	i := slices.IndexFunc(indexes, func(x index.Index) bool { return x.Name == page.indexName })
+	if i < 0 {
+		return Source{}, item.Invalid("The table does not have the specified index: " + page.indexName)
+	}
+	x := &indexes[i]
+	fetch := page.selectsAll && !x.IsWhole() || !page.Projection.Within(x.Projects) || !page.Filter.Within(x.Projects)
+	return Source{table, x, &wire.IndexRead{Index: uint32(i), Fetch: fetch}, fetch && !page.selectsAll && page.Projection == nil}, nil
+}
+
+// key returns the attributes that a key condition is on.
+func (s Source) key() item.Schema {
+	if s.index != nil {
+		return s.index.Key
+	}
+	return s.table
+}
+
+// positions returns where the items lie that a key condition selects.
+func (s Source) positions(keys item.KeyRange) item.KeyRange {
+	if s.index != nil {
+		return index.Entries(keys)
+	}
+	return keys
+}
+
+// position returns where an ExclusiveStartKey lies.
+func (s Source) position(startKey item.Item) (item.Key, error) {
+	if s.index != nil {
+		return s.index.KeyAt(startKey)
+	}
+	return s.table.Key(startKey)
+}
+
+// EvaluatedKey returns the LastEvaluatedKey of a page that ends with this item.
+func (s Source) EvaluatedKey(it item.Item) item.Item {
+	if s.index != nil {
+		return s.index.Position(it)
+	}
+	return index.Whole("", s.table, s.table).Position(it)
+}
+
+// Selected returns what a client gets of an item that was read, before its projection.
+func (s Source) Selected(it item.Item) item.Item {
+	if s.trims {
+		return s.index.Project(it)
+	}
+	return it
+}
+
+// Weigh returns what an item counts toward the size of its page, and the units that it took to fetch.
+func (s Source) Weigh(it item.Item) (stored int, fetched uint32) {
+	if s.through.GetFetch() {
+		return s.Priced(it), item.ReadUnits(it.Size())
+	}
+	return s.table.StoredSize(it), 0
+}
+
+// Priced returns the bytes that reading an item is charged for.
+func (s Source) Priced(it item.Item) int {
+	if s.through.GetFetch() {
+		return index.FetchedSize(s.index.Project(it).Size(), it.Size())
+	}
+	return it.Size()
+}
+
+// IndexUnits divides a page's price as a WriteResult does. An index bears all but the fetches.
+func (s Source) IndexUnits(units, fetched uint32) []uint32 {
+	if s.index == nil {
+		return nil
+	}
+	return append(make([]uint32, s.through.Index), units-fetched)
+}
