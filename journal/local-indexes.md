@@ -64,6 +64,9 @@ The difference is within the noise. Each write allocates about 50 bytes more, fo
 - A property test interleaves writes, expiry, splits, merges and censuses, and compares entries and counts with the items after every step.
 - `TestSeedsWithLocalIndexes` sends two reads in three through an index, so they must be linearizable. Five times a second it also compares every disk's entries with its items.
   It is a family of its own, so that the other seeds play as they did. It has one item under each key, and no expiry.
+  **Its first version was wrong.** It kept the other families' budgets and ceiling while its writes cost four times as much, so the table that is meant to have room was far over its budget. Two seeds of 50 then broke the promise that a
+  steady key is written within 1.5 s. In one the key waited 3 s for tokens with no fault, and in the other it met three new leaders in a row, each with an empty ceiling ([F9](bug-f9-bystanders-that-wait.md)). No index was wrong in either.
+  The limits now grow with the price. The waits are real all the same: on a table that is over its budget, a steady key's writes can stand in line for 3 s, with or without indexes.
 - Every torture has a table with three indexes and time to live. Its clients compare each index with the table after every few writes, through paging, both directions and fetches.
 
 | planted bug | simulation, 30 seeds | torture of two faults |
@@ -72,5 +75,6 @@ The difference is within the noise. Each write allocates about 50 bytes more, fo
 | A snapshot that skips a split leaves entries behind | 13 | not run: no client can see it until the range returns |
 | Expiry leaves an item's entries | it has no expiry; two unit tests fail | caught |
 
-The conformance suite (bf21d82) gives its shared table global indexes too, so they were taken out of its fixtures, and their units out of its expectations. CONFORMANCE
+The conformance suite (bf21d82) gives its shared table global indexes too, so they were taken out of its fixtures, and their units out of its expectations. Of the 87 tests in the files that touch local indexes or `Select`, without PartiQL and transactions, 71 then pass.
+The other 16 each make, read or name a global index.
 ElectroDB 3.9.3 and dynamoose 4.2.0 wrote, queried and paged through local indexes with only the endpoint set, and dynamoose created its own table.

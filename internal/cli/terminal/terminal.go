@@ -30,6 +30,7 @@ type Commands struct {
 	HotKeys     HotKeys     `cmd:"" help:"Show a table's hottest keys, and how their neighbours fare."`
 	Splits      Splits      `cmd:"" help:"Show when a table's partitions split or merged, and why."`
 	Locate      Locate      `cmd:"" help:"Show where keys live."`
+	Prepare     Prepare     `cmd:"" help:"Announce an event's keys, so that others are spared from its first moment. Or show or cancel that."`
 	Split       Split       `cmd:"" help:"Split a partition."`
 	Merge       Merge       `cmd:"" help:"Merge a partition into the one before it."`
 	Move        Move        `cmd:"" help:"Move one replica of a partition to another node."`

@@ -474,6 +474,7 @@ type Request struct {
 	Stale              bool     `protobuf:"varint,32,opt,name=stale,proto3" json:"stale,omitempty"`                                                     // it was caught in an outage that lasted longer than a failover
 	Retry              bool     `protobuf:"varint,12,opt,name=retry,proto3" json:"retry,omitempty"`                                                     // an earlier attempt may have applied
 	Heat               float32  `protobuf:"fixed32,13,opt,name=heat,proto3" json:"heat,omitempty"`                                                      // what the router was last told of this key; zero if cold
+	Announced          bool     `protobuf:"varint,140,opt,name=announced,proto3" json:"announced,omitempty"`                                            // its table's Preparation names its key, and is in force. The leader decides that afresh
 	Shed               float32  `protobuf:"fixed32,21,opt,name=shed,proto3" json:"shed,omitempty"`                                                      // how many requests like this the router refuses for each that it sends
 	LeaderUnreachable  bool     `protobuf:"varint,14,opt,name=leader_unreachable,json=leaderUnreachable,proto3" json:"leader_unreachable,omitempty"`    // sent to a follower because the leader doesn't answer this router
 	UnreachableReplica uint64   `protobuf:"varint,50,opt,name=unreachable_replica,json=unreachableReplica,proto3" json:"unreachable_replica,omitempty"` // which leader that is, since it may have been replaced already; zero for whoever leads
@@ -655,6 +656,13 @@ func (x *Request) GetHeat() float32 {
 		return x.Heat
 	}
 	return 0
+}
+
+func (x *Request) GetAnnounced() bool {
+	if x != nil {
+		return x.Announced
+	}
+	return false
 }
 
 func (x *Request) GetShed() float32 {
@@ -1044,7 +1052,7 @@ const file_request_proto_rawDesc = "" +
 	"\bstamp_ns\x18\a \x01(\x03R\astampNs\x12\x1f\n" +
 	"\vlateness_ns\x18\x06 \x01(\x03R\n" +
 	"latenessNs\x12\x15\n" +
-	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\x95\a\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xb4\a\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -1071,7 +1079,8 @@ const file_request_proto_rawDesc = "" +
 	"\twaited_ms\x18\x0f \x01(\rR\bwaitedMs\x12\x14\n" +
 	"\x05stale\x18  \x01(\bR\x05stale\x12\x14\n" +
 	"\x05retry\x18\f \x01(\bR\x05retry\x12\x12\n" +
-	"\x04heat\x18\r \x01(\x02R\x04heat\x12\x12\n" +
+	"\x04heat\x18\r \x01(\x02R\x04heat\x12\x1d\n" +
+	"\tannounced\x18\x8c\x01 \x01(\bR\tannounced\x12\x12\n" +
 	"\x04shed\x18\x15 \x01(\x02R\x04shed\x12-\n" +
 	"\x12leader_unreachable\x18\x0e \x01(\bR\x11leaderUnreachable\x12/\n" +
 	"\x13unreachable_replica\x182 \x01(\x04R\x12unreachableReplica\x12\"\n" +

@@ -134,6 +134,7 @@ func (m *Request) CloneVT() *Request {
 	r.Stale = m.Stale
 	r.Retry = m.Retry
 	r.Heat = m.Heat
+	r.Announced = m.Announced
 	r.Shed = m.Shed
 	r.LeaderUnreachable = m.LeaderUnreachable
 	r.UnreachableReplica = m.UnreachableReplica
@@ -502,6 +503,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.PageAgeNs != that.PageAgeNs {
+		return false
+	}
+	if this.Announced != that.Announced {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -912,6 +916,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Announced {
+		i--
+		if m.Announced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.PageAgeNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PageAgeNs))
@@ -1588,6 +1604,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.PageAgeNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PageAgeNs))
+	}
+	if m.Announced {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2847,6 +2866,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Announced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Announced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

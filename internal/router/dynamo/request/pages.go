@@ -120,7 +120,11 @@ func (p *Params) selection(page *Page) {
 	case selected == allProjected && page.indexName == "":
 		p.fail(item.Invalid("ALL_PROJECTED_ATTRIBUTES can be used only when Querying using an IndexName"))
 	case selected == specific && !projected:
-		p.fail(item.Invalid("Must specify the AttributesToGet or ProjectionExpression when choosing to get SPECIFIC_ATTRIBUTES"))
+		const missing = "Must specify the AttributesToGet or ProjectionExpression when choosing to get SPECIFIC_ATTRIBUTES"
+		if page.kind == wire.Request_QUERY { // DynamoDB words the two calls' errors differently
+			p.fail(violations{missing}.err())
+		}
+		p.fail(item.Invalid(missing))
 	}
 	page.CountOnly, page.selectsAll = selected == count, selected == all
 }
@@ -143,7 +147,7 @@ func (page *Page) startScan(seed keyspace.Seed) (Cursor, error) {
 	if page.startKey != nil {
 		key, err := page.Source.position(page.startKey)
 		if err != nil {
-			return c, errStartKey(err)
+			return c, item.Invalidf("%v: %v", errStartKey, err)
 		}
 		c.Hash, c.keys.Start = seed.Hash(key.Partition()), key.Next()
 	}
@@ -170,7 +174,7 @@ func (page *Page) startQuery(seed keyspace.Seed) (Cursor, error) {
 	if page.startKey != nil {
 		key, err := page.Source.position(page.startKey)
 		if err != nil {
-			return c, errStartKey(err)
+			return c, errStartKey
 		}
 		if !keys.Contains(key) {
 			return c, item.Invalid("The provided starting key is outside query boundaries based on provided conditions")
@@ -180,9 +184,7 @@ func (page *Page) startQuery(seed keyspace.Seed) (Cursor, error) {
 	return c, nil
 }
 
-func errStartKey(reason error) error {
-	return item.Invalidf("The provided starting key is invalid: %v", reason)
-}
+const errStartKey item.Invalid = "The provided starting key is invalid"
 
 // A Cursor is how far a Page has got. It is a hash and a key, never a partition,
 // so it means the same after a split.
