@@ -33,8 +33,9 @@ import (
 )
 
 const (
-	// format covers the layout, and the binary forms of keys and items.
-	format = 1
+	// format covers the layout, and the binary forms of keys and items. Format 2 only adds to 1, but a build
+	// without levels would ignore what it adds. Later additions are refused as unknown fields.
+	oldestFormat, format = 1, 2
 	// marker is the name of an empty file that lies among a backup's own while it is being written.
 	marker = "writing"
 	// deletesAtOnce hides a remote store's latency.
@@ -241,8 +242,8 @@ func (a *Archive) Ended(ctx context.Context, backup *wire.Backup) (int64, error)
 
 // Manifest returns a sealed backup's manifest, having seen that every file is there. It doesn't read them.
 func (a *Archive) Manifest(ctx context.Context, backup *wire.Backup) (*wire.BackupManifest, error) {
-	if backup.Format != format {
-		return nil, damaged("it is in format %d, and this version of Heatsink reads %d", backup.Format, format)
+	if backup.Format < oldestFormat || backup.Format > format {
+		return nil, damaged("it is in format %d, and this version of Heatsink reads %d to %d", backup.Format, oldestFormat, format)
 	}
 	summary, _ := backup.MarshalVT()                     // generated code, which can't fail
 	if err := level.Known(summary, backup); err != nil { // the table would be restored without some feature of its own

@@ -8,6 +8,7 @@ import (
 	"heatsink/internal/data/item"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // A Basis is what evaluating a write needs of the state. It is a copy, so any goroutine may use it.
@@ -156,7 +157,7 @@ type loadedWrite struct {
 
 func loadWrite(body []byte) (*loadedWrite, error) {
 	w := new(loadedWrite)
-	if err := w.UnmarshalVT(body); err != nil {
+	if err := level.Unmarshal(body, &w.Write); err != nil {
 		return w, err
 	}
 	var conditionErr, updateErr error

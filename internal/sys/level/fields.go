@@ -86,13 +86,13 @@ func compile(desc protoreflect.MessageDescriptor, seen map[protoreflect.FullName
 	seen[desc.FullName()] = s
 	for i := range desc.Fields().Len() {
 		fd := desc.Fields().Get(i)
-		f := field{level: levelOf(fd)}
+		f := field{level: Of(fd)}
 		if fd.Message() != nil {
 			f.message = compile(fd.Message(), seen)
 		} else if enum := fd.Enum(); enum != nil {
 			f.values = map[protoreflect.EnumNumber]Level{}
 			for j := range enum.Values().Len() {
-				f.values[enum.Values().Get(j).Number()] = levelOf(enum.Values().Get(j))
+				f.values[enum.Values().Get(j).Number()] = Of(enum.Values().Get(j))
 			}
 		}
 		for len(s.fields) <= int(fd.Number()) {
@@ -103,14 +103,15 @@ func compile(desc protoreflect.MessageDescriptor, seen map[protoreflect.FullName
 	return s
 }
 
-// nameOf returns a field's or an enum value's name, as in introduced.
-func nameOf(d protoreflect.Descriptor) string {
+// NameOf returns a name without its package, as in introduced.
+func NameOf(d protoreflect.Descriptor) string {
 	return string(d.FullName()[len(d.ParentFile().Package())+1:])
 }
 
-func levelOf(d protoreflect.Descriptor) Level {
+// Of returns the level that a field or an enum value came with.
+func Of(d protoreflect.Descriptor) Level {
 	for l, names := range introduced {
-		if slices.Contains(names, nameOf(d)) {
+		if slices.Contains(names, NameOf(d)) {
 			return l
 		}
 	}
@@ -151,7 +152,8 @@ func (s *schema) fieldAbove(limit Level, number protowire.Number, kind protowire
 		return f.message.above(limit, value)
 	}
 	for v, n := protowire.ConsumeVarint(value); n > 0; v, n = protowire.ConsumeVarint(value) {
-		if l, known := f.values[protoreflect.EnumNumber(v)]; !known || l > limit {
+		l, known := f.values[protoreflect.EnumNumber(v)]
+		if l > limit || !known && !s.desc.Fields().ByNumber(number).Enum().ReservedRanges().Has(protoreflect.EnumNumber(v)) {
 			return fmt.Sprintf("the value %d in field %d of %s", v, number, s.desc.Name())
 		}
 		value = value[n:]

@@ -34,11 +34,13 @@ const (
 )
 
 // introduced lists the fields and enum values of package wire that came with each level after the oldest, as "Message.field" or
-// "Message.VALUE". A field's own fields need no entry. Nor does a field that an older build may ignore, if it is never stored.
+// "Message.VALUE". A field's own fields need no entry. All others are in internal/testdata/ungated.txt.
 var introduced = map[Level][]string{
 	2: {
 		"Table.indexes", "Table.index_counts", "Settings.indexed", "PartitionState.indexes", "Change.entries",
 		"Census.indexes", "CensusStep.indexes", "SweptItem.entries",
+		"RestoreRequest.indexes", "PartitionStatus.indexes", "RangeRead.index",
+		"WriteResult.COLLECTION_FULL", "WriteResult.index_units", "WriteResult.collection_least_gb", "WriteResult.collection_most_gb",
 	},
 }
 
