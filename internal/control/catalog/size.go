@@ -41,18 +41,6 @@ func (e *etcd) compact(ctx context.Context, revision int64) error {
 	return err
 }
 
-// clearAlarms lifts the ban on writes that a catalog stores if it ever reached the quota of release 0.2.
-func (e *etcd) clearAlarms(ctx context.Context) error {
-	for _, alarm := range e.Server.Alarms() {
-		slog.Warn("catalog: clearing an alarm that stops all writes", "alarm", alarm.Alarm)
-		lift := &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_DEACTIVATE, Alarm: alarm.Alarm, MemberID: alarm.MemberID}
-		if _, err := e.Server.Alarm(ctx, lift); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // shrink rewrites a file that is mostly unused. The whole of it is sent to each member that joins, and a restart needs room for it twice.
 func (e *etcd) shrink() {
 	db := e.Server.Backend()

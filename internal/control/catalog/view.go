@@ -76,20 +76,6 @@ func (v view) founder() int {
 	return -1
 }
 
-// upgradesWithProof reports whether all logs are release 0.2's, and a majority have proof. Those hold every acknowledged change.
-// 0.2 didn't number its foundings, so a log without proof may have a higher term, and yet be of a cluster that the others did without.
-func (v view) upgradesWithProof() bool {
-	proven := 0
-	for _, s := range v {
-		if foundingOf(s.GetLastTerm()) > 0 {
-			return false
-		} else if s.GetProven() {
-			proven++
-		}
-	}
-	return proven > len(v)/2
-}
-
 // outranks goes by the logs, and between equal ones prefers a process that has room to found.
 func outranks(a, b *wire.CatalogStanding) bool {
 	order := cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))

@@ -57,7 +57,7 @@ func newProcess(m *machine, self *wire.Identity, run *incarnation.Incarnation) *
 		p.workers = append(p.workers, k)
 		k.shard = shard.Open(p.now(), shard.Config{
 			Self: self, FirstBoot: run.First, Index: i, Count: count, Engine: m.disk.Engine, Env: k, Hints: &p.hints, LogLimits: m.logLimits,
-			ItemCache: m.itemCache, Minted: p.minted, TombstoneReview: pick(w, ms, 3*time.Second),
+			ItemCache: m.itemCache, Minted: p.minted, Level: w.level, TombstoneReview: pick(w, ms, 3*time.Second),
 			Rand: rand.New(rand.NewPCG(w.id(), 0)), Log: slog.New(slog.DiscardHandler),
 		})
 	}

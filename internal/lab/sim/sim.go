@@ -26,6 +26,7 @@ import (
 	"heatsink/internal/fairness/heat"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 const (
@@ -81,6 +82,7 @@ type world struct {
 	sharesReads bool
 	atEnd       []func()                 // of the event in progress
 	readTimes   map[uint64]time.Duration // what the disk adds to each job, by table
+	level       *level.Gate              // of every node; nil for the newest
 	poolJitter  time.Duration            // see Scenario.PoolOnly
 	poolLoss    float64
 	workLimit   uint64
@@ -181,6 +183,10 @@ func (w *world) survive(play func()) {
 }
 
 func (w *world) play() {
+	// A leader panics on a command that its level doesn't allow, so these runs find one that lacks its gate.
+	if seed := w.history.Seed; seed%2 == 0 && !among(seed, firstIndexSeed) {
+		w.level = level.NewGate(level.Oldest)
+	}
 	// The ceiling is low enough for the busiest keys to cause splits.
 	w.build(Cluster{Nodes: 5, Routers: 3, Ceiling: 120, Delay: pick(w, ms/10, ms, 4*ms)},
 		controller.Policy{Grace: pick(w, 4*time.Second, usualPolicy.Grace), MergeAfter: pick(w, 2*time.Second, usualPolicy.MergeAfter), SplitBytes: usualPolicy.SplitBytes})

@@ -117,14 +117,6 @@ func marked(record []byte, mark uint64) bool {
 	return units&mark != 0
 }
 
-// latestOther returns the latest date of a write that isn't marked as fast, and never zero. Release 0.2 marked none, and kept no such date.
-func latestOther(volume *wire.Dedup_Volume) int64 {
-	if n := len(volume.Signed); volume.LatestOtherMs == 0 && n > 0 {
-		return volume.Signed[n-1].LastMs
-	}
-	return max(volume.LatestOtherMs, 1)
-}
-
 // record stores a result. That holds an item only if the client asked for one,
 // and the write was then priced by its size, so budgets bound the records too.
 func record(w store.Writer, st *wire.PartitionState, cmd *wire.WriteCommand) {

@@ -57,27 +57,6 @@ func (s *Shard) hearCommitted(m *wire.PeerMessage) {
 	}
 }
 
-// askForHolders is for a snapshot that has been refused, perhaps for a split of release 0.2 whose pieces' fate is unknown here.
-// Control is asked about those too (reports.inquiries), but a majority must not have to wait for it.
-// The snapshot's directory says whom to ask: the store's own may be as old as the split.
-func (s *Shard) askForHolders(h *wire.SnapshotHeader) {
-	for _, asked := range s.reports.inquiries() {
-		if asked.Table != h.State.Desc.Table {
-			continue
-		}
-		for _, address := range h.Directory.GetHosts() {
-			s.host.Send(address, &wire.PeerMessage{Table: asked.Table, Kind: &wire.PeerMessage_WhoHolds{WhoHolds: asked.First}})
-		}
-	}
-}
-
-// tellHolder answers askForHolders with a descriptor that has been applied, and so was committed.
-func (s *Shard) tellHolder(node *wire.Identity, table, hash uint64) {
-	if g := s.tables.holder(table, hash); g != nil {
-		s.host.Send(node.Address, &wire.PeerMessage{Table: table, Kind: &wire.PeerMessage_Holder{Holder: g.applied()}})
-	}
-}
-
 // Settled is part of replica.Siblings. A later descriptor with the piece's first hash comes of an entry that the piece has committed.
 func (g *group) Settled(split *wire.Reshaping, piece *wire.Reshaping_Piece) bool {
 	if holder, _ := g.table.ranges.Get(piece.First); holder != nil && holder.replica.Settled(split.Generation) {

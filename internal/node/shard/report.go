@@ -97,21 +97,6 @@ func (s *Shard) Report(now time.Duration, report *wire.NodeReport) {
 	report.Tombstones = append(report.Tombstones, s.reports.inquiries()...)
 }
 
-// inquiries asks control for the partitions that now hold those pieces' first hashes. It answers a tombstone with
-// the partition that has replaced it, so each is put as the tombstone of a partition with no ID, from just before the split.
-func (r *reports) inquiries() (asked []*wire.Descriptor) {
-	r.inquirers = slices.DeleteFunc(r.inquirers, func(g *group) bool {
-		g.report.inquires = !g.retired && len(g.replica.UnaccountedPieces()) > 0
-		return !g.report.inquires
-	})
-	for _, g := range r.inquirers {
-		for _, piece := range g.replica.UnaccountedPieces() {
-			asked = append(asked, &wire.Descriptor{Table: g.name.Table, First: piece.First, Generation: piece.Generation - 1})
-		}
-	}
-	return asked
-}
-
 // takeChanges returns the leaders' news that control should hear now.
 func (r *reports) takeChanges(now time.Duration) (led []*wire.PartitionStatus) {
 	r.changed = slices.DeleteFunc(r.changed, func(g *group) bool {
