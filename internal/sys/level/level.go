@@ -41,6 +41,8 @@ var introduced = map[Level][]string{
 		"Census.indexes", "CensusStep.indexes", "SweptItem.entries",
 		"RestoreRequest.indexes", "PartitionStatus.indexes", "RangeRead.index",
 		"WriteResult.COLLECTION_FULL", "WriteResult.index_units", "WriteResult.collection_least_gb", "WriteResult.collection_most_gb",
+		"Settings.preparation", "Table.preparation", "Table.spread", "TableUpdate.preparation", "TableUpdate.prepared_table",
+		"TableChange.preparation", "ClusterStatus.announcements", "Request.announced",
 	},
 }
 
