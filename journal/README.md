@@ -54,6 +54,7 @@ wrong answers don't suffer from that. Latencies do.
 
 - [api-model](api-model.md): what the API model, OpenTofu and other stores' habits showed that our own clients never had
 - [protocol](protocol.md), [routing](routing.md)
+- [cluster-levels](cluster-levels.md): two releases side by side, and a process that stops on what it doesn't know
 - [catalog](catalog.md), [control-recovery](control-recovery.md), [placement](placement.md)
 - [client-limits](client-limits.md): whom to evict when connections or memory run short
 - [access](access.md): a certificate for each role, rotation without an authority's key, and limits with no counter

@@ -206,6 +206,8 @@ What is left of the 1.5 s pays for about 40 to 60 of them, and the key's write w
 | 661265 | 2.05 s | Routers had held two retries of the key's earlier writes, which had already taken effect. The second was put half a second behind everything, as a key's second old request is. The new write may not pass it, and waited 0.94 s. |
 | 661292, 1000620092 | 2.01 s, 1.60 s | The key was a suspect, with the same watermark before the fault and after it: 0.37 and 0.06. Other busy keys, with less against them, took each token as it came. A busy key neither goes first at a new leader nor is cleared after probation. That the watermark came from a baseline with too short a past is reasoned. |
 
+Seed 13 later showed the same, with a gap of 2.35 s: a new leader 1.04 s after a pause, and the key's write 1.1 s after that. Which row it belongs to was not traced.
+
 **What was tried.** Two changes to `placeOf`, each on the same 700 new seeds, from 670001:
 
 | who loses a modest request's place | of the five, still failing | of the 700, failing | gaps over 1.2 s | over 1.4 s |

@@ -21,6 +21,7 @@ type knownFailure struct {
 // knownSeeds are those that fail for a bug in the README's known issues. Nearly any change to the store
 // reshuffles what a seed does, and a mark that no longer holds fails the run.
 var knownSeeds = map[uint64]knownFailure{
+	13:         {"F9", StaysUp},        // the election is on time, and a key's write then waits 1.1 s behind the backlog at the ceiling
 	55:         {"F9", StaysUp},        // a steady key that has no baseline is hot at a new leader
 	661216:     {"F9", StaysUp},        // at a new leader, a few keys' retries all pass for modest, and go first
 	661265:     {"F9", StaysUp},        // at a new leader, a key's write waits behind a retry of its own that was put last
