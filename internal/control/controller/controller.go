@@ -61,6 +61,9 @@ type Controller struct {
 	partitions    *partitionMap
 	directories   *directories
 	lifecycle     *lifecycle
+	roll          *rollCall
+	catchUp       *catchUp
+	strays        *strays
 	credit        *splitCredit
 	merger        *merger
 	preparations  *preparations
@@ -107,8 +110,18 @@ func newController(cfg Config) *Controller {
 		byTable: map[*table]*spreading{}, due: map[*table]struct{}{}, date: s.date, tables: s.tables, lifecycle: s.lifecycle, placement: s.placement,
 		levels: s.Levels, merger: s.merger, reserve: s.reserveIfLimited, take: s.takeStep,
 	}
-	s.confirmations = &confirmations{held: map[*table]map[claim]*wire.PartitionStatus{}, nodes: s.nodes, out: s.out, log: cfg.Log, accept: s.observeReported}
-	s.Backups = &Backups{jobs: map[uint64]*wire.BackupJob{}, progress: map[uint64][]*wire.BackupManifest{}, tables: s.tables, lifecycle: s.lifecycle, out: s.out}
+	s.confirmations = &confirmations{held: map[*table]map[claim]*wire.PartitionStatus{}, out: s.out, log: cfg.Log, accept: s.observeReported}
+	s.Backups = &Backups{jobs: map[uint64]*wire.BackupJob{}, progress: map[uint64][]*wire.BackupManifest{}, tables: s.tables, lifecycle: s.lifecycle, earlier: s.earlier, out: s.out, log: cfg.Log}
+	s.roll = &rollCall{founding: cfg.Founding, nodes: s.nodes}
+	s.catchUp = &catchUp{
+		founding: cfg.Founding, behind: map[*table]*inquiry{}, due: map[*table]struct{}{},
+		tables: s.tables, nodes: s.nodes, roll: s.roll, lifecycle: s.lifecycle, backups: s.Backups, out: s.out, log: cfg.Log, reconsider: s.reconsider,
+	}
+	s.strays = &strays{
+		byID: map[uint64]*stray{}, byName: map[string][]*stray{}, due: map[*stray]struct{}{}, adopting: map[*stray]struct{}{}, awaited: map[*node]map[*stray]struct{}{},
+		tables: s.tables, nodes: s.nodes, partitions: s.partitions, directories: s.directories, earlier: s.earlier, roll: s.roll, catchUp: s.catchUp, out: s.out, log: cfg.Log,
+	}
+	s.tables.checkFree, s.Limits.checkAllKnown = s.strays.checkFree, s.strays.checkAllKnown
 	return s
 }
 
@@ -118,6 +131,9 @@ func (s *Controller) Flush(now time.Duration) Output {
 		s.nextReview = now + reviewEvery
 		s.review(now)
 	}
+	s.strays.flush(now)
+	s.roll.count(now)
+	s.catchUp.flush(now)
 	if s.nodes.warm(now) {
 		s.preparations.flush(now)
 	}
@@ -135,6 +151,8 @@ func (s *Controller) review(now time.Duration) {
 	s.processes.review(now)
 	s.nodes.review(now)
 	s.Levels.review(now)
+	s.strays.review()
+	s.catchUp.review()
 	s.leftovers.review(now)
 	s.Limits.review(now)
 	s.recordOutages(now)
@@ -147,6 +165,12 @@ func (s *Controller) review(now time.Duration) {
 		s.preparations.review(now)
 		s.merger.review(now)
 	}
+}
+
+// reconsider tells the parts that work from a table's description that this is new to them.
+func (s *Controller) reconsider(t *table) {
+	s.merger.consider(t)
+	s.preparations.consider(t)
 }
 
 func (s *Controller) date() int64 {
