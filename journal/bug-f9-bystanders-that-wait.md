@@ -42,7 +42,7 @@ A mark excuses one promise of prompt service. The seed's checks of data and answ
 Of the gaps in writes after a failover that were traced, one was a late election ([H23](bug-h23-campaign-ended-by-an-answer.md)). In two (704294 and 705002, before these fixes) the key that measures the gap, at 10 writes a second,
 had no baseline in a partition that is always at its ceiling. It was therefore hot, and lost four draws in a row against the other hot keys at a new leader with no savings. To put it first would cost bystanders, so that was left.
 In 704292 a bystander was refused for a full disk, a third of a second after one had filled. The other follower couldn't log a merge, and the snapshot that it needed instead had failed once. Such writes [now wait](#a-follower-with-room-that-needs-a-snapshot), though the seed no longer has that history.
-Seed 13 showed the table's first row, and now passes only by chance. A leader was elected 1.04 s after the fault, and the key, which was ordinary, waited 0.4 s more for its empty ceiling. Seed 22 did the same for a while, after 0.2 s of waiting before the fault.
+Seed 13 showed the table's first row, and then passed only by chance. A leader was elected 1.04 s after the fault, and the key, which was ordinary, waited 0.4 s more for its empty ceiling. Seed 22 did the same for a while, after 0.2 s of waiting before the fault.
 
 `TestASteadyKeyWithoutABaselineIsSoonServedByANewLeader` shows the gap in a steady key's writes: over 1.5 s in 7 seeds of 40, and 6 s or more in one. It is marked as expected to fail.
 The failover is not what does it. The key shares 12 units a second with ten others by chance, and before the fault it already has gaps of 1.4 to 4.4 s in those 40 seeds.
@@ -206,7 +206,7 @@ What is left of the 1.5 s pays for about 40 to 60 of them, and the key's write w
 | 661265 | 2.05 s | Routers had held two retries of the key's earlier writes, which had already taken effect. The second was put half a second behind everything, as a key's second old request is. The new write may not pass it, and waited 0.94 s. |
 | 661292, 1000620092 | 2.01 s, 1.60 s | The key was a suspect, with the same watermark before the fault and after it: 0.37 and 0.06. Other busy keys, with less against them, took each token as it came. A busy key neither goes first at a new leader nor is cleared after probation. That the watermark came from a baseline with too short a past is reasoned. |
 
-Seed 13 later showed the same, with a gap of 2.35 s: a new leader 1.04 s after a pause, and the key's write 1.1 s after that. Which row it belongs to was not traced.
+Seed 13 showed it again once commands bore a level, with a gap of 2.35 s: a new leader 1.04 s after a pause, and the key's write 1.1 s after that. Which row it belongs to was not traced.
 
 **What was tried.** Two changes to `placeOf`, each on the same 700 new seeds, from 670001:
 

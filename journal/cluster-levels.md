@@ -62,7 +62,7 @@ Control is the exception. It stops on a level or a kind of record that it doesn'
 ## What was run
 
 Three control processes, six nodes and three routers were rolled a zone at a time: forward, back and forward again, with a leader killed while the builds were mixed, and a split after each zone.
-At 100 requests a second, none of about 2,200 attempts was refused or left unknown, in three runs of three. About 190 more in each couldn't connect to the router that was restarting, which a load balancer hides.
+At 100 requests a second, none of about 2,200 attempts was refused or left unknown, in four runs of four. About 190 more in each couldn't connect to the router that was restarting, which a load balancer hides.
 
 At 2,000 a second on three shared cores the test failed, with 12,891 refusals and no wrong answer. The median request took 80 to 500 ms throughout, also between restarts, so those cores were overloaded. That size needs about eight of its own.
 
