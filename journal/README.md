@@ -55,6 +55,7 @@ wrong answers don't suffer from that. Latencies do.
 
 - [api-model](api-model.md): what the API model, OpenTofu and other stores' habits showed that our own clients never had
 - [protocol](protocol.md), [routing](routing.md)
+- [cluster-levels](cluster-levels.md): two releases side by side, and a process that stops on what it doesn't know
 - [catalog](catalog.md), [control-recovery](control-recovery.md), [placement](placement.md)
 - [client-limits](client-limits.md): whom to evict when connections or memory run short
 - [access](access.md): a certificate for each role, rotation without an authority's key, and limits with no counter
@@ -142,6 +143,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D39](bug-d39-a-repeated-restore-without-its-backup.md) | a restore that had been made was rejected when repeated | fixed |
 | [D40](bug-d40-splits-put-off-expiry.md) | items that were older than time to live didn't expire while their partition kept splitting | fixed |
 | [D41](bug-d41-late-copies-of-merges-and-rejections.md) | a retried merge undid a later split, and a copy of a rejected call can take effect | **partly open** |
+| [D43](bug-d43-throttled-but-stored.md) | a write that the application was told was throttled had been stored | fixed |
 | [time to live's status](bug-disabled-too-soon.md) | it was `DISABLED` while items could still be deleted | fixed |
 
 **Hangs, crashes, and majorities that don't serve**

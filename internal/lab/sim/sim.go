@@ -26,6 +26,7 @@ import (
 	"heatsink/internal/fairness/heat"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 const (
@@ -82,6 +83,7 @@ type world struct {
 	sharesReads bool
 	atEnd       []func()                 // of the event in progress
 	readTimes   map[uint64]time.Duration // what the disk adds to each job, by table
+	level       *level.Gate              // of every node; nil for the newest
 	poolJitter  time.Duration            // see Scenario.PoolOnly
 	poolLoss    float64
 	workLimit   uint64
@@ -164,7 +166,11 @@ func (w *world) judge(play func()) Result {
 	for _, r := range w.routers {
 		stats := r.core.Stats(r.now())
 		w.counts["readers shared at routers"] += int(stats.Shared)
+		w.counts["request IDs inquired about"] += int(stats.Inquired)
 		w.counts["requests held at routers"] += int(stats.Held)
+	}
+	for _, s := range w.troubles.spans {
+		w.history.Outages = append(w.history.Outages, history.Outage{Of: s.machine.address, From: s.from, To: cmp.Or(s.to, w.now)})
 	}
 	report := history.Check(&w.history)
 	for _, b := range w.breaches {
@@ -183,6 +189,10 @@ func (w *world) survive(play func()) {
 }
 
 func (w *world) play() {
+	// A leader panics on a command that its level doesn't allow, so these runs find one that lacks its gate.
+	if seed := w.history.Seed; seed%2 == 0 && !among(seed, firstIndexSeed) {
+		w.level = level.NewGate(level.Oldest)
+	}
 	// The ceiling is low enough for the busiest keys to cause splits.
 	ceiling := 120.0
 	if among(w.history.Seed, firstIndexSeed) {

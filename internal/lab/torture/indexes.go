@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"heatsink/internal/cli/client"
 	"heatsink/internal/lab/workload"
 	"heatsink/internal/sys/wait"
 )
@@ -21,7 +20,7 @@ func (r *Rig) Ladders(ctx context.Context) (func(context.Context), error) {
 	if err := l.Create(creating, r.ceiling); err != nil {
 		return nil, err
 	}
-	r.ladders, r.tables = l, append(r.tables, client.Table{Name: l.Table})
+	r.ladders = l
 	return func(ctx context.Context) {
 		var reshaping sync.WaitGroup
 		defer reshaping.Wait()

@@ -59,6 +59,12 @@ func (b Basis) Recall(r store.Reader, req *wire.Request) (Outcome, bool) {
 	return first, found && !q.mustRecordAgain(r, b, req, first)
 }
 
+// HasResult reports whether the write of this wire.WriteName has a result on record.
+func (b Basis) HasResult(r store.Reader, hash uint64, name [nameBytes]byte) bool {
+	_, found, _ := request{hash: hash, name: name}.recall(r, b)
+	return found
+}
+
 // A request is a write as its record knows it.
 type request struct {
 	hash   uint64
@@ -115,14 +121,6 @@ const fastMark = 1 << 32
 func marked(record []byte, mark uint64) bool {
 	units, _ := binary.Uvarint(record[8:])
 	return units&mark != 0
-}
-
-// latestOther returns the latest date of a write that isn't marked as fast, and never zero. Release 0.2 marked none, and kept no such date.
-func latestOther(volume *wire.Dedup_Volume) int64 {
-	if n := len(volume.Signed); volume.LatestOtherMs == 0 && n > 0 {
-		return volume.Signed[n-1].LastMs
-	}
-	return max(volume.LatestOtherMs, 1)
 }
 
 // record stores a result. That holds an item only if the client asked for one,

@@ -8,6 +8,7 @@ import (
 	"heatsink/internal/fairness/budget"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // visitEffort is what it takes to step to the next item, in the steps of package expr.
@@ -40,7 +41,7 @@ func outcomeOf(result *wire.ReadResult) Outcome {
 
 func (p *page) read(engine store.Engine, desc *wire.Descriptor, req *wire.Request) *wire.ReadResult {
 	var read wire.RangeRead
-	if err := read.UnmarshalVT(req.Body); err != nil {
+	if err := level.Unmarshal(req.Body, &read); err != nil {
 		return &wire.ReadResult{Invalid: err.Error()}
 	}
 	p.limit, p.taken, p.enoughBytes = int(read.Limit), int(read.Taken), int(read.MaxBytes)

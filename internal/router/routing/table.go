@@ -26,6 +26,7 @@ type Table struct {
 	id      uint64
 	routes  routes
 	sharing share.Router[*call]
+	flights flights
 	dropped atomic.Bool
 
 	refreshing  bool
@@ -34,7 +35,7 @@ type Table struct {
 
 // NewTable starts from the given routes, which may be stale.
 func (r *Router) NewTable(id uint64, known []*wire.Route) *Table {
-	t := &Table{id: id, routes: newRoutes(r.nodeAt)}
+	t := &Table{id: id, routes: newRoutes(r.nodeAt), flights: flights{}}
 	t.Learn(known)
 	return t
 }
@@ -60,6 +61,11 @@ func (t *Table) Routes() *keyspace.Map[*wire.Route] {
 		known.Set(r, to.route)
 	}
 	return known
+}
+
+// Starts returns first, and then where the following partitions are thought to start, up to last: at most n hashes in all.
+func (t *Table) Starts(first, last uint64, n int) []uint64 {
+	return t.routes.Starts(keyspace.Range{First: first, Last: last}, n)
 }
 
 // Leader returns the address of the node that is taken to lead the hash, or "".

@@ -129,6 +129,9 @@ func (p *Params) selection(page *Page) {
 	page.CountOnly, page.selectsAll = selected == count, selected == all
 }
 
+// LastHash returns the last that a Scan covers.
+func (page *Page) LastHash() uint64 { return page.segment.Last }
+
 // Start returns the position at which the page begins.
 func (page *Page) Start(schema item.Schema, indexes []index.Index, seed keyspace.Seed) (_ Cursor, err error) {
 	if page.Source, err = page.sourceOf(schema, indexes); err != nil {
