@@ -54,6 +54,7 @@ wrong answers don't suffer from that. Latencies do.
 
 - [api-model](api-model.md): what the API model, OpenTofu and other stores' habits showed that our own clients never had
 - [protocol](protocol.md), [routing](routing.md)
+- [catching-up](catching-up.md): an old catalog takes from the nodes what it has missed, where it used to overrule them
 - [catalog](catalog.md), [control-recovery](control-recovery.md), [placement](placement.md)
 - [client-limits](client-limits.md): whom to evict when connections or memory run short
 - [access](access.md): a certificate for each role, rotation without an authority's key, and limits with no counter
@@ -122,8 +123,8 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D20](bug-d20-a-late-batch-of-an-import.md) | an import that had ended overwrote the application's writes | fixed |
 | [D21](bug-d21-ids-of-the-sdk-for-java.md) | one in 64 writes of the SDK for Java was rejected | fixed |
 | [D22](bug-d22-a-leader-that-is-another-store.md) | `status` showed a leader for a partition that had lost its majority | fixed |
-| [D23](bug-d23-settings-that-the-catalog-lost.md) | settings that the catalog had lost stayed in force, and time to live deleted items while it was `DISABLED` | **partly open** |
-| [D24](bug-d24-two-tables-under-one-name.md) | after the catalog had lost a table, two routers served two tables under its name | **partly open** |
+| [D23](bug-d23-settings-that-the-catalog-lost.md) | settings that the catalog had lost stayed in force, and time to live deleted items while it was `DISABLED` | fixed |
+| [D24](bug-d24-two-tables-under-one-name.md) | after the catalog had lost a table, two routers served two tables under its name | fixed |
 | [D26](bug-d26-a-peers-clock-after-a-pause.md) | sound UUIDv7s were rejected after a long pause of the nodes | fixed |
 | [D27](bug-d27-jobs-of-an-old-catalog.md) | an old catalog's jobs overwrote a restored table, and a finished backup | fixed |
 | [D28](bug-d28-a-folder-that-is-not-mounted.md) | while control's backup folder wasn't mounted, every backup was said not to exist | fixed |
@@ -140,7 +141,8 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D38](bug-d38-one-checkpoint-for-two-tables.md) | a finished import that was run again overwrote later writes | fixed |
 | [D39](bug-d39-a-repeated-restore-without-its-backup.md) | a restore that had been made was rejected when repeated | fixed |
 | [D40](bug-d40-splits-put-off-expiry.md) | items that were older than time to live didn't expire while their partition kept splitting | fixed |
-| [D41](bug-d41-late-copies-of-merges-and-rejections.md) | a retried merge undid a later split, and a copy of a rejected call can take effect | **partly open** |
+| [D41](bug-d41-late-copies-of-merges-and-rejections.md) | a retried merge undid a later split, and a copy of a rejected call took effect | fixed |
+| [D42, D46](catching-up.md) | two updates brought back a time to live after an old catalog, and control stripped settings that it didn't know | fixed |
 | [time to live's status](bug-disabled-too-soon.md) | it was `DISABLED` while items could still be deleted | fixed |
 
 **Hangs, crashes, and majorities that don't serve**
@@ -200,7 +202,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [S9](bug-s9-summing-a-keys-tables.md) | each change by a limited key summed all its tables, while every other key's calls waited | fixed |
 | [S10](bug-s10-forged-bodies-take-memory.md) | strangers' forged bodies take several times the router's memory for bodies | **partly open** |
 | [S11](bug-s11-a-revoked-key-made-another.md) | a revoked key could make itself a successor, and delete tables | fixed |
-| [S12](bug-s12-two-raises-passed-a-limit.md) | a key passed its limit on partitions by raising a budget twice | **partly open** |
+| [S12](bug-s12-two-raises-passed-a-limit.md) | a key passed its limit on partitions by raising a budget twice | fixed |
 
 **Bystanders, budgets and overload**
 

@@ -66,7 +66,7 @@ A review suspected that a rebuilt map skipped the check for lost settings. In th
 But if the old catalog's map was false too, with a generation ahead of the true one, the answers passed for out of date. Time to live then showed as `DISABLED`, with the lost settings still logged, until the leader's next report.
 The rebuild now makes the check itself, at no cost (`TestARebuildOfTheMapNoticesLostSettingsAtOnce`). This was shown only in the controller's tests, not on real processes.
 
-## What is open
+## What these fixes left open
 
 A partition whose former nodes are gone still shows as leaderless, and keeps its other lost settings, such as its budgets (`TestAnOldCatalogFindsAPartitionWhoseFormerNodesAreGone`, expected to fail).
 Only an operator can tell the report from a thief's, by `heatsink rebuild-map`. The documented steps and control's warning say so. A partition whose leader can't reach control keeps its lost budgets too, for as long as that lasts.
@@ -76,3 +76,7 @@ A lost time to live goes on deleting the items that are due by it until one of t
 A verdict that is taken back is passed on once or twice, and not again, as a review noticed. A leader that misses it, and can't reach control, expires nothing by those settings
 (`TestALeaderThatMissedTheTakingBackOfAVerdictHearsOfItAgain`, expected to fail). It goes on as soon as it reaches control (`TestALeaderThatMissedTheTakingBackOfAVerdictExpiresOnceItReachesControl`), so items are only late.
 That takes an old catalog, and then the same time to live turned on again. No fix was tried. Verdicts have no order, so a member that repeated an old taking back could undo a later disowning, and items would be deleted wrongly (reasoned).
+
+## The end of it
+
+All these fixes have been deleted, with most of their tests. The catalog now [catches up](catching-up.md) instead of overruling the nodes, which closes the cases above.

@@ -20,9 +20,13 @@ A report now names the founding whose tables the router has checked, and control
 
 **Tests.** `TestARouterIsNotShownWhileItMayServeTablesThatTheCatalogHasLost`, `TestATableThatARefoundedCatalogHasLostIsNotServed` and `TestARouterIsToldWhenTheCatalogHasGoneBackToAnOldCopy`.
 
-## What is open
+## What these fixes left open
 
 Found by a tester, attacking the last fix. The list of routers goes back with the catalog. One that started after the copy was made, and is cut from control, has no row in `status`, and `status --check` passes.
 A lost table's name was then used again, and all 40 writes through that router were lost, in three rounds of three. The operator's steps now say to count the routers (`TestStatusShowsACutOffRouterThatAnOldCatalogNeverKnew`, expected to fail).
 
 No fix was tried. Nodes could report the routers that use them, or refuse a table that control says it has lost, though that table may be one that an operator still wants to rescue.
+
+## The end of it
+
+All these fixes have been deleted, with most of their tests. The catalog now [catches up](catching-up.md) instead of overruling the nodes, which closes the cases above.

@@ -314,3 +314,18 @@ func TestARouterServesATableWithControlDownThoughCopiesOfOldChangesHaveCome(t *t
 	}
 	Check(t, workload.Until(ctx, get))
 }
+
+func TestALateCopyOfASplitOfNoTableSparesTheNext(t *testing.T) {
+	t.Parallel()
+	c, router, operator := lateCopyCluster(t)
+	ctx, captured := Patiently(t), lateCopyText(c, router, client.Operator+"SplitPartition", "once", `{"TableName":"later","AtHash":"8000000000000000"}`)
+	if _, body := lateCopySend(t, router, captured)(); !strings.Contains(body, "ResourceNotFoundException") {
+		t.Fatal(body)
+	}
+	Check(t, operator.CreateTable(ctx, client.Table{Name: "later", ReadBudget: 100, WriteBudget: 100}))
+	status, _ := lateCopySend(t, router, captured)()
+	if partitions := must(operator.Partitions(ctx, "later")); len(partitions) != 1 {
+		t.Errorf("the copy got status %d, and left %d partitions", status, len(partitions))
+	}
+	Check(t, operator.Split(ctx, "later", 1<<63))
+}

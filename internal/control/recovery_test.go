@@ -16,7 +16,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"heatsink/internal/cli/cluster"
-	"heatsink/internal/control/client"
 	"heatsink/internal/lab/clustertest"
 	"heatsink/internal/rpc/wire"
 )
@@ -330,15 +329,5 @@ func (r *rig) batter(dice, reboots *rand.Rand, blows int) {
 		for _, victim := range victims {
 			r.must(victim.Start())
 		}
-	}
-}
-
-// It may be a further try of one that an earlier controller has begun, and that the nodes will finish.
-func TestARevokedKeysMergeIsNotSaidToHaveHadNoEffect(t *testing.T) {
-	t.Parallel()
-	r := start(t, cluster.Config{Controls: 1})
-	_, err := r.control.MergePartitions(client.WithOrigin(r.ctx, &wire.Origin{Caller: "revoked"}), &wire.PartitionBoundary{Table: "players"})
-	if status.Code(err) != codes.Unknown {
-		t.Errorf("it got %v", err)
 	}
 }

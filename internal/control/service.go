@@ -445,49 +445,40 @@ func (s *service) RebuildMap(ctx context.Context, table *wire.TableName) (*wire.
 
 func (s *service) ReserveSplit(ctx context.Context, at *wire.PartitionBoundary) (*wire.Empty, error) {
 	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.Empty, error) {
-		return &wire.Empty{}, st.ReserveSplit(now, at)
+		return &wire.Empty{}, st.ReserveSplit(now, client.OriginOf(ctx), at)
 	})
 }
 
-// MergePartitions takes many steps, and is decided only by the last. Until then an attempt that is signed anew may carry it on.
+func (s *service) RejectSplit(ctx context.Context, split *wire.SplitCall) (*wire.Empty, error) {
+	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.Empty, error) {
+		return &wire.Empty{}, st.RejectSplit(now, client.OriginOf(ctx), split)
+	})
+}
+
+// MergePartitions decides the call once, and then carries the merge on for as long as its caller waits.
+// It asks the table's nodes before each step, since their reports would be a second late.
 func (s *service) MergePartitions(ctx context.Context, at *wire.PartitionBoundary) (*wire.Empty, error) {
-	undecided := status.Error(codes.Unavailable, "the merge has yet to be made")
-	answer, err := s.changeCluster(ctx, func(st *controller.Controller, now time.Duration) error {
-		return cmp.Or(st.Begin(now, client.OriginOf(ctx)), undecided)
-	})
-	begun := err == undecided
-	if begun {
-		_, outcome := s.merge(ctx, at)
-		answer, err = s.changeCluster(ctx, func(*controller.Controller, time.Duration) error { return outcome })
-	}
-	// These would say that no step had been taken. A key may have been revoked since an earlier controller took one.
-	if code := status.Code(err); code == codes.Unauthenticated || begun && code == codes.Aborted {
-		err = status.Error(codes.Unknown, "the merge was cut short: its access key has been revoked, or it can't be told from another attempt")
-	}
-	return answer, err
-}
-
-// merge asks the table's nodes before each step, since their reports would be a second late.
-func (s *service) merge(ctx context.Context, at *wire.PartitionBoundary) (*wire.Empty, error) {
-	for {
-		list, err := s.DescribePartitions(ctx, &wire.TableName{Name: at.Table})
-		if err != nil {
-			return nil, err
-		}
-		if slices.ContainsFunc(list.Partitions, func(p *wire.PartitionStatus) bool {
-			return p.Leading && p.Route.Desc.First < at.Hash && at.Hash <= p.Route.Desc.Last
-		}) {
-			return &wire.Empty{}, nil
-		}
-		_, err = call(ctx, s, func(st *controller.Controller, now time.Duration) (any, error) {
-			if err := st.MayStep(now, client.OriginOf(ctx)); err != nil {
-				return nil, err
+	table := &wire.TableName{Name: at.Table}
+	list, _ := s.DescribePartitions(ctx, table) // if there is no such table, the decision will say so
+	heard := slices.ContainsFunc(list.GetPartitions(), func(p *wire.PartitionStatus) bool { return p.Leading && p.Route.Desc.Range().Contains(at.Hash) })
+	merge, err := call(ctx, s, func(st *controller.Controller, now time.Duration) (controller.Merge, error) {
+		return controller.Once(st, now, client.OriginOf(ctx), func() (controller.Merge, error) {
+			merge, err := st.AcceptMerge(at)
+			if err == nil && !heard {
+				err = status.Error(codes.Unavailable, "the partition at that hash has no leader")
 			}
-			return nil, st.MergePartitions(now, at)
-		})
-		if err != nil {
-			return nil, err
+			return merge, err
+		}, func(first *wire.Decision) (controller.Merge, error) { return controller.MergeDecided(first, at), nil })
+	})
+	if err != nil {
+		return nil, err
+	}
+	for {
+		done, err := call(ctx, s, func(st *controller.Controller, now time.Duration) (bool, error) { return st.StepMerge(now, merge) })
+		if done || err != nil {
+			return &wire.Empty{}, err
 		}
 		wait.For(ctx, controller.RetryEvery)
+		_, _ = s.DescribePartitions(ctx, table) // the map takes the answers
 	}
 }

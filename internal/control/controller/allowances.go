@@ -36,9 +36,12 @@ func (a *allowances) spend(now time.Duration, by string, change func() error) er
 		return status.Errorf(codes.ResourceExhausted, "this access key is changing tables too fast: it may write %d MiB of their descriptions a second. This attempt had no effect; wait, and try again", allowanceRate>>20)
 	}
 	var err error
-	bytes := a.out.weigh(func() { err = change() })
-	a.fullAt[by] = max(a.fullAt[by], now) + timeToEarn(bytes)
+	a.charge(now, by, func() { err = change() })
 	return err
+}
+
+func (a *allowances) charge(now time.Duration, by string, write func()) {
+	a.fullAt[by] = max(a.fullAt[by], now) + timeToEarn(a.out.weigh(write))
 }
 
 func (a *allowances) review(now time.Duration) {

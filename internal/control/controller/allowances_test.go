@@ -37,6 +37,7 @@ func TestAKeyWritesNoMoreThanItsAllowance(t *testing.T) {
 	w.run(time.Second)
 
 	const seconds, callsASecond = 5, 1000
+	const refusalBytes = 200 // its date, which is charged too
 	total, last := 0, ""
 	for i := range seconds * callsASecond {
 		w.clock += time.Second / callsASecond
@@ -44,7 +45,7 @@ func TestAKeyWritesNoMoreThanItsAllowance(t *testing.T) {
 		total += bytes
 		if err == nil {
 			last = fmt.Sprint(i)
-		} else if status.Code(err) != codes.ResourceExhausted || bytes > 0 || w.tables.byName["large"].Table.Tags["n"] != last {
+		} else if status.Code(err) != codes.ResourceExhausted || bytes > refusalBytes || w.tables.byName["large"].Table.Tags["n"] != last {
 			t.Fatalf("call %d wrote %d bytes, and was answered: %v", i, bytes, err)
 		}
 	}

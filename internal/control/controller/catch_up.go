@@ -27,6 +27,7 @@ type catchUp struct {
 	nodes      *nodeSet
 	roll       *rollCall
 	lifecycle  *lifecycle
+	decisions  *decisions
 	backups    *Backups
 	out        *outbox
 	log        *slog.Logger
@@ -192,6 +193,7 @@ func (c *catchUp) ask(address string, t *table, then func(*wire.AdminResult)) {
 		case c.tables.byID[t.Table.Id] != t:
 		case result.GetTableDropped() && t.unsure:
 			c.log.Warn("the catalog had missed that a table was deleted", "table", t.Table.Name)
+			c.decisions.noteMissed(now)
 			t.take(&wire.RecentWrites{TooMany: true})
 			c.lifecycle.finishDeleting(now, t)
 		case result.GetSettings().GetVersion() > t.Settings.Version:
@@ -225,6 +227,7 @@ func (c *catchUp) resume(now time.Duration, t *table) {
 	if t.Settings.Deleted {
 		t.Table.Status = wire.Table_DELETING
 	}
+	c.decisions.noteMissed(now)
 	c.backups.follow(now, t)
 	c.tables.announce(t)
 	c.lifecycle.unsettle(t)

@@ -60,8 +60,27 @@ func (s *Controller) DescribeNode(now time.Duration, address string) *wire.NodeS
 }
 
 // ReserveSplit counts a split against the limits of the key that asks for it. A second try changes nothing.
-func (s *Controller) ReserveSplit(now time.Duration, at *wire.PartitionBoundary) error {
-	return s.allowances.spend(now, at.By, func() error { return s.Limits.ReserveSplit(now, at) })
+func (s *Controller) ReserveSplit(now time.Duration, origin *wire.Origin, at *wire.PartitionBoundary) error {
+	_, err := attempt(s, now, origin, func() error { return s.Limits.ReserveSplit(now, at) })
+	return err
+}
+
+// RejectSplit is for a split of a table that its router hasn't found. Splits need no control, so a late copy
+// must be refused by the next table of that name. If there is one by now, nothing is decided and the error is nil.
+func (s *Controller) RejectSplit(now time.Duration, origin *wire.Origin, split *wire.SplitCall) error {
+	switch t, err := s.tables.named(split.Table); {
+	case status.Code(err) == codes.Unavailable:
+		return err
+	case err == nil && t.takesRequests():
+		return nil
+	case err == nil && !t.current():
+		return t.checkCurrent()
+	}
+	_, err := Once(s, now, origin, func() (any, error) {
+		s.earlier.add(now, split.Table, &wire.RecentWrites{Fingerprints: []uint64{split.Fingerprint}, LatestSignedMs: origin.SignedMs})
+		return nil, errNoTable(split.Table)
+	}, func(*wire.Decision) (any, error) { return nil, nil })
+	return err
 }
 
 // MovePartition starts a move that an operator asked for.
@@ -87,13 +106,49 @@ func (s *Controller) MovePartition(now time.Duration, move *wire.PartitionMove) 
 	return status.Errorf(codes.NotFound, "table %s has no partition %s", move.Table, keyspace.Format(move.Partition))
 }
 
-// MergePartitions takes the next step of a merge that an operator asked for. It must be called until that is done.
-func (s *Controller) MergePartitions(now time.Duration, at *wire.PartitionBoundary) error {
+// A Merge is an operator's call that has been accepted. It is tied to the partition that then started at its hash, and
+// is done once that is gone. So any attempt may carry it on, however late, and none can undo a later split.
+type Merge struct {
+	table, hash uint64
+	right       uint64 // the partition's ID; zero if none started there
+}
+
+// MergeDecided returns the merge that an earlier attempt has had accepted.
+func MergeDecided(first *wire.Decision, at *wire.PartitionBoundary) Merge {
+	right, _ := keyspace.Parse(first.Made) // an earlier release recorded none, and only once the merge was done
+	return Merge{table: first.Table, hash: at.Hash, right: right}
+}
+
+// AcceptMerge decides a merge by the map, which must just have heard the leader of the hash. It changes nothing.
+func (s *Controller) AcceptMerge(at *wire.PartitionBoundary) (Merge, error) {
 	t, err := s.tables.named(at.Table)
 	if err != nil {
-		return err
+		return Merge{}, err
 	}
-	return s.merger.joinAt(now, t, at.Hash)
+	merge := Merge{table: t.Table.Id, hash: at.Hash}
+	if p, _ := t.partitions.Get(at.Hash); p.route.Desc.First == at.Hash {
+		merge.right = p.route.Desc.Id
+		err = t.checkMerge(at.Hash)
+	}
+	return merge, err
+}
+
+// StepMerge takes the next step of a merge, unless it is done. An earlier step may yet complete it, so no error is a rejection.
+func (s *Controller) StepMerge(now time.Duration, merge Merge) (done bool, _ error) {
+	t := s.tables.byID[merge.table]
+	if t == nil || merge.right == 0 {
+		return true, nil
+	}
+	right, _ := t.partitions.Get(merge.hash)
+	if right.route.Desc.Id != merge.right {
+		return true, nil
+	}
+	if err := t.checkMerge(merge.hash); err != nil {
+		return false, status.Errorf(codes.Unknown, "the merge was begun, and can't go on: %s", status.Convert(err).Message())
+	}
+	left, _ := t.partitions.Get(merge.hash - 1)
+	s.merger.join(now, left, right, "an operator asked for a merge at "+keyspace.Format(merge.hash))
+	return false, nil
 }
 
 // takeStep asks a leader to begin a step that placement has planned.

@@ -115,7 +115,7 @@ func newController(cfg Config) *Controller {
 	s.roll = &rollCall{founding: cfg.Founding, nodes: s.nodes}
 	s.catchUp = &catchUp{
 		founding: cfg.Founding, behind: map[*table]*inquiry{}, due: map[*table]struct{}{},
-		tables: s.tables, nodes: s.nodes, roll: s.roll, lifecycle: s.lifecycle, backups: s.Backups, out: s.out, log: cfg.Log, reconsider: s.reconsider,
+		tables: s.tables, nodes: s.nodes, roll: s.roll, lifecycle: s.lifecycle, decisions: s.decisions, backups: s.Backups, out: s.out, log: cfg.Log, reconsider: s.reconsider,
 	}
 	s.strays = &strays{
 		byID: map[uint64]*stray{}, byName: map[string][]*stray{}, due: map[*stray]struct{}{}, adopting: map[*stray]struct{}{}, awaited: map[*node]map[*stray]struct{}{},

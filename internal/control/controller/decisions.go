@@ -54,15 +54,12 @@ func Once[T any](s *Controller, now time.Duration, origin *wire.Origin, change f
 	d := s.decisions
 	first := d.byName[string(origin.Id)]
 	if first == nil {
-		if err := cmp.Or(s.Keys.Admit(origin), d.checkLate(now, origin), d.checkRoom(origin.By)); err != nil {
-			return none, err
-		}
 		var answer T
-		err := s.allowances.spend(now, origin.By, func() (err error) {
+		made, err := attempt(s, now, origin, func() (err error) {
 			answer, err = change()
 			return err
 		})
-		if decides(err) {
+		if made && decides(err) {
 			d.remember(now, origin, decisionOf(origin, answer, err))
 		}
 		return answer, err
@@ -79,30 +76,50 @@ func Once[T any](s *Controller, now time.Duration, origin *wire.Origin, change f
 	return again(first)
 }
 
-// Begin is for a change that takes steps before Once can decide it. An attempt may be cut short and its steps still have their effect,
-// so its date is remembered first. From then on only that attempt, or one that is signed later, may take a step.
-func (s *Controller) Begin(now time.Duration, origin *wire.Origin) error {
-	name := origin.Id
-	if origin.Contents != nil && !origin.Private {
-		name = origin.Contents
+// attempt makes a change for a call that is undecided, unless the attempt may be a late copy or its key has done too much.
+//
+// A limit decides nothing, since SDKs retry under the same ID and must be able to succeed. But a client that gives up has
+// been told that its attempts had no effect. So their last date is remembered, and only one that is signed later is tried.
+func attempt(s *Controller, now time.Duration, origin *wire.Origin, change func() error) (made bool, err error) {
+	d := s.decisions
+	if err := cmp.Or(s.Keys.Admit(origin), d.checkRefused(origin), d.checkLate(now, origin)); err != nil {
+		return false, err
 	}
-	name = append([]byte("begun "), name...)
-	switch begun := s.decisions.byName[string(name)]; {
-	case begun == nil || origin.SignedMs > begun.SignedMs:
-		s.decisions.remember(now, &wire.Origin{Id: name, By: origin.By, SignedMs: origin.SignedMs}, &wire.Decision{Call: origin.Call})
-	case origin.Call != begun.Call:
-		return status.Error(codes.Aborted, "an attempt of this call has already been made with this date or a later one, so it may be a late copy. This attempt had no effect; sign it anew")
+	refusal := &wire.Origin{Id: refusalOfKey(origin.By), By: origin.By, SignedMs: origin.SignedMs} // with no room, one date stands for all its calls
+	if err = d.checkRoom(origin.By); err == nil {
+		refusal.Id, refusal.Contents = refusalOfCall(origin.Id), origin.Contents
+		err = s.allowances.spend(now, origin.By, func() error { made = true; return change() })
+	}
+	if status.Code(err) == codes.ResourceExhausted && origin.SignedMs != 0 {
+		s.allowances.charge(now, origin.By, func() { d.remember(now, refusal, decisionOf(origin, nil, err)) })
+	}
+	return made, err
+}
+
+// The names of decisions that are about dates, and not about one call.
+func refusalOfCall(id []byte) []byte { return append([]byte("refused "), id...) }
+func refusalOfKey(by string) []byte  { return []byte("key refused " + by) }
+
+const missedCalls = "missed calls"
+
+// checkRefused repeats the refusal of an attempt that was signed no earlier than this one.
+func (d *decisions) checkRefused(origin *wire.Origin) error {
+	for _, name := range [][]byte{refusalOfCall(origin.Id), refusalOfKey(origin.By), []byte(missedCalls)} {
+		if last := d.byName[string(name)]; last != nil && origin.SignedMs != 0 && origin.SignedMs <= last.SignedMs {
+			return rejectionErr(last.Rejection)
+		}
 	}
 	return nil
 }
 
-// MayStep must be asked in the same turn as each step of a change that has begun. Once another attempt has decided the call,
-// its client may go on to the next change, which a step would undo.
-func (s *Controller) MayStep(now time.Duration, origin *wire.Origin) error {
-	if s.decisions.byName[string(origin.Id)] != nil {
-		return status.Error(codes.Aborted, "another attempt has decided the call")
+// noteMissed is for a catalog that has turned out to be an old copy. It has missed decisions too, so any
+// call that was signed before this controller began may be a late copy, which would undo a later change.
+func (d *decisions) noteMissed(now time.Duration) {
+	began := &wire.Origin{Id: []byte(missedCalls), SignedMs: (d.date() - now.Milliseconds()) / 1000 * 1000} // as signatures are dated
+	if began.SignedMs > max(d.byName[missedCalls].GetSignedMs(), 0) {
+		why := status.Error(codes.Unknown, "control has gone back to an old catalog since the call was signed, so it may be a late copy; sign it anew, and check the client's clock")
+		d.remember(now, began, decisionOf(began, nil, why))
 	}
-	return cmp.Or(s.Keys.Admit(origin), s.decisions.checkLate(now, origin))
 }
 
 // decides reports whether the outcome is one that a client takes as final. It retries after any other, and must then get a new attempt.
@@ -129,6 +146,8 @@ func decisionOf(origin *wire.Origin, answer any, err error) *wire.Decision {
 		decision.Table = made.Id
 	case *wire.Backup:
 		decision.Made = made.Id
+	case Merge:
+		decision.Table, decision.Made = made.table, keyspace.Format(made.right)
 	case *wire.AccessKey:
 		decision.Made = made.Id
 	}

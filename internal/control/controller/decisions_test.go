@@ -86,7 +86,7 @@ func TestARejectionIsFinalAndARefusalIsNot(t *testing.T) {
 		if final {
 			w.wantAttempt(code.String(), origin, false, code)
 		} else {
-			w.wantAttempt(code.String(), origin, true, codes.OK)
+			w.wantAttempt(code.String(), signedAt(code.String(), time.Second), true, codes.OK)
 		}
 	}
 }
@@ -126,7 +126,6 @@ func TestOneKeysChangesLeaveRoomForAnothers(t *testing.T) {
 	w.wantAttempt("the first key's, later", signedAt("later", wire.LateCopyLife), true, codes.OK)
 }
 
-// A merge takes many steps, and its caller may hang up during any of them.
 func TestAnAttemptThatWasCutShortDecidesNothing(t *testing.T) {
 	for _, code := range []codes.Code{codes.Canceled, codes.DeadlineExceeded, codes.Unknown} {
 		w := newWorld(t, 3)
@@ -135,41 +134,67 @@ func TestAnAttemptThatWasCutShortDecidesNothing(t *testing.T) {
 	}
 }
 
-// A merge whose caller has given up may yet happen, and is then never decided.
-func TestACopyOfAnAttemptThatWasCutShortTakesNoStep(t *testing.T) {
+func TestALateCopyOfACallThatMetAKeysLimitHasNoEffect(t *testing.T) {
 	w := newWorld(t, 3)
-	begin := func(what string, signed time.Duration, call uint64, want codes.Code) {
-		t.Helper()
-		origin := signedAt("merge", signed)
-		origin.Call = call
-		if err := w.Begin(w.clock, origin); status.Code(err) != want {
-			t.Errorf("%s: %v, want %v", what, err, want)
-		}
-		w.commit()
-		w.failOver()
-	}
-	begin("the first attempt", 0, 1, codes.OK)
-	begin("its router's next try", 0, 1, codes.OK)
-	begin("a copy", 0, 2, codes.Aborted)
-	begin("a retry", time.Second, 3, codes.OK)
-	begin("a copy of that", time.Second, 4, codes.Aborted)
-	w.pass(wire.LateCopyLife)
-	w.wantAttempt("a very late copy", signedAt("merge", time.Second), false, codes.InvalidArgument)
+	limit := status.Error(codes.ResourceExhausted, "the access key is limited")
+	w.attempt(signedAt("a", 0), limit)
+	w.attempt(signedAt("a", time.Second), limit)
+	w.failOver()
+	w.wantAttempt("a copy of the first attempt", signedAt("a", 0), false, codes.ResourceExhausted)
+	w.wantAttempt("a copy of the last", signedAt("a", time.Second), false, codes.ResourceExhausted)
+	w.attempt(signedAt("b", 0), status.Error(codes.Unavailable, "not yet"))
+	w.wantAttempt("a router's next try of another call", signedAt("b", 0), true, codes.OK)
+	w.wantAttempt("a retry", signedAt("a", 2*time.Second), true, codes.OK)
+
+	unsigned := signedAt("c", 0)
+	unsigned.Contents = []byte("contents")
+	w.attempt(unsigned, limit)
+	unsigned.Id = []byte("altered")
+	w.wantAttempt("a copy under another ID", unsigned, false, codes.Aborted)
 }
 
-func TestAnAttemptTakesNoStepOnceItsCallIsDecidedOrItsKeyRevoked(t *testing.T) {
+func TestALateCopyOfACallThatFoundNoRoomHasNoEffect(t *testing.T) {
 	w := newWorld(t, 3)
-	for _, id := range []string{"key", "other"} {
-		if _, err := w.Keys.Create(w.call(), &wire.AccessKey{Id: id, Tables: []string{"*"}, Admin: true}); err != nil {
-			t.Fatal(err)
-		}
+	w.decisions.held["key"], w.decisions.total = decisionBytes, decisionBytes
+	for i := range 100 {
+		w.wantAttempt("with no room", signedAt(fmt.Sprint(i), 0), false, codes.ResourceExhausted)
 	}
-	slow, another := signedAt("merge", 0), signedAt("another", 0)
-	another.Caller = "key"
-	wantCode(t, "while it is undecided", w.MayStep(w.clock, slow), codes.OK)
-	w.wantAttempt("its retry", signedAt("merge", time.Second), true, codes.OK)
-	wantCode(t, "after that", w.MayStep(w.clock, slow), codes.Aborted)
-	wantCode(t, "another call", w.MayStep(w.clock, another), codes.OK)
-	wantCode(t, "revoking its key", w.Keys.Revoke(w.call(), "key"), codes.OK)
-	wantCode(t, "after that", w.MayStep(w.clock, another), codes.Unauthenticated)
+	if len(w.decisions.byName) != 1 {
+		t.Errorf("the refusals have left %d decisions", len(w.decisions.byName))
+	}
+	w.failOver() // which finds room
+	w.wantAttempt("a copy", signedAt("99", 0), false, codes.ResourceExhausted)
+	w.wantAttempt("a retry", signedAt("99", time.Second), true, codes.OK)
+}
+
+// It could turn a time to live back on.
+func TestALateCopyOfACallThatAnOldCatalogHasMissedHasNoEffect(t *testing.T) {
+	for _, missed := range []bool{true, false} {
+		w := newWorld(t, 3)
+		w.activeTable("players", 1)
+		w.losing(func() {
+			if w.cfg.Date = func() int64 { return someDateMs + 10_500 + w.clock.Milliseconds() }; missed {
+				w.wantAttempt("the call", signedAt("a", 0), true, codes.OK)
+				w.update(budgets(2))
+			}
+			w.clock = 0
+		})
+		w.failOver()
+		w.wantAttempt("a call from before the founding", signedAt("a", 0), !missed, map[bool]codes.Code{true: codes.Unknown}[missed])
+		w.wantAttempt("a later call", signedAt("b", 11*time.Second), true, codes.OK)
+	}
+}
+
+func TestALateCopyOfASplitOfNoTableIsRefusedByTheNext(t *testing.T) {
+	w := newWorld(t, 3)
+	origin := signedAt("split", 0)
+	probe := &wire.Request{RequestId: origin.Id, SignedMs: origin.SignedMs}
+	call := &wire.SplitCall{Table: "players", Fingerprint: wire.Fingerprint(wire.WriteName(nil, probe.RequestId))}
+	wantCode(t, "with no table", w.RejectSplit(w.clock, origin, call), codes.NotFound)
+	w.activeTable("players", 1)
+	earlier := w.Routes("players").Earlier
+	if !earlier.BarsCopy(probe) || earlier.BarsCopy(&wire.Request{RequestId: []byte("another"), SignedMs: origin.SignedMs}) {
+		t.Errorf("the table refuses %v", earlier)
+	}
+	wantCode(t, "with the table made meanwhile", w.RejectSplit(w.clock, signedAt("next", 0), call), codes.OK)
 }

@@ -1,14 +1,15 @@
 package controller
 
 import (
+	"math"
 	"strings"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
-	"heatsink/internal/lab/knownbug"
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/fairness/split"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -223,18 +224,7 @@ func TestAKeyCannotPassItsLimitByRaisingABudgetBeforeItsSplitsAreReported(t *tes
 	w.allowed(err)
 }
 
-func TestALateCopyOfACallThatMetAKeysLimitHasNoEffect(t *testing.T) {
-	if knownbug.Fails(t, "D41") {
-		return
-	}
-	w := newWorld(t, 3)
-	w.attempt(signedAt("a", 0), status.Error(codes.ResourceExhausted, "the access key is limited"))
-	if made, _ := w.attempt(signedAt("a", 0), nil); made {
-		t.Error("a copy with the same date was made")
-	}
-}
-
-// The first raise makes 63 partitions, and the second 126. Counted from one partition it would make 128, and so would a third that makes 189.
+// The first raise makes 63 partitions, and the second 126. A third that made 189 could pass for less, counted from one partition.
 func TestAKeysRaiseWaitsForItsLastSplitsThoughTheyAddNothingYet(t *testing.T) {
 	w := newTenant(t, &wire.Usage{Partitions: 130})
 	w.allowed(w.createTable("t.a", 10))
@@ -243,16 +233,64 @@ func TestAKeysRaiseWaitsForItsLastSplitsThoughTheyAddNothingYet(t *testing.T) {
 	wantCode(t, "the second raise", w.setBudget("t.a", 15750), codes.Unavailable)
 }
 
-// The raise would make 128 partitions of one. Of the two pieces it makes 128 and 63.
+// splitForCapacity does what the table's leaders would, in all their rounds, and returns how many partitions that leaves.
+func splitForCapacity(settings *wire.Settings, spans ...keyspace.Range) (n int) {
+	for _, span := range spans {
+		plan := split.ForCapacity(&wire.Descriptor{First: span.First, Last: span.Last}, settings, 0)
+		for _, piece := range plan.Pieces {
+			n += splitForCapacity(settings, piece.Range)
+		}
+		if len(plan.Pieces) == 0 {
+			n++
+		}
+	}
+	return n
+}
+
+// Control's map still has one partition. The nodes have the two pieces.
 func TestAKeyCannotPassItsLimitByARaiseJustAfterASplitByHand(t *testing.T) {
-	if knownbug.Fails(t, "S12") {
-		return
+	const limit = 130
+	allowed := 0
+	for _, hash := range []uint64{1, 0x41 << 56, 0x82 << 56, math.MaxUint64} {
+		for budget := uint64(15_750); budget <= 16_500; budget += 50 {
+			w := newTenant(t, &wire.Usage{Partitions: limit})
+			w.allowed(w.createTable("t.a", 10))
+			w.run(2 * time.Second)
+			if w.allowed(w.reserve("t.a", hash)); w.setBudget("t.a", budget) != nil {
+				continue
+			}
+			allowed++
+			if n := splitForCapacity(w.tables.byName["t.a"].Settings, keyspace.All.Cut([]uint64{hash})...); n > limit {
+				t.Errorf("a split at %x and budgets of %d make %d partitions", hash, budget, n)
+			}
+		}
 	}
-	w := newTenant(t, &wire.Usage{Partitions: 130})
-	w.allowed(w.createTable("t.a", 10))
+	if allowed == 0 {
+		t.Error("no raise was allowed")
+	}
+}
+
+// Control's map still has two partitions. The nodes have joined them.
+func TestAKeyCannotPassItsLimitByARaiseDuringAMerge(t *testing.T) {
+	const limit = 70
+	w := newTenant(t, &wire.Usage{Partitions: limit})
+	w.allowed(w.createTable("t.a", 10, partitionsTag, "2"))
 	w.run(2 * time.Second)
-	w.allowed(w.reserve("t.a", 0x82<<56))
-	if w.setBudget("t.a", 16000) == nil {
-		t.Error("the raise was allowed")
+	w.allowed(w.setBudget("t.a", 8750))
+	if n := splitForCapacity(w.tables.byName["t.a"].Settings, keyspace.All); n > limit {
+		t.Errorf("the raise makes %d partitions", n)
 	}
+}
+
+func TestALateCopyOfASplitThatMetAKeysLimitHasNoEffect(t *testing.T) {
+	w := newTenant(t, &wire.Usage{Partitions: 2})
+	w.allowed(w.createTable("t.a", 1))
+	w.allowed(w.createTable("t.b", 1))
+	w.run(time.Second)
+	at := &wire.PartitionBoundary{Table: "t.a", Hash: 7, By: "tenant"}
+	wantCode(t, "the split", w.ReserveSplit(w.clock, signedAt("split", 0), at), codes.ResourceExhausted)
+	w.must(w.DeleteTable(w.clock, w.call(), "t.b"))
+	w.run(time.Second)
+	wantCode(t, "a copy", w.ReserveSplit(w.clock, signedAt("split", 0), at), codes.ResourceExhausted)
+	w.allowed(w.ReserveSplit(w.clock, signedAt("split", time.Second), at))
 }

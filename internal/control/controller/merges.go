@@ -99,22 +99,16 @@ func (m *merger) gather(now time.Duration, p, host *partition) (arrived bool) {
 	return arrived
 }
 
-// joinAt takes the next step of the merge that an operator has asked for, if a partition starts at the hash.
-func (m *merger) joinAt(now time.Duration, t *table, hash uint64) error {
+// checkMerge returns what forbids joining the partition that starts at the hash to the one before it.
+func (t *table) checkMerge(hash uint64) error {
+	if hash == 0 {
+		return invalid("the first partition has no neighbour before it to merge with")
+	}
 	left, _ := t.partitions.Get(hash - 1)
 	right, _ := t.partitions.Get(hash)
-	switch {
-	case hash == 0:
-		return invalid("the first partition has no neighbour before it to merge with")
-	case left == right:
-		return nil
-	case t.Table.Preparation != nil:
-		return invalid("table %s has been prepared for an event, and merges nothing until that is over or cancelled", t.Table.Name)
-	}
 	joined := keyspace.Range{First: left.span.First, Last: right.span.Last}
 	if err := split.CheckMerge(joined, left.bytes+right.bytes, t.Settings); err != nil {
 		return invalid("%v", err)
 	}
-	m.join(now, left, right, "an operator asked for a merge at "+keyspace.Format(hash))
 	return nil
 }

@@ -121,18 +121,84 @@ func TestAnOperatorsMergeMayNotPassALimit(t *testing.T) {
 	table := w.activeTable("scores", 500)
 	second := w.group(table.Id, 0).desc.Last + 1
 	for _, hash := range []uint64{0, second} {
-		if err := w.MergePartitions(w.clock, &wire.PartitionBoundary{Table: "scores", Hash: hash}); status.Code(err) != codes.InvalidArgument {
+		if _, err := w.AcceptMerge(&wire.PartitionBoundary{Table: "scores", Hash: hash}); status.Code(err) != codes.InvalidArgument {
 			t.Errorf("a merge at %x: %v", hash, err)
 		}
 	}
 	w.must(w.UpdateTable(w.clock, &wire.TableUpdate{Name: "scores", SetTags: map[string]string{reshapeTag: "off"}}))
+	w.finishMerge(signedAt("merge", 0), second)
+	w.wantPartitions("scores", 3)
+}
+
+// attemptMerge does what one attempt of the call does at first.
+func (w *world) attemptMerge(origin *wire.Origin, hash uint64) (done bool, _ error) {
+	at := &wire.PartitionBoundary{Table: "scores", Hash: hash}
+	merge, err := Once(w.Controller, w.clock, origin,
+		func() (Merge, error) { return w.AcceptMerge(at) },
+		func(first *wire.Decision) (Merge, error) { return MergeDecided(first, at), nil })
+	if err != nil {
+		return false, err
+	}
+	return w.StepMerge(w.clock, merge)
+}
+
+func (w *world) finishMerge(origin *wire.Origin, hash uint64) {
+	w.t.Helper()
 	for range 10 {
-		if err := w.MergePartitions(w.clock, &wire.PartitionBoundary{Table: "scores", Hash: second}); err != nil {
-			t.Fatal(err)
+		done, err := w.attemptMerge(origin, hash)
+		if wantCode(w.t, "the merge", err, codes.OK); done {
+			return
 		}
 		w.run(time.Second)
 	}
-	w.wantPartitions("scores", 3)
+	w.t.Fatal("the merge is never done")
+}
+
+func TestNoAttemptOfAMergeUndoesALaterSplit(t *testing.T) {
+	w := newWorld(t, 3)
+	w.activeTable("scores", 10)
+	const middle = 1 << 63
+	w.finishMerge(signedAt("before any split", 0), middle)
+	w.split(w.groups[0])
+	w.run(time.Second)
+	w.finishMerge(signedAt("merge", 0), middle)
+	w.split(w.groups[0])
+	w.run(time.Second)
+	w.failOver()
+	for _, origin := range []*wire.Origin{signedAt("before any split", 0), signedAt("merge", 0), signedAt("merge", time.Minute)} {
+		w.finishMerge(origin, middle)
+	}
+	w.run(5 * time.Second)
+	w.wantPartitions("scores", 2)
+}
+
+// Its order is on its way, so it may yet be made.
+func TestAMergeThatHasBegunIsNeverRejected(t *testing.T) {
+	w := newWorld(t, 3)
+	w.activeTable("scores", 10)
+	const middle = 1 << 63
+	w.split(w.groups[0])
+	w.run(time.Second)
+	key, err := w.Keys.Create(w.call(), &wire.AccessKey{Id: "key", Tables: []string{"scores"}, Admin: true})
+	wantCode(t, "making a key", err, codes.OK)
+	origin := signedAt("merge", 0)
+	origin.Caller = key.Id
+	_, err = w.attemptMerge(origin, middle)
+	wantCode(t, "the first step", err, codes.OK)
+	late := w.commit()
+
+	w.must(w.UpdateTable(w.clock, &wire.TableUpdate{Name: "scores", Billing: &wire.Billing{ReadUnits: 250, WriteUnits: 250}}))
+	wantCode(t, "revoking the key", w.Keys.Revoke(w.call(), key.Id), codes.OK)
+	w.commit()
+	w.failOver()
+	_, err = w.attemptMerge(origin, middle)
+	wantCode(t, "with its key revoked and the budget raised", err, codes.Unknown)
+	for _, c := range late {
+		w.perform(w.host(c.Address), c.Op)
+	}
+	w.split(w.groups[0]) // for the new budget
+	w.run(time.Second)
+	w.finishMerge(origin, middle)
 }
 
 func TestANodeIsShownWhatHasReplacedItsDeadReplicas(t *testing.T) {

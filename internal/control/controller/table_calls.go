@@ -221,7 +221,7 @@ func (s *Controller) CheckComplete(page *wire.TableList) error {
 // Routes returns a table and where its partitions are. One that is unsure is served, but none is said not to take requests unless that is sure.
 func (s *Controller) Routes(name string) *wire.TableRoutes {
 	t, err := s.tables.named(name)
-	if err == nil && (t.opening() || t.Table.Restoring() || t.Table.Status == wire.Table_DELETING || s.strays.byName[name] != nil && !t.vouchedFor()) {
+	if err == nil && (!t.takesRequests() || s.strays.byName[name] != nil && !t.vouchedFor()) {
 		err = t.checkCurrent()
 	}
 	switch {

@@ -57,6 +57,11 @@ func (t *table) describe() *wire.Table {
 	return d
 }
 
+// takesRequests reports whether routers serve the table.
+func (t *table) takesRequests() bool {
+	return !t.Table.Restoring() && (t.Table.Status == wire.Table_ACTIVE || t.Table.Status == wire.Table_UPDATING)
+}
+
 func (t *table) load() (sum float32) {
 	for p := range t.all() {
 		sum += p.load
@@ -187,7 +192,11 @@ func (ts *tableSet) named(name string) (*table, error) {
 	if t := ts.byName[name]; t != nil {
 		return t, nil
 	}
-	return nil, cmp.Or(ts.checkFree(name), status.Errorf(codes.NotFound, "Requested resource not found: Table: %s not found", name))
+	return nil, cmp.Or(ts.checkFree(name), errNoTable(name))
+}
+
+func errNoTable(name string) error {
+	return status.Errorf(codes.NotFound, "Requested resource not found: Table: %s not found", name)
 }
 
 // toChange is named for a call that changes the table. After an election it gives the leaders a moment to report,

@@ -51,14 +51,19 @@ func (r Range) String() string { return Format(r.First) + "-" + Format(r.Last) }
 // Divide cuts the range into n equal pieces. It must hold at least n hashes.
 func (r Range) Divide(n int) []Range {
 	starts := make([]uint64, 0, n)
-	for i := uint64(1); i < uint64(n); i++ {
-		// i × (width) / n, where the width may be 2^64.
-		hi, lo := bits.Mul64(i, r.Last-r.First)
-		lo, carry := bits.Add64(lo, i, 0)
-		offset, _ := bits.Div64(hi+carry, lo, uint64(n))
-		starts = append(starts, r.First+offset)
+	for i := 1; i < n; i++ {
+		starts = append(starts, r.Start(i, n))
 	}
 	return r.Cut(starts)
+}
+
+// Start returns the first hash of the piece with index i, of the n that Divide would return.
+func (r Range) Start(i, n int) uint64 {
+	// i × (width) / n, where the width may be 2^64.
+	hi, lo := bits.Mul64(uint64(i), r.Last-r.First)
+	lo, carry := bits.Add64(lo, uint64(i), 0)
+	offset, _ := bits.Div64(hi+carry, lo, uint64(n))
+	return r.First + offset
 }
 
 // Cut returns the pieces left by starting a new one at each of the hashes,

@@ -70,11 +70,10 @@ func InitialPartitions(s *wire.Settings, share float64) int {
 
 // EventualPartitions is how many partitions ForCapacity makes of this share for its budget, in all its rounds.
 func EventualPartitions(s *wire.Settings, share float64) uint64 {
-	n := min(InitialPartitions(s, share), maxPieces)
-	if n == 1 || s.ReshapeOff {
+	if s.ReshapeOff {
 		return 1
 	}
-	return uint64(n) * EventualPartitions(s, share/float64(n))
+	return uint64(InitialPartitions(s, share))
 }
 
 // slice counts both budgets, as the ceiling does.
@@ -82,10 +81,17 @@ func slice(s *wire.Settings, share float64) float64 {
 	return (float64(s.ReadBudget) + float64(s.WriteBudget)) * share
 }
 
+// evenly plans the first round of cutting a partition into n equal ones. If that takes several rounds, each
+// piece is a whole number of the final ones wide, so that they come to n and no more.
 func evenly(d *wire.Descriptor, n int, reason string) Plan {
 	r := d.Range()
-	n = int(min(uint64(min(n, maxPieces))-1, r.Last-r.First)) + 1
-	return Plan{Pieces: share(r.Divide(n), d.SplitCredit), Reason: reason}
+	n = int(min(uint64(n)-1, r.Last-r.First)) + 1
+	pieces := min(n, maxPieces)
+	starts := make([]uint64, 0, pieces)
+	for i := 1; i < pieces; i++ {
+		starts = append(starts, r.Start(i*n/pieces, n))
+	}
+	return Plan{Pieces: share(r.Cut(starts), d.SplitCredit), Reason: reason}
 }
 
 // share divides credit equally among the ranges that could ever use it.

@@ -92,7 +92,8 @@ func (w *world) merge() {
 		return
 	}
 	left := pick(w, led[:len(led)-1]...).Route.Desc
-	if c.MergePartitions(c.now(), &wire.PartitionBoundary{Table: t.name, Hash: left.Last + 1}) == nil {
+	if merge, err := c.AcceptMerge(&wire.PartitionBoundary{Table: t.name, Hash: left.Last + 1}); err == nil {
+		_, _ = c.StepMerge(c.now(), merge) // it has only just been checked
 		c.nudge()
 	}
 	w.orderLeader(left, &wire.AdminOp{Table: t.id, Hash: left.First, Kind: &wire.AdminOp_Merge{Merge: &wire.MergeOrder{}}}, "merges ordered")

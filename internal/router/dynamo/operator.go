@@ -13,6 +13,7 @@ import (
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/router/dynamo/request"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/wait"
 )
 
 // maxLocated is how many keys one LocateKeys takes.
@@ -162,7 +163,21 @@ func (o operatorCalls) splitPartition(ctx context.Context, scope Scope, in *boun
 	if err != nil {
 		return nil, err
 	}
-	return Object{}, UseTable(ctx, o, scope.Table, func(table Table) error {
+	probe, _ := probeFor(hash, scope.Origin)
+	for {
+		if err := o.split(ctx, scope, hash); status.Code(err) != codes.NotFound || probe.RequestId == nil {
+			return Object{}, err
+		}
+		call := &wire.SplitCall{Table: scope.Table, Fingerprint: wire.Fingerprint(wire.WriteName(nil, probe.RequestId))}
+		if _, err := o.Control().RejectSplit(ctx, call); err != nil {
+			return nil, err
+		}
+		wait.For(ctx, insistencePause) // the table has just been made
+	}
+}
+
+func (o operatorCalls) split(ctx context.Context, scope Scope, hash uint64) error {
+	return UseTable(ctx, o, scope.Table, func(table Table) error {
 		return onceAt(ctx, table, hash, scope.Origin, func(wanted func() error) error {
 			if scope.Caller.Limits.GetPartitions() > 0 { // for other keys, splits need no control
 				if _, err := o.Control().ReserveSplit(ctx, &wire.PartitionBoundary{Table: scope.Table, Hash: hash, By: scope.Caller.Id}); err != nil {

@@ -108,11 +108,7 @@ func originOf(c *call, target string) (*wire.Origin, error) {
 //
 // Another attempt may overtake this one, so the change is given a way to ask again. It must give up with the error of that.
 func onceAt(ctx context.Context, table Table, hash uint64, origin *wire.Origin, change func(wanted func() error) error) error {
-	probe := &wire.Request{Kind: wire.Request_PROBE, Hash: hash, RequestId: origin.Id, SignedMs: origin.SignedMs}
-	bySignature := origin.Contents != nil && !origin.Private // whoever captured it could alter its ID
-	if bySignature {
-		probe.RequestId = binary.AppendVarint(origin.Contents, origin.SignedMs)
-	}
+	probe, bySignature := probeFor(hash, origin)
 	if probe.RequestId == nil {
 		return change(func() error { return nil })
 	}
@@ -143,6 +139,15 @@ func onceAt(ctx context.Context, table Table, hash uint64, origin *wire.Origin, 
 	probe.Bar = wire.Refusal_BUSY
 	_, err := insist(ctx, table, probe)
 	return err
+}
+
+// probeFor returns the request by which a table knows a change. It has no ID if the table can't know it.
+func probeFor(hash uint64, origin *wire.Origin) (probe *wire.Request, bySignature bool) {
+	probe = &wire.Request{Kind: wire.Request_PROBE, Hash: hash, RequestId: origin.Id, SignedMs: origin.SignedMs}
+	if bySignature = origin.Contents != nil && !origin.Private; bySignature { // whoever captured it could alter its ID
+		probe.RequestId = binary.AppendVarint(origin.Contents, origin.SignedMs)
+	}
+	return probe, bySignature
 }
 
 // insist sends a probe until a leader has answered it. The result is empty if its ID isn't on record.

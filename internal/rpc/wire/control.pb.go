@@ -3160,6 +3160,58 @@ func (x *PartitionBoundary) GetBy() string {
 	return ""
 }
 
+type SplitCall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Fingerprint   uint64                 `protobuf:"fixed64,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"` // as in EarlierWrites
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitCall) Reset() {
+	*x = SplitCall{}
+	mi := &file_control_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitCall) ProtoMessage() {}
+
+func (x *SplitCall) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitCall.ProtoReflect.Descriptor instead.
+func (*SplitCall) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *SplitCall) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *SplitCall) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
 type RelayedCall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Method        string                 `protobuf:"bytes,1,opt,name=method,proto3" json:"method,omitempty"` // without the service's name
@@ -3170,7 +3222,7 @@ type RelayedCall struct {
 
 func (x *RelayedCall) Reset() {
 	*x = RelayedCall{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3182,7 +3234,7 @@ func (x *RelayedCall) String() string {
 func (*RelayedCall) ProtoMessage() {}
 
 func (x *RelayedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3195,7 +3247,7 @@ func (x *RelayedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedCall.ProtoReflect.Descriptor instead.
 func (*RelayedCall) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RelayedCall) GetMethod() string {
@@ -3221,7 +3273,7 @@ type RelayedAnswer struct {
 
 func (x *RelayedAnswer) Reset() {
 	*x = RelayedAnswer{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3233,7 +3285,7 @@ func (x *RelayedAnswer) String() string {
 func (*RelayedAnswer) ProtoMessage() {}
 
 func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3246,7 +3298,7 @@ func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedAnswer.ProtoReflect.Descriptor instead.
 func (*RelayedAnswer) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RelayedAnswer) GetResponse() []byte {
@@ -3569,12 +3621,15 @@ const file_control_proto_rawDesc = "" +
 	"\x11PartitionBoundary\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x0e\n" +
-	"\x02by\x18P \x01(\tR\x02by\"?\n" +
+	"\x02by\x18P \x01(\tR\x02by\"C\n" +
+	"\tSplitCall\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12 \n" +
+	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\"?\n" +
 	"\vRelayedCall\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\"+\n" +
 	"\rRelayedAnswer\x12\x1a\n" +
-	"\bresponse\x18\x01 \x01(\fR\bresponse2\xa6\r\n" +
+	"\bresponse\x18\x01 \x01(\fR\bresponse2\xe1\r\n" +
 	"\aControl\x12=\n" +
 	"\x06Report\x12\x17.heatsink.v1.NodeReport\x1a\x1a.heatsink.v1.NodeReportAck\x12D\n" +
 	"\fReportMember\x12\x19.heatsink.v1.MemberReport\x1a\x19.heatsink.v1.ClusterLevel\x125\n" +
@@ -3604,7 +3659,8 @@ const file_control_proto_rawDesc = "" +
 	"\x0fMergePartitions\x12\x1e.heatsink.v1.PartitionBoundary\x1a\x12.heatsink.v1.Empty\x128\n" +
 	"\n" +
 	"RebuildMap\x12\x16.heatsink.v1.TableName\x1a\x12.heatsink.v1.Table\x12B\n" +
-	"\fReserveSplit\x12\x1e.heatsink.v1.PartitionBoundary\x1a\x12.heatsink.v1.Empty2F\n" +
+	"\fReserveSplit\x12\x1e.heatsink.v1.PartitionBoundary\x1a\x12.heatsink.v1.Empty\x129\n" +
+	"\vRejectSplit\x12\x16.heatsink.v1.SplitCall\x1a\x12.heatsink.v1.Empty2F\n" +
 	"\x05Relay\x12=\n" +
 	"\x05Relay\x12\x18.heatsink.v1.RelayedCall\x1a\x1a.heatsink.v1.RelayedAnswerB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
@@ -3621,7 +3677,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_control_proto_goTypes = []any{
 	(Table_Status)(0),          // 0: heatsink.v1.Table.Status
 	(Backup_Status)(0),         // 1: heatsink.v1.Backup.Status
@@ -3662,82 +3718,83 @@ var file_control_proto_goTypes = []any{
 	(*NodeChange)(nil),         // 36: heatsink.v1.NodeChange
 	(*PartitionMove)(nil),      // 37: heatsink.v1.PartitionMove
 	(*PartitionBoundary)(nil),  // 38: heatsink.v1.PartitionBoundary
-	(*RelayedCall)(nil),        // 39: heatsink.v1.RelayedCall
-	(*RelayedAnswer)(nil),      // 40: heatsink.v1.RelayedAnswer
-	nil,                        // 41: heatsink.v1.Table.TagsEntry
-	nil,                        // 42: heatsink.v1.TableUpdate.SetTagsEntry
-	(*KeyAttribute)(nil),       // 43: heatsink.v1.KeyAttribute
-	(*Index)(nil),              // 44: heatsink.v1.Index
-	(*Preparation)(nil),        // 45: heatsink.v1.Preparation
-	(*IndexCount)(nil),         // 46: heatsink.v1.IndexCount
-	(*TableTraffic)(nil),       // 47: heatsink.v1.TableTraffic
-	(*Route)(nil),              // 48: heatsink.v1.Route
-	(*DateRange)(nil),          // 49: heatsink.v1.DateRange
-	(*PartitionStatus)(nil),    // 50: heatsink.v1.PartitionStatus
-	(*BackupFile)(nil),         // 51: heatsink.v1.BackupFile
-	(*IndexChoice)(nil),        // 52: heatsink.v1.IndexChoice
-	(*Process)(nil),            // 53: heatsink.v1.Process
-	(*Traffic)(nil),            // 54: heatsink.v1.Traffic
-	(*Identity)(nil),           // 55: heatsink.v1.Identity
-	(*NodeReport)(nil),         // 56: heatsink.v1.NodeReport
-	(*MemberReport)(nil),       // 57: heatsink.v1.MemberReport
-	(*Empty)(nil),              // 58: heatsink.v1.Empty
-	(*HistoryRequest)(nil),     // 59: heatsink.v1.HistoryRequest
-	(*UpgradeRequest)(nil),     // 60: heatsink.v1.UpgradeRequest
-	(*NodeReportAck)(nil),      // 61: heatsink.v1.NodeReportAck
-	(*ClusterLevel)(nil),       // 62: heatsink.v1.ClusterLevel
-	(*History)(nil),            // 63: heatsink.v1.History
-	(*UpgradeStatus)(nil),      // 64: heatsink.v1.UpgradeStatus
+	(*SplitCall)(nil),          // 39: heatsink.v1.SplitCall
+	(*RelayedCall)(nil),        // 40: heatsink.v1.RelayedCall
+	(*RelayedAnswer)(nil),      // 41: heatsink.v1.RelayedAnswer
+	nil,                        // 42: heatsink.v1.Table.TagsEntry
+	nil,                        // 43: heatsink.v1.TableUpdate.SetTagsEntry
+	(*KeyAttribute)(nil),       // 44: heatsink.v1.KeyAttribute
+	(*Index)(nil),              // 45: heatsink.v1.Index
+	(*Preparation)(nil),        // 46: heatsink.v1.Preparation
+	(*IndexCount)(nil),         // 47: heatsink.v1.IndexCount
+	(*TableTraffic)(nil),       // 48: heatsink.v1.TableTraffic
+	(*Route)(nil),              // 49: heatsink.v1.Route
+	(*DateRange)(nil),          // 50: heatsink.v1.DateRange
+	(*PartitionStatus)(nil),    // 51: heatsink.v1.PartitionStatus
+	(*BackupFile)(nil),         // 52: heatsink.v1.BackupFile
+	(*IndexChoice)(nil),        // 53: heatsink.v1.IndexChoice
+	(*Process)(nil),            // 54: heatsink.v1.Process
+	(*Traffic)(nil),            // 55: heatsink.v1.Traffic
+	(*Identity)(nil),           // 56: heatsink.v1.Identity
+	(*NodeReport)(nil),         // 57: heatsink.v1.NodeReport
+	(*MemberReport)(nil),       // 58: heatsink.v1.MemberReport
+	(*Empty)(nil),              // 59: heatsink.v1.Empty
+	(*HistoryRequest)(nil),     // 60: heatsink.v1.HistoryRequest
+	(*UpgradeRequest)(nil),     // 61: heatsink.v1.UpgradeRequest
+	(*NodeReportAck)(nil),      // 62: heatsink.v1.NodeReportAck
+	(*ClusterLevel)(nil),       // 63: heatsink.v1.ClusterLevel
+	(*History)(nil),            // 64: heatsink.v1.History
+	(*UpgradeStatus)(nil),      // 65: heatsink.v1.UpgradeStatus
 }
 var file_control_proto_depIdxs = []int32{
-	43, // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
-	43, // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
+	44, // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
+	44, // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
 	9,  // 2: heatsink.v1.Table.billing:type_name -> heatsink.v1.Billing
-	41, // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
-	44, // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
-	45, // 5: heatsink.v1.Table.preparation:type_name -> heatsink.v1.Preparation
+	42, // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
+	45, // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
+	46, // 5: heatsink.v1.Table.preparation:type_name -> heatsink.v1.Preparation
 	0,  // 6: heatsink.v1.Table.status:type_name -> heatsink.v1.Table.Status
-	46, // 7: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
+	47, // 7: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
 	29, // 8: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
 	7,  // 9: heatsink.v1.Table.spread:type_name -> heatsink.v1.Spread
-	47, // 10: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
+	48, // 10: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
 	7,  // 11: heatsink.v1.Announcement.spread:type_name -> heatsink.v1.Spread
 	9,  // 12: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
-	42, // 13: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
+	43, // 13: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
 	5,  // 14: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
 	9,  // 15: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
-	45, // 16: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
+	46, // 16: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
 	6,  // 17: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
 	16, // 18: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
 	6,  // 19: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
-	48, // 20: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
+	49, // 20: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
 	17, // 21: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
-	49, // 22: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
-	49, // 23: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
-	50, // 24: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
+	50, // 22: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
+	50, // 23: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
+	51, // 24: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
 	21, // 25: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
 	33, // 26: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
 	1,  // 27: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
 	6,  // 28: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
-	51, // 29: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
+	52, // 29: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
 	25, // 30: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
 	23, // 31: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
 	9,  // 32: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
 	5,  // 33: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
-	52, // 34: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
+	53, // 34: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
 	2,  // 35: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
 	23, // 36: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
 	25, // 37: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
 	31, // 38: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
 	30, // 39: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
 	35, // 40: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	53, // 41: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	54, // 42: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	54, // 41: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	55, // 42: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
 	8,  // 43: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
-	55, // 44: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	56, // 44: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
 	3,  // 45: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	56, // 46: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	57, // 47: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	57, // 46: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	58, // 47: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
 	6,  // 48: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
 	11, // 49: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
 	10, // 50: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
@@ -3747,51 +3804,53 @@ var file_control_proto_depIdxs = []int32{
 	10, // 54: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
 	19, // 55: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
 	30, // 56: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	58, // 57: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	59, // 57: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
 	32, // 58: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
 	22, // 59: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
 	23, // 60: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
 	26, // 61: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
 	24, // 62: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
 	28, // 63: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	58, // 64: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	59, // 65: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	60, // 66: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
+	59, // 64: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	60, // 65: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	61, // 66: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
 	36, // 67: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
 	37, // 68: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
 	38, // 69: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
 	10, // 70: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
 	38, // 71: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	39, // 72: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	61, // 73: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	62, // 74: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
-	6,  // 75: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	6,  // 76: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	6,  // 77: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	6,  // 78: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	13, // 79: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	15, // 80: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	18, // 81: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	20, // 82: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	30, // 83: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	33, // 84: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	58, // 85: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	25, // 86: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	25, // 87: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	27, // 88: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	25, // 89: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	6,  // 90: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	34, // 91: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	63, // 92: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	64, // 93: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
-	35, // 94: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	58, // 95: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	58, // 96: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	6,  // 97: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	58, // 98: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	40, // 99: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	73, // [73:100] is the sub-list for method output_type
-	46, // [46:73] is the sub-list for method input_type
+	39, // 72: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
+	40, // 73: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	62, // 74: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	63, // 75: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
+	6,  // 76: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	6,  // 77: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	6,  // 78: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	6,  // 79: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	13, // 80: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	15, // 81: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	18, // 82: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	20, // 83: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	30, // 84: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	33, // 85: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	59, // 86: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	25, // 87: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	25, // 88: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	27, // 89: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	25, // 90: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	6,  // 91: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	34, // 92: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	64, // 93: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	65, // 94: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
+	35, // 95: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	59, // 96: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	59, // 97: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	6,  // 98: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	59, // 99: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	59, // 100: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
+	41, // 101: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	74, // [74:102] is the sub-list for method output_type
+	46, // [46:74] is the sub-list for method input_type
 	46, // [46:46] is the sub-list for extension type_name
 	46, // [46:46] is the sub-list for extension extendee
 	0,  // [0:46] is the sub-list for field type_name
@@ -3816,7 +3875,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

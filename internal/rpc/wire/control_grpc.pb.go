@@ -57,6 +57,7 @@ const (
 	Control_MergePartitions_FullMethodName    = "/heatsink.v1.Control/MergePartitions"
 	Control_RebuildMap_FullMethodName         = "/heatsink.v1.Control/RebuildMap"
 	Control_ReserveSplit_FullMethodName       = "/heatsink.v1.Control/ReserveSplit"
+	Control_RejectSplit_FullMethodName        = "/heatsink.v1.Control/RejectSplit"
 )
 
 // ControlClient is the client API for Control service.
@@ -94,12 +95,14 @@ type ControlClient interface {
 	ChangeNode(ctx context.Context, in *NodeChange, opts ...grpc.CallOption) (*NodeStatus, error)
 	// MovePartition starts a move and doesn't wait for it. Balancing may undo it a minute later.
 	MovePartition(ctx context.Context, in *PartitionMove, opts ...grpc.CallOption) (*Empty, error)
-	// MergePartitions returns once no partition starts at the hash. It makes progress only while it is being called.
+	// MergePartitions returns once the partition that started at the hash is gone. It makes progress only while it is being called.
 	MergePartitions(ctx context.Context, in *PartitionBoundary, opts ...grpc.CallOption) (*Empty, error)
 	// RebuildMap replaces the catalog's map of a table with what its leaders say, and has routers drop theirs.
 	RebuildMap(ctx context.Context, in *TableName, opts ...grpc.CallOption) (*Table, error)
 	// ReserveSplit counts a split that a router is about to make against the limits of the key that asked for it.
 	ReserveSplit(ctx context.Context, in *PartitionBoundary, opts ...grpc.CallOption) (*Empty, error)
+	// RejectSplit has the next table of that name refuse a split's late copies, and returns NOT_FOUND. It succeeds if the table exists after all.
+	RejectSplit(ctx context.Context, in *SplitCall, opts ...grpc.CallOption) (*Empty, error)
 }
 
 type controlClient struct {
@@ -370,6 +373,16 @@ func (c *controlClient) ReserveSplit(ctx context.Context, in *PartitionBoundary,
 	return out, nil
 }
 
+func (c *controlClient) RejectSplit(ctx context.Context, in *SplitCall, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Control_RejectSplit_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ControlServer is the server API for Control service.
 // All implementations must embed UnimplementedControlServer
 // for forward compatibility.
@@ -405,12 +418,14 @@ type ControlServer interface {
 	ChangeNode(context.Context, *NodeChange) (*NodeStatus, error)
 	// MovePartition starts a move and doesn't wait for it. Balancing may undo it a minute later.
 	MovePartition(context.Context, *PartitionMove) (*Empty, error)
-	// MergePartitions returns once no partition starts at the hash. It makes progress only while it is being called.
+	// MergePartitions returns once the partition that started at the hash is gone. It makes progress only while it is being called.
 	MergePartitions(context.Context, *PartitionBoundary) (*Empty, error)
 	// RebuildMap replaces the catalog's map of a table with what its leaders say, and has routers drop theirs.
 	RebuildMap(context.Context, *TableName) (*Table, error)
 	// ReserveSplit counts a split that a router is about to make against the limits of the key that asked for it.
 	ReserveSplit(context.Context, *PartitionBoundary) (*Empty, error)
+	// RejectSplit has the next table of that name refuse a split's late copies, and returns NOT_FOUND. It succeeds if the table exists after all.
+	RejectSplit(context.Context, *SplitCall) (*Empty, error)
 	mustEmbedUnimplementedControlServer()
 }
 
@@ -498,6 +513,9 @@ func (UnimplementedControlServer) RebuildMap(context.Context, *TableName) (*Tabl
 }
 func (UnimplementedControlServer) ReserveSplit(context.Context, *PartitionBoundary) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReserveSplit not implemented")
+}
+func (UnimplementedControlServer) RejectSplit(context.Context, *SplitCall) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method RejectSplit not implemented")
 }
 func (UnimplementedControlServer) mustEmbedUnimplementedControlServer() {}
 func (UnimplementedControlServer) testEmbeddedByValue()                 {}
@@ -988,6 +1006,24 @@ func _Control_ReserveSplit_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Control_RejectSplit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SplitCall)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).RejectSplit(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_RejectSplit_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).RejectSplit(ctx, req.(*SplitCall))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Control_ServiceDesc is the grpc.ServiceDesc for Control service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -1098,6 +1134,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReserveSplit",
 			Handler:    _Control_ReserveSplit_Handler,
+		},
+		{
+			MethodName: "RejectSplit",
+			Handler:    _Control_RejectSplit_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
