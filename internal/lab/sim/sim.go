@@ -164,7 +164,11 @@ func (w *world) judge(play func()) Result {
 	for _, r := range w.routers {
 		stats := r.core.Stats(r.now())
 		w.counts["readers shared at routers"] += int(stats.Shared)
+		w.counts["request IDs inquired about"] += int(stats.Inquired)
 		w.counts["requests held at routers"] += int(stats.Held)
+	}
+	for _, s := range w.troubles.spans {
+		w.history.Outages = append(w.history.Outages, history.Outage{Of: s.machine.address, From: s.from, To: cmp.Or(s.to, w.now)})
 	}
 	report := history.Check(&w.history)
 	for _, b := range w.breaches {
