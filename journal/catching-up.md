@@ -57,8 +57,17 @@ Both kinds of certainty are recorded, for each table and each node. An ordinary 
 - With two nodes or more down after such a reboot, no table can be created until they return or are declared lost, and `ListTables` and calls about names that don't exist fail. That includes a whole zone being down, and dead nodes that were replaced but never removed.
   Zones could shorten the wait only if no partition ever had two replicas in one zone, which isn't so during repairs.
 - A table with a leaderless partition can't be changed after such a reboot until that has a leader, or is beyond repair.
-- Each founding rewrites every table's and node's record once, and the catalog holds each description twice. Neither was timed by itself.
+- Each founding rewrites every table's and node's record once, and the catalog holds each description twice.
+- Every partition logs each change of tags. An access key's allowance of bytes counts those copies.
 - The verdicts on time to live, the digests of settings, and the routers' search for lost tables are gone. The new code is longer than they were.
+
+These are rough figures from a busy machine: four cores, six real nodes and 2,000 tables of three partitions. Each is the time from control's first answer until a `CreateTable` had returned.
+
+| control's one process | runs | `CreateTable` |
+|---|--:|---|
+| was restarted, with proof | 2 | 16 and 251 ms |
+| was rebooted, and so founded anew | 3 | 95 to 320 ms |
+| had its folder emptied | 3 | 29 to 503 ms, by when all 2,000 tables were back. The first `UpdateTable` then took 0.6 s |
 
 ## What stays lost
 
@@ -67,4 +76,4 @@ Only tables are logged by partitions. Access keys, drains, declarations of lost 
 ## Tests
 
 The controller's are in `catch_up_test.go` and `strays_test.go`. `TestSeedsWithAnOldCatalog` goes back about eight times a run, to any earlier copy or to none, amid all the simulation's other faults.
-`e2e/old_catalog_test.go` does it on real processes. The tests that expected later changes to be lost now expect them to be kept.
+`e2e/old_catalog_test.go` and `TestARestoreOutlivesOldCatalogs` do it on real processes. The tests that expected later changes to be lost now expect them to be kept.

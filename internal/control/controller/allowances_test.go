@@ -56,3 +56,17 @@ func TestAKeyWritesNoMoreThanItsAllowance(t *testing.T) {
 		t.Errorf("another key is refused: %v", err)
 	}
 }
+
+func TestAKeyIsChargedForEachPartitionThatLogsItsTags(t *testing.T) {
+	w := newWorld(t, 3)
+	w.must(w.CreateTable(w.clock, w.call(), 0, spec("wide", 1, partitionsTag, "500")))
+	w.run(time.Second)
+	tags := map[string]string{}
+	for i := range 49 {
+		tags[fmt.Sprint(i)] = strings.Repeat("𠀀", 256)
+	}
+	_, err := w.tag("guest", "wide", tags)
+	wantCode(t, "25 MB of tags", err, codes.OK)
+	_, err = w.tag("guest", "wide", map[string]string{"0": "again"})
+	wantCode(t, "as much again", err, codes.ResourceExhausted)
+}

@@ -111,6 +111,7 @@ func (l *lifecycle) renewSettings(t *table) (renewed bool) {
 	if t.Settings = next; !inForce {
 		t.beginUpdate(last)
 	}
+	l.out.weighCopies(t)
 	l.unsettle(t)
 	return true
 }
@@ -304,7 +305,7 @@ func (l *lifecycle) askFor(now time.Duration, p *partition, op *wire.AdminOp, th
 }
 
 // abandon ends the deletion of a table that was still being created, if some partition may never have a leader to log it.
-// Routers serve such a table unless it is being restored, so it may have taken writes, which nobody will list.
+// An old catalog may show a table as being created though it has taken writes, which nobody will list.
 func (l *lifecycle) abandon(now time.Duration, t *table) {
 	for p := range t.all() {
 		if !p.atWork() {

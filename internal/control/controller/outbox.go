@@ -38,6 +38,7 @@ type outbox struct {
 	dirty    map[string]message // nil deletes
 	commands []Command
 	settled  []uint64
+	copies   int                // during weigh: bytes that nodes must store because of those records
 	weighing map[string]message // the records put during weigh; otherwise nil
 }
 
@@ -54,8 +55,9 @@ func (o *outbox) put(key string, m message) {
 // weigh returns the size of the records that f changes.
 // The keyring weighs nothing, since any key that can change it could make itself another to go on with.
 func (o *outbox) weigh(f func()) (bytes int) {
-	o.weighing = map[string]message{}
+	o.weighing, o.copies = map[string]message{}, 0
 	f()
+	bytes = o.copies
 	delete(o.weighing, keyringKey)
 	for key, m := range o.weighing {
 		bytes += len(key)
@@ -65,6 +67,11 @@ func (o *outbox) weigh(f func()) (bytes int) {
 	}
 	o.weighing = nil
 	return bytes
+}
+
+// weighCopies counts a table's description once for each partition that is to log it. Its record in the catalog counts for the first.
+func (o *outbox) weighCopies(t *table) {
+	o.copies += len(t.Settings.Description) * (t.partitions.Len() - 1)
 }
 
 func (o *outbox) delete(key string) { o.put(key, nil) }

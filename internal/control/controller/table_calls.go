@@ -61,6 +61,7 @@ func (s *Controller) CreateTable(now time.Duration, call uint64, wallMs int64, r
 	}
 	t.Directory = s.directories.build(t, 1)
 	s.tables.add(t)
+	s.out.weighCopies(t)
 	s.lifecycle.adopt(t)
 	return t.describe(), nil
 }

@@ -1,0 +1,55 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
+
+	"heatsink/internal/cli/cluster"
+)
+
+// The catalog first goes back to before the restore began. Once the table is in use, it goes back to the middle of the restore.
+func TestARestoreOutlivesOldCatalogs(t *testing.T) {
+	t.Parallel()
+	_, cfg := inFolder(t)
+	cfg.Controls, cfg.Flags = 1, map[cluster.Role][]string{cluster.Node: {"--backup-rate=2"}}
+	s := start(t, cfg)
+	control := s.Members(cluster.Control)[0]
+	takeCopy := func() (dir string) {
+		control.Kill()
+		dir = t.TempDir()
+		check(t, errors.Join(control.CopyDisk(dir), control.Start()))
+		return dir
+	}
+	goBack := func(dir string) {
+		control.Kill()
+		check(t, errors.Join(control.RestoreDisk(dir), control.Start()))
+	}
+	s.createTable("players", 2)
+	want := s.fill("players", inventories())
+	arn := s.backUp("players")
+
+	before := takeCopy()
+	_, err := s.restore(arn, "restored")
+	check(t, err)
+	s.copying("loaded")
+	goBack(before)
+	if d := s.describe("restored"); !*d.RestoreSummary.RestoreInProgress {
+		t.Fatal("the restore ended too soon to be tested")
+	}
+	amidLoading := takeCopy()
+	s.awaitActive("restored")
+	sameItems(t, s.scan("restored"), want)
+
+	for p := range players {
+		item := key(fmt.Sprint("player", p), 0)
+		_, err := s.db.DeleteItem(s.ctx, &dynamodb.DeleteItemInput{TableName: new("restored"), Key: item})
+		check(t, err)
+		delete(want, nameOf(item))
+	}
+	goBack(amidLoading)
+	s.awaitActive("restored")
+	sameItems(t, s.scan("restored"), want)
+}
