@@ -49,6 +49,7 @@ Both kinds of certainty are recorded, for each table and each node. An ordinary 
 
 - `ListTables` left out a table for half a second, between the end of an old table and the adoption of its successor under the same name. The controller's tests missed that, and the first run on real processes found it.
 - We expected the tests of the catalog's own durability to be unaffected. They had become blind, since the nodes now make good any table that the catalog loses. They now also fail if control has had to catch up.
+- The simulation made a table that could never be deleted: an old catalog had it, and each of its nodes had in turn gone back to a disk from before it was made. A table that no node lists, once all have reported, now counts as beyond repair. Control doesn't delete it by itself, since the disks may only be unmounted.
 - The simulation's check of bystanders took a partition's members from control's map, and so blamed blackouts on the store when control had none.
 
 ## What it costs

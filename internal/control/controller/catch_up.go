@@ -127,7 +127,7 @@ func (c *catchUp) flush(now time.Duration) {
 // heardAll doesn't wait for a partition that can never have a leader again, unless it may have moved to nodes that have yet to report.
 func (c *catchUp) heardAll(t *table, warm bool) bool {
 	for p := range t.all() {
-		if !p.leaderHeard && !(warm && c.roll.sure && c.behind[t].answered() && c.nodes.beyondRepair(p.route.Desc)) {
+		if !p.leaderHeard && !(warm && c.roll.sure && c.behind[t].answered() && c.nodes.neverLed(p)) {
 			return false
 		}
 	}

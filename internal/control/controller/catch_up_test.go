@@ -296,6 +296,26 @@ func TestAnUnsureTableCanBeDeletedOnceItsNodesAreDeclaredLost(t *testing.T) {
 	wantCode(t, "describing it", err, codes.NotFound)
 }
 
+// It was deleted, and then each of its nodes went back to a disk from before it was made.
+func TestATableThatIsOnNoNodeCanBeDeleted(t *testing.T) {
+	w := newWorld(t, 4)
+	w.activeTable("players", 1)
+	w.losing(func() {
+		w.groups[0].created, w.forgetful = nil, true
+		for _, h := range w.hosts {
+			clear(h.directories)
+		}
+		w.hosts[3].down = true
+	})
+	w.wantNoChange() // it may have moved to that one
+	setDown(false, w.hosts[3])
+	w.run(2 * time.Second)
+	w.must(w.DeleteTable(w.clock, w.call(), "players"))
+	w.run(time.Second)
+	_, err := w.DescribeTable("players")
+	wantCode(t, "describing it", err, codes.NotFound)
+}
+
 func (w *world) declareLost(hosts ...*host) {
 	w.t.Helper()
 	for _, h := range hosts {

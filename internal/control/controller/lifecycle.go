@@ -257,7 +257,7 @@ func (l *lifecycle) delete(now time.Duration, p *partition) bool {
 	t := p.table
 	switch {
 	case p.listed:
-	case p.dropped || l.nodes.beyondRepair(p.route.Desc):
+	case p.dropped || l.nodes.neverLed(p):
 		t.take(&wire.RecentWrites{TooMany: true, LatestSignedMs: l.earlier.date()})
 		p.listed = true
 	case l.configure(now, p) && now >= p.notBefore:

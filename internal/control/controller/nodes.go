@@ -320,6 +320,18 @@ func (ns *nodeSet) led(now time.Duration, p *partition) bool {
 	return n.up(now) && !ns.emptied(leader) && p.ledAt >= n.returnedAt
 }
 
+// neverLed reports whether the partition can never have a leader again. Besides losing its disks, it may be on none:
+// an old catalog can have a table that was deleted, and nodes whose disks went back to before it can't say so.
+func (ns *nodeSet) neverLed(p *partition) bool {
+	nowhere := p.table.unseen && p.table.Table.Status != wire.Table_CREATING
+	for _, n := range ns.byAddress {
+		if nowhere = nowhere && (n.synced || ns.isLost(n)); !nowhere {
+			break
+		}
+	}
+	return nowhere || ns.beyondRepair(p.route.Desc)
+}
+
 // beyondRepair reports whether a majority of the partition's disks are gone for good, or of either half's in a joint configuration.
 // It can then take no write, and must not keep its table from being deleted.
 func (ns *nodeSet) beyondRepair(desc *wire.Descriptor) bool {

@@ -116,7 +116,7 @@ func (s *Controller) load(key string, value []byte) (err error) {
 			s.nodes.assess(0, n)
 		}
 	case prefix+"/" == tablePrefix:
-		t := &table{TableRecord: new(wire.TableRecord)}
+		t := &table{TableRecord: new(wire.TableRecord), unseen: true}
 		if err = t.UnmarshalVT(value); err == nil {
 			s.tables.load(t)
 		}

@@ -69,6 +69,7 @@ func (s *Controller) observeReported(now time.Duration, t *table, status *wire.P
 }
 
 func (s *Controller) observe(now time.Duration, t *table, status *wire.PartitionStatus, reported bool) {
+	t.unseen = false
 	seen := s.partitions.observe(now, t, status, reported)
 	if seen.current {
 		s.catchUp.hear(now, t, status)
@@ -97,6 +98,7 @@ func (s *Controller) reconcile(now time.Duration, report *wire.NodeReport) (unkn
 		case t == nil:
 			unknown = append(unknown, id)
 		default:
+			t.unseen = false
 			s.directories.check(now, address, t, version)
 		}
 	}
