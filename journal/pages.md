@@ -26,22 +26,63 @@ The item that reaches the size is included, as in DynamoDB, unless the page woul
 | **Read it, and then pay once** | Chosen. To the budget a page is one large item, and [those](bug-f4-large-items-pass-the-budget.md) already keep the 110%. Nothing is paid for that isn't sent. |
 
 Reads are charged to their partitions' ceilings as they are made. The ceiling can't take a page whole, since it holds at most 1.45 s of itself and a page can be 4 s.
-Since a read's size no longer says where the page ends, the leader makes it as large as the ceiling can spare just then.
+A read is at most a quarter of a second of the ceiling, as before, and its size no longer says where the page ends.
+That needs a full bucket, which hot keys never leave. We first made each read as large as the ceiling could spare, down to a twentieth of a second. A `Scan` of 12 MB then took 2.17 s where it had taken 1.81, since each small read waited for the level again,
+and it would have held the level below every hot key's watermark (reasoned). Now a page that has had nothing for half a second may take one read from the bucket's lower half. Only a `Query`'s first read follows what is spare, since a hot key's can't wait.
+
 A small page that takes one read pays in that read, so the usual `Query` still takes one round trip.
 
 The risk is work that no budget pays for. It is bounded by the ceiling, by keeping a refused page for its retry, and by a check before a page's first read: the budget's level must be that at which hot keys are served, and under 30 s of the budget may be waiting on that node.
+
+## Empty partitions
+
+A page can't end among them, and a table may have 10,000. One at a time, at 2 ms each, they would outlast three attempts. So a `Scan` that has crossed partitions with little in them reads up to 16 at once, by the router's map.
+A read that was made ahead is used only if it holds all of its partition and the page has room for it, so it can't change where the page ends.
+That alone took 3 items in 128 partitions from 32 to 84 ms down to 8 to 12. Three items in 2,048 partitions, on a budget of 1, came in one attempt of 1.6 s.
 
 ## Who goes first
 
 - **Oldest first**, at the ceiling and at the budget, and among nodes too. A page's age counts from the SDK's first attempt. Large items go smallest first, which would starve a scanner whose pages are a unit dearer than the others' (reasoned).
 - **A page may have 60% of a slice withheld for it, and leaves no reserve**, where a hot key's item may have 35% and leaves 0.75 s. By the ledger's arithmetic, those would have held a lone `Scan` to 71% of a budget of 100, and 60% of one of 64. What ordinary keys have lately used is still never withheld.
 - **A wait for a page's turn makes no queue stand.** One page can be 8 s of a budget, so its wait is no sign of overload.
-- **A key that floods yields to a page, but only half the time.** A flood leaves nothing to be saved. At first it yielded whenever a page was short: beside one scanner, a key that asked for 180 a second then got 3.4 of a budget of 100. It now yields once pages have had nothing for 3 s.
+- **A key that floods yields to a page, but only half the time.** A flood leaves nothing to be saved. At first it yielded whenever a page was short: beside one scanner, a key that asked for 180 a second then got 3.4 of a budget of 100. It now yields once pages have had nothing for 3 s, and gets 31 while the scanner gets 59.
+
+## Results
+
+Three nodes, a router and the clients shared three cores of a busy machine, so times are rough. Items have about 1 KB, and the ceiling is 500.
+Times are through the SDK for Go with its default retries. Each is a median of 3 to 301 calls, and a range spans the runs: three of the old release, and one of the last version. The first row's earlier runs gave 1.77 and 1.84 s.
+
+| | before | now |
+|---|---|---|
+| `Scan` of 12 MB in 16 partitions | 1.77 to 1.81 s | 1.77 s |
+| `Query` of 3 MB | 1.18 to 2.78 s | 1.17 s |
+| `Query` of 300 KB | 6.7 to 8.6 ms | 6.5 ms |
+| `Query` of 5 items | 2.3 to 2.7 ms | 2.2 ms |
+| `Scan` of 3 items in 128 partitions | 51 to 77 ms | 8 ms |
+| `Scan` of 3 MB on an idle budget of 100 | 9.6 to 11.5 s | 1.4 s |
+| `Scan` of 18 MB on a budget of 100, by boto3, one run | 55 s | 50 s |
+| `Scan` of 14 MB on a budget of 64, likewise | 71 s | 67 s |
+
+The `Query` of 300 KB was at first 2 to 4 ms slower. Its key's last price had been taken at admission, and so seemed to be missing from what the ceiling could spare.
+
+These ran for 45 s on a budget of 100, in 12 partitions, with ten attempts for each call. The share is that of the budget which reached the scanners as items.
+
+| | share | |
+|---|---|---|
+| 32 scanners of 4,000 items | 83% in three runs; 66% before | the busiest 10 s had 100% |
+| 32 scanners of 600 items | 98% | |
+| 32 scanners beside `GetItem`s that use 28% | 61% | none of those was refused |
+
+With three attempts, one reader scanned on budgets of 1, 5, 10 (items of 400 KB), 64 and 100, and at a ceiling of 64.
+One run with a dozen of these loads in one Python process, on full cores, saw a window of 112% and an answer after 5.4 s. That client dated a page after parsing it. Five runs that dated it on arrival gave at most 102%, and the slowest answer of all other runs took 4.6 s.
 
 ## Limits that remain
 
 - boto's token can repeat items if the data changes between two calls, as on DynamoDB, or if a limit is lowered to under 64.
 - An item that costs over 10 s of the budget can't be read at all: one of 400 KB needs a budget of 10. The refusal says so.
-- Any 10 s hold only whole pages. So a long `Scan` gets about 75% of a budget of 64 or less, where it used to get nearly all, and passed the 110% as clients saw it.
+- Any 10 s hold only whole pages. So a long `Scan` gets about 75% of a budget of 64 or less.
 - On a budget of 1 full pages are 11 s apart, and so take all three of an SDK's attempts.
+- Readers that share a small budget take turns, and one turn can be 4 s. Four segments on a budget of 100 needed up to four attempts, and eight on a budget of 20 up to five. boto3 makes ten, but the SDKs for Go and JavaScript only three.
+- The SDK for Go also has a quota of retries, which pages of three attempts slowly drain: on a budget of 1 it may give up after some 100 pages (reasoned).
+- F21: deleted items that a read steps over are charged to nobody, but for the table's turn at the executor. Charging the budget would make a page's price depend on compactions. Charging the ceiling would work, but needs the store to count them, and would throttle a queue without making it cheaper. We did neither.
 - A crowd of hot keys that are each under 25 a second, and together use the whole budget, leaves nothing for a large page (reasoned).
