@@ -187,6 +187,8 @@ func (ts *tables) catalog(meta *wire.Table) dispatch.Catalog {
 			return nil, dispatch.ErrNoTable
 		} else if err == nil && found.Table.Id != meta.Id {
 			return nil, errUnsure
+		} else if found.GetTable().GetUnsure() {
+			err = errUnsure
 		}
 		return found.GetRoutes(), err
 	}

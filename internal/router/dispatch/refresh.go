@@ -33,6 +33,7 @@ func (t *Table) refresh(ctx context.Context) {
 	case errors.Is(err, ErrNoTable):
 		t.Drop()
 	default:
+		t.learn(routes)
 		t.askAround(ctx)
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// A Catalog returns control's copy of a table's routes, or ErrNoTable.
+// A Catalog returns control's copy of a table's routes, or ErrNoTable. With any other error, they are absent or may be far out of date.
 type Catalog func(ctx context.Context) ([]*wire.Route, error)
 
 // A Table takes requests to the leaders of one table's partitions.
