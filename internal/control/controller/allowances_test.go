@@ -37,6 +37,7 @@ func TestAKeyWritesNoMoreThanItsAllowance(t *testing.T) {
 	w.run(time.Second)
 
 	const seconds, callsASecond = 5, 1000
+	const refusalBytes = 200 // its date, which is charged too
 	total, last := 0, ""
 	for i := range seconds * callsASecond {
 		w.clock += time.Second / callsASecond
@@ -44,7 +45,7 @@ func TestAKeyWritesNoMoreThanItsAllowance(t *testing.T) {
 		total += bytes
 		if err == nil {
 			last = fmt.Sprint(i)
-		} else if status.Code(err) != codes.ResourceExhausted || bytes > 0 || w.tables.byName["large"].Table.Tags["n"] != last {
+		} else if status.Code(err) != codes.ResourceExhausted || bytes > refusalBytes || w.tables.byName["large"].Table.Tags["n"] != last {
 			t.Fatalf("call %d wrote %d bytes, and was answered: %v", i, bytes, err)
 		}
 	}
@@ -54,4 +55,18 @@ func TestAKeyWritesNoMoreThanItsAllowance(t *testing.T) {
 	if _, err := w.tag("host", "large", map[string]string{"n": "host"}); err != nil {
 		t.Errorf("another key is refused: %v", err)
 	}
+}
+
+func TestAKeyIsChargedForEachPartitionThatLogsItsTags(t *testing.T) {
+	w := newWorld(t, 3)
+	w.must(w.CreateTable(w.clock, w.call(), 0, spec("wide", 1, partitionsTag, "500")))
+	w.run(time.Second)
+	tags := map[string]string{}
+	for i := range 49 {
+		tags[fmt.Sprint(i)] = strings.Repeat("𠀀", 256)
+	}
+	_, err := w.tag("guest", "wide", tags)
+	wantCode(t, "25 MB of tags", err, codes.OK)
+	_, err = w.tag("guest", "wide", map[string]string{"0": "again"})
+	wantCode(t, "as much again", err, codes.ResourceExhausted)
 }
