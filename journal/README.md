@@ -15,6 +15,7 @@ wrong answers don't suffer from that. Latencies do.
 - [admission](admission.md): leaders spend the budget, against routers that lease it
 - [scheduler](scheduler.md): one classifier, one queue and one rule for waiting, in place of much of the above
 - [scorecard](scorecard.md): 35 shapes of surge in place of a test for each case, and how each fared at first
+- [hot-items](hot-items.md): within a hot key, a flooded item pays before the others
 - [split-boundaries](split-boundaries.md): where to cut, against a midpoint and a median
 - [bolder-splits](bolder-splits.md): room within a second, and the four things besides the wait that stood in the way
 - [merges](merges.md): undoing a split, with a freeze that is never undone; a hundred openings
@@ -232,6 +233,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [F18](bug-f18-a-backlog-before-its-leader-mints.md) | what a router had held was refused as hot if it came before its new leader could mint | **partly open** |
 | [F19](bug-f19-a-bar-that-is-refused.md) | a throttled batch gets a 500, because its bars are refused | fixed |
 | [F20](bug-f20-messages-of-a-slow-key.md) | borrowing for one slow key costs more messages than its tests allow | **open** |
+| [F22](bug-f22-large-bystanders.md) | beside a surge, bystanders with items of middling size waited 3 s and were refused | **partly open** |
 
 **Tools**
 
