@@ -27,7 +27,7 @@ Control couldn't take them back instead, because partitions logged no name, sche
 
 1. **Partitions log the table's whole record.** `Settings` carries the encoded `Table`. Nodes don't read it, and control passes on the fields that it doesn't know, in both messages. That alone mends D46, in which an older control process stripped a later release's settings.
 2. **A version is the founding's number and a counter**, in one integer. Nodes compare it as they always have.
-3. **After a founding each table is unsure until the leader of every partition has been heard.** Control adopts any later record, map or deletion. Until then it issues no record, since that would outrank the one that it has missed.
+3. **After a founding each table is unsure until the leader of every partition has been heard, and a majority of its nodes.** Control adopts any later record, map or deletion. Until then it issues no record, since that would outrank the one that it has missed.
 4. **A roll call accounts for the nodes.** A table serves only once two nodes of each partition hold it. So when all nodes but one have listed their tables, none has been missed. Until then no name is given out, and none is said to be free. Nodes report the list of all nodes that they keep, so nodes that joined after the copy are waited for too.
 5. **A table that the catalog lacks keeps its name**, on record, and is adopted once a replica of each partition has been described.
 
@@ -47,9 +47,12 @@ Both kinds of certainty are recorded, for each table and each node. An ordinary 
 
 ## Wrong guesses, and what the tests found
 
+- We first took any leader's word. On rereading, two could be behind: one that has just been elected and has entries to apply, which is usual after a power cut, and one that was paused while the others went on.
+  The first now says so. For the second, every node reports the latest record that it has of each table, and a majority must have reported. A leader's lease would have been simpler, but idle partitions let theirs lapse.
 - `ListTables` left out a table for half a second, between the end of an old table and the adoption of its successor under the same name. The controller's tests missed that, and the first run on real processes found it.
 - We expected the tests of the catalog's own durability to be unaffected. They had become blind, since the nodes now make good any table that the catalog loses. They now also fail if control has had to catch up.
 - The simulation made a table that could never be deleted: an old catalog had it, and each of its nodes had in turn gone back to a disk from before it was made. A table that no node lists, once all have reported, now counts as beyond repair. Control doesn't delete it by itself, since the disks may only be unmounted.
+- It found another: a deletion that the catalog had missed was committed only after control had issued a later record. A deleted partition applies nothing more, so it never logged that. Partitions now say that they are deleted, and control finishes the deletion whatever the versions.
 - The simulation's check of bystanders took a partition's members from control's map, and so blamed blackouts on the store when control had none.
 
 ## What it costs

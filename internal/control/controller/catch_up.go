@@ -13,7 +13,7 @@ import (
 )
 
 // catchUp brings the catalog's tables up to date with their partitions. Nothing shows whether the catalog was founded on
-// an old copy, so after each founding a table is unsure until the leader of every partition has been heard. A partition
+// an old copy, so after each founding a table is unsure until the leader of every partition has been heard, and a majority of its nodes. A partition
 // that has logged a later record than the catalog's holds the owner's last wish, and the catalog takes that.
 //
 // Until then control issues no record of the table, since that would outrank the one that it has missed.
@@ -37,6 +37,7 @@ type catchUp struct {
 // An inquiry is what the nodes have been asked about one table.
 type inquiry struct {
 	asked     map[string]bool // by address, whether it has answered. One that failed to is deleted, and so asked again
+	later     map[string]bool // the nodes that have reported a later record, and whether each is being asked for it
 	fetching  bool            // the later record
 	tries     int
 	notBefore time.Duration
@@ -61,7 +62,7 @@ func (t *table) checkCurrent() error {
 	if t.current() {
 		return nil
 	}
-	return status.Errorf(codes.Unavailable, "the catalog may be an old copy, so control can't be sure of table %s until it has heard from the leader of each partition", t.Table.Name)
+	return status.Errorf(codes.Unavailable, "the catalog may be an old copy, so control can't be sure of table %s until it has heard from the leader of each partition and most of its nodes", t.Table.Name)
 }
 
 // vouchedFor reports whether some leader has this record, so that the table exists, and was so at some time since the founding.
@@ -90,9 +91,19 @@ func (c *catchUp) hear(now time.Duration, t *table, status *wire.PartitionStatus
 	}
 }
 
+// hearVersion takes the latest record that a node has of the table, whether it leads or not.
+func (c *catchUp) hearVersion(t *table, address string, version uint64) {
+	if !t.unsure {
+		return
+	}
+	if c.watch(t); version > t.Settings.Version && !c.behind[t].later[address] {
+		c.behind[t].later[address] = false
+	}
+}
+
 func (c *catchUp) watch(t *table) {
 	if c.due[t] = struct{}{}; c.behind[t] == nil {
-		c.behind[t] = &inquiry{asked: map[string]bool{}}
+		c.behind[t] = &inquiry{asked: map[string]bool{}, later: map[string]bool{}}
 	}
 }
 
@@ -115,6 +126,8 @@ func (c *catchUp) flush(now time.Duration) {
 			delete(c.behind, t)
 		case ahead != nil:
 			c.fetch(now, q, ahead)
+		case len(q.later) > 0:
+			c.askLater(now, t, q)
 		case !t.unsure || c.heardAll(t, warm):
 			c.conclude(t)
 		case warm:
@@ -127,11 +140,41 @@ func (c *catchUp) flush(now time.Duration) {
 // heardAll doesn't wait for a partition that can never have a leader again, unless it may have moved to nodes that have yet to report.
 func (c *catchUp) heardAll(t *table, warm bool) bool {
 	for p := range t.all() {
-		if !p.leaderHeard && !(warm && c.roll.sure && c.behind[t].answered() && c.nodes.neverLed(p)) {
+		if !(p.leaderHeard && c.majorityReported(p)) && !(warm && c.roll.sure && c.behind[t].answered() && c.nodes.neverLed(p)) {
 			return false
 		}
 	}
 	return true
+}
+
+// majorityReported guards against a leader that has been paused, and doesn't know that the others have gone on without it.
+// One of them is in any majority, and its node has reported the later record.
+func (c *catchUp) majorityReported(p *partition) bool {
+	voters, reported := 0, 0
+	for _, m := range p.route.Desc.Members {
+		if n := c.nodes.byAddress[m.Address]; m.Votes() && n != nil && n.synced && n.identity().Store == m.Store {
+			reported++
+		}
+		if m.Votes() {
+			voters++
+		}
+	}
+	return reported > voters/2
+}
+
+func (c *catchUp) askLater(now time.Duration, t *table, q *inquiry) {
+	for _, address := range slices.Sorted(maps.Keys(q.later)) {
+		if n := c.nodes.byAddress[address]; n == nil || c.nodes.isLost(n) {
+			delete(q.later, address)
+		} else if !q.later[address] && n.answers(now) {
+			q.later[address] = true
+			c.ask(address, t, func(result *wire.AdminResult) {
+				if q.later[address] = false; succeeded(result) {
+					delete(q.later, address)
+				}
+			})
+		}
+	}
 }
 
 func (q *inquiry) answered() bool {

@@ -269,6 +269,27 @@ func TestATableWhoseDeletionTheCatalogHasMissedStaysDeleted(t *testing.T) {
 	}
 }
 
+// The order to one partition arrives only after the old catalog has become sure of the table, and has issued a later record.
+func TestADeletionThatWasOnItsWayIsFinished(t *testing.T) {
+	for name, change := range map[string]func(*world) (*wire.Table, error){
+		"an update":  func(w *world) (*wire.Table, error) { return w.UpdateTable(w.clock, budgets(400)) },
+		"a deletion": func(w *world) (*wire.Table, error) { return w.DeleteTable(w.clock, w.call(), "players") },
+	} {
+		w := newWorld(t, 3)
+		w.activeTable("players", 500)
+		var late Command
+		w.losing(func() {
+			w.must(w.DeleteTable(w.clock, w.call(), "players"))
+			late = w.commit()[0]
+		})
+		w.must(change(w))
+		w.perform(w.host(late.Address), late.Op)
+		w.run(5 * time.Second)
+		_, err := w.DescribeTable("players")
+		wantCode(t, "after "+name, err, codes.NotFound)
+	}
+}
+
 func TestADeletionEndsThoughTheNodesHaveDroppedTheTableAlready(t *testing.T) {
 	w := newWorld(t, 3)
 	w.activeTable("players", 500)
@@ -443,6 +464,11 @@ func TestControlIsSureOfATableOnceEveryLeaderHasBeenHeard(t *testing.T) {
 	wantSure(true, "once it is created")
 	lower := w.groups[0]
 	w.missing(func() {})
+	for _, h := range w.hosts {
+		w.Report(w.clock, &wire.NodeReport{Node: h.id, Full: true, Directories: map[uint64]uint64{lower.desc.Table: 1}})
+	}
+	w.observe(w.clock, w.tables.byName["players"], w.forge(lower, func(s *wire.PartitionStatus) { s.CatchingUp = true }), false)
+	wantSure(false, "with a leader heard that has entries to apply")
 	hear(lower, false, 0)
 	wantSure(false, "with a follower heard")
 	hear(lower, true, 1)
@@ -455,6 +481,38 @@ func TestControlIsSureOfATableOnceEveryLeaderHasBeenHeard(t *testing.T) {
 	w.split(upper)
 	hear(upper, true, 0)
 	wantSure(true, "in a later split")
+}
+
+// It was paused before the change, and wakes as the catalog goes back. The next leader can't reach control.
+func TestALeaderThatHasBeenDeposedUnawaresMakesNoTableSure(t *testing.T) {
+	w := newWorld(t, 3)
+	w.activeTable("players", 1)
+	w.update(&wire.TableUpdate{TtlAttribute: new("expires")})
+	g := w.groups[0]
+	paused := w.host(w.leader(g).Address)
+	stale := w.status(g, paused.id.Address)
+	w.missing(func() {
+		paused.down = true
+		w.run(silence + time.Second)
+		w.update(&wire.TableUpdate{TtlAttribute: new("")})
+	})
+	report := func(h *host, version uint64, led ...*wire.PartitionStatus) {
+		id := g.desc.Table
+		w.Report(w.clock, &wire.NodeReport{Node: h.id, Full: true, Led: led, Directories: map[uint64]uint64{id: 1}, SettingsVersions: map[uint64]uint64{id: version}})
+	}
+	report(paused, stale.SettingsVersion, stale)
+	w.round()
+	w.wantNoChange()
+	follower := w.host(w.working(g)[1].Address)
+	report(follower, g.settings.Version)
+	questions := w.commit()
+	w.wantNoChange()
+	for _, c := range questions {
+		w.Answer(w.clock, c, w.perform(w.host(c.Address), c.Op))
+	}
+	if w.round(); w.tables.byName["players"].Table.TtlAttribute != "" {
+		t.Error("the follower's record hasn't been taken")
+	}
 }
 
 func TestARebuildOfAFalseMapLetsTheCatalogCatchUp(t *testing.T) {

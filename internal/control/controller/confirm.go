@@ -43,7 +43,7 @@ func (t *table) agrees(status *wire.PartitionStatus) bool {
 		}
 	}
 	first, _ := t.partitions.Get(desc.First)
-	return status.SettingsVersion <= max(t.Settings.Version, first.settings)
+	return status.SettingsVersion <= max(t.Settings.Version, first.settings) && (!status.Deleted || t.Settings.Deleted)
 }
 
 // hear takes a status from a node's report.

@@ -57,6 +57,7 @@ func TestAFalseReportChangesNoRecord(t *testing.T) {
 		"no members":             func(s *wire.PartitionStatus) { s.Route.Desc.Generation++; s.Route.Desc.Members = nil },
 		"an inverted range":      func(s *wire.PartitionStatus) { s.Route.Desc.Generation++; s.Route.Desc.First, s.Route.Desc.Last = 9, 3 },
 		"the last settings":      func(s *wire.PartitionStatus) { s.SettingsVersion = math.MaxUint64 - 1 },
+		"a deletion":             func(s *wire.PartitionStatus) { s.Deleted = true },
 		"later settings":         func(s *wire.PartitionStatus) { s.SettingsVersion += 1000 },
 	} {
 		t.Run(name, func(t *testing.T) {

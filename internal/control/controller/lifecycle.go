@@ -84,7 +84,7 @@ func (l *lifecycle) unsettle(t *table) {
 // hear takes a status that the map has taken.
 func (l *lifecycle) hear(t *table, status *wire.PartitionStatus) {
 	p, _ := t.partitions.Get(status.Route.Desc.First)
-	if _, unsettled := l.unsettled[t]; unsettled || status.Leading && p.settings < t.Settings.Version {
+	if _, unsettled := l.unsettled[t]; unsettled || t.doomed || status.Leading && p.settings < t.Settings.Version {
 		l.unsettle(t)
 	}
 }
@@ -131,6 +131,12 @@ func (t *table) beginUpdate(earlier *wire.Settings) {
 func (l *lifecycle) advance(now time.Duration, t *table) {
 	if l.tables.byID[t.Table.Id] != t {
 		return
+	}
+	// A deletion that the catalog has missed was still on its way when this one issued a later record. Nothing can undo it.
+	if t.doomed && t.Table.Status != wire.Table_DELETING && t.current() {
+		meta := t.Table.CloneVT()
+		meta.Status = wire.Table_DELETING
+		l.revise(t, meta)
 	}
 	if _, unsettled := l.unsettled[t]; unsettled && l.arrived(now, t) {
 		if t.Table.Status == wire.Table_DELETING {
@@ -260,7 +266,7 @@ func (l *lifecycle) delete(now time.Duration, p *partition) bool {
 	case p.dropped || l.nodes.neverLed(p):
 		t.take(&wire.RecentWrites{TooMany: true, LatestSignedMs: l.earlier.date()})
 		p.listed = true
-	case l.configure(now, p) && now >= p.notBefore:
+	case (p.deleted || l.configure(now, p)) && now >= p.notBefore:
 		p.listingSince = cmp.Or(p.listingSince, max(now, 1))
 		limit := t.listingLimit()
 		if now-p.listingSince > listingPatience {

@@ -104,6 +104,9 @@ func (t *table) checkMerge(hash uint64) error {
 	if hash == 0 {
 		return invalid("the first partition has no neighbour before it to merge with")
 	}
+	if t.Table.Preparation != nil {
+		return invalid("table %s has been prepared for an event, and merges nothing until that is over or cancelled", t.Table.Name)
+	}
 	left, _ := t.partitions.Get(hash - 1)
 	right, _ := t.partitions.Get(hash)
 	joined := keyspace.Range{First: left.span.First, Last: right.span.Last}

@@ -25,6 +25,7 @@ type partition struct {
 	settings uint64
 	// This controller has made it, or heard its leader. A follower may have missed the latest settings.
 	leaderHeard bool
+	deleted     bool // it has logged its table's deletion, perhaps under a version that the catalog has missed
 	figures
 	progress
 	history  split.History // of its load
@@ -101,7 +102,8 @@ func (m *partitionMap) observe(now time.Duration, t *table, status *wire.Partiti
 			p.ledAt = now
 		}
 		p.settings, seen.current = max(p.settings, status.SettingsVersion), true
-		p.leaderHeard = p.leaderHeard || status.Leading && status.Route.Term == p.route.Term
+		p.deleted, t.doomed = p.deleted || status.Deleted, t.doomed || status.Deleted
+		p.leaderHeard = p.leaderHeard || status.Leading && !status.CatchingUp && status.Route.Term == p.route.Term
 		if status.Leading && status.Route.Term == p.route.Term && (reported || newer) && !p.isPlaceholder() {
 			p.figures = figures{status.Healthy, status.WantsCredit, status.Bytes, status.Items, status.Load, status.Indexes}
 			p.history.Note(now, m.window, float64(p.load))
@@ -163,6 +165,7 @@ func (m *partitionMap) join(now time.Duration, p, next *partition) *partition {
 	m.placement.Remove(next.id())
 	m.out.delete(partitionKey(next.id()))
 	p.span.Last, p.settings = next.span.Last, max(p.settings, next.settings)
+	p.deleted = p.deleted && next.deleted
 	p.listed, p.leaderHeard = p.listed && next.listed, p.leaderHeard && next.leaderHeard
 	p.bytes, p.items = p.bytes+next.bytes, p.items+next.items
 	p.indexes = wire.AddCounts(wire.AddCounts(nil, p.indexes), next.indexes)

@@ -99,6 +99,7 @@ func (s *Controller) reconcile(now time.Duration, report *wire.NodeReport) (unkn
 			unknown = append(unknown, id)
 		default:
 			t.unseen = false
+			s.catchUp.hearVersion(t, address, report.SettingsVersions[id])
 			s.directories.check(now, address, t, version)
 		}
 	}

@@ -24,6 +24,7 @@ type table struct {
 	partitions keyspace.Map[*partition] // without gaps
 	unsure     bool                     // since the catalog was founded, some partition has yet to show that it has no later record: see catchUp
 	unseen     bool                     // it was read from the records, and no node has said that it holds any of it
+	doomed     bool                     // some partition has logged its deletion
 	loggedAt   time.Duration            // when all its partitions were first seen to have its settings, or zero
 	reservedAt map[uint64]time.Duration // for each of ReservedSplits that this controller has granted
 	recent     *wire.RecentWrites       // while it is being deleted: what its partitions have told this controller

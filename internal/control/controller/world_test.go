@@ -122,10 +122,14 @@ func (w *world) report() {
 	reports := map[*host]*wire.NodeReport{}
 	for _, h := range w.hosts {
 		if !h.down {
-			reports[h] = &wire.NodeReport{Node: h.id, Zone: h.zone, Full: h.full, DiskFull: h.diskFull, Directories: map[uint64]uint64{}}
+			reports[h] = &wire.NodeReport{Node: h.id, Zone: h.zone, Full: h.full, DiskFull: h.diskFull, Directories: map[uint64]uint64{}, SettingsVersions: map[uint64]uint64{}}
 		}
 	}
 	for _, g := range w.groups {
+		for _, m := range w.working(g) {
+			versions := reports[w.host(m.Address)].SettingsVersions
+			versions[g.desc.Table] = max(versions[g.desc.Table], g.settings.Version)
+		}
 		if m := w.leader(g); m != nil {
 			if h, status := w.host(m.Address), w.status(g, m.Address); h.full || !status.EqualVT(g.reported) {
 				reports[h].Led, g.reported = append(reports[h].Led, status), status
@@ -172,6 +176,7 @@ func (w *world) status(g *group, address string) *wire.PartitionStatus {
 	return &wire.PartitionStatus{
 		Route:   &wire.Route{Desc: g.desc, Leader: leader.GetReplica(), Term: g.term},
 		Leading: leader.GetAddress() == address, Healthy: len(w.working(g)) == 3, SettingsVersion: g.settings.Version, WantsCredit: g.wants, Load: g.load,
+		Deleted: g.settings.Deleted,
 	}
 }
 
@@ -262,7 +267,7 @@ func (w *world) create(h *host, create *wire.CreateReplica) {
 func (w *world) lead(g *group, op *wire.AdminOp) {
 	switch kind := op.Kind.(type) {
 	case *wire.AdminOp_Configure:
-		if kind.Configure.Version > g.settings.Version {
+		if kind.Configure.Version > g.settings.Version && !g.settings.Deleted {
 			g.settings = kind.Configure
 		}
 	case *wire.AdminOp_SetSplitCredit:

@@ -112,15 +112,16 @@ func (r *reports) takeChanges(now time.Duration) (led []*wire.PartitionStatus) {
 	return led
 }
 
-// startOver forgets what has been reported, and lists the directories.
+// startOver forgets what has been reported, and lists the tables.
 func (r *reports) startOver(now time.Duration, tables *tableSet, report *wire.NodeReport) {
 	if report.Directories == nil {
-		report.Directories = map[uint64]uint64{}
+		report.Directories, report.SettingsVersions = map[uint64]uint64{}, map[uint64]uint64{}
 	}
 	for id, t := range tables.byID {
 		report.Directories[id] = t.directory.GetVersion()
 	}
 	for g := range tables.groups {
+		report.SettingsVersions[g.name.Table] = max(report.SettingsVersions[g.name.Table], g.replica.State().GetSettings().GetVersion())
 		g.report.last = nil
 		r.note(now, g)
 	}
@@ -145,9 +146,10 @@ func (g *group) status() *wire.PartitionStatus {
 	st, wait := g.replica.State(), g.replica.Wait()
 	status := &wire.PartitionStatus{
 		Route: g.route(), Leading: g.leads(), WaitingFor: wait.For, NeedsControl: wait.NeedsControl, Recovering: wait.Recovering,
-		SettingsVersion: st.GetSettings().GetVersion(), Bytes: st.GetBytes(), Items: st.GetItems(), Indexes: wire.AddCounts(nil, st.GetIndexes()),
+		SettingsVersion: st.GetSettings().GetVersion(), Deleted: st.GetSettings().GetDeleted(), Bytes: st.GetBytes(), Items: st.GetItems(), Indexes: wire.AddCounts(nil, st.GetIndexes()),
 	}
 	if status.Leading {
+		status.CatchingUp = !g.replica.AsLeader().Established()
 		admission := g.table.admission.Status(g.name.Partition)
 		status.Healthy, status.Load, status.WantsCredit = g.replica.AsLeader().Healthy(), float32(admission.Load), admission.WantsCredit
 		if status.SplitReason = admission.SplitReason; status.SplitReason == "" {

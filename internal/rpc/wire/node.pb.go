@@ -1978,6 +1978,8 @@ type PartitionStatus struct {
 	SplitReason     string                 `protobuf:"bytes,10,opt,name=split_reason,json=splitReason,proto3" json:"split_reason,omitempty"`     // the latest decision to split, or not to
 	Recovering      bool                   `protobuf:"varint,21,opt,name=recovering,proto3" json:"recovering,omitempty"`                         // it waits because its disk may be an old copy
 	NeedsControl    bool                   `protobuf:"varint,20,opt,name=needs_control,json=needsControl,proto3" json:"needs_control,omitempty"` // it can't recover without control's descriptor
+	CatchingUp      bool                   `protobuf:"varint,100,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`      // it leads, but has yet to apply all that its predecessors committed
+	Deleted         bool                   `protobuf:"varint,101,opt,name=deleted,proto3" json:"deleted,omitempty"`                              // it has logged its table's deletion, and so applies no later settings
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2103,6 +2105,20 @@ func (x *PartitionStatus) GetNeedsControl() bool {
 	return false
 }
 
+func (x *PartitionStatus) GetCatchingUp() bool {
+	if x != nil {
+		return x.CatchingUp
+	}
+	return false
+}
+
+func (x *PartitionStatus) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
 // A NodeReport goes to control about once a second. Unless it is full, it names
 // only what has changed, so idle partitions cost nothing.
 type NodeReport struct {
@@ -2112,10 +2128,11 @@ type NodeReport struct {
 	Levels            *Levels                `protobuf:"bytes,130,opt,name=levels,proto3" json:"levels,omitempty"`
 	Full              bool                   `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`
 	Led               []*PartitionStatus     `protobuf:"bytes,4,rep,name=led,proto3" json:"led,omitempty"`
-	Leaderless        []*PartitionStatus     `protobuf:"bytes,5,rep,name=leaderless,proto3" json:"leaderless,omitempty"`                                                                                // for some seconds: waiting, or removed without knowing
-	Directories       map[uint64]uint64      `protobuf:"bytes,6,rep,name=directories,proto3" json:"directories,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // in a full report: every table held, and its directory's version
-	Tombstones        []*Descriptor          `protobuf:"bytes,50,rep,name=tombstones,proto3" json:"tombstones,omitempty"`                                                                               // some of those that it keeps, in case their partitions have been merged away
-	Nodes             []string               `protobuf:"bytes,100,rep,name=nodes,proto3" json:"nodes,omitempty"`                                                                                        // in a full report: its NodeList, which may name nodes that an old catalog lacks
+	Leaderless        []*PartitionStatus     `protobuf:"bytes,5,rep,name=leaderless,proto3" json:"leaderless,omitempty"`                                                                                                                    // for some seconds: waiting, or removed without knowing
+	Directories       map[uint64]uint64      `protobuf:"bytes,6,rep,name=directories,proto3" json:"directories,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`                                     // in a full report: every table held, and its directory's version
+	Tombstones        []*Descriptor          `protobuf:"bytes,50,rep,name=tombstones,proto3" json:"tombstones,omitempty"`                                                                                                                   // some of those that it keeps, in case their partitions have been merged away
+	SettingsVersions  map[uint64]uint64      `protobuf:"bytes,101,rep,name=settings_versions,json=settingsVersions,proto3" json:"settings_versions,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // in a full report: for each table, the latest that any of its replicas has applied
+	Nodes             []string               `protobuf:"bytes,100,rep,name=nodes,proto3" json:"nodes,omitempty"`                                                                                                                            // in a full report: its NodeList, which may name nodes that an old catalog lacks
 	Stopping          bool                   `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	DiskFull          bool                   `protobuf:"varint,8,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	CrowdedBySetAside bool                   `protobuf:"varint,71,opt,name=crowded_by_set_aside,json=crowdedBySetAside,proto3" json:"crowded_by_set_aside,omitempty"` // it would delete the stores that it has set aside, if they aren't needed
@@ -2214,6 +2231,13 @@ func (x *NodeReport) GetDirectories() map[uint64]uint64 {
 func (x *NodeReport) GetTombstones() []*Descriptor {
 	if x != nil {
 		return x.Tombstones
+	}
+	return nil
+}
+
+func (x *NodeReport) GetSettingsVersions() map[uint64]uint64 {
+	if x != nil {
+		return x.SettingsVersions
 	}
 	return nil
 }
@@ -2665,7 +2689,7 @@ const file_node_proto_rawDesc = "" +
 	"\x06signed\x18\n" +
 	" \x03(\v2\x16.heatsink.v1.DateRangeR\x06signed\x124\n" +
 	"\tforgotten\x18\v \x03(\v2\x16.heatsink.v1.DateRangeR\tforgotten\x12$\n" +
-	"\x0enewest_uuid_ms\x18\f \x01(\x04R\fnewestUuidMs\"\xc0\x03\n" +
+	"\x0enewest_uuid_ms\x18\f \x01(\x04R\fnewestUuidMs\"\xfb\x03\n" +
 	"\x0fPartitionStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.heatsink.v1.RouteR\x05route\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -2683,7 +2707,10 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"recovering\x18\x15 \x01(\bR\n" +
 	"recovering\x12#\n" +
-	"\rneeds_control\x18\x14 \x01(\bR\fneedsControlJ\x04\b\x16\x10\x19\"\xda\x06\n" +
+	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\x12\x1f\n" +
+	"\vcatching_up\x18d \x01(\bR\n" +
+	"catchingUp\x12\x18\n" +
+	"\adeleted\x18e \x01(\bR\adeletedJ\x04\b\x16\x10\x19\"\xfb\a\n" +
 	"\n" +
 	"NodeReport\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +
@@ -2697,7 +2724,8 @@ const file_node_proto_rawDesc = "" +
 	"\vdirectories\x18\x06 \x03(\v2(.heatsink.v1.NodeReport.DirectoriesEntryR\vdirectories\x127\n" +
 	"\n" +
 	"tombstones\x182 \x03(\v2\x17.heatsink.v1.DescriptorR\n" +
-	"tombstones\x12\x14\n" +
+	"tombstones\x12Z\n" +
+	"\x11settings_versions\x18e \x03(\v2-.heatsink.v1.NodeReport.SettingsVersionsEntryR\x10settingsVersions\x12\x14\n" +
 	"\x05nodes\x18d \x03(\tR\x05nodes\x12\x1a\n" +
 	"\bstopping\x18\a \x01(\bR\bstopping\x12\x1b\n" +
 	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12/\n" +
@@ -2714,6 +2742,9 @@ const file_node_proto_rawDesc = "" +
 	"\x12asks_if_replicated\x18[ \x01(\bR\x10asksIfReplicated\x12!\n" +
 	"\fnodes_digest\x18` \x01(\x06R\vnodesDigest\x1a>\n" +
 	"\x10DirectoriesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aC\n" +
+	"\x15SettingsVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x18\x10\x19\"\xc5\x03\n" +
 	"\rNodeReportAck\x12\x15\n" +
@@ -2752,7 +2783,7 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_node_proto_goTypes = []any{
 	(AdminResult_Status)(0),  // 0: heatsink.v1.AdminResult.Status
 	(*Identity)(nil),         // 1: heatsink.v1.Identity
@@ -2780,83 +2811,85 @@ var file_node_proto_goTypes = []any{
 	(*NodeReportAck)(nil),    // 23: heatsink.v1.NodeReportAck
 	(*NodeList)(nil),         // 24: heatsink.v1.NodeList
 	nil,                      // 25: heatsink.v1.NodeReport.DirectoriesEntry
-	(*RaftMessage)(nil),      // 26: heatsink.v1.RaftMessage
-	(*AdmissionMessage)(nil), // 27: heatsink.v1.AdmissionMessage
-	(*LogPosition)(nil),      // 28: heatsink.v1.LogPosition
-	(*Descriptor)(nil),       // 29: heatsink.v1.Descriptor
-	(*PartitionState)(nil),   // 30: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 31: heatsink.v1.Directory
-	(*Levels)(nil),           // 32: heatsink.v1.Levels
-	(*Settings)(nil),         // 33: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 34: heatsink.v1.HeatQuestion
-	(*HeatReport)(nil),       // 35: heatsink.v1.HeatReport
-	(*DateRange)(nil),        // 36: heatsink.v1.DateRange
-	(*Route)(nil),            // 37: heatsink.v1.Route
-	(*IndexCount)(nil),       // 38: heatsink.v1.IndexCount
+	nil,                      // 26: heatsink.v1.NodeReport.SettingsVersionsEntry
+	(*RaftMessage)(nil),      // 27: heatsink.v1.RaftMessage
+	(*AdmissionMessage)(nil), // 28: heatsink.v1.AdmissionMessage
+	(*LogPosition)(nil),      // 29: heatsink.v1.LogPosition
+	(*Descriptor)(nil),       // 30: heatsink.v1.Descriptor
+	(*PartitionState)(nil),   // 31: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 32: heatsink.v1.Directory
+	(*Levels)(nil),           // 33: heatsink.v1.Levels
+	(*Settings)(nil),         // 34: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 35: heatsink.v1.HeatQuestion
+	(*HeatReport)(nil),       // 36: heatsink.v1.HeatReport
+	(*DateRange)(nil),        // 37: heatsink.v1.DateRange
+	(*Route)(nil),            // 38: heatsink.v1.Route
+	(*IndexCount)(nil),       // 39: heatsink.v1.IndexCount
 }
 var file_node_proto_depIdxs = []int32{
 	1,  // 0: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
 	3,  // 1: heatsink.v1.PeerBatch.lineage:type_name -> heatsink.v1.Lineage
 	2,  // 2: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
 	5,  // 3: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
-	26, // 4: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
+	27, // 4: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
 	6,  // 5: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
 	7,  // 6: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
-	27, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	28, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
-	29, // 9: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
-	28, // 10: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	29, // 11: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	29, // 12: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	28, // 13: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	28, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
+	29, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
+	30, // 9: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
+	29, // 10: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	30, // 11: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	30, // 12: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	29, // 13: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
 	1,  // 14: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	30, // 15: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	31, // 16: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	31, // 15: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	32, // 16: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
 	8,  // 17: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
 	13, // 18: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	32, // 19: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
+	33, // 19: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
 	19, // 20: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
 	16, // 21: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	33, // 22: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	34, // 22: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
 	14, // 23: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
 	18, // 24: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
 	14, // 25: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
 	14, // 26: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	31, // 27: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	32, // 27: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
 	14, // 28: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	29, // 29: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	30, // 29: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
 	15, // 30: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
-	34, // 31: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	35, // 31: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
 	17, // 32: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	29, // 33: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	33, // 34: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	31, // 35: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	30, // 33: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	34, // 34: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	32, // 35: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
 	1,  // 36: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
 	0,  // 37: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
 	21, // 38: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	35, // 39: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	36, // 39: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
 	20, // 40: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	33, // 41: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
-	31, // 42: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
-	36, // 43: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	36, // 44: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	37, // 45: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	38, // 46: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
+	34, // 41: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
+	32, // 42: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
+	37, // 43: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	37, // 44: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	38, // 45: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	39, // 46: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
 	1,  // 47: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	32, // 48: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
+	33, // 48: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
 	21, // 49: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
 	21, // 50: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
 	25, // 51: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	29, // 52: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	13, // 53: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	24, // 54: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	11, // 55: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	12, // 56: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	56, // [56:57] is the sub-list for method output_type
-	55, // [55:56] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	30, // 52: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	26, // 53: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
+	13, // 54: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	24, // 55: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	11, // 56: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	12, // 57: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	57, // [57:58] is the sub-list for method output_type
+	56, // [56:57] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -2904,7 +2937,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
