@@ -11,7 +11,9 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
+	"heatsink/internal/lab/workload"
 )
 
 // A browser is one tab of a headless Chromium.
@@ -159,4 +161,20 @@ func TestTheConsole(t *testing.T) {
 	if errors := b.await("errors"); errors != "" {
 		t.Errorf("the page met errors: %s", errors)
 	}
+}
+
+func TestTheConsoleShowsIndexes(t *testing.T) {
+	t.Parallel()
+	b, s := openBrowser(t), start(t, cluster.Config{})
+	check(t, (&workload.Ladders{Client: s.client, Table: "ladders"}).Create(t.Context(), 10))
+	player := object{"pk": object{"S": "cup"}, "sk": object{"N": "1"}, "score": object{"N": "1"}}
+	check(t, s.client.Call(t.Context(), client.Dynamo+"PutItem", object{"TableName": "ladders", "Item": player}, nil))
+	b.do(chromedp.Navigate("http://" + s.Manifest().Endpoints()[0]))
+	b.logIn(s.id, s.secret)
+	b.see("Healthy")
+	b.click(`nav a[href="#/tables"]`)
+	b.see("ladders", "\t3\t")
+	b.click("td a")
+	b.see("Local indexes", "whole\tscore\tALL\t1\t", "some\tguild\tINCLUDE\t0\t")
+	b.photograph("indexes")
 }
