@@ -73,7 +73,7 @@ The difference is within the noise. Each write allocates about 50 bytes more, fo
 | planted bug | simulation, 30 seeds | torture of two faults |
 |---|--:|---|
 | A partition's spans leave out its indexes | 30 | caught |
-| A snapshot that skips a split leaves entries behind | 13 | not run: no client can see it until the range returns |
+| A snapshot that skips a split leaves entries behind | 10 | not run: no client can see it until the range returns |
 | Expiry leaves an item's entries | it has no expiry; two unit tests fail | caught |
 
 The conformance suite (bf21d82) gives its shared table global indexes too, so they were taken out of its fixtures, and their units out of its expectations. Of the 87 tests in the files that touch local indexes or `Select`, without PartiQL and transactions, 71 then pass.
