@@ -43,16 +43,16 @@ type job struct {
 	env    []string
 }
 
-// simulation would keep any cores busy, and starve the tests in real time that shared them.
+// simulation is the package that plays seeds.
 const simulation = "internal/lab/sim"
 
-// hung is when a test gives up and prints its goroutines. The slowest takes a third of it.
+// hung is when a test gives up and prints its goroutines. The slowest takes under half of it.
 const hung = "20m"
 
 // plan lists every job, the most important first. The steps are those of .ci/run.
 //
 // A test that starts a cluster is a job by itself, as it is, raced, and at full size if it has one.
-// Other packages run whole: raced one by one, and plain in the step that calls "go test ./...".
+// Other packages run whole: raced one by one, and plain in the step that calls "go test ./...", unless they simulate.
 func plan(steps []string, sources []source, measured costs) (jobs []*job) {
 	add := func(p *part, name string, j job) {
 		j.name, j.part = path.Join(p.name, name), p
@@ -65,8 +65,7 @@ func plan(steps []string, sources []source, measured costs) (jobs []*job) {
 	}
 	for _, p := range []*part{tests, race, long, known} {
 		for _, s := range sources {
-			whole := p == race && !s.startsClusters() || p == tests && s.dir == simulation
-			if whole {
+			if !s.startsClusters() && (p == race || p == tests && s.simulates()) {
 				argv := []string{"go", "test", fmt.Sprint("-race=", p.raced), "-count=1", "-vet=off", "-timeout=" + hung, "./" + s.dir}
 				if s.dir == simulation {
 					argv = append(argv, fmt.Sprint("-first=", clustertest.Seed()))
@@ -89,7 +88,7 @@ func plan(steps []string, sources []source, measured costs) (jobs []*job) {
 // testsApart lists the names that "go test ./..." is told to skip. It skips them in every package, so their namesakes become jobs too.
 func testsApart(sources []source) (names []string) {
 	for _, s := range sources {
-		if s.startsClusters() || s.dir == simulation {
+		if s.startsClusters() || s.simulates() {
 			names = append(names, s.tests...)
 		}
 	}

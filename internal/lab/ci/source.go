@@ -6,6 +6,7 @@ import (
 	"go/parser"
 	"go/token"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -119,6 +120,11 @@ func (s *source) reaches(from string, targets ...string) bool {
 }
 
 func (s *source) startsClusters() bool { return s.reaches("TestMain", "clustertest.Main") }
+
+// simulates reports whether the tests would keep any number of cores busy, and so starve those in real time that shared them.
+func (s *source) simulates() bool {
+	return s.dir == simulation || slices.ContainsFunc(s.tests, func(test string) bool { return s.reaches(test, path.Base(simulation)) })
+}
 
 func (s *source) hasFullSize(test string) bool {
 	return s.reaches(test, "clustertest.Long", `"HEATSINK_LONG_TESTS"`)

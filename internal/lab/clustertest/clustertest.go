@@ -18,6 +18,9 @@ import (
 // startTimeout is far above the usual two seconds, for small machines that run many tests at once.
 const startTimeout = 2 * time.Minute
 
+// raceOptions make a member's race fail the test, as a crash. They also spare each command the second that it would sleep before it exits.
+const raceOptions = "halt_on_error=1 atexit_sleep_ms=0"
+
 // Main runs a package's tests, those that call t.Parallel a few at a time, and then removes
 // the programs that they shared:
 //
@@ -31,7 +34,7 @@ func Main(m *testing.M) {
 		defer os.RemoveAll(programs)
 	}
 	if Raced() {
-		os.Setenv("GORACE", "halt_on_error=1") // so that a member's race fails the test, as a crash
+		os.Setenv("GORACE", raceOptions)
 	}
 	_ = flag.Set("test.parallel", strconv.Itoa(sideBySide())) // a default: m.Run reads the command line
 	m.Run()
