@@ -53,6 +53,7 @@ const (
 	MintsOnce         history.Promise = "no token is minted twice"
 	FallsSilent       history.Promise = "idle groups send nothing"
 	Bounded           history.Promise = "a shard's jobs are bounded"
+	KeepsChanges      history.Promise = "an old catalog keeps later tables and changes"
 	DoesNotCrash      history.Promise = "no node panics or spins"
 )
 
@@ -93,6 +94,7 @@ type world struct {
 	clients   *clients
 	troubles  troubles
 	faults    *faults
+	owner     *owner // nil unless the catalog goes back
 
 	lastKnown []*wire.Descriptor // when the machines that stay down went down
 	swapped   *machine           // the last to be given an old or empty disk
@@ -162,7 +164,11 @@ func (w *world) judge(play func()) Result {
 	for _, r := range w.routers {
 		stats := r.core.Stats(r.now())
 		w.counts["readers shared at routers"] += int(stats.Shared)
+		w.counts["request IDs inquired about"] += int(stats.Inquired)
 		w.counts["requests held at routers"] += int(stats.Held)
+	}
+	for _, s := range w.troubles.spans {
+		w.history.Outages = append(w.history.Outages, history.Outage{Of: s.machine.address, From: s.from, To: cmp.Or(s.to, w.now)})
 	}
 	report := history.Check(&w.history)
 	for _, b := range w.breaches {
@@ -188,6 +194,9 @@ func (w *world) play() {
 	if among(w.history.Seed, firstIndexSeed) {
 		w.control.addIndexes()
 	}
+	if among(w.history.Seed, firstOldCatalogSeed) {
+		w.goBackNowAndThen()
+	}
 	w.meddle()
 	w.clients.start()
 	if among(w.history.Seed, firstAbsenceSeed) || among(w.history.Seed, firstUpheavalSeed) {
@@ -205,6 +214,9 @@ func (w *world) play() {
 		w.awaitRebuilds()
 	}
 	w.clients.stop()
+	if w.owner != nil {
+		w.owner.finish()
+	}
 	w.checkEnding()
 }
 
