@@ -46,7 +46,7 @@ func TestAReplicaStopsOnACommandThatItDoesNotKnow(t *testing.T) {
 }
 
 func TestAReplicaStopsOnARecordThatItDoesNotKnow(t *testing.T) {
-	for _, kind := range []byte{kindRecord, kindState} {
+	for _, kind := range []byte{kindRecord, kindState, 'z'} {
 		h := newHost()
 		h.batch.Set(recordKey(7, 1, kindRecord), nil)
 		h.batch.Set(recordKey(7, 1, kind), laterField)
