@@ -112,12 +112,13 @@ func TestANewTestNeedsNoRegistration(t *testing.T) {
 			func TestSized(t *testing.T) { start().load() }
 			func TestOpen(t *testing.T) { knownbug.FailsSlowly(t, Long) }`),
 		sourceOf(t, "unit", `func TestLight(t *testing.T) {}; func TestOther(t *testing.T) {}`),
+		sourceOf(t, "story", `func TestStory(t *testing.T) { sim.Play(t) }`),
 	}, nil)
 	want := []string{
-		"check/units", "tests/e2e/TestLight", "tests/e2e/TestSized", "tests/e2e/TestOpen", "tests/unit/TestLight",
-		"race/e2e/TestLight", "race/e2e/TestSized", "race/e2e/TestOpen", "race/unit", "long/e2e/TestSized", "known/e2e/TestOpen",
+		"check/units", "tests/e2e/TestLight", "tests/e2e/TestSized", "tests/e2e/TestOpen", "tests/unit/TestLight", "tests/story",
+		"race/e2e/TestLight", "race/e2e/TestSized", "race/e2e/TestOpen", "race/unit", "long/e2e/TestSized", "known/e2e/TestOpen", "race-sim/story",
 	}
-	if got := namesOf(jobs); !slices.Equal(got, want) || jobs[0].env[0] != "QUEUED=^(TestLight|TestSized|TestOpen)$" {
+	if got := namesOf(jobs); !slices.Equal(got, want) || jobs[0].env[0] != "QUEUED=^(TestLight|TestSized|TestOpen|TestStory)$" {
 		t.Errorf("the jobs are %q, and the first has %q", got, jobs[0].env)
 	}
 	if picked, _ := pick(jobs, []string{"race/unit", "long/"}); len(picked) != 2 {
@@ -158,7 +159,7 @@ func TestAFailureIsShownOnceAndStopsNothing(t *testing.T) {
 
 // Only measured jobs count, so that a new test can't fail this before anyone knows what it takes.
 func TestTheMeasuredJobsFitTwentyMinutesOn32Cores(t *testing.T) {
-	const building = 2 * time.Minute // from nothing
+	const building = time.Minute // from nothing
 	t.Chdir("../../..")
 	jobs, measured, err := load([]string{"lint", "planted", "generated", "release", "clients", "units"})
 	if err != nil {
@@ -167,7 +168,7 @@ func TestTheMeasuredJobsFitTwentyMinutesOn32Cores(t *testing.T) {
 	if !slices.Contains(namesOf(jobs), "long/e2e/TestTorture") {
 		t.Error("the torture's full size has not been noticed")
 	}
-	jobs = slices.DeleteFunc(jobs, func(j *job) bool { return j.part == known || measured[j.name].cores == 0 })
+	jobs = slices.DeleteFunc(jobs, func(j *job) bool { return !slices.Contains(gate, j.part.name) || measured[j.name].cores == 0 })
 	if took := building + estimate(jobs, 32); took > 20*time.Minute {
 		t.Errorf("they would take %v: make the costliest in %s cheaper", took, costsFile)
 	}

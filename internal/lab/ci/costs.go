@@ -19,6 +19,9 @@ const costsHeading = `# What each job of .ci/run needs: its cores, its seconds, 
 // On one core, a node has one shard and one thread, which is not how it ships. No role uses more than eight.
 const fewestCores, mostCores = 2, 8
 
+// headroom is the cores that a test gets for each that it kept busy, since its load comes in bursts. With 1.25, some tests failed.
+const headroom = 1.6
+
 type cost struct {
 	cores int
 	takes time.Duration
@@ -62,11 +65,11 @@ func (all costs) of(j *job) cost {
 	return j.part.guess
 }
 
-// learn records a job that passed. A new one gets twice the cores that it kept busy, since its load comes in bursts.
+// learn records a job that passed. It chooses the cores only of a new one.
 func (all costs) learn(r result) {
 	c, ok := all[r.name]
 	if !ok {
-		c.cores = min(max(2*int(math.Ceil(r.busy)), fewestCores), mostCores)
+		c.cores = min(max(2*int(math.Ceil(headroom*r.busy/2)), fewestCores), mostCores)
 	}
 	all[r.name] = cost{c.cores, r.took, r.busy}
 }

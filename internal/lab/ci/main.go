@@ -17,7 +17,7 @@ import (
 )
 
 type options struct {
-	Names  []string      `arg:"" optional:"" help:"What to run: a part (check, tests, race, long or known), a package in one, such as race/e2e/disks, or one job. By default every part but known."`
+	Names  []string      `arg:"" optional:"" help:"What to run: a part (check, tests, race, long, known or race-sim), a package in one, such as race/e2e/disks, or one job. By default the first four parts."`
 	List   bool          `help:"Only list the jobs, and estimate the time."`
 	Record bool          `help:"Save what the jobs took in .ci/costs."`
 	Within time.Duration `default:"1h" help:"Leave out the raced and full-size tests that this machine is not expected to have time for."`
@@ -42,7 +42,7 @@ func (o *options) run(ctx context.Context) (passed bool, err error) {
 		return false, err
 	}
 	if len(o.Names) == 0 {
-		o.Names = []string{check.name, tests.name, race.name, long.name}
+		o.Names = gate
 	}
 	jobs, err := pick(all, o.Names)
 	if err != nil {

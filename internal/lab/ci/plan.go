@@ -26,10 +26,16 @@ const fullSize = "HEATSINK_LONG_TESTS=1"
 var (
 	check = &part{name: "check", essential: true, guess: cost{cores: 4, takes: 2 * time.Minute}}
 	tests = &part{name: "tests", essential: true, guess: cost{cores: 2, takes: 30 * time.Second}}
-	race  = &part{name: "race", raced: true, guess: cost{cores: 4, takes: 40 * time.Second}}
+	race  = &part{name: "race", raced: true, env: []string{"GORACE=atexit_sleep_ms=0"}, guess: cost{cores: 4, takes: 40 * time.Second}}
 	long  = &part{name: "long", env: []string{fullSize}, guess: cost{cores: 8, takes: 90 * time.Second}}
 	known = &part{name: "known", env: []string{fullSize, knownbug.Variable + "=" + knownbug.All}, guess: cost{cores: 4, takes: 2 * time.Minute}}
+	// A simulation runs in one goroutine, so the race detector can find only a variable that two runs share.
+	// That takes it ten times as long as the plain runs of the same seeds, and so is left to .ci/explore.
+	raceSim = &part{name: "race-sim", raced: true, guess: cost{cores: 4, takes: 4 * time.Minute}}
 )
+
+// gate is what a change must pass.
+var gate = []string{check.name, tests.name, race.name, long.name}
 
 // A job is one command that passes or fails.
 type job struct {
@@ -50,9 +56,6 @@ const simulation = "internal/lab/sim"
 const hung = "20m"
 
 // plan lists every job, the most important first. The steps are those of .ci/run.
-//
-// A test that starts a cluster is a job by itself, as it is, raced, and at full size if it has one.
-// Other packages run whole: raced one by one, and plain in the step that calls "go test ./...", unless they simulate.
 func plan(steps []string, sources []source, measured costs) (jobs []*job) {
 	add := func(p *part, name string, j job) {
 		j.name, j.part = path.Join(p.name, name), p
@@ -63,9 +66,9 @@ func plan(steps []string, sources []source, measured costs) (jobs []*job) {
 	for _, step := range steps {
 		add(check, step, job{argv: []string{"bash", ".ci/run", "--step", step}, env: []string{"QUEUED=^(" + strings.Join(apart, "|") + ")$"}})
 	}
-	for _, p := range []*part{tests, race, long, known} {
+	for _, p := range []*part{tests, race, long, known, raceSim} {
 		for _, s := range sources {
-			if !s.startsClusters() && (p == race || p == tests && s.simulates()) {
+			if slices.Contains(runWhole(s), p) {
 				argv := []string{"go", "test", fmt.Sprint("-race=", p.raced), "-count=1", "-vet=off", "-timeout=" + hung, "./" + s.dir}
 				if s.dir == simulation {
 					argv = append(argv, fmt.Sprint("-first=", clustertest.Seed()))
@@ -74,8 +77,7 @@ func plan(steps []string, sources []source, measured costs) (jobs []*job) {
 				continue
 			}
 			for _, test := range s.tests {
-				if p == tests && slices.Contains(apart, test) || p == race ||
-					p == long && s.startsClusters() && s.hasFullSize(test) && !s.failsSlowly(test) || p == known && s.failsSlowly(test) {
+				if slices.Contains(runApart(s, test, apart), p) {
 					argv := []string{path.Base(s.dir) + ".test", "-test.v", "-test.paniconexit0", "-test.timeout=" + hung, "-test.run=^" + test + "$"}
 					add(p, path.Join(s.dir, test), job{dir: s.dir, binary: true, argv: argv})
 				}
@@ -83,6 +85,33 @@ func plan(steps []string, sources []source, measured costs) (jobs []*job) {
 		}
 	}
 	return jobs
+}
+
+// runWhole returns the parts in which a package is one job. The plain run of an ordinary one is left to "go test ./...".
+func runWhole(s source) []*part {
+	switch {
+	case s.startsClusters():
+		return nil
+	case s.simulates():
+		return []*part{tests, raceSim}
+	}
+	return []*part{race}
+}
+
+// runApart returns the parts in which a test is a job by itself, unless its package is one.
+func runApart(s source, test string, apart []string) (parts []*part) {
+	if slices.Contains(apart, test) {
+		parts = append(parts, tests)
+	}
+	if s.startsClusters() {
+		parts = append(parts, race)
+	}
+	if s.failsSlowly(test) {
+		parts = append(parts, known)
+	} else if s.startsClusters() && s.hasFullSize(test) {
+		parts = append(parts, long)
+	}
+	return parts
 }
 
 // testsApart lists the names that "go test ./..." is told to skip. It skips them in every package, so their namesakes become jobs too.
