@@ -23,6 +23,7 @@ type table struct {
 	*wire.TableRecord
 	partitions keyspace.Map[*partition] // without gaps
 	unsure     bool                     // since the catalog was founded, some partition has yet to show that it has no later record: see catchUp
+	unseen     bool                     // it was read from the records, and no node has said that it holds any of it
 	loggedAt   time.Duration            // when all its partitions were first seen to have its settings, or zero
 	reservedAt map[uint64]time.Duration // for each of ReservedSplits that this controller has granted
 	recent     *wire.RecentWrites       // while it is being deleted: what its partitions have told this controller
@@ -55,6 +56,11 @@ func (t *table) describe() *wire.Table {
 		d.Status = wire.Table_CREATING
 	}
 	return d
+}
+
+// takesRequests reports whether routers serve the table.
+func (t *table) takesRequests() bool {
+	return !t.Table.Restoring() && (t.Table.Status == wire.Table_ACTIVE || t.Table.Status == wire.Table_UPDATING)
 }
 
 func (t *table) load() (sum float32) {
@@ -187,7 +193,11 @@ func (ts *tableSet) named(name string) (*table, error) {
 	if t := ts.byName[name]; t != nil {
 		return t, nil
 	}
-	return nil, cmp.Or(ts.checkFree(name), status.Errorf(codes.NotFound, "Requested resource not found: Table: %s not found", name))
+	return nil, cmp.Or(ts.checkFree(name), errNoTable(name))
+}
+
+func errNoTable(name string) error {
+	return status.Errorf(codes.NotFound, "Requested resource not found: Table: %s not found", name)
 }
 
 // toChange is named for a call that changes the table. After an election it gives the leaders a moment to report,
