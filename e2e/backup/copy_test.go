@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"fmt"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -48,7 +47,15 @@ func (s site) settings(table string) []any {
 	check(s.t, err)
 	expiry, err := s.db.DescribeTimeToLive(s.ctx, &dynamodb.DescribeTimeToLiveInput{TableName: &table})
 	check(s.t, err)
-	return []any{d.KeySchema, d.AttributeDefinitions, d.BillingModeSummary, d.ProvisionedThroughput, d.OnDemandThroughput,
+	var indexes []any
+	for _, i := range d.LocalSecondaryIndexes {
+		indexes = append(indexes, i.IndexName, i.KeySchema, i.Projection)
+	}
+	keyTypes := map[string]types.ScalarAttributeType{}
+	for _, a := range d.AttributeDefinitions {
+		keyTypes[*a.AttributeName] = a.AttributeType
+	}
+	return []any{d.KeySchema, keyTypes, indexes, d.BillingModeSummary, d.ProvisionedThroughput, d.OnDemandThroughput,
 		d.DeletionProtectionEnabled, tags.Tags, expiry.TimeToLiveDescription}
 }
 
@@ -68,7 +75,13 @@ func TestTablesAreCopiedWithTheirSettings(t *testing.T) {
 	from.createTable("empty", 1)
 	_, err := from.db.CreateTable(from.ctx, &dynamodb.CreateTableInput{
 		TableName: new("sessions"), BillingMode: types.BillingModePayPerRequest, DeletionProtectionEnabled: new(true),
-		AttributeDefinitions: from.describe("scores").AttributeDefinitions, KeySchema: from.describe("scores").KeySchema,
+		AttributeDefinitions: append(from.describe("scores").AttributeDefinitions, types.AttributeDefinition{AttributeName: new("score"), AttributeType: "N"}),
+		KeySchema:            from.describe("scores").KeySchema,
+		LocalSecondaryIndexes: []types.LocalSecondaryIndex{{
+			IndexName:  new("by-score"),
+			KeySchema:  []types.KeySchemaElement{{AttributeName: new("pk"), KeyType: "HASH"}, {AttributeName: new("score"), KeyType: "RANGE"}},
+			Projection: &types.Projection{ProjectionType: "INCLUDE", NonKeyAttributes: []string{"until"}},
+		}},
 		Tags: []types.Tag{{Key: new("team"), Value: new("")}},
 	})
 	check(t, err)
@@ -95,6 +108,10 @@ func TestTablesAreCopiedWithTheirSettings(t *testing.T) {
 		if got, want := to.settings(table), from.settings(table); !reflect.DeepEqual(got, want) {
 			t.Errorf("%s has other settings than it had: %#v, not %#v", table, got, want)
 		}
+	}
+	indexed, err := to.db.Scan(to.ctx, &dynamodb.ScanInput{TableName: new("sessions"), IndexName: new("by-score"), ConsistentRead: new(true)})
+	if check(t, err); int(indexed.Count) != len(sessions) {
+		t.Errorf("the index has %d items", indexed.Count)
 	}
 
 	// The application has moved in, and nothing may undo its writes.
@@ -159,6 +176,6 @@ func TestACopyFailsIfItsSourceHasChanged(t *testing.T) {
 
 	_, err := to.db.DeleteTable(to.ctx, &dynamodb.DeleteTableInput{TableName: new("scores")})
 	check(t, err)
-	to.wantImport(from, true, fmt.Sprint("verified ", len(from.scan("scores")), " items"))
+	to.wantImport(from, true, "verified 600 items")
 	sameItems(t, to.scan("scores"), from.scan("scores"))
 }

@@ -136,6 +136,7 @@ type copyProgress struct {
 	// An ID for each batch wouldn't do, since a page that is read again may be cut differently.
 	RequestID string
 	Billing   billing // the target's own, which it gets back once it is full
+	InForce   billing // the same, with the cluster's default where it has no limit
 	Budget    int64   // what a small table needs until then
 	Cursors   []cursor
 
@@ -198,7 +199,7 @@ func (t *tableCopy) begin(ctx context.Context, found description, made bool) err
 			return err
 		}
 	}
-	t.saved = copyProgress{Source: t.description.TableID, Target: found.TableID, RequestID: rand.Text(), Billing: found.billing()}
+	t.saved = copyProgress{Source: t.description.TableID, Target: found.TableID, RequestID: rand.Text(), Billing: found.billing(), InForce: found.inForce()}
 	return t.save()
 }
 
@@ -237,22 +238,16 @@ func (t *tableCopy) measure(ctx context.Context) error {
 
 // raiseBudgets also allows for verifying, whose reads cost a quarter of the writes or less.
 func (t *tableCopy) raiseBudgets(ctx context.Context) error {
-	own, write, large := t.saved.Billing, min(t.saved.Budget, t.Budget), len(t.saved.Cursors) > 1
-	if large {
-		write = t.Budget // this run may have been given more than the last
+	own, write := t.saved.InForce, min(t.saved.Budget, t.Budget)
+	if len(t.saved.Cursors) > 1 {
+		write = t.Budget
 	}
-	atLeast := func(own, units int64) int64 {
-		if own == noLimit && !large {
-			return own // the cluster's default will do, and a limit might lower it
-		}
-		return max(own, units)
-	}
-	return t.setBilling(ctx, billing{own.OnDemand, atLeast(own.Read, write/2), atLeast(own.Write, write)})
+	return t.setBilling(ctx, billing{own.OnDemand, max(own.Read, write/2), max(own.Write, write)})
 }
 
 func (t *tableCopy) setBilling(ctx context.Context, b billing) error {
 	found, err := t.stillThere(ctx)
-	if err != nil || found.billing() == b {
+	if err != nil || found.billing() == b || found.inForce() == b {
 		return err
 	}
 	if err := call(ctx, t.target(), "UpdateTable", b.request(t.Name), nil); err != nil {
@@ -319,8 +314,10 @@ func (t *tableCopy) verify(ctx context.Context) error {
 
 // finish turns expiry on last, so that nothing was deleted here before it had been verified.
 func (t *tableCopy) finish(ctx context.Context) error {
-	if err := t.setBilling(ctx, t.saved.Billing); err != nil {
-		return err
+	for _, b := range []billing{t.saved.InForce, t.saved.Billing} { // merely removing a limit would lower no budget
+		if err := t.setBilling(ctx, b); err != nil {
+			return err
+		}
 	}
 	if t.expiresBy != "" {
 		attribute, err := timeToLive(ctx, t.target(), t.Name)

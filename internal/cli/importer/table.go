@@ -68,6 +68,7 @@ type description struct {
 	BillingModeSummary             struct{ BillingMode string }
 	ProvisionedThroughput          struct{ ReadCapacityUnits, WriteCapacityUnits int64 }
 	OnDemandThroughput             struct{ MaxReadRequestUnits, MaxWriteRequestUnits int64 }
+	WarmThroughput                 struct{ ReadUnitsPerSecond, WriteUnitsPerSecond int64 }
 
 	// Heatsink has none of these.
 	GlobalSecondaryIndexes []index
@@ -106,6 +107,11 @@ func (d description) billing() billing {
 		return billing{false, t.ReadCapacityUnits, t.WriteCapacityUnits}
 	}
 	return billing{true, cmp.Or(d.OnDemandThroughput.MaxReadRequestUnits, noLimit), cmp.Or(d.OnDemandThroughput.MaxWriteRequestUnits, noLimit)}
+}
+
+// inForce is for a table of Heatsink's, which shows its budgets as its warm throughput.
+func (d description) inForce() billing {
+	return billing{d.billing().OnDemand, d.WarmThroughput.ReadUnitsPerSecond, d.WarmThroughput.WriteUnitsPerSecond}
 }
 
 // request returns an UpdateTable, or the start of a CreateTable.

@@ -57,18 +57,26 @@ func inBatches(ctx context.Context, items []writeRequest, write func(context.Con
 // an attempt after the import has ended, and under another ID that would undo the application's writes.
 func (c *Counts) writeBatch(ctx context.Context, to Caller, table, id string, batch []writeRequest) error {
 	type byTable = map[string][]writeRequest
-	return insist(ctx, &c.Refusals, func() error {
+	try := func() error {
 		var out struct{ UnprocessedItems byTable }
 		if err := to.CallAs(ctx, id, client.Dynamo+"BatchWriteItem", struct{ RequestItems byTable }{byTable{table: batch}}, &out); err != nil {
 			return err
 		}
 		left := out.UnprocessedItems[table]
-		c.Written.Add(int64(len(batch) - len(left)))
-		if batch = left; len(batch) > 0 {
+		if len(left) == len(batch) {
 			return &client.Error{Outcome: client.Busy}
 		}
+		c.Written.Add(int64(len(batch) - len(left)))
+		batch = left
 		return nil
-	})
+	}
+	for { // The pauses grow only while nothing gets through, or a limit would go partly unused.
+		if err := insist(ctx, &c.Refusals, try); err != nil || len(batch) == 0 {
+			return err
+		}
+		c.Refusals.Add(1)
+		wait.For(ctx, firstPause)
+	}
 }
 
 // insist waits out refusals and outages, and counts them.
