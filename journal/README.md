@@ -48,6 +48,7 @@ wrong answers don't suffer from that. Latencies do.
 - [rebuilding](rebuilding.md): why a large partition under writes was never rebuilt, and why no test saw it
 - [replica-parts](replica-parts.md): one type of 120 methods becomes a dozen
 - [request-ids](request-ids.md): remembering every write for ten minutes
+- [copying-tables](copying-tables.md): importing from a running service, and verifying a table whose items expire
 - [backups](backups.md): accounts kept by hash, a catalog that picks the attempt, and restores through the log
 - [items](items.md), [time-to-live](time-to-live.md)
 
@@ -89,6 +90,7 @@ wrong answers don't suffer from that. Latencies do.
 - [admissions-parts](admissions-parts.md): each part switched off in turn, over many seeds with faults, and the one that was deleted
 - [failing-seeds](failing-seeds.md): the seeds that still failed, each traced, and how often new ones do
 - [tests-judged](tests-judged.md): guards that no test missed, verdicts that were thrown away, and checks that had been loosened after a failure
+- [ci-as-one-queue](ci-as-one-queue.md): each test on cores of its own, the longest first, and how many it needs
 - [tests-that-fail-by-chance](tests-that-fail-by-chance.md): how narrowly the tests on real time pass
 - [backlogs](backlogs.md): why bystanders were refused in the seconds after an outage, and the checks that changed
 - [simulating-what-ships](simulating-what-ships.md): the real routers and controller in the simulation, bystanders checked there, and what that found
