@@ -8,7 +8,7 @@ Each package linked its own program, and every run drew new seeds, so a change c
 | option | what we found |
 |---|---|
 | Raise `-parallel` | With four tests on one core, 3 of 18 failed on deadlines and refusals. A starved node looks like a fault that the test didn't inflict. |
-| One core for each light test | They kept 0.58 cores busy on average, where a sample had suggested 0.35. Seven of about 210 failed, on cores that other work was also using. One core also gives a node one shard, so the least is now two. |
+| One core for each light test | They kept 0.58 cores busy on average, where a sample had suggested 0.35. Seven of 215 failed, on cores that other work was also using. One core also gives a node one shard, so the least is now two. |
 | Four cores for each raced or full-size test | Three of about 165 jobs failed: the full torture, merges at 5,000 requests a second, and a raced test with 20 KB items. All had saturated their cores, so they get eight. |
 | **Cores by measurement** (chosen) | A test gets 1.6 times what it kept busy, rounded up to an even number. One that has not been measured gets 2, 4 or 8 by its part. The average hides peaks, so a line of `.ci/costs` can be raised by hand. |
 | Longest first, skipping what doesn't fit | Only reasoned. Narrow jobs would take each core as it came free, and the torture would start last. A job may now pass a wider one only if that is not expected to delay it. |
@@ -22,13 +22,13 @@ These are calculated from the jobs' times, in core-minutes. A minute on 32 cores
 
 | change | saves |
 |---|--:|
-| Running at full size only the tests that have one | about 250 |
-| Cores by measurement, in place of eight for each full-size test | about 60 |
+| Running at full size only the tests that have one | about 190 |
+| Cores by measurement, in place of eight for each full-size test | about 110 |
 | Racing the simulations only in `.ci/explore`: they have one goroutine, and the plain run plays the same seeds | about 40 |
 | Not letting each raced process sleep for a second as it exits | about 12 |
 | Moving the slow tests of open bugs to `.ci/explore`: they pass whether or not their bugs show | not measured |
 
-The rest comes from keeping all cores taken. The recorded jobs reserve about 570 core-minutes, and use well under half of them, so there is more to gain only by risking starvation.
+The rest comes from keeping all cores taken. The recorded jobs reserve about 560 core-minutes, and use well under half of them, so there is more to gain only by risking starvation.
 
 **The times are rough.** They were taken on eight cores of a machine whose load was 50 to 110, and the light tests' on one core. About a hundred short raced tests have a time that was estimated from their plain run.
 The figure for 32 cores was calculated by playing the queue with those times. Tests still share the disk.

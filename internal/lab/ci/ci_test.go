@@ -82,11 +82,13 @@ func TestAJobPassesAWiderOneOnlyIfThatCostsItNothing(t *testing.T) {
 	}
 }
 
-func TestASmallMachineNarrowsWhatIsEssentialAndLeavesOutTheRest(t *testing.T) {
+func TestASmallMachineLeavesOutWhatItHasNoCoresOrTimeFor(t *testing.T) {
+	cluster := jobOf("too wide", long, 4, 1)
+	cluster.binary = true
 	chosen, left := fit([]*job{
-		jobOf("essential", tests, 8, 10), jobOf("too wide", long, 4, 1), jobOf("fits", race, 2, 15), jobOf("too late", race, 2, 15),
+		jobOf("narrowed", tests, 8, 10), cluster, jobOf("fits", race, 2, 15), jobOf("too late", race, 2, 15),
 	}, 2, time.Minute)
-	if got := fmt.Sprint(namesOf(chosen), namesOf(left)); got != "[essential fits] [too wide too late]" || chosen[0].cores != 2 {
+	if got := fmt.Sprint(namesOf(chosen), namesOf(left)); got != "[narrowed fits] [too wide too late]" || chosen[0].cores != 2 {
 		t.Errorf("it chose, and left out: %s", got)
 	}
 }

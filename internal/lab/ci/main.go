@@ -20,7 +20,7 @@ type options struct {
 	Names  []string      `arg:"" optional:"" help:"What to run: a part (check, tests, race, long, known or race-sim), a package in one, such as race/e2e/disks, or one job. By default the first four parts."`
 	List   bool          `help:"Only list the jobs, and estimate the time."`
 	Record bool          `help:"Save what the jobs took in .ci/costs."`
-	Within time.Duration `default:"1h" help:"Leave out the raced and full-size tests that this machine is not expected to have time for."`
+	Within time.Duration `default:"1h" help:"Leave out the last jobs, if this machine is not expected to have time for them."`
 	Steps  []string      `hidden:""`
 }
 

@@ -13,10 +13,9 @@ import (
 
 // A part is one way of running things, and the first word of its jobs' names.
 type part struct {
-	name      string
-	essential bool // it runs on however small a machine
-	raced     bool
-	env       []string
+	name  string
+	raced bool
+	env   []string
 	// guess is for a job that has not been measured. It is long, so that the job doesn't start last.
 	guess cost
 }
@@ -24,8 +23,8 @@ type part struct {
 const fullSize = "HEATSINK_LONG_TESTS=1"
 
 var (
-	check = &part{name: "check", essential: true, guess: cost{cores: 4, takes: 2 * time.Minute}}
-	tests = &part{name: "tests", essential: true, guess: cost{cores: 2, takes: 30 * time.Second}}
+	check = &part{name: "check", guess: cost{cores: 4, takes: 2 * time.Minute}}
+	tests = &part{name: "tests", guess: cost{cores: 2, takes: 30 * time.Second}}
 	race  = &part{name: "race", raced: true, env: []string{"GORACE=atexit_sleep_ms=0"}, guess: cost{cores: 4, takes: 40 * time.Second}}
 	long  = &part{name: "long", env: []string{fullSize}, guess: cost{cores: 8, takes: 90 * time.Second}}
 	known = &part{name: "known", env: []string{fullSize, knownbug.Variable + "=" + knownbug.All}, guess: cost{cores: 4, takes: 2 * time.Minute}}
