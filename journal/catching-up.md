@@ -53,6 +53,8 @@ Both kinds of certainty are recorded, for each table and each node. An ordinary 
 - We expected the tests of the catalog's own durability to be unaffected. They had become blind, since the nodes now make good any table that the catalog loses. They now also fail if control has had to catch up.
 - The simulation made a table that could never be deleted: an old catalog had it, and each of its nodes had in turn gone back to a disk from before it was made. A table that no node lists, once all have reported, now counts as beyond repair. Control doesn't delete it by itself, since the disks may only be unmounted.
 - It found another: a deletion that the catalog had missed was committed only after control had issued a later record. A deleted partition applies nothing more, so it never logged that. Partitions now say that they are deleted, and control finishes the deletion whatever the versions.
+- And a third, which takes going back twice. One copy had a creation that reached no node, and the next catalog gave the name to another table. Back on the first copy, control carried on creating, and so had two tables under one name.
+  An old catalog now resumes a creation only after the roll call. A later table takes the name from one that doesn't serve, and nothing is dropped for that.
 - The simulation's check of bystanders took a partition's members from control's map, and so blamed blackouts on the store when control had none.
 
 ## What it costs

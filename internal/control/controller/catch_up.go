@@ -122,10 +122,11 @@ func (c *catchUp) flush(now time.Duration) {
 	for _, t := range inOrder(maps.Keys(c.due)) {
 		switch q, ahead := c.behind[t], t.ahead(); {
 		case q == nil:
-		case c.tables.byID[t.Table.Id] != t:
+		case !c.tables.holds(t):
 			delete(c.behind, t)
 		case ahead != nil:
 			c.fetch(now, q, ahead)
+		case c.tables.contested(t):
 		case len(q.later) > 0:
 			c.askLater(now, t, q)
 		case !t.unsure || c.heardAll(t, warm):
@@ -233,7 +234,7 @@ func recall(table, known uint64) *wire.AdminOp {
 func (c *catchUp) ask(address string, t *table, then func(*wire.AdminResult)) {
 	c.out.send(address, recall(t.Table.Id, t.Settings.Version), func(now time.Duration, result *wire.AdminResult) {
 		switch then(result); {
-		case c.tables.byID[t.Table.Id] != t:
+		case !c.tables.holds(t):
 		case result.GetTableDropped() && t.unsure:
 			c.log.Warn("the catalog had missed that a table was deleted", "table", t.Table.Name)
 			c.decisions.noteMissed(now)

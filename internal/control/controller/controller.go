@@ -121,7 +121,7 @@ func newController(cfg Config) *Controller {
 		byID: map[uint64]*stray{}, byName: map[string][]*stray{}, due: map[*stray]struct{}{}, adopting: map[*stray]struct{}{}, awaited: map[*node]map[*stray]struct{}{},
 		tables: s.tables, nodes: s.nodes, partitions: s.partitions, directories: s.directories, earlier: s.earlier, roll: s.roll, catchUp: s.catchUp, out: s.out, log: cfg.Log,
 	}
-	s.tables.checkFree, s.Limits.checkAllKnown = s.strays.checkFree, s.strays.checkAllKnown
+	s.tables.checkFree, s.tables.checkAllKnown = s.strays.checkFree, s.strays.checkAllKnown
 	return s
 }
 

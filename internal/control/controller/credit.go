@@ -36,7 +36,7 @@ func (c *splitCredit) want(t *table) { c.wanting[t] = struct{}{} }
 
 func (c *splitCredit) review(now time.Duration) {
 	for t := range c.wanting {
-		if c.tables.deleted(t.Table.Id) {
+		if !c.tables.holds(t) {
 			delete(c.wanting, t)
 		} else {
 			c.grant(now, t)

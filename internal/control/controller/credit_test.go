@@ -14,6 +14,7 @@ func TestGrantedCreditIsSentUntilItArrives(t *testing.T) {
 		wanting: map[*table]struct{}{}, tables: newTableSet(m.out, newChangelog()),
 		ask: func(_ time.Duration, _ *partition, op *wire.AdminOp) { sent = append(sent, op.GetSetSplitCredit()) },
 	}
+	c.tables.load(players)
 	spent := amended(players.at(0), func(d *wire.Descriptor) { d.SplitCredit = 0 })
 	spent.WantsCredit = true
 	m.observe(0, players, spent, true)

@@ -33,7 +33,7 @@ func (ds *directories) flush(now time.Duration) {
 
 // refresh sends the table's hosts a new directory, if its members call for one.
 func (ds *directories) refresh(now time.Duration, t *table) {
-	if ds.tables.byID[t.Table.Id] == t && !ds.build(t, t.Directory.Version).EqualVT(t.Directory) {
+	if ds.tables.holds(t) && !ds.build(t, t.Directory.Version).EqualVT(t.Directory) {
 		ds.publish(now, t, t.Directory.Version+1)
 	}
 }

@@ -129,7 +129,7 @@ func (t *table) beginUpdate(earlier *wire.Settings) {
 }
 
 func (l *lifecycle) advance(now time.Duration, t *table) {
-	if l.tables.byID[t.Table.Id] != t {
+	if !l.tables.holds(t) {
 		return
 	}
 	// A deletion that the catalog has missed was still on its way when this one issued a later record. Nothing can undo it.
@@ -155,7 +155,9 @@ func (l *lifecycle) arrived(now time.Duration, t *table) bool {
 	step, arrived := l.configure, true
 	switch t.Table.Status {
 	case wire.Table_CREATING:
-		step = l.create
+		if step = l.create; l.tables.contested(t) {
+			return false
+		}
 	case wire.Table_DELETING:
 		if step = l.delete; !t.current() { // no later record could undo it
 			return false

@@ -26,8 +26,6 @@ type Limits struct {
 	tallies   *tallies
 	leftovers *leftovers
 	reserving map[*table]struct{} // those with ReservedSplits
-
-	checkAllKnown func() error // whether the catalog may lack tables, which would count too
 }
 
 // adopt takes charge of the table's reservations.
@@ -39,7 +37,7 @@ func (l *Limits) adopt(t *table) {
 
 func (l *Limits) review(now time.Duration) {
 	for t := range l.reserving {
-		if l.tables.byID[t.Table.Id] != t || len(t.ReservedSplits) == 0 {
+		if !l.tables.holds(t) || len(t.ReservedSplits) == 0 {
 			delete(l.reserving, t)
 		} else {
 			l.expire(now, t)
@@ -105,8 +103,8 @@ func (l *Limits) allow(id string, before, after *wire.Usage) error {
 		limit, more := c.of(key.Limits), c.of(after)-min(c.of(after), c.of(before))
 		switch {
 		case limit == 0 || more == 0:
-		case l.checkAllKnown() != nil:
-			return l.checkAllKnown()
+		case l.tables.checkAllKnown() != nil:
+			return l.tables.checkAllKnown()
 		case c.of(used)+more > limit:
 			return status.Errorf(codes.ResourceExhausted, "the access key %s is limited to %d %s; it has %d, and this needs %d more", id, limit, c.what, c.of(used), more)
 		case c.of(used)+c.of(left)+more > limit:

@@ -36,7 +36,7 @@ func (m *merger) consider(t *table) { m.surplus[t] = struct{}{} }
 func (m *merger) review(now time.Duration) {
 	for _, t := range inOrder(maps.Keys(m.surplus)) {
 		open := t.Table.Status == wire.Table_ACTIVE && !t.Table.Restoring() // partitions that wait to be filled only look small
-		if m.tables.deleted(t.Table.Id) || t.Settings.ReshapeOff || t.Table.Preparation != nil || open && !m.tidy(now, t) {
+		if !m.tables.holds(t) || t.Settings.ReshapeOff || t.Table.Preparation != nil || open && !m.tidy(now, t) {
 			delete(m.surplus, t)
 		}
 	}

@@ -112,7 +112,7 @@ func (ps *preparations) review(now time.Duration) {
 }
 
 func (ps *preparations) holds(t *table) bool {
-	return t.Table.Preparation != nil && ps.tables.byID[t.Table.Id] == t && t.Table.Status != wire.Table_DELETING
+	return t.Table.Preparation != nil && ps.tables.holds(t) && t.Table.Status != wire.Table_DELETING
 }
 
 // flush splits keys apart as fast as the nodes answer. It then takes one step toward evening their partitions out over the nodes.

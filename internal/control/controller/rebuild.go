@@ -55,7 +55,7 @@ func (s *Controller) BeginMapRebuild(now time.Duration, name string) (*MapRebuil
 // FinishMapRebuild replaces the map if leaders have spoken for every hash, and returns the table.
 func (s *Controller) FinishMapRebuild(now time.Duration, r *MapRebuild) (*wire.Table, error) {
 	t := r.table
-	if s.tables.deleted(t.Table.Id) {
+	if !s.tables.holds(t) {
 		return nil, status.Error(codes.NotFound, "the table has been deleted")
 	}
 	led, err := tile(r.led)

@@ -63,7 +63,7 @@ func (s *Controller) tableOf(status *wire.PartitionStatus) *table {
 }
 
 func (s *Controller) observeReported(now time.Duration, t *table, status *wire.PartitionStatus) {
-	if !s.tables.deleted(t.Table.Id) { // as it may have been while the status was held
+	if s.tables.holds(t) { // as it may have been while the status was held
 		s.observe(now, t, status, true)
 	}
 }

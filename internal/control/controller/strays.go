@@ -144,10 +144,27 @@ func (ss *strays) flush(now time.Duration) {
 			continue
 		}
 		delete(ss.adopting, s)
+		ss.displace(s)
 		if s.ready = s.Believed && s.meta != nil && s.whole(); s.ready && ss.tables.byName[s.meta.Name] == nil {
 			ss.forget(s)
 			ss.adopt(now, s)
 		}
+	}
+}
+
+// displace frees the name of a stray that is later than the catalog's table of that name, unless that one serves.
+// It was then deleted, or never made. Nothing is dropped: if nodes hold any of it, it becomes a stray in turn.
+func (ss *strays) displace(s *stray) {
+	t := ss.tables.byName[s.meta.GetName()]
+	if t == nil || !s.Believed || !t.unsure || s.meta.CreatedMs <= t.Table.CreatedMs {
+		return
+	}
+	if t.Table.Status == wire.Table_CREATING || ss.catchUp.looked(t) && !t.vouchedFor() {
+		ss.log.Warn("the catalog had missed that a table's name has been given to another", "table", t.Table.Name)
+		ss.partitions.remove(t)
+		ss.tables.withdraw(t)
+		ss.catchUp.lifecycle.settle(t)
+		ss.nodes.resync(t.Directory.Hosts)
 	}
 }
 

@@ -291,6 +291,47 @@ func TestTwoTriesOfACreationNeverMakeTwoTablesWithOneID(t *testing.T) {
 	}
 }
 
+// The first catalog has a creation that reached no node. The second has given the name to another table, which is in use.
+func TestASecondGoingBackCreatesNoTableOverALaterOne(t *testing.T) {
+	w := newWorld(t, 6)
+	var first map[string][]byte
+	w.losing(func() {
+		w.must(w.CreateTable(w.clock, w.call(), 1, spec("players", 1)))
+		w.commit()
+		first = maps.Clone(w.catalog)
+	})
+	w.must(w.CreateTable(w.clock, w.call(), 2, spec("players", 2)))
+	w.run(time.Second)
+	later := w.wantStatus("players", wire.Table_ACTIVE)
+	setDown(true, w.holders(w.groups[0])[:2]...)
+	w.goBack(first)
+	w.run(10 * time.Second)
+	setDown(false, w.hosts...)
+	w.run(10 * time.Second)
+	w.failOver()
+	w.run(time.Second)
+	if w.wantSameTable(later); len(w.groups) != 1 {
+		t.Error("the earlier table has been made too")
+	}
+}
+
+// No node is left that could say that the earlier one was deleted.
+func TestALaterTableGetsItsNameThoughTheEarliersNodesAreGone(t *testing.T) {
+	w := newWorld(t, 6)
+	w.activeTable("players", 1)
+	var later *wire.Table
+	w.losing(func() {
+		w.must(w.DeleteTable(w.clock, w.call(), "players"))
+		w.run(time.Second)
+		setDown(true, w.holders(w.groups[0])...)
+		w.run(2 * silence)
+		w.must(w.CreateTable(w.clock, w.call(), 1, spec("players", 2)))
+		w.run(time.Second)
+		later = w.wantStatus("players", wire.Table_ACTIVE)
+	})
+	w.wantSameTable(later)
+}
+
 func TestATableThatLacksAPartitionCanBeDeleted(t *testing.T) {
 	w := newWorld(t, 3)
 	w.losing(func() {

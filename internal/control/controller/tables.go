@@ -99,9 +99,10 @@ type tableSet struct {
 	buried     []*wire.TableTombstone // the same, oldest first
 	touched    map[*table]struct{}    // whose usage may have changed since the tallies last looked
 
-	checkFree func(name string) error // whether a name that no table here has may be that of one which the catalog has missed
-	out       *outbox
-	changes   *changelog
+	checkAllKnown func() error            // whether the catalog may lack tables
+	checkFree     func(name string) error // whether a name that no table here has may be that of one which the catalog has missed
+	out           *outbox
+	changes       *changelog
 }
 
 func newTableSet(out *outbox, changes *changelog) *tableSet {
@@ -152,17 +153,28 @@ func (ts *tableSet) announce(t *table) {
 	ts.save(t)
 }
 
+// holds reports whether the table is still in the catalog.
+func (ts *tableSet) holds(t *table) bool { return ts.byID[t.Table.Id] == t }
+
 // remove replaces the table with a tombstone.
 func (ts *tableSet) remove(t *table) {
-	id, name := t.Table.Id, t.Table.Name
-	i, _ := slices.BinarySearch(ts.names, name)
-	ts.names = slices.Delete(ts.names, i, i+1)
-	delete(ts.byID, id)
-	delete(ts.byName, name)
-	ts.touch(t)
+	ts.forget(t)
+	ts.entomb(&wire.TableTombstone{Id: t.Table.Id, Name: t.Table.Name, DeletedBy: t.DeletedBy, WritesListed: true})
+}
 
-	ts.out.delete(tableKey(id))
-	ts.entomb(&wire.TableTombstone{Id: id, Name: name, DeletedBy: t.DeletedBy, WritesListed: true})
+// withdraw has routers drop the table, but leaves no tombstone. So its nodes keep it.
+func (ts *tableSet) withdraw(t *table) {
+	ts.forget(t)
+	ts.changes.add(change{cursor: ts.changes.next(), table: &wire.TableChange{Name: t.Table.Name, Id: t.Table.Id, Deleted: true}})
+}
+
+func (ts *tableSet) forget(t *table) {
+	i, _ := slices.BinarySearch(ts.names, t.Table.Name)
+	ts.names = slices.Delete(ts.names, i, i+1)
+	delete(ts.byID, t.Table.Id)
+	delete(ts.byName, t.Table.Name)
+	ts.touch(t)
+	ts.out.delete(tableKey(t.Table.Id))
 }
 
 func (ts *tableSet) entomb(tombstone *wire.TableTombstone) {
@@ -195,6 +207,11 @@ func (ts *tableSet) named(name string) (*table, error) {
 		return t, nil
 	}
 	return nil, cmp.Or(ts.checkFree(name), errNoTable(name))
+}
+
+// contested reports whether an old catalog may be about to create a table whose name has since been given to another.
+func (ts *tableSet) contested(t *table) bool {
+	return t.unsure && t.Table.Status == wire.Table_CREATING && ts.checkAllKnown() != nil
 }
 
 func errNoTable(name string) error {

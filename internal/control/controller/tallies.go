@@ -57,7 +57,7 @@ func (ts *tallies) update() {
 }
 
 func (ts *tallies) shareOf(t *table) share {
-	if ts.tables.byID[t.Table.Id] != t {
+	if !ts.tables.holds(t) {
 		return share{}
 	}
 	u := t.usage(t.Settings)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"maps"
+	"slices"
 	"strconv"
 	"time"
 
@@ -25,12 +26,12 @@ type owner struct {
 	asked, bound map[*table]int // the latest tag that control has accepted, and the least that it may show
 
 	// One more table is created and deleted over and over, under one name.
-	passing uint64          // the one that is known to exist, or zero
-	gone    map[uint64]bool // those that are known not to
+	passing      uint64          // the one that is known to exist, or zero
+	opened, gone map[uint64]bool // those that are known to have, and those of them that have been deleted
 }
 
 func (w *world) goBackNowAndThen() {
-	o := &owner{w: w, asked: map[*table]int{}, bound: map[*table]int{}, gone: map[uint64]bool{}}
+	o := &owner{w: w, asked: map[*table]int{}, bound: map[*table]int{}, opened: map[uint64]bool{}, gone: map[uint64]bool{}}
 	o.copies, w.owner = append(o.copies, maps.Clone(w.control.catalog)), o
 	repeat := func(gap time.Duration, do func()) {
 		w.every(w.around(gap), func() bool {
@@ -74,7 +75,7 @@ func (o *owner) change() {
 func (o *owner) replace() {
 	c := o.w.control
 	if o.passing == 0 {
-		_, _ = c.CreateTable(c.now(), o.w.id(), 0, &wire.Table{Name: passingTable, PartitionKey: &wire.KeyAttribute{Name: "pk"}, Billing: &wire.Billing{ReadUnits: 1, WriteUnits: 1}})
+		_, _ = c.CreateTable(c.now(), o.w.id(), o.w.wallMs(), &wire.Table{Name: passingTable, PartitionKey: &wire.KeyAttribute{Name: "pk"}, Billing: &wire.Billing{ReadUnits: 1, WriteUnits: 1}})
 	} else if _, err := c.DeleteTable(c.now(), o.w.id(), passingTable); err == nil {
 		o.passing = 0
 	}
@@ -91,8 +92,8 @@ func (o *owner) settled(id uint64) {
 		}
 	}
 	if found, err := c.DescribeTable(passingTable); err == nil && found.Id == id && !found.Unsure {
-		o.passing = id
-	} else if c.Deleted(id) {
+		o.passing, o.opened[id] = id, true
+	} else if c.Deleted(id) && o.opened[id] { // the deletion of any other may have reached no node
 		o.gone[id] = true
 		if o.passing == id { // by a deletion that an earlier catalog had accepted
 			o.passing = 0
@@ -109,9 +110,31 @@ func (o *owner) check() {
 		}
 	}
 	found, err := c.DescribeTable(passingTable)
-	if status.Code(err) != codes.Unavailable && !found.GetUnsure() && (o.gone[found.GetId()] || o.passing != 0 && found.GetId() != o.passing && !c.Deleted(o.passing)) {
+	if status.Code(err) != codes.Unavailable && !found.GetUnsure() && (o.gone[found.GetId()] && o.remembered(found.Id) || o.passing != 0 && found.GetId() != o.passing && !c.Deleted(o.passing)) {
 		w.breach(KeepsChanges, "the table of that name is %x, and it is described as %v, %v", o.passing, found, err)
 	}
+}
+
+// remembered reports whether a majority's disks still show that a table was deleted. Once it is gone, they may each go back in turn.
+func (o *owner) remembered(id uint64) bool {
+	forgetful := 0
+	for _, route := range o.w.control.Routes(passingTable).Routes {
+		for _, m := range route.Desc.Members {
+			if p := o.w.machine(m.Address).process; p != nil && !p.dropped(id) && !slices.ContainsFunc(inspect(p, recallOp(id)), (*wire.PartitionStatus).GetDeleted) {
+				forgetful++
+			}
+		}
+	}
+	return forgetful < 2
+}
+
+func recallOp(table uint64) *wire.AdminOp {
+	return &wire.AdminOp{Table: table, Kind: &wire.AdminOp_Recall{Recall: &wire.Recall{}}}
+}
+
+func (p *process) dropped(table uint64) (dropped bool) {
+	p.workerOf(table).shard.Admin(p.now(), recallOp(table), func(r *wire.AdminResult) { dropped = r.TableDropped })
+	return dropped
 }
 
 // finish waits for the catalog to have caught up, and leaves only the tables that clients use.
