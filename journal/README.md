@@ -15,6 +15,7 @@ wrong answers don't suffer from that. Latencies do.
 - [admission](admission.md): leaders spend the budget, against routers that lease it
 - [scheduler](scheduler.md): one classifier, one queue and one rule for waiting, in place of much of the above
 - [scorecard](scorecard.md): 35 shapes of surge in place of a test for each case, and how each fared at first
+- [announcements](announcements.md): an owner names a surge's keys, in place of a better classifier
 - [hot-items](hot-items.md): within a hot key, a flooded item pays before the others
 - [split-boundaries](split-boundaries.md): where to cut, against a midpoint and a median
 - [bolder-splits](bolder-splits.md): room within a second, and the four things besides the wait that stood in the way

@@ -18,7 +18,8 @@ CI plays twelve shapes on three fixed seeds, as a ratchet. The options for that 
 | A bound for each shape | A shape's refusals come in clumps, from a few unlucky keys, so the bounds would have to be several times the mean (reasoned) |
 | **A bound on the sum of nine hard shapes, and none refused in three usual ones** | Over ten sets of three seeds, the nine refused 244 to 458, and kept 244 to 495 waiting for over a second. The bounds are 550 and 600 |
 
-So the ratchet catches only a change that makes things about half as bad again. Smaller ones need the whole card.
+Parts for announced surges and large items were added as those were built, with bounds found in the same way.
+The ratchet catches only a change that makes things about half as bad again. Smaller ones need the whole card.
 
 ## The baseline
 

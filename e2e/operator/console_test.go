@@ -137,11 +137,15 @@ func TestTheConsole(t *testing.T) {
 	b.await(`document.querySelectorAll("main img").length + document.title`, "0Heatsink")
 	b.photograph("table")
 
+	t.Log("an announcement is shown")
+	s.run("prepare", "us.match", "--prefix", "final#", "--for", "1h")
+	b.see("This table is prepared for an event", "1 prefix")
+
 	t.Log("a dead node is shown")
 	dead := s.Members(cluster.Node)[0]
 	dead.Kill()
 	b.click(`nav a[href="#/cluster"]`)
-	b.see("3 of 4", "down for")
+	b.see("3 of 4", "down for", "is prepared for an event")
 	b.photograph("cluster")
 
 	t.Log("a key sees only its own tables, and only until it is revoked")
