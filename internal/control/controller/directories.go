@@ -6,6 +6,7 @@ import (
 
 	"heatsink/internal/control/placement"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // maxRollback is more versions of a directory than a catalog can have lost. Without a bound,
@@ -19,12 +20,27 @@ type directories struct {
 	tables    *tableSet
 	nodes     *nodeSet
 	placement *placement.Cluster
+	levels    *Levels
+	divides   bool // the cluster's level has allowed cells
 }
 
 func (ds *directories) invalidate(t *table) { ds.stale[t] = struct{}{} }
 
+// invalidateWide is for a change in the cells.
+func (ds *directories) invalidateWide() {
+	for _, t := range ds.tables.byID {
+		if ds.placement.Pools(t.Directory.GetHosts()) != nil {
+			ds.invalidate(t)
+		}
+	}
+}
+
 // flush refreshes every directory that is stale.
 func (ds *directories) flush(now time.Duration) {
+	if !ds.divides && ds.levels.allows(level.Cells) {
+		ds.divides = true
+		ds.invalidateWide()
+	}
 	for t := range ds.stale {
 		ds.refresh(now, t)
 	}
@@ -64,6 +80,11 @@ func (ds *directories) build(t *table, version uint64) *wire.Directory {
 	}
 	slices.Sort(d.Hosts)
 	d.Hosts = slices.Clone(slices.Compact(d.Hosts))
+	if ds.levels.allows(level.Cells) {
+		for _, hosts := range ds.placement.Pools(d.Hosts) {
+			d.Cells = append(d.Cells, &wire.Cell{Hosts: hosts})
+		}
+	}
 	return d
 }
 

@@ -45,6 +45,8 @@ func (ls *Levels) Require(now time.Duration, feature level.Level) error {
 	return invalid("this needs cluster level %d, and the cluster is at level %d: an operator must finish the upgrade, with \"heatsink upgrade --finish\"", feature, ls.current)
 }
 
+func (ls *Levels) allows(feature level.Level) bool { return ls.current >= feature }
+
 // Finish raises the level, unless some member stands in the way.
 func (ls *Levels) Finish(now time.Duration, to level.Level) error {
 	if to <= ls.current {

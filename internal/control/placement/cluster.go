@@ -64,11 +64,13 @@ type Cluster struct {
 	stepping   []*partition // those with a step under way
 	moves      int
 	reports    uint64 // of congestion, so far
+	cells      cells
 }
 
 type node struct {
 	address, zone    string
 	condition        Condition
+	cell             int
 	partitions       []*partition
 	peers            map[*node]int // how many partitions they share
 	leaders          int
@@ -99,7 +101,7 @@ type partition struct {
 
 // New returns an empty cluster that breaks ties with this source.
 func New(random *rand.Rand) *Cluster {
-	return &Cluster{rand: random, byAddress: map[string]*node{}, partitions: map[ID]*partition{}}
+	return &Cluster{rand: random, byAddress: map[string]*node{}, partitions: map[ID]*partition{}, cells: cells{size: CellSize}}
 }
 
 // SetNode adds or changes a node. One without a zone shares its zone with nobody.

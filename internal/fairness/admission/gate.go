@@ -109,7 +109,7 @@ func (g *Gate) Receive(now time.Duration, from string, table uint64, m *wire.Adm
 		t.adopt(now, m.Baselines)
 	case known && m.Kind == wire.AdmissionMessage_SAVINGS:
 		g.hearSavings(now, t, m.Savings)
-	case known && (len(t.led) > 0 || m.StandIn || m.Kind == wire.AdmissionMessage_SPILL):
+	case known && (len(t.led) > 0 || m.StandIn || m.Kind == wire.AdmissionMessage_SPILL || m.BetweenPools):
 		t.wake(now)
 		t.receive(now, from, m)
 		t.exchange(now)

@@ -128,6 +128,9 @@ func (l *live) creditExpired(now time.Duration, kind heat.Kind, led []*partition
 	if pool := l.pools[kind]; pool != nil {
 		tokens += pool.Expired(now)
 	}
+	if pool := l.cellPools[kind]; pool != nil {
+		tokens += pool.Expired(now)
+	}
 	if tokens == 0 {
 		return
 	}

@@ -10,6 +10,7 @@
 // that it leads mint. An account that runs low asks the table's Pool for a loan, and
 // the pool calls on accounts for what they can spare. What the pool learns in passing
 // is the table's level, which tells every node how hot a key may be and still be served.
+// A table with many hosts has a CellPool for each cell of them, between the accounts and its Pool.
 //
 // A token pays for one unit, and a slice is a partition's part of the budget: about its share of the hashes (DivideSlice).
 // A watermark is how full a limit must be for a key to take from it: the hotter, the higher.

@@ -81,7 +81,7 @@ func newControl(w *world, policy controller.Policy) *control {
 // failOver replaces the controller with one that knows only what was committed.
 func (c *control) failOver() {
 	successor, err := controller.Open(controller.Config{
-		Policy: c.policy, Founding: c.founding, FirstKey: &wire.AccessKey{Id: "first"},
+		Policy: c.policy, Founding: c.founding, CellSize: c.w.CellSize, FirstKey: &wire.AccessKey{Id: "first"},
 		Rand: rand.New(rand.NewPCG(c.w.id(), 0)), Log: slog.New(slog.DiscardHandler), Date: c.w.wallMs,
 	}, maps.Clone(c.catalog))
 	must(err)

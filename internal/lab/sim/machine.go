@@ -12,6 +12,8 @@ import (
 
 // A machine is an address, a disk and two clocks, on which one process after another runs.
 type machine struct {
+	poolMessages int // that it has sent to others in the present second
+
 	*host
 	w       *world
 	disk    disk

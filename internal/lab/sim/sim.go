@@ -117,6 +117,8 @@ type breach struct {
 // A Cluster is the shape of what is simulated.
 type Cluster struct {
 	Nodes, Routers       int
+	CellSize             int // by default production's
+	Zones                int // that the nodes are dealt out to; by default they name none
 	Ceiling              float64
 	Delay                time.Duration // one way, give or take half; by default 250 µs
 	NodeLink, RouterLink Link          // by default ample

@@ -458,16 +458,18 @@ type AdmissionMessage struct {
 	Least   float64 `protobuf:"fixed64,7,opt,name=least,proto3" json:"least,omitempty"` // ASK: a smaller loan would be of no use
 	Level   float32 `protobuf:"fixed32,8,opt,name=level,proto3" json:"level,omitempty"` // LOAN, CALL: how full the table's budget is, from 0 to 1. SURVEY, DRAW: the item's watermark
 	// ASK: the usual keeper of the pool doesn't answer, so keep one in its place. LOAN: it comes from such a pool.
-	StandIn     bool    `protobuf:"varint,17,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`
-	Partial     bool    `protobuf:"varint,18,opt,name=partial,proto3" json:"partial,omitempty"`                            // LOAN, CALL: some of the budget isn't being minted, or is out of the pool's reach
-	DelayNs     int64   `protobuf:"varint,19,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"`             // CALL, SURVEY, DRAW: how much longer than usual the answer may take, which its tokens must outlast
-	Fresh       bool    `protobuf:"varint,30,opt,name=fresh,proto3" json:"fresh,omitempty"`                                // CALL: lend the newest tokens, if there are plenty
-	ExcessNs    int64   `protobuf:"varint,40,opt,name=excess_ns,json=excessNs,proto3" json:"excess_ns,omitempty"`          // LOAN, CALL: for how long the table's demand will be over its budget, if nothing more is asked
-	ExcessLasts bool    `protobuf:"varint,41,opt,name=excess_lasts,json=excessLasts,proto3" json:"excess_lasts,omitempty"` // LOAN, CALL: it has been for longer than a request may wait
-	Withhold    float64 `protobuf:"fixed64,20,opt,name=withhold,proto3" json:"withhold,omitempty"`                         // SURVEY, DRAW: the largest share of a slice that may be withheld for an advance
-	Saving      bool    `protobuf:"varint,21,opt,name=saving,proto3" json:"saving,omitempty"`                              // SURVEY: hot keys are to yield, since an ordinary key's item is short of tokens
-	PageAgeNs   int64   `protobuf:"varint,120,opt,name=page_age_ns,json=pageAgeNs,proto3" json:"page_age_ns,omitempty"`    // SURVEY, DRAW: if not zero, the item is a page of a Query or a Scan, and this is its age
-	Ready       bool    `protobuf:"varint,22,opt,name=ready,proto3" json:"ready,omitempty"`                                // OFFER: a DRAW of as much would need no pledge to be logged first
+	StandIn      bool    `protobuf:"varint,17,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`
+	BetweenPools bool    `protobuf:"varint,190,opt,name=between_pools,json=betweenPools,proto3" json:"between_pools,omitempty"` // ASK, LOAN, CALL, SPILL: it passes between a cell's pool and the table's
+	Appointed    bool    `protobuf:"varint,191,opt,name=appointed,proto3" json:"appointed,omitempty"`                           // CALL: from the pool in this cell that the table's calls on
+	Partial      bool    `protobuf:"varint,18,opt,name=partial,proto3" json:"partial,omitempty"`                                // LOAN, CALL: some of the budget isn't being minted, or is out of the pool's reach
+	DelayNs      int64   `protobuf:"varint,19,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"`                 // CALL, SURVEY, DRAW: how much longer than usual the answer may take, which its tokens must outlast
+	Fresh        bool    `protobuf:"varint,30,opt,name=fresh,proto3" json:"fresh,omitempty"`                                    // CALL: lend the newest tokens, if there are plenty
+	ExcessNs     int64   `protobuf:"varint,40,opt,name=excess_ns,json=excessNs,proto3" json:"excess_ns,omitempty"`              // LOAN, CALL: for how long the table's demand will be over its budget, if nothing more is asked
+	ExcessLasts  bool    `protobuf:"varint,41,opt,name=excess_lasts,json=excessLasts,proto3" json:"excess_lasts,omitempty"`     // LOAN, CALL: it has been for longer than a request may wait
+	Withhold     float64 `protobuf:"fixed64,20,opt,name=withhold,proto3" json:"withhold,omitempty"`                             // SURVEY, DRAW: the largest share of a slice that may be withheld for an advance
+	Saving       bool    `protobuf:"varint,21,opt,name=saving,proto3" json:"saving,omitempty"`                                  // SURVEY: hot keys are to yield, since an ordinary key's item is short of tokens
+	PageAgeNs    int64   `protobuf:"varint,120,opt,name=page_age_ns,json=pageAgeNs,proto3" json:"page_age_ns,omitempty"`        // SURVEY, DRAW: if not zero, the item is a page of a Query or a Scan, and this is its age
+	Ready        bool    `protobuf:"varint,22,opt,name=ready,proto3" json:"ready,omitempty"`                                    // OFFER: a DRAW of as much would need no pledge to be logged first
 	// LOAN, SPILL, OFFER: tokens[i] expire life_ns, and i slots, after the stamp.
 	Tokens []float64 `protobuf:"fixed64,11,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
 	LifeNs int64     `protobuf:"varint,12,opt,name=life_ns,json=lifeNs,proto3" json:"life_ns,omitempty"`
@@ -575,6 +577,20 @@ func (x *AdmissionMessage) GetLevel() float32 {
 func (x *AdmissionMessage) GetStandIn() bool {
 	if x != nil {
 		return x.StandIn
+	}
+	return false
+}
+
+func (x *AdmissionMessage) GetBetweenPools() bool {
+	if x != nil {
+		return x.BetweenPools
+	}
+	return false
+}
+
+func (x *AdmissionMessage) GetAppointed() bool {
+	if x != nil {
+		return x.Appointed
 	}
 	return false
 }
@@ -739,7 +755,7 @@ const file_admission_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsettings\x18\x04 \x01(\x04R\bsettings\x12\x14\n" +
 	"\x05reads\x18\x05 \x03(\x02R\x05reads\x12\x16\n" +
-	"\x06writes\x18\x06 \x03(\x02R\x06writes\"\xa6\a\n" +
+	"\x06writes\x18\x06 \x03(\x02R\x06writes\"\xeb\a\n" +
 	"\x10AdmissionMessage\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".heatsink.v1.AdmissionMessage.KindR\x04kind\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\bR\x05write\x12\x12\n" +
@@ -749,7 +765,9 @@ const file_admission_proto_rawDesc = "" +
 	"\x04need\x18\x06 \x01(\x01R\x04need\x12\x14\n" +
 	"\x05least\x18\a \x01(\x01R\x05least\x12\x14\n" +
 	"\x05level\x18\b \x01(\x02R\x05level\x12\x19\n" +
-	"\bstand_in\x18\x11 \x01(\bR\astandIn\x12\x18\n" +
+	"\bstand_in\x18\x11 \x01(\bR\astandIn\x12$\n" +
+	"\rbetween_pools\x18\xbe\x01 \x01(\bR\fbetweenPools\x12\x1d\n" +
+	"\tappointed\x18\xbf\x01 \x01(\bR\tappointed\x12\x18\n" +
 	"\apartial\x18\x12 \x01(\bR\apartial\x12\x19\n" +
 	"\bdelay_ns\x18\x13 \x01(\x03R\adelayNs\x12\x14\n" +
 	"\x05fresh\x18\x1e \x01(\bR\x05fresh\x12\x1b\n" +

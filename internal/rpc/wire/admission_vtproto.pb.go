@@ -107,6 +107,8 @@ func (m *AdmissionMessage) CloneVT() *AdmissionMessage {
 	r.Least = m.Least
 	r.Level = m.Level
 	r.StandIn = m.StandIn
+	r.BetweenPools = m.BetweenPools
+	r.Appointed = m.Appointed
 	r.Partial = m.Partial
 	r.DelayNs = m.DelayNs
 	r.Fresh = m.Fresh
@@ -365,6 +367,12 @@ func (this *AdmissionMessage) EqualVT(that *AdmissionMessage) bool {
 	if this.PageAgeNs != that.PageAgeNs {
 		return false
 	}
+	if this.BetweenPools != that.BetweenPools {
+		return false
+	}
+	if this.Appointed != that.Appointed {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -603,6 +611,30 @@ func (m *AdmissionMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Appointed {
+		i--
+		if m.Appointed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.BetweenPools {
+		i--
+		if m.BetweenPools {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.PageAgeNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PageAgeNs))
@@ -1011,6 +1043,12 @@ func (m *AdmissionMessage) SizeVT() (n int) {
 	}
 	if m.PageAgeNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PageAgeNs))
+	}
+	if m.BetweenPools {
+		n += 3
+	}
+	if m.Appointed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2005,6 +2043,46 @@ func (m *AdmissionMessage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BetweenPools", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BetweenPools = bool(v != 0)
+		case 191:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Appointed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Appointed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

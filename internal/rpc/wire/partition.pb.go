@@ -124,7 +124,7 @@ func (x MergeCommand_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MergeCommand_Step.Descriptor instead.
 func (MergeCommand_Step) EnumDescriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{19, 0}
+	return file_partition_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // A Descriptor says which hashes a partition holds and who replicates it.
@@ -796,6 +796,7 @@ type Directory struct {
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Hosts         []string               `protobuf:"bytes,3,rep,name=hosts,proto3" json:"hosts,omitempty"`                          // every node that holds, or is about to hold, a replica
 	PoolHomes     []string               `protobuf:"bytes,4,rep,name=pool_homes,json=poolHomes,proto3" json:"pool_homes,omitempty"` // those that hold the lowest range
+	Cells         []*Cell                `protobuf:"bytes,190,rep,name=cells,proto3" json:"cells,omitempty"`                        // none, or two or more that divide the hosts among them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -858,6 +859,58 @@ func (x *Directory) GetPoolHomes() []string {
 	return nil
 }
 
+func (x *Directory) GetCells() []*Cell {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+// A Cell is those of a table's hosts that share a pool. Neighbours in the list are in different zones, if they can be.
+type Cell struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hosts         []string               `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cell) Reset() {
+	*x = Cell{}
+	mi := &file_partition_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cell) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cell) ProtoMessage() {}
+
+func (x *Cell) ProtoReflect() protoreflect.Message {
+	mi := &file_partition_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cell.ProtoReflect.Descriptor instead.
+func (*Cell) Descriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Cell) GetHosts() []string {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
 // PartitionState is everything replicated about a partition but its keys.
 type PartitionState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -882,7 +935,7 @@ type PartitionState struct {
 
 func (x *PartitionState) Reset() {
 	*x = PartitionState{}
-	mi := &file_partition_proto_msgTypes[8]
+	mi := &file_partition_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +947,7 @@ func (x *PartitionState) String() string {
 func (*PartitionState) ProtoMessage() {}
 
 func (x *PartitionState) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[8]
+	mi := &file_partition_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +960,7 @@ func (x *PartitionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionState.ProtoReflect.Descriptor instead.
 func (*PartitionState) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{8}
+	return file_partition_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PartitionState) GetDesc() *Descriptor {
@@ -1029,7 +1082,7 @@ type Pledge struct {
 
 func (x *Pledge) Reset() {
 	*x = Pledge{}
-	mi := &file_partition_proto_msgTypes[9]
+	mi := &file_partition_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1094,7 @@ func (x *Pledge) String() string {
 func (*Pledge) ProtoMessage() {}
 
 func (x *Pledge) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[9]
+	mi := &file_partition_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1107,7 @@ func (x *Pledge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pledge.ProtoReflect.Descriptor instead.
 func (*Pledge) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{9}
+	return file_partition_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Pledge) GetReads() float64 {
@@ -1103,7 +1156,7 @@ type PledgeCommand struct {
 
 func (x *PledgeCommand) Reset() {
 	*x = PledgeCommand{}
-	mi := &file_partition_proto_msgTypes[10]
+	mi := &file_partition_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1168,7 @@ func (x *PledgeCommand) String() string {
 func (*PledgeCommand) ProtoMessage() {}
 
 func (x *PledgeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[10]
+	mi := &file_partition_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1181,7 @@ func (x *PledgeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PledgeCommand.ProtoReflect.Descriptor instead.
 func (*PledgeCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{10}
+	return file_partition_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PledgeCommand) GetGeneration() uint64 {
@@ -1159,7 +1212,7 @@ type Dedup struct {
 
 func (x *Dedup) Reset() {
 	*x = Dedup{}
-	mi := &file_partition_proto_msgTypes[11]
+	mi := &file_partition_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1224,7 @@ func (x *Dedup) String() string {
 func (*Dedup) ProtoMessage() {}
 
 func (x *Dedup) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[11]
+	mi := &file_partition_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1237,7 @@ func (x *Dedup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dedup.ProtoReflect.Descriptor instead.
 func (*Dedup) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{11}
+	return file_partition_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Dedup) GetVolumes() []*Dedup_Volume {
@@ -1233,7 +1286,7 @@ type DateRange struct {
 
 func (x *DateRange) Reset() {
 	*x = DateRange{}
-	mi := &file_partition_proto_msgTypes[12]
+	mi := &file_partition_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1298,7 @@ func (x *DateRange) String() string {
 func (*DateRange) ProtoMessage() {}
 
 func (x *DateRange) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[12]
+	mi := &file_partition_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1311,7 @@ func (x *DateRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DateRange.ProtoReflect.Descriptor instead.
 func (*DateRange) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{12}
+	return file_partition_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DateRange) GetFirstMs() int64 {
@@ -1289,7 +1342,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_partition_proto_msgTypes[13]
+	mi := &file_partition_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1354,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[13]
+	mi := &file_partition_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1367,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{13}
+	return file_partition_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Census) GetNext() []byte {
@@ -1368,7 +1421,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_partition_proto_msgTypes[14]
+	mi := &file_partition_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1433,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[14]
+	mi := &file_partition_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1446,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{14}
+	return file_partition_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Expiry) GetAttribute() string {
@@ -1462,7 +1515,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_partition_proto_msgTypes[15]
+	mi := &file_partition_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1527,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[15]
+	mi := &file_partition_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1540,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{15}
+	return file_partition_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Command) GetProposal() uint64 {
@@ -1679,7 +1732,7 @@ type WriteCommand struct {
 
 func (x *WriteCommand) Reset() {
 	*x = WriteCommand{}
-	mi := &file_partition_proto_msgTypes[16]
+	mi := &file_partition_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1744,7 @@ func (x *WriteCommand) String() string {
 func (*WriteCommand) ProtoMessage() {}
 
 func (x *WriteCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[16]
+	mi := &file_partition_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1757,7 @@ func (x *WriteCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteCommand.ProtoReflect.Descriptor instead.
 func (*WriteCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{16}
+	return file_partition_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WriteCommand) GetHash() uint64 {
@@ -1806,7 +1859,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_partition_proto_msgTypes[17]
+	mi := &file_partition_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1871,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[17]
+	mi := &file_partition_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +1884,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{17}
+	return file_partition_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Change) GetRow() []byte {
@@ -1880,7 +1933,7 @@ type SplitCommand struct {
 
 func (x *SplitCommand) Reset() {
 	*x = SplitCommand{}
-	mi := &file_partition_proto_msgTypes[18]
+	mi := &file_partition_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +1945,7 @@ func (x *SplitCommand) String() string {
 func (*SplitCommand) ProtoMessage() {}
 
 func (x *SplitCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[18]
+	mi := &file_partition_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +1958,7 @@ func (x *SplitCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCommand.ProtoReflect.Descriptor instead.
 func (*SplitCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{18}
+	return file_partition_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SplitCommand) GetGeneration() uint64 {
@@ -1940,7 +1993,7 @@ type MergeCommand struct {
 
 func (x *MergeCommand) Reset() {
 	*x = MergeCommand{}
-	mi := &file_partition_proto_msgTypes[19]
+	mi := &file_partition_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2005,7 @@ func (x *MergeCommand) String() string {
 func (*MergeCommand) ProtoMessage() {}
 
 func (x *MergeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[19]
+	mi := &file_partition_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2018,7 @@ func (x *MergeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeCommand.ProtoReflect.Descriptor instead.
 func (*MergeCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{19}
+	return file_partition_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MergeCommand) GetStep() MergeCommand_Step {
@@ -2003,7 +2056,7 @@ type LoadCommand struct {
 
 func (x *LoadCommand) Reset() {
 	*x = LoadCommand{}
-	mi := &file_partition_proto_msgTypes[20]
+	mi := &file_partition_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +2068,7 @@ func (x *LoadCommand) String() string {
 func (*LoadCommand) ProtoMessage() {}
 
 func (x *LoadCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[20]
+	mi := &file_partition_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +2081,7 @@ func (x *LoadCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadCommand.ProtoReflect.Descriptor instead.
 func (*LoadCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{20}
+	return file_partition_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LoadCommand) GetFirst() uint64 {
@@ -2076,7 +2129,7 @@ type CreditCommand struct {
 
 func (x *CreditCommand) Reset() {
 	*x = CreditCommand{}
-	mi := &file_partition_proto_msgTypes[21]
+	mi := &file_partition_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2141,7 @@ func (x *CreditCommand) String() string {
 func (*CreditCommand) ProtoMessage() {}
 
 func (x *CreditCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[21]
+	mi := &file_partition_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2154,7 @@ func (x *CreditCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditCommand.ProtoReflect.Descriptor instead.
 func (*CreditCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{21}
+	return file_partition_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CreditCommand) GetGeneration() uint64 {
@@ -2133,7 +2186,7 @@ type SweepCommand struct {
 
 func (x *SweepCommand) Reset() {
 	*x = SweepCommand{}
-	mi := &file_partition_proto_msgTypes[22]
+	mi := &file_partition_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2145,7 +2198,7 @@ func (x *SweepCommand) String() string {
 func (*SweepCommand) ProtoMessage() {}
 
 func (x *SweepCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[22]
+	mi := &file_partition_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2158,7 +2211,7 @@ func (x *SweepCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepCommand.ProtoReflect.Descriptor instead.
 func (*SweepCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{22}
+	return file_partition_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SweepCommand) GetFence() uint64 {
@@ -2202,7 +2255,7 @@ type SweptItem struct {
 
 func (x *SweptItem) Reset() {
 	*x = SweptItem{}
-	mi := &file_partition_proto_msgTypes[23]
+	mi := &file_partition_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2214,7 +2267,7 @@ func (x *SweptItem) String() string {
 func (*SweptItem) ProtoMessage() {}
 
 func (x *SweptItem) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[23]
+	mi := &file_partition_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2227,7 +2280,7 @@ func (x *SweptItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweptItem.ProtoReflect.Descriptor instead.
 func (*SweptItem) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{23}
+	return file_partition_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SweptItem) GetPlace() []byte {
@@ -2271,7 +2324,7 @@ type CensusStep struct {
 
 func (x *CensusStep) Reset() {
 	*x = CensusStep{}
-	mi := &file_partition_proto_msgTypes[24]
+	mi := &file_partition_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2336,7 @@ func (x *CensusStep) String() string {
 func (*CensusStep) ProtoMessage() {}
 
 func (x *CensusStep) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[24]
+	mi := &file_partition_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2349,7 @@ func (x *CensusStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusStep.ProtoReflect.Descriptor instead.
 func (*CensusStep) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{24}
+	return file_partition_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CensusStep) GetNext() []byte {
@@ -2346,7 +2399,7 @@ type PassStep struct {
 
 func (x *PassStep) Reset() {
 	*x = PassStep{}
-	mi := &file_partition_proto_msgTypes[25]
+	mi := &file_partition_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2411,7 @@ func (x *PassStep) String() string {
 func (*PassStep) ProtoMessage() {}
 
 func (x *PassStep) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[25]
+	mi := &file_partition_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2424,7 @@ func (x *PassStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassStep.ProtoReflect.Descriptor instead.
 func (*PassStep) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{25}
+	return file_partition_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PassStep) GetNext() []byte {
@@ -2412,7 +2465,7 @@ type Reshaping_Piece struct {
 
 func (x *Reshaping_Piece) Reset() {
 	*x = Reshaping_Piece{}
-	mi := &file_partition_proto_msgTypes[26]
+	mi := &file_partition_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2477,7 @@ func (x *Reshaping_Piece) String() string {
 func (*Reshaping_Piece) ProtoMessage() {}
 
 func (x *Reshaping_Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[26]
+	mi := &file_partition_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2467,7 +2520,7 @@ type Dedup_Volume struct {
 
 func (x *Dedup_Volume) Reset() {
 	*x = Dedup_Volume{}
-	mi := &file_partition_proto_msgTypes[27]
+	mi := &file_partition_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2479,7 +2532,7 @@ func (x *Dedup_Volume) String() string {
 func (*Dedup_Volume) ProtoMessage() {}
 
 func (x *Dedup_Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[27]
+	mi := &file_partition_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2492,7 +2545,7 @@ func (x *Dedup_Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dedup_Volume.ProtoReflect.Descriptor instead.
 func (*Dedup_Volume) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{11, 0}
+	return file_partition_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *Dedup_Volume) GetKeepUntilMs() uint64 {
@@ -2608,13 +2661,16 @@ const file_partition_proto_rawDesc = "" +
 	"\afrom_ms\x18\x03 \x01(\x03R\x06fromMs\x12\x19\n" +
 	"\buntil_ms\x18\x04 \x01(\x03R\auntilMs\x12!\n" +
 	"\fannounced_ms\x18\x05 \x01(\x03R\vannouncedMs\x12\x0e\n" +
-	"\x02by\x18\x06 \x01(\tR\x02by\"p\n" +
+	"\x02by\x18\x06 \x01(\tR\x02by\"\x9a\x01\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05hosts\x18\x03 \x03(\tR\x05hosts\x12\x1d\n" +
 	"\n" +
-	"pool_homes\x18\x04 \x03(\tR\tpoolHomes\"\xbb\x04\n" +
+	"pool_homes\x18\x04 \x03(\tR\tpoolHomes\x12(\n" +
+	"\x05cells\x18\xbe\x01 \x03(\v2\x11.heatsink.v1.CellR\x05cells\"\x1c\n" +
+	"\x04Cell\x12\x14\n" +
+	"\x05hosts\x18\x01 \x03(\tR\x05hosts\"\xbb\x04\n" +
 	"\x0ePartitionState\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x12\x15\n" +
@@ -2774,7 +2830,7 @@ func file_partition_proto_rawDescGZIP() []byte {
 }
 
 var file_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_partition_proto_goTypes = []any{
 	(Member_Role)(0),        // 0: heatsink.v1.Member.Role
 	(MergeCommand_Step)(0),  // 1: heatsink.v1.MergeCommand.Step
@@ -2786,76 +2842,78 @@ var file_partition_proto_goTypes = []any{
 	(*Settings)(nil),        // 7: heatsink.v1.Settings
 	(*Preparation)(nil),     // 8: heatsink.v1.Preparation
 	(*Directory)(nil),       // 9: heatsink.v1.Directory
-	(*PartitionState)(nil),  // 10: heatsink.v1.PartitionState
-	(*Pledge)(nil),          // 11: heatsink.v1.Pledge
-	(*PledgeCommand)(nil),   // 12: heatsink.v1.PledgeCommand
-	(*Dedup)(nil),           // 13: heatsink.v1.Dedup
-	(*DateRange)(nil),       // 14: heatsink.v1.DateRange
-	(*Census)(nil),          // 15: heatsink.v1.Census
-	(*Expiry)(nil),          // 16: heatsink.v1.Expiry
-	(*Command)(nil),         // 17: heatsink.v1.Command
-	(*WriteCommand)(nil),    // 18: heatsink.v1.WriteCommand
-	(*Change)(nil),          // 19: heatsink.v1.Change
-	(*SplitCommand)(nil),    // 20: heatsink.v1.SplitCommand
-	(*MergeCommand)(nil),    // 21: heatsink.v1.MergeCommand
-	(*LoadCommand)(nil),     // 22: heatsink.v1.LoadCommand
-	(*CreditCommand)(nil),   // 23: heatsink.v1.CreditCommand
-	(*SweepCommand)(nil),    // 24: heatsink.v1.SweepCommand
-	(*SweptItem)(nil),       // 25: heatsink.v1.SweptItem
-	(*CensusStep)(nil),      // 26: heatsink.v1.CensusStep
-	(*PassStep)(nil),        // 27: heatsink.v1.PassStep
-	(*Reshaping_Piece)(nil), // 28: heatsink.v1.Reshaping.Piece
-	(*Dedup_Volume)(nil),    // 29: heatsink.v1.Dedup.Volume
-	(*IndexedTable)(nil),    // 30: heatsink.v1.IndexedTable
-	(*IndexCount)(nil),      // 31: heatsink.v1.IndexCount
-	(*EntryChange)(nil),     // 32: heatsink.v1.EntryChange
+	(*Cell)(nil),            // 10: heatsink.v1.Cell
+	(*PartitionState)(nil),  // 11: heatsink.v1.PartitionState
+	(*Pledge)(nil),          // 12: heatsink.v1.Pledge
+	(*PledgeCommand)(nil),   // 13: heatsink.v1.PledgeCommand
+	(*Dedup)(nil),           // 14: heatsink.v1.Dedup
+	(*DateRange)(nil),       // 15: heatsink.v1.DateRange
+	(*Census)(nil),          // 16: heatsink.v1.Census
+	(*Expiry)(nil),          // 17: heatsink.v1.Expiry
+	(*Command)(nil),         // 18: heatsink.v1.Command
+	(*WriteCommand)(nil),    // 19: heatsink.v1.WriteCommand
+	(*Change)(nil),          // 20: heatsink.v1.Change
+	(*SplitCommand)(nil),    // 21: heatsink.v1.SplitCommand
+	(*MergeCommand)(nil),    // 22: heatsink.v1.MergeCommand
+	(*LoadCommand)(nil),     // 23: heatsink.v1.LoadCommand
+	(*CreditCommand)(nil),   // 24: heatsink.v1.CreditCommand
+	(*SweepCommand)(nil),    // 25: heatsink.v1.SweepCommand
+	(*SweptItem)(nil),       // 26: heatsink.v1.SweptItem
+	(*CensusStep)(nil),      // 27: heatsink.v1.CensusStep
+	(*PassStep)(nil),        // 28: heatsink.v1.PassStep
+	(*Reshaping_Piece)(nil), // 29: heatsink.v1.Reshaping.Piece
+	(*Dedup_Volume)(nil),    // 30: heatsink.v1.Dedup.Volume
+	(*IndexedTable)(nil),    // 31: heatsink.v1.IndexedTable
+	(*IndexCount)(nil),      // 32: heatsink.v1.IndexCount
+	(*EntryChange)(nil),     // 33: heatsink.v1.EntryChange
 }
 var file_partition_proto_depIdxs = []int32{
 	6,  // 0: heatsink.v1.Descriptor.members:type_name -> heatsink.v1.Member
 	4,  // 1: heatsink.v1.Descriptor.lineage:type_name -> heatsink.v1.Reshaping
 	3,  // 2: heatsink.v1.Descriptor.merge:type_name -> heatsink.v1.Merge
-	28, // 3: heatsink.v1.Reshaping.unsettled:type_name -> heatsink.v1.Reshaping.Piece
+	29, // 3: heatsink.v1.Reshaping.unsettled:type_name -> heatsink.v1.Reshaping.Piece
 	0,  // 4: heatsink.v1.Member.role:type_name -> heatsink.v1.Member.Role
-	30, // 5: heatsink.v1.Settings.indexed:type_name -> heatsink.v1.IndexedTable
+	31, // 5: heatsink.v1.Settings.indexed:type_name -> heatsink.v1.IndexedTable
 	8,  // 6: heatsink.v1.Settings.preparation:type_name -> heatsink.v1.Preparation
-	2,  // 7: heatsink.v1.PartitionState.desc:type_name -> heatsink.v1.Descriptor
-	7,  // 8: heatsink.v1.PartitionState.settings:type_name -> heatsink.v1.Settings
-	31, // 9: heatsink.v1.PartitionState.indexes:type_name -> heatsink.v1.IndexCount
-	11, // 10: heatsink.v1.PartitionState.pledge:type_name -> heatsink.v1.Pledge
-	13, // 11: heatsink.v1.PartitionState.dedup:type_name -> heatsink.v1.Dedup
-	15, // 12: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
-	16, // 13: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
-	11, // 14: heatsink.v1.PledgeCommand.pledge:type_name -> heatsink.v1.Pledge
-	29, // 15: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
-	14, // 16: heatsink.v1.Dedup.forgotten_signed:type_name -> heatsink.v1.DateRange
-	31, // 17: heatsink.v1.Census.indexes:type_name -> heatsink.v1.IndexCount
-	18, // 18: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
-	20, // 19: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
-	7,  // 20: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
-	23, // 21: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
-	24, // 22: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
-	12, // 23: heatsink.v1.Command.pledge:type_name -> heatsink.v1.PledgeCommand
-	21, // 24: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
-	22, // 25: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
-	19, // 26: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
-	32, // 27: heatsink.v1.Change.entries:type_name -> heatsink.v1.EntryChange
-	2,  // 28: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
-	1,  // 29: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
-	3,  // 30: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
-	4,  // 31: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
-	13, // 32: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
-	26, // 33: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
-	27, // 34: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
-	32, // 35: heatsink.v1.SweptItem.entries:type_name -> heatsink.v1.EntryChange
-	25, // 36: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
-	31, // 37: heatsink.v1.CensusStep.indexes:type_name -> heatsink.v1.IndexCount
-	25, // 38: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
-	14, // 39: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	10, // 7: heatsink.v1.Directory.cells:type_name -> heatsink.v1.Cell
+	2,  // 8: heatsink.v1.PartitionState.desc:type_name -> heatsink.v1.Descriptor
+	7,  // 9: heatsink.v1.PartitionState.settings:type_name -> heatsink.v1.Settings
+	32, // 10: heatsink.v1.PartitionState.indexes:type_name -> heatsink.v1.IndexCount
+	12, // 11: heatsink.v1.PartitionState.pledge:type_name -> heatsink.v1.Pledge
+	14, // 12: heatsink.v1.PartitionState.dedup:type_name -> heatsink.v1.Dedup
+	16, // 13: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
+	17, // 14: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
+	12, // 15: heatsink.v1.PledgeCommand.pledge:type_name -> heatsink.v1.Pledge
+	30, // 16: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
+	15, // 17: heatsink.v1.Dedup.forgotten_signed:type_name -> heatsink.v1.DateRange
+	32, // 18: heatsink.v1.Census.indexes:type_name -> heatsink.v1.IndexCount
+	19, // 19: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
+	21, // 20: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
+	7,  // 21: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
+	24, // 22: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
+	25, // 23: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
+	13, // 24: heatsink.v1.Command.pledge:type_name -> heatsink.v1.PledgeCommand
+	22, // 25: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
+	23, // 26: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
+	20, // 27: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
+	33, // 28: heatsink.v1.Change.entries:type_name -> heatsink.v1.EntryChange
+	2,  // 29: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
+	1,  // 30: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
+	3,  // 31: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
+	4,  // 32: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
+	14, // 33: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
+	27, // 34: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
+	28, // 35: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
+	33, // 36: heatsink.v1.SweptItem.entries:type_name -> heatsink.v1.EntryChange
+	26, // 37: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
+	32, // 38: heatsink.v1.CensusStep.indexes:type_name -> heatsink.v1.IndexCount
+	26, // 39: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
+	15, // 40: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }
@@ -2864,7 +2922,7 @@ func file_partition_proto_init() {
 		return
 	}
 	file_index_proto_init()
-	file_partition_proto_msgTypes[15].OneofWrappers = []any{
+	file_partition_proto_msgTypes[16].OneofWrappers = []any{
 		(*Command_Write)(nil),
 		(*Command_Split)(nil),
 		(*Command_Settings)(nil),
@@ -2881,7 +2939,7 @@ func file_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_partition_proto_rawDesc), len(file_partition_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,6 +29,7 @@ const (
 	PrepareTable    Level = 2
 	LocalIndexes    Level = 2
 	SeparatedValues Level = 2 // Pebble keeps large values in files of their own
+	Cells           Level = 2
 
 	latest Level = 2
 )
@@ -37,6 +38,7 @@ const (
 // "Message.VALUE". A field's own fields need no entry. All others are in internal/testdata/ungated.txt.
 var introduced = map[Level][]string{
 	2: {
+		"Directory.cells", "AdmissionMessage.between_pools", "AdmissionMessage.appointed",
 		"Table.indexes", "Table.index_counts", "Settings.indexed", "PartitionState.indexes", "Change.entries",
 		"Census.indexes", "CensusStep.indexes", "SweptItem.entries",
 		"RestoreRequest.indexes", "PartitionStatus.indexes", "RangeRead.index",
