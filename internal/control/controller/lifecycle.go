@@ -111,6 +111,7 @@ func (l *lifecycle) renewSettings(t *table) (renewed bool) {
 	if t.Settings = next; !inForce {
 		t.beginUpdate(last)
 	}
+	l.out.weighCopies(t)
 	l.unsettle(t)
 	return true
 }
@@ -256,7 +257,7 @@ func (l *lifecycle) delete(now time.Duration, p *partition) bool {
 	t := p.table
 	switch {
 	case p.listed:
-	case p.dropped || l.nodes.beyondRepair(p.route.Desc):
+	case p.dropped || l.nodes.neverLed(p):
 		t.take(&wire.RecentWrites{TooMany: true, LatestSignedMs: l.earlier.date()})
 		p.listed = true
 	case l.configure(now, p) && now >= p.notBefore:
@@ -304,7 +305,7 @@ func (l *lifecycle) askFor(now time.Duration, p *partition, op *wire.AdminOp, th
 }
 
 // abandon ends the deletion of a table that was still being created, if some partition may never have a leader to log it.
-// Routers serve such a table unless it is being restored, so it may have taken writes, which nobody will list.
+// An old catalog may show a table as being created though it has taken writes, which nobody will list.
 func (l *lifecycle) abandon(now time.Duration, t *table) {
 	for p := range t.all() {
 		if !p.atWork() {

@@ -22,11 +22,17 @@ var simulatedIndexes = []*wire.Index{
 	{Name: "keys", SortKey: "count", SortType: "N", Projection: wire.Index_KEYS_ONLY},
 }
 
+// A write costs about 4 units with them, and the mix of reads and writes 2.5 times as much as without. The limits are raised to match,
+// so that the same requests fill them as far as in the other families: the checks of prompt service assume that the roomy table has room.
+const indexedWritePrice, indexedMixPrice = 4, 2.5
+
 // addIndexes comes before the tables' creation is first tried.
 func (c *control) addIndexes() {
 	w := c.w
 	for _, t := range c.tables {
-		t.spec.Indexes = simulatedIndexes
+		budget := w.history.Budgets[t.name]
+		budget.Write *= indexedWritePrice
+		t.spec.Indexes, t.spec.Billing.WriteUnits, w.history.Budgets[t.name] = simulatedIndexes, uint64(budget.Write), budget
 	}
 	w.every(w.around(200*ms), func() bool {
 		return !slices.ContainsFunc(w.machines, misindexed) && !w.clients.stopped

@@ -196,7 +196,11 @@ func (w *world) play() {
 		w.level = level.NewGate(level.Oldest)
 	}
 	// The ceiling is low enough for the busiest keys to cause splits.
-	w.build(Cluster{Nodes: 5, Routers: 3, Ceiling: 120, Delay: pick(w, ms/10, ms, 4*ms)},
+	ceiling := 120.0
+	if among(w.history.Seed, firstIndexSeed) {
+		ceiling *= indexedMixPrice
+	}
+	w.build(Cluster{Nodes: 5, Routers: 3, Ceiling: ceiling, Delay: pick(w, ms/10, ms, 4*ms)},
 		controller.Policy{Grace: pick(w, 4*time.Second, usualPolicy.Grace), MergeAfter: pick(w, 2*time.Second, usualPolicy.MergeAfter), SplitBytes: usualPolicy.SplitBytes})
 	w.control.addTables()
 	if among(w.history.Seed, firstIndexSeed) {

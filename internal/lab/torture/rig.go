@@ -111,8 +111,12 @@ func (r *Rig) Under(ctx context.Context, crowds []workload.Crowd, script func(co
 func (r *Rig) AwaitHealth(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
 	defer cancel()
+	tables := slices.Clip(r.tables)
+	if r.ladders != nil { // it isn't among them, since it has another key than the history's items
+		tables = append(tables, client.Table{Name: r.ladders.Table})
+	}
 	return workload.Until(ctx, func() error {
-		for _, table := range r.tables {
+		for _, table := range tables {
 			partitions, err := r.Describe(ctx, table.Name)
 			if err != nil {
 				return err
