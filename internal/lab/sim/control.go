@@ -12,6 +12,7 @@ import (
 	"heatsink/internal/lab/history"
 	"heatsink/internal/rpc/liveness"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // As in packages control and node.
@@ -81,8 +82,9 @@ func newControl(w *world, policy controller.Policy) *control {
 // failOver replaces the controller with one that knows only what was committed.
 func (c *control) failOver() {
 	successor, err := controller.Open(controller.Config{
-		Policy: c.policy, Founding: c.founding, CellSize: c.w.CellSize, FirstKey: &wire.AccessKey{Id: "first"},
-		Rand: rand.New(rand.NewPCG(c.w.id(), 0)), Log: slog.New(slog.DiscardHandler), Date: c.w.wallMs,
+		Policy: c.policy, Founding: c.founding, CellSize: c.w.CellSize, Level: cmp.Or(c.w.level, level.NewGate(level.Newest)),
+		FirstKey: &wire.AccessKey{Id: "first"},
+		Rand:     rand.New(rand.NewPCG(c.w.id(), 0)), Log: slog.New(slog.DiscardHandler), Date: c.w.wallMs,
 	}, maps.Clone(c.catalog))
 	must(err)
 	c.Controller, c.elected, c.directories = successor, c.w.now, map[string][]*wire.AdminOp{}
@@ -233,7 +235,7 @@ func (p *process) order(op *wire.AdminOp, done func(*wire.AdminResult)) {
 
 // report tells control how things stand, now and from then on.
 func (p *process) report(full bool) {
-	report := &wire.NodeReport{Node: p.self, Full: full, Stopping: p.stopping, DiskFull: p.machine.fullness >= wire.Fullness_FULL}
+	report := &wire.NodeReport{Node: p.self, Zone: p.machine.zone, Full: full, Stopping: p.stopping, DiskFull: p.machine.fullness >= wire.Fullness_FULL}
 	report.PaceNs, report.Slow = int64(liveness.Pace(p.tracker.Lateness())), p.tracker.Slow()
 	if full {
 		report.Nodes = p.machine.allNodes

@@ -16,6 +16,7 @@ type machine struct {
 
 	*host
 	w       *world
+	zone    string
 	disk    disk
 	backups []disk
 	mark    []byte // until the power is cut
@@ -43,6 +44,9 @@ type disk struct {
 
 func newMachine(w *world, index int) *machine {
 	m := &machine{w: w, host: newHost(fmt.Sprint("n", index), w.NodeLink), disk: disk{Engine: memory.New()}}
+	if w.Zones > 0 {
+		m.zone = fmt.Sprint("z", index%w.Zones)
+	}
 	m.rate = 1 + (w.rng.Float64()-0.5)/500
 	m.syncTime, m.itemCache = ms, 64<<20
 	if w.extremes {
