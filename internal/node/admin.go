@@ -106,7 +106,7 @@ func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAc
 	report.QueueingNs, report.Version = int64(n.congestion.Queueing(n.now())), version.String()
 	report.Levels = n.level.Report()
 	report.AsksIfReplicated = !n.replicated.Load() && n.ready() == nil
-	report.NodesDigest = n.allNodes.latest.Load().GetDigest()
+	report.NodesDigest, report.Membership = n.allNodes.latest.Load().GetDigest(), n.allNodes.latest.Load().GetMembership()
 	if full {
 		report.Nodes = n.allNodes.latest.Load().GetAddresses()
 	}

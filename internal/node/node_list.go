@@ -8,7 +8,7 @@ import (
 	"heatsink/internal/sys/wait"
 )
 
-// A nodeList is all the cluster's nodes, as control last listed them. The node has no use for it, but passes
+// A nodeList is all the cluster's nodes, as control last listed them, and this one's cell. The node has no use for it, but passes
 // it on to those who can't ask control, and to a catalog that may be an old copy. It is kept on the disk, since a power cut may leave control down.
 type nodeList struct {
 	latest  atomic.Pointer[wire.NodeList] // nil until control has sent one

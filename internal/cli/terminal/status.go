@@ -82,6 +82,9 @@ func showSummary(p *page, s inspect.Cluster) {
 	}
 	p.line("Requests:    %.0f served, %.0f refused and %.0f unavailable a second", s.Traffic.Served, s.Traffic.Refused, s.Traffic.Unavailable)
 	p.line("Partitions:  %d, of which %d unhealthy and %d leaderless; %d replicas moving", s.Partitions, s.UnhealthyPartitions, s.LeaderlessPartitions, s.Moves)
+	if cells := cellsOf(s.Nodes); len(cells) > 1 {
+		p.line("Cells:       %d; %d partitions have yet to be moved into theirs", len(cells), s.PartitionsAstray)
+	}
 	if s.Zones < 3 {
 		p.line("Zones:       %d, too few to lose one: restart or replace one node at a time", s.Zones)
 	}
@@ -135,8 +138,9 @@ func showMembers(p *page, s inspect.Cluster) {
 	for _, m := range s.Processes {
 		p.row(m.Address, m.Role, state(m.State, m.SilentSeconds), m.Version)
 	}
-	p.line("\nNODE\tZONE\tSTATE\tREPLICAS\tLEADERS\tDATA\tUNITS/S\tVERSION")
+	showCells(p, cellsOf(s.Nodes))
+	p.line("\nNODE\tZONE\tSTATE\tREPLICAS\tLEADERS\tDATA\tUNITS/S\tVERSION\tCELL")
 	for _, n := range s.Nodes {
-		p.row(n.Address, n.Zone, state(n.State, n.SilentSeconds), n.Replicas, n.Leaders, size(n.Bytes), n.Load, n.Version)
+		p.row(n.Address, n.Zone, state(n.State, n.SilentSeconds), n.Replicas, n.Leaders, size(n.Bytes), n.Load, n.Version, n.Cell)
 	}
 }

@@ -31,10 +31,14 @@ func (s *Controller) NodeAddresses(known uint64) (addresses []string, digest uin
 	return slices.Sorted(maps.Keys(s.nodes.byAddress)), digest
 }
 
-// NodeListFor returns the list of all nodes if the reporter has another. It must first have told its own, which may be longer.
+// NodeListFor returns the list of all nodes, with the reporter's cell, if it has another. It must first have told its own, which may be longer.
 func (s *Controller) NodeListFor(report *wire.NodeReport) *wire.NodeList {
-	if addresses, digest := s.NodeAddresses(report.NodesDigest); addresses != nil && s.nodes.byAddress[report.Node.Address].synced {
-		return &wire.NodeList{Addresses: addresses, Digest: digest}
+	n, known := s.nodes.byAddress[report.Node.Address], report.NodesDigest
+	if !n.record.Membership.EqualVT(report.Membership) {
+		known = 0
+	}
+	if addresses, digest := s.NodeAddresses(known); addresses != nil && n.synced {
+		return &wire.NodeList{Addresses: addresses, Digest: digest, Membership: n.record.Membership}
 	}
 	return nil
 }
@@ -182,7 +186,8 @@ func (s *Controller) takeStep(now time.Duration, step placement.Step) {
 // DescribeCluster returns the cluster's status. It looks at every partition.
 func (s *Controller) DescribeCluster(now time.Duration) *wire.ClusterStatus {
 	c := &wire.ClusterStatus{
-		Ceiling: s.cfg.Ceiling, CanCreateTables: s.nodes.warm(now) && s.roll.sure && s.placement.CanPlace(), Waiting: s.strays.waiting(),
+		PartitionsAstray: uint32(s.placement.Astray()),
+		Ceiling:          s.cfg.Ceiling, CanCreateTables: s.nodes.warm(now) && s.roll.sure && s.placement.CanPlace(), Waiting: s.strays.waiting(),
 		Tables: uint32(len(s.tables.byID)), Moves: uint32(s.placement.Moves()), Processes: s.processes.describe(now),
 	}
 	for _, address := range slices.Sorted(maps.Keys(s.nodes.byAddress)) {

@@ -64,6 +64,7 @@ type Controller struct {
 	directories   *directories
 	lifecycle     *lifecycle
 	roll          *rollCall
+	cells         *cellSet
 	catchUp       *catchUp
 	strays        *strays
 	credit        *splitCredit
@@ -116,6 +117,7 @@ func newController(cfg Config) *Controller {
 	s.confirmations = &confirmations{held: map[*table]map[claim]*wire.PartitionStatus{}, out: s.out, log: cfg.Log, accept: s.observeReported}
 	s.Backups = &Backups{jobs: map[uint64]*wire.BackupJob{}, progress: map[uint64][]*wire.BackupManifest{}, tables: s.tables, lifecycle: s.lifecycle, earlier: s.earlier, out: s.out, log: cfg.Log}
 	s.roll = &rollCall{founding: cfg.Founding, nodes: s.nodes}
+	s.cells = &cellSet{nodes: s.nodes, roll: s.roll, levels: s.Levels, directories: s.directories}
 	s.catchUp = &catchUp{
 		founding: cfg.Founding, behind: map[*table]*inquiry{}, due: map[*table]struct{}{},
 		tables: s.tables, nodes: s.nodes, roll: s.roll, lifecycle: s.lifecycle, decisions: s.decisions, backups: s.Backups, out: s.out, log: cfg.Log, reconsider: s.reconsider,
@@ -154,6 +156,7 @@ func (s *Controller) review(now time.Duration) {
 	s.processes.review(now)
 	s.nodes.review(now)
 	s.Levels.review(now)
+	s.cells.review(now)
 	s.strays.review()
 	s.catchUp.review()
 	s.leftovers.review(now)

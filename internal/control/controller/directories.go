@@ -22,6 +22,7 @@ type directories struct {
 	placement *placement.Cluster
 	levels    *Levels
 	divides   bool // the cluster's level has allowed cells
+	regrouped bool // nodes have changed cells
 }
 
 func (ds *directories) invalidate(t *table) { ds.stale[t] = struct{}{} }
@@ -37,8 +38,8 @@ func (ds *directories) invalidateWide() {
 
 // flush refreshes every directory that is stale.
 func (ds *directories) flush(now time.Duration) {
-	if !ds.divides && ds.levels.allows(level.Cells) {
-		ds.divides = true
+	if (ds.regrouped || !ds.divides) && ds.levels.allows(level.Cells) {
+		ds.divides, ds.regrouped = true, false
 		ds.invalidateWide()
 	}
 	for t := range ds.stale {

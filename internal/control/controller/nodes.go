@@ -302,7 +302,7 @@ func (ns *nodeSet) describe(now time.Duration, n *node) *wire.NodeStatus {
 	return &wire.NodeStatus{
 		Node: n.identity(), Zone: n.record.Zone, Up: n.up(now) && n.synced, Draining: n.record.Draining, Lost: ns.isLost(n),
 		DiskFull: n.diskFull, Replicas: uint32(u.Replicas), Leaders: uint32(u.Leaders), Peers: uint32(u.Peers),
-		Bytes: u.Bytes, Load: float32(u.Load), SilentMs: uint64((now - n.heard).Milliseconds()), Version: n.version,
+		Bytes: u.Bytes, Load: float32(u.Load), SilentMs: uint64((now - n.heard).Milliseconds()), Version: n.version, Cell: n.record.Membership.GetCell(),
 	}
 }
 

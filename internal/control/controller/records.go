@@ -114,6 +114,7 @@ func (s *Controller) load(key string, value []byte) (err error) {
 		if err = n.record.UnmarshalVT(value); err == nil {
 			s.nodes.byAddress[rest] = n
 			s.nodes.assess(0, n)
+			s.placement.SetCell(rest, int(n.record.Membership.GetCell()))
 		}
 	case prefix+"/" == tablePrefix:
 		t := &table{TableRecord: new(wire.TableRecord), unseen: true}

@@ -13,6 +13,7 @@ import (
 func (s *Controller) Report(now time.Duration, report *wire.NodeReport) (wantFull bool) {
 	joins := s.nodes.byAddress[report.Node.Address] == nil
 	n := s.nodes.heard(now, report)
+	s.cells.hear(n, report.Membership)
 	if joins {
 		s.roll.excuse(n)
 	}

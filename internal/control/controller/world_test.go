@@ -42,6 +42,7 @@ type host struct {
 	collected   []uint64
 	dropped     map[uint64]bool
 	nodes       []string // as control last listed them
+	membership  *wire.Membership
 }
 
 type group struct {
@@ -140,9 +141,10 @@ func (w *world) report() {
 			if h.full {
 				report.Nodes = h.nodes
 			}
+			report.Membership = h.membership
 			h.full = w.Report(w.clock, report)
 			if list := w.NodeListFor(report); list != nil {
-				h.nodes = list.Addresses
+				h.nodes, h.membership = list.Addresses, list.Membership
 			}
 		}
 	}

@@ -112,21 +112,22 @@ func (pl *plan) balance() {
 	nodes := slices.DeleteFunc(slices.Clone(pl.nodes), func(n *node) bool { return !n.condition.running() })
 	slices.SortStableFunc(nodes, func(a, b *node) int { return cmp.Compare(a.held.total(), b.held.total()) })
 	pl.reviewRelapses(nodes)
-	var targets []*node
-	inZone := map[string]int{}
+	targets := make([][]*node, pl.cells.count+1) // by cell
+	inZone := map[cellZone]int{}
 	for _, n := range nodes {
 		if n.condition == Full {
 			n.overfilledUntil = pl.now + overfilledRest
 		}
-		if n.condition == Up && inZone[n.zone] < targetsPerZone {
-			inZone[n.zone]++
-			targets = append(targets, n)
+		if place := (cellZone{n.cell, n.zone}); n.condition == Up && inZone[place] < targetsPerZone {
+			inZone[place]++
+			targets[n.cell] = append(targets[n.cell], n)
 		}
 	}
+	all := slices.Concat(targets...)
 	for _, n := range slices.Backward(nodes) {
 		pl.relieve(n)
 		pl.shedLeaders(n)
-		pl.shedReplicas(n, targets)
+		pl.shedReplicas(n, targets[n.cell], all)
 	}
 }
 
@@ -194,12 +195,12 @@ func (pl *plan) bestTransfer(n *node) (best choice) {
 	return best
 }
 
-func (pl *plan) shedReplicas(n *node, targets []*node) {
+func (pl *plan) shedReplicas(n *node, targets, anywhere []*node) {
 	if pl.now < n.replicaImbalance.restUntil {
 		return
 	}
 	for shed := 0; shed < balanceTraffic && pl.moves < maxMoves/2; {
-		c, blocked := pl.bestMove(n, targets)
+		c, blocked := pl.bestMove(n, targets, anywhere)
 		if !n.replicaImbalance.persists(c.p != nil || blocked, n, pl.now, replicaPatience) || c.p == nil {
 			return
 		}
@@ -211,12 +212,15 @@ func (pl *plan) shedReplicas(n *node, targets []*node) {
 
 // bestMove also reports whether a step was passed over only because others are under way.
 // It leaves leaders' replicas alone, since moving one would cost a transfer as well.
-func (pl *plan) bestMove(n *node, targets []*node) (best choice, blocked bool) {
+// The targets are in n's cell, and only the need for another zone takes a replica anywhere else.
+func (pl *plan) bestMove(n *node, targets, anywhere []*node) (best choice, blocked bool) {
 	lighter := slices.DeleteFunc(slices.Clone(targets), func(to *node) bool { return to.mayFillAgain(pl.now) || !mayGain(n.held, to.held) })
 	pl.search(n, func(p *partition) {
 		crowded, candidates := n.sharesZone(p.seats), lighter
 		if crowded > 0 {
-			candidates = targets
+			candidates = anywhere
+		} else if n.cell != p.cell() {
+			return // it is to leave the cell
 		}
 		if p.leader == n || !p.Healthy || p.leader.congestion.late() || len(candidates) == 0 {
 			return
@@ -228,7 +232,10 @@ func (pl *plan) bestMove(n *node, targets []*node) (best choice, blocked bool) {
 				continue
 			} else if shared < crowded {
 				c.gain, c.reason = zoneGain-to.held.total(), "another replica is in the same zone"
-			} else if c.gain <= best.gain || to.extraPeers(others, maxPeers) > 0 {
+				if to.cell != p.cell() {
+					c.gain /= 2
+				}
+			} else if c.gain <= best.gain || to.cell != p.cell() || to.extraPeers(others, maxPeers) > 0 {
 				continue
 			}
 			if to.hasRoom(p, balanceTraffic) && p.leader.hasRoom(p, balanceTraffic) {

@@ -33,8 +33,14 @@ func (c *Cluster) SetCellSize(nodes int) { c.cells.size = nodes }
 
 // SetCell says which cell a node was put in earlier.
 func (c *Cluster) SetCell(address string, cell int) {
-	c.node(address).cell, c.cells.count = cell, max(c.cells.count, cell)
+	c.node(address).cell, c.cells.count, c.homes.doubted = cell, max(c.cells.count, cell), true
 }
+
+// Cells returns how many there are.
+func (c *Cluster) Cells() int { return max(1, c.cells.count) }
+
+// Astray returns how many partitions were lately found to have a replica outside their cell.
+func (c *Cluster) Astray() int { return len(c.homes.astray) }
 
 // Regroup gives new nodes their cells, and keeps the cells' number and sizes right. It returns the nodes that it has changed, with their cells.
 // Nodes that are down count, so the loss of a zone changes nothing.
@@ -44,9 +50,13 @@ func (c *Cluster) Regroup(now time.Duration) map[string]int {
 		c.cells.nodes, c.cells.stillSince = len(nodes), now
 	}
 	still := now-c.cells.stillSince >= regroupPatience || len(c.partitions) == 0
+	c.cells.count = 0
+	for _, n := range nodes {
+		c.cells.count = max(c.cells.count, n.cell)
+	}
 	tolerance := max(1, c.cells.size/4) // or each node that leaves would have another change cells
 	if want := c.cells.wanted(); still && want != c.cells.count {
-		c.cells.count, tolerance = want, 1
+		c.cells.count, c.homes.doubted, tolerance = want, true, 1
 	}
 	g := grouping{members: make([][]*node, c.cells.count+1), inZone: map[cellZone]int{}, changed: map[string]int{}}
 	var homeless []*node

@@ -6,7 +6,7 @@
 //
 // A step is a Move of a replica or a Transfer of a leadership. A partition's seats are the
 // nodes on which it is counted, and two nodes that share a partition are peers. Weight is what
-// a partition costs a node, and traffic is what moving it does.
+// a partition costs a node, and traffic is what moving it does. A large cluster is divided into cells.
 package placement
 
 import (
@@ -65,6 +65,7 @@ type Cluster struct {
 	moves      int
 	reports    uint64 // of congestion, so far
 	cells      cells
+	homes      homes
 }
 
 type node struct {
@@ -90,8 +91,11 @@ type node struct {
 type partition struct {
 	id ID
 	Partition
-	step      *step
-	restUntil time.Duration // it isn't disturbed for the sake of balance until then
+	step         *step
+	restUntil    time.Duration // it isn't disturbed for the sake of balance until then
+	home         int           // its cell, or zero
+	mergingUntil time.Duration // it keeps its home until then
+	stayUntil    time.Duration // it isn't brought home until then
 
 	// Where it is counted: as reported, but with the step taken.
 	seats  []*node
@@ -101,7 +105,7 @@ type partition struct {
 
 // New returns an empty cluster that breaks ties with this source.
 func New(random *rand.Rand) *Cluster {
-	return &Cluster{rand: random, byAddress: map[string]*node{}, partitions: map[ID]*partition{}, cells: cells{size: CellSize}}
+	return &Cluster{rand: random, byAddress: map[string]*node{}, partitions: map[ID]*partition{}, cells: cells{size: CellSize}, homes: homes{byTable: map[uint64]*table{}}}
 }
 
 // SetNode adds or changes a node. One without a zone shares its zone with nobody.
@@ -157,8 +161,12 @@ func (c *Cluster) Set(id ID, known Partition) {
 	if p == nil {
 		p = &partition{id: id}
 		c.partitions[id] = p
+		c.homes.add(p)
 	}
 	c.change(p, func() {
+		if p.step == nil && !slices.Equal(p.Voters, known.Voters) && c.cells.count > 0 {
+			p.home = 0 // it was taken from a map that was out of date
+		}
 		p.Partition = known
 		if p.step != nil && p.step.over(known) {
 			p.step = nil
@@ -177,6 +185,7 @@ func (c *Cluster) Remove(id ID) {
 	if p := c.partitions[id]; p != nil {
 		c.change(p, func() { p.Partition, p.step = Partition{}, nil })
 		delete(c.partitions, id)
+		c.homes.remove(p)
 	}
 }
 

@@ -30,6 +30,7 @@ func (c *Cluster) Gather(id, with ID, now time.Duration) (steps []Step, arrived 
 	const reason = "it is to merge with a neighbour"
 	p, host := c.partitions[id], c.partitions[with]
 	p.restUntil, host.restUntil = max(p.restUntil, now+gatherRest), max(host.restUntil, now+gatherRest)
+	p.home, p.mergingUntil, host.mergingUntil, p.stayUntil = host.cell(), now+gatherRest, now+gatherRest, now+gatherRest
 	if !p.steerable() || !host.steerable() || p.degraded() || slices.ContainsFunc(host.seats, func(n *node) bool { return n.condition != Up }) {
 		return nil, false
 	}

@@ -60,7 +60,7 @@ func (s *step) over(p Partition) bool {
 
 func (p *partition) traffic() int { return min(int(p.heldWeight().total()), heaviestMove) }
 
-// Plan returns the steps to take now: repairs, then drains, then whatever improves the balance.
+// Plan returns the steps to take now: repairs, then drains, then moves between cells, then whatever improves the balance.
 func (c *Cluster) Plan(now time.Duration) []Step {
 	for _, p := range slices.Clone(c.stepping) {
 		if !p.step.begun && now > p.step.deadline {
@@ -69,6 +69,7 @@ func (c *Cluster) Plan(now time.Duration) []Step {
 	}
 	plan := &plan{Cluster: c, now: now}
 	plan.evacuate()
+	plan.bringHome()
 	plan.balance()
 	return plan.steps
 }
@@ -76,7 +77,7 @@ func (c *Cluster) Plan(now time.Duration) []Step {
 // Abandon takes back a step that was refused.
 func (c *Cluster) Abandon(id ID, now time.Duration) {
 	if p := c.partitions[id]; p != nil && p.step != nil && !p.step.begun {
-		c.change(p, func() { p.step, p.restUntil = nil, now+retryRest })
+		c.change(p, func() { p.step, p.restUntil, p.stayUntil = nil, now+retryRest, now+retryRest })
 	}
 }
 
@@ -93,7 +94,7 @@ func (c *Cluster) Force(id ID, from, to string, now time.Duration) (Step, error)
 	}
 	plan := &plan{Cluster: c, now: now}
 	plan.take(Move, p, source, target, "an operator asked for it")
-	p.restUntil = now + replicaRest
+	p.restUntil, p.stayUntil = now+replicaRest, now+replicaRest
 	return plan.steps[0], nil
 }
 
@@ -189,7 +190,7 @@ func (pl *plan) evacuate() {
 		attempts++
 		// Or else the nodes of a cluster that is nearly full would pass replicas round for ever.
 		noBetter := func(n *node) bool { return e.from.condition == Full && n.mayFillAgain(pl.now) }
-		to := pl.choose(e.without(e.from), peersForRepair, func(n *node) int {
+		to := pl.choose(e.without(e.from), e.cell(), peersForRepair, func(n *node) int {
 			switch {
 			case noBetter(n):
 				return 2

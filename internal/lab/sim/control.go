@@ -237,6 +237,7 @@ func (p *process) order(op *wire.AdminOp, done func(*wire.AdminResult)) {
 func (p *process) report(full bool) {
 	report := &wire.NodeReport{Node: p.self, Zone: p.machine.zone, Full: full, Stopping: p.stopping, DiskFull: p.machine.fullness >= wire.Fullness_FULL}
 	report.PaceNs, report.Slow = int64(liveness.Pace(p.tracker.Lateness())), p.tracker.Slow()
+	report.Membership = p.machine.membership
 	if full {
 		report.Nodes = p.machine.allNodes
 	}
@@ -271,7 +272,7 @@ func (p *process) sendReport(report *wire.NodeReport) {
 			pause = 0
 		}
 		if ok && list != nil {
-			p.machine.allNodes = list.Addresses
+			p.machine.allNodes, p.machine.membership = list.Addresses, list.Membership
 		}
 		if ok {
 			for _, op := range ack.Ops {

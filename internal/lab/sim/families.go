@@ -15,6 +15,9 @@ const (
 	firstNarrowSeed   = 13_000_000_000
 )
 
+// From firstCellSeed on, the faulty runs have cells of three or four nodes, and a table on more than three has several pools.
+const firstCellSeed = 22_000_000_000
+
 // scenarioOf draws the seed's scenario, if it is of a family that has them.
 func scenarioOf(seed uint64) (s Scenario, ok bool) {
 	draw := &world{rng: rand.New(rand.NewPCG(seed, 3))}

@@ -34,7 +34,8 @@ type machine struct {
 	fullness  wire.Fullness
 	logLimits replica.LogLimits
 
-	allNodes []string // as control last listed them
+	allNodes   []string // as control last listed them
+	membership *wire.Membership
 }
 
 type disk struct {

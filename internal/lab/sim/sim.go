@@ -200,13 +200,17 @@ func (w *world) play() {
 	if among(w.history.Seed, firstIndexSeed) {
 		ceiling *= indexedMixPrice
 	}
-	w.build(Cluster{Nodes: 5, Routers: 3, Ceiling: ceiling, Delay: pick(w, ms/10, ms, 4*ms)},
+	cluster := Cluster{Nodes: 5, Routers: 3, Ceiling: ceiling, Delay: pick(w, ms/10, ms, 4*ms)}
+	if among(w.history.Seed, firstCellSeed) {
+		w.level, cluster.Nodes, cluster.CellSize = nil, pick(w, 7, 8), 3
+	}
+	w.build(cluster,
 		controller.Policy{Grace: pick(w, 4*time.Second, usualPolicy.Grace), MergeAfter: pick(w, 2*time.Second, usualPolicy.MergeAfter), SplitBytes: usualPolicy.SplitBytes})
 	w.control.addTables()
 	if among(w.history.Seed, firstIndexSeed) {
 		w.control.addIndexes()
 	}
-	if among(w.history.Seed, firstOldCatalogSeed) {
+	if among(w.history.Seed, firstOldCatalogSeed) || among(w.history.Seed, firstCellSeed) && w.history.Seed%3 == 0 {
 		w.goBackNowAndThen()
 	}
 	w.meddle()

@@ -54,6 +54,7 @@ type Cluster struct {
 
 	Zones               uint32 // that nodes name
 	PartitionsInOneZone uint32 // with a majority there; counted only among three zones or more
+	PartitionsAstray    uint32 // with a replica outside their cell
 
 	Traffic                          Traffic // requests a second, just now
 	UnavailableTables, RefusedTables uint32
@@ -78,6 +79,7 @@ type Process struct {
 // A Node is a storage node.
 type Node struct {
 	Address, Zone, Store string
+	Cell                 uint32 // from 1
 	Version              string
 	State                string // up, down, lost, disk-full, draining or drained
 	Replicas, Leaders    uint32
@@ -96,7 +98,7 @@ func (c calls) describeCluster(ctx context.Context, scope dynamo.Scope, _ *struc
 		Tables: s.Tables, Indexes: s.Indexes, Partitions: s.Partitions, UnhealthyPartitions: s.UnhealthyPartitions,
 		LeaderlessPartitions: s.LeaderlessPartitions, Moves: s.Moves, Nodes: []Node{}, Waiting: append([]string{}, s.Waiting...),
 		Traffic: showTraffic(s.Traffic, scope.Caller), UnavailableTables: s.UnavailableTables, RefusedTables: s.RefusedTables,
-		Zones: s.Zones, PartitionsInOneZone: s.PartitionsInOneZone, BackupsHeldUp: append([]string{}, s.BackupsHeldUp...),
+		Zones: s.Zones, PartitionsAstray: s.PartitionsAstray, PartitionsInOneZone: s.PartitionsInOneZone, BackupsHeldUp: append([]string{}, s.BackupsHeldUp...),
 	}
 	cluster.Announcements = []Announcement{}
 	for _, a := range s.Announcements {
@@ -110,7 +112,7 @@ func (c calls) describeCluster(ctx context.Context, scope dynamo.Scope, _ *struc
 	for _, n := range s.Nodes {
 		cluster.Nodes = append(cluster.Nodes, Node{
 			Address: n.Node.GetAddress(), Zone: n.Zone, Store: keyspace.Format(n.Node.GetStore()), State: stateOf(n), Version: n.Version,
-			Replicas: n.Replicas, Leaders: n.Leaders, Bytes: n.Bytes, Load: n.Load, SilentSeconds: float64(n.SilentMs) / 1000,
+			Cell: max(1, n.Cell), Replicas: n.Replicas, Leaders: n.Leaders, Bytes: n.Bytes, Load: n.Load, SilentSeconds: float64(n.SilentMs) / 1000,
 		})
 	}
 	return cluster, nil

@@ -869,6 +869,7 @@ type NodeRecord struct {
 	Node             *Identity              `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Zone             string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
 	Draining         bool                   `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
+	Membership       *Membership            `protobuf:"bytes,190,opt,name=membership,proto3" json:"membership,omitempty"`
 	AnsweredFounding uint64                 `protobuf:"varint,100,opt,name=answered_founding,json=answeredFounding,proto3" json:"answered_founding,omitempty"` // the latest founding since which it can hold no table that the catalog hasn't heard of
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -923,6 +924,13 @@ func (x *NodeRecord) GetDraining() bool {
 		return x.Draining
 	}
 	return false
+}
+
+func (x *NodeRecord) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
 }
 
 func (x *NodeRecord) GetAnsweredFounding() uint64 {
@@ -1414,12 +1422,15 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"PUBLISHING\x10\x01\x12\f\n" +
 	"\bDELETING\x10\x02\x12\r\n" +
-	"\tRESTORING\x10\x03\"\x94\x01\n" +
+	"\tRESTORING\x10\x03\"\xce\x01\n" +
 	"\n" +
 	"NodeRecord\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x1a\n" +
-	"\bdraining\x18\x03 \x01(\bR\bdraining\x12+\n" +
+	"\bdraining\x18\x03 \x01(\bR\bdraining\x128\n" +
+	"\n" +
+	"membership\x18\xbe\x01 \x01(\v2\x17.heatsink.v1.MembershipR\n" +
+	"membership\x12+\n" +
 	"\x11answered_founding\x18d \x01(\x04R\x10answeredFounding\"{\n" +
 	"\aKeyring\x12*\n" +
 	"\x04keys\x18\x01 \x03(\v2\x16.heatsink.v1.AccessKeyR\x04keys\x12\x18\n" +
@@ -1498,10 +1509,11 @@ var file_catalog_proto_goTypes = []any{
 	(*Usage)(nil),           // 22: heatsink.v1.Usage
 	(*Backup)(nil),          // 23: heatsink.v1.Backup
 	(*Identity)(nil),        // 24: heatsink.v1.Identity
-	(*AccessKey)(nil),       // 25: heatsink.v1.AccessKey
-	(*Rejection)(nil),       // 26: heatsink.v1.Rejection
-	(*DateRange)(nil),       // 27: heatsink.v1.DateRange
-	(*Empty)(nil),           // 28: heatsink.v1.Empty
+	(*Membership)(nil),      // 25: heatsink.v1.Membership
+	(*AccessKey)(nil),       // 26: heatsink.v1.AccessKey
+	(*Rejection)(nil),       // 27: heatsink.v1.Rejection
+	(*DateRange)(nil),       // 28: heatsink.v1.DateRange
+	(*Empty)(nil),           // 29: heatsink.v1.Empty
 }
 var file_catalog_proto_depIdxs = []int32{
 	0,  // 0: heatsink.v1.CatalogStanding.vouched:type_name -> heatsink.v1.Vouched
@@ -1515,26 +1527,27 @@ var file_catalog_proto_depIdxs = []int32{
 	1,  // 8: heatsink.v1.BackupJob.stage:type_name -> heatsink.v1.BackupJob.Stage
 	23, // 9: heatsink.v1.BackupJob.backup:type_name -> heatsink.v1.Backup
 	24, // 10: heatsink.v1.NodeRecord.node:type_name -> heatsink.v1.Identity
-	25, // 11: heatsink.v1.Keyring.keys:type_name -> heatsink.v1.AccessKey
-	13, // 12: heatsink.v1.Keyring.calls:type_name -> heatsink.v1.KeyCall
-	26, // 13: heatsink.v1.Decision.rejection:type_name -> heatsink.v1.Rejection
-	14, // 14: heatsink.v1.DecisionBatch.decisions:type_name -> heatsink.v1.Decision
-	27, // 15: heatsink.v1.ForgottenDates.signed:type_name -> heatsink.v1.DateRange
-	28, // 16: heatsink.v1.Catalog.Standing:input_type -> heatsink.v1.Empty
-	4,  // 17: heatsink.v1.Catalog.Join:input_type -> heatsink.v1.CatalogJoin
-	5,  // 18: heatsink.v1.Catalog.Promote:input_type -> heatsink.v1.CatalogMember
-	28, // 19: heatsink.v1.Catalog.Verify:input_type -> heatsink.v1.Empty
-	3,  // 20: heatsink.v1.Catalog.Pledge:input_type -> heatsink.v1.CatalogPledge
-	2,  // 21: heatsink.v1.Catalog.Standing:output_type -> heatsink.v1.CatalogStanding
-	6,  // 22: heatsink.v1.Catalog.Join:output_type -> heatsink.v1.CatalogRoster
-	28, // 23: heatsink.v1.Catalog.Promote:output_type -> heatsink.v1.Empty
-	28, // 24: heatsink.v1.Catalog.Verify:output_type -> heatsink.v1.Empty
-	28, // 25: heatsink.v1.Catalog.Pledge:output_type -> heatsink.v1.Empty
-	21, // [21:26] is the sub-list for method output_type
-	16, // [16:21] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	25, // 11: heatsink.v1.NodeRecord.membership:type_name -> heatsink.v1.Membership
+	26, // 12: heatsink.v1.Keyring.keys:type_name -> heatsink.v1.AccessKey
+	13, // 13: heatsink.v1.Keyring.calls:type_name -> heatsink.v1.KeyCall
+	27, // 14: heatsink.v1.Decision.rejection:type_name -> heatsink.v1.Rejection
+	14, // 15: heatsink.v1.DecisionBatch.decisions:type_name -> heatsink.v1.Decision
+	28, // 16: heatsink.v1.ForgottenDates.signed:type_name -> heatsink.v1.DateRange
+	29, // 17: heatsink.v1.Catalog.Standing:input_type -> heatsink.v1.Empty
+	4,  // 18: heatsink.v1.Catalog.Join:input_type -> heatsink.v1.CatalogJoin
+	5,  // 19: heatsink.v1.Catalog.Promote:input_type -> heatsink.v1.CatalogMember
+	29, // 20: heatsink.v1.Catalog.Verify:input_type -> heatsink.v1.Empty
+	3,  // 21: heatsink.v1.Catalog.Pledge:input_type -> heatsink.v1.CatalogPledge
+	2,  // 22: heatsink.v1.Catalog.Standing:output_type -> heatsink.v1.CatalogStanding
+	6,  // 23: heatsink.v1.Catalog.Join:output_type -> heatsink.v1.CatalogRoster
+	29, // 24: heatsink.v1.Catalog.Promote:output_type -> heatsink.v1.Empty
+	29, // 25: heatsink.v1.Catalog.Verify:output_type -> heatsink.v1.Empty
+	29, // 26: heatsink.v1.Catalog.Pledge:output_type -> heatsink.v1.Empty
+	22, // [22:27] is the sub-list for method output_type
+	17, // [17:22] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }

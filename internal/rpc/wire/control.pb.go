@@ -2646,7 +2646,8 @@ func (x *AccessKeyList) GetKeys() []*AccessKey {
 
 type ClusterStatus struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
-	Elected              string                 `protobuf:"bytes,1,opt,name=elected,proto3" json:"elected,omitempty"` // the control process that answered
+	PartitionsAstray     uint32                 `protobuf:"varint,190,opt,name=partitions_astray,json=partitionsAstray,proto3" json:"partitions_astray,omitempty"` // with a replica outside their cell
+	Elected              string                 `protobuf:"bytes,1,opt,name=elected,proto3" json:"elected,omitempty"`                                              // the control process that answered
 	Controls             []string               `protobuf:"bytes,2,rep,name=controls,proto3" json:"controls,omitempty"`
 	Nodes                []*NodeStatus          `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"` // by address
 	Ceiling              uint64                 `protobuf:"varint,4,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
@@ -2698,6 +2699,13 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ClusterStatus) GetPartitionsAstray() uint32 {
+	if x != nil {
+		return x.PartitionsAstray
+	}
+	return 0
 }
 
 func (x *ClusterStatus) GetElected() string {
@@ -2844,6 +2852,7 @@ type NodeStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          *Identity              `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Zone          string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	Cell          uint32                 `protobuf:"varint,190,opt,name=cell,proto3" json:"cell,omitempty"` // zero if the cluster is one cell
 	Up            bool                   `protobuf:"varint,3,opt,name=up,proto3" json:"up,omitempty"`
 	Draining      bool                   `protobuf:"varint,4,opt,name=draining,proto3" json:"draining,omitempty"`
 	Lost          bool                   `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
@@ -2901,6 +2910,13 @@ func (x *NodeStatus) GetZone() string {
 		return x.Zone
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetUp() bool {
@@ -3562,8 +3578,9 @@ const file_control_proto_rawDesc = "" +
 	"\vAccessKeyId\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\";\n" +
 	"\rAccessKeyList\x12*\n" +
-	"\x04keys\x18\x01 \x03(\v2\x16.heatsink.v1.AccessKeyR\x04keys\"\x94\x06\n" +
-	"\rClusterStatus\x12\x18\n" +
+	"\x04keys\x18\x01 \x03(\v2\x16.heatsink.v1.AccessKeyR\x04keys\"\xc2\x06\n" +
+	"\rClusterStatus\x12,\n" +
+	"\x11partitions_astray\x18\xbe\x01 \x01(\rR\x10partitionsAstray\x12\x18\n" +
 	"\aelected\x18\x01 \x01(\tR\aelected\x12\x1a\n" +
 	"\bcontrols\x18\x02 \x03(\tR\bcontrols\x12-\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x17.heatsink.v1.NodeStatusR\x05nodes\x12\x18\n" +
@@ -3586,11 +3603,12 @@ const file_control_proto_rawDesc = "" +
 	"\x05zones\x18^ \x01(\rR\x05zones\x123\n" +
 	"\x16partitions_in_one_zone\x18_ \x01(\rR\x13partitionsInOneZone\x12&\n" +
 	"\x0fbackups_held_up\x18` \x03(\tR\rbackupsHeldUp\x12@\n" +
-	"\rannouncements\x18\x8c\x01 \x03(\v2\x19.heatsink.v1.AnnouncementR\rannouncements\"\xd5\x02\n" +
+	"\rannouncements\x18\x8c\x01 \x03(\v2\x19.heatsink.v1.AnnouncementR\rannouncements\"\xea\x02\n" +
 	"\n" +
 	"NodeStatus\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +
-	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x0e\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x13\n" +
+	"\x04cell\x18\xbe\x01 \x01(\rR\x04cell\x12\x0e\n" +
 	"\x02up\x18\x03 \x01(\bR\x02up\x12\x1a\n" +
 	"\bdraining\x18\x04 \x01(\bR\bdraining\x12\x12\n" +
 	"\x04lost\x18\x05 \x01(\bR\x04lost\x12\x1b\n" +

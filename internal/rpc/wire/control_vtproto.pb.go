@@ -796,6 +796,7 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 		return (*ClusterStatus)(nil)
 	}
 	r := new(ClusterStatus)
+	r.PartitionsAstray = m.PartitionsAstray
 	r.Elected = m.Elected
 	r.Ceiling = m.Ceiling
 	r.CanCreateTables = m.CanCreateTables
@@ -864,6 +865,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r := new(NodeStatus)
 	r.Node = m.Node.CloneVT()
 	r.Zone = m.Zone
+	r.Cell = m.Cell
 	r.Up = m.Up
 	r.Draining = m.Draining
 	r.Lost = m.Lost
@@ -2313,6 +2315,9 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 	if this.Indexes != that.Indexes {
 		return false
 	}
+	if this.PartitionsAstray != that.PartitionsAstray {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2366,6 +2371,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.Version != that.Version {
+		return false
+	}
+	if this.Cell != that.Cell {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4858,6 +4866,13 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PartitionsAstray != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartitionsAstray))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Indexes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Indexes))
 		i--
@@ -5053,6 +5068,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Cell != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cell))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.Version) > 0 {
 		i -= len(m.Version)
@@ -6447,6 +6469,9 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	if m.Indexes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Indexes))
 	}
+	if m.PartitionsAstray != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PartitionsAstray))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6498,6 +6523,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	l = len(m.Version)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Cell != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Cell))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13116,6 +13144,25 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartitionsAstray", wireType)
+			}
+			m.PartitionsAstray = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartitionsAstray |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13453,6 +13500,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Version = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cell", wireType)
+			}
+			m.Cell = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Cell |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2107,6 +2107,7 @@ func (x *PartitionStatus) GetNeedsControl() bool {
 // only what has changed, so idle partitions cost nothing.
 type NodeReport struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
+	Membership        *Membership            `protobuf:"bytes,190,opt,name=membership,proto3" json:"membership,omitempty"` // as control last told it
 	Node              *Identity              `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Zone              string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
 	Levels            *Levels                `protobuf:"bytes,130,opt,name=levels,proto3" json:"levels,omitempty"`
@@ -2160,6 +2161,13 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
 	return file_node_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *NodeReport) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
 }
 
 func (x *NodeReport) GetNode() *Identity {
@@ -2446,6 +2454,7 @@ type NodeList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Membership    *Membership            `protobuf:"bytes,190,opt,name=membership,proto3" json:"membership,omitempty"` // of the node that it is sent to
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2490,6 +2499,66 @@ func (x *NodeList) GetAddresses() []string {
 func (x *NodeList) GetDigest() uint64 {
 	if x != nil {
 		return x.Digest
+	}
+	return 0
+}
+
+func (x *NodeList) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
+// A Membership says which cell a node is in. A node has none until its cluster has had two cells.
+type Membership struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`       // from 1, or zero if the cluster is one cell
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // counts this node's changes
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Membership) Reset() {
+	*x = Membership{}
+	mi := &file_node_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Membership) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Membership) ProtoMessage() {}
+
+func (x *Membership) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Membership.ProtoReflect.Descriptor instead.
+func (*Membership) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Membership) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *Membership) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
 	}
 	return 0
 }
@@ -2683,9 +2752,12 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"recovering\x18\x15 \x01(\bR\n" +
 	"recovering\x12#\n" +
-	"\rneeds_control\x18\x14 \x01(\bR\fneedsControlJ\x04\b\x16\x10\x19\"\xda\x06\n" +
+	"\rneeds_control\x18\x14 \x01(\bR\fneedsControlJ\x04\b\x16\x10\x19\"\x94\a\n" +
 	"\n" +
-	"NodeReport\x12)\n" +
+	"NodeReport\x128\n" +
+	"\n" +
+	"membership\x18\xbe\x01 \x01(\v2\x17.heatsink.v1.MembershipR\n" +
+	"membership\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12,\n" +
 	"\x06levels\x18\x82\x01 \x01(\v2\x13.heatsink.v1.LevelsR\x06levels\x12\x12\n" +
@@ -2732,10 +2804,17 @@ const file_node_proto_rawDesc = "" +
 	"\x12routers_reached_ms\x18) \x01(\x03R\x10routersReachedMs\x12\x1b\n" +
 	"\tagreed_ms\x18- \x01(\x03R\bagreedMs\x12&\n" +
 	"\x03ops\x18\x03 \x03(\v2\x14.heatsink.v1.AdminOpR\x03ops\x12+\n" +
-	"\x05nodes\x18` \x01(\v2\x15.heatsink.v1.NodeListR\x05nodes\"@\n" +
+	"\x05nodes\x18` \x01(\v2\x15.heatsink.v1.NodeListR\x05nodes\"z\n" +
 	"\bNodeList\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest2F\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\x128\n" +
+	"\n" +
+	"membership\x18\xbe\x01 \x01(\v2\x17.heatsink.v1.MembershipR\n" +
+	"membership\":\n" +
+	"\n" +
+	"Membership\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion2F\n" +
 	"\x04Node\x12>\n" +
 	"\x05Admin\x12\x19.heatsink.v1.AdminRequest\x1a\x1a.heatsink.v1.AdminResponseB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
@@ -2752,7 +2831,7 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_node_proto_goTypes = []any{
 	(AdminResult_Status)(0),  // 0: heatsink.v1.AdminResult.Status
 	(*Identity)(nil),         // 1: heatsink.v1.Identity
@@ -2779,84 +2858,87 @@ var file_node_proto_goTypes = []any{
 	(*NodeReport)(nil),       // 22: heatsink.v1.NodeReport
 	(*NodeReportAck)(nil),    // 23: heatsink.v1.NodeReportAck
 	(*NodeList)(nil),         // 24: heatsink.v1.NodeList
-	nil,                      // 25: heatsink.v1.NodeReport.DirectoriesEntry
-	(*RaftMessage)(nil),      // 26: heatsink.v1.RaftMessage
-	(*AdmissionMessage)(nil), // 27: heatsink.v1.AdmissionMessage
-	(*LogPosition)(nil),      // 28: heatsink.v1.LogPosition
-	(*Descriptor)(nil),       // 29: heatsink.v1.Descriptor
-	(*PartitionState)(nil),   // 30: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 31: heatsink.v1.Directory
-	(*Levels)(nil),           // 32: heatsink.v1.Levels
-	(*Settings)(nil),         // 33: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 34: heatsink.v1.HeatQuestion
-	(*HeatReport)(nil),       // 35: heatsink.v1.HeatReport
-	(*DateRange)(nil),        // 36: heatsink.v1.DateRange
-	(*Route)(nil),            // 37: heatsink.v1.Route
-	(*IndexCount)(nil),       // 38: heatsink.v1.IndexCount
+	(*Membership)(nil),       // 25: heatsink.v1.Membership
+	nil,                      // 26: heatsink.v1.NodeReport.DirectoriesEntry
+	(*RaftMessage)(nil),      // 27: heatsink.v1.RaftMessage
+	(*AdmissionMessage)(nil), // 28: heatsink.v1.AdmissionMessage
+	(*LogPosition)(nil),      // 29: heatsink.v1.LogPosition
+	(*Descriptor)(nil),       // 30: heatsink.v1.Descriptor
+	(*PartitionState)(nil),   // 31: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 32: heatsink.v1.Directory
+	(*Levels)(nil),           // 33: heatsink.v1.Levels
+	(*Settings)(nil),         // 34: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 35: heatsink.v1.HeatQuestion
+	(*HeatReport)(nil),       // 36: heatsink.v1.HeatReport
+	(*DateRange)(nil),        // 37: heatsink.v1.DateRange
+	(*Route)(nil),            // 38: heatsink.v1.Route
+	(*IndexCount)(nil),       // 39: heatsink.v1.IndexCount
 }
 var file_node_proto_depIdxs = []int32{
 	1,  // 0: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
 	3,  // 1: heatsink.v1.PeerBatch.lineage:type_name -> heatsink.v1.Lineage
 	2,  // 2: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
 	5,  // 3: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
-	26, // 4: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
+	27, // 4: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
 	6,  // 5: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
 	7,  // 6: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
-	27, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	28, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
-	29, // 9: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
-	28, // 10: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	29, // 11: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	29, // 12: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	28, // 13: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	28, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
+	29, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
+	30, // 9: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
+	29, // 10: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	30, // 11: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	30, // 12: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	29, // 13: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
 	1,  // 14: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	30, // 15: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	31, // 16: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	31, // 15: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	32, // 16: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
 	8,  // 17: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
 	13, // 18: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	32, // 19: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
+	33, // 19: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
 	19, // 20: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
 	16, // 21: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	33, // 22: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	34, // 22: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
 	14, // 23: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
 	18, // 24: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
 	14, // 25: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
 	14, // 26: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	31, // 27: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	32, // 27: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
 	14, // 28: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	29, // 29: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	30, // 29: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
 	15, // 30: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
-	34, // 31: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	35, // 31: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
 	17, // 32: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	29, // 33: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	33, // 34: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	31, // 35: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	30, // 33: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	34, // 34: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	32, // 35: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
 	1,  // 36: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
 	0,  // 37: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
 	21, // 38: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	35, // 39: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	36, // 39: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
 	20, // 40: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	33, // 41: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
-	31, // 42: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
-	36, // 43: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	36, // 44: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	37, // 45: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	38, // 46: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
-	1,  // 47: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	32, // 48: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
-	21, // 49: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	21, // 50: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	25, // 51: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	29, // 52: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	13, // 53: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	24, // 54: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	11, // 55: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	12, // 56: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	56, // [56:57] is the sub-list for method output_type
-	55, // [55:56] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	34, // 41: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
+	32, // 42: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
+	37, // 43: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	37, // 44: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	38, // 45: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	39, // 46: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
+	25, // 47: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
+	1,  // 48: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	33, // 49: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
+	21, // 50: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	21, // 51: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	26, // 52: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	30, // 53: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	13, // 54: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	24, // 55: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	25, // 56: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
+	11, // 57: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	12, // 58: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	58, // [58:59] is the sub-list for method output_type
+	57, // [57:58] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -2904,7 +2986,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

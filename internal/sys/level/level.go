@@ -39,6 +39,7 @@ const (
 var introduced = map[Level][]string{
 	2: {
 		"Directory.cells", "AdmissionMessage.between_pools", "AdmissionMessage.appointed",
+		"NodeRecord.membership", "NodeList.membership", "NodeReport.membership", "NodeStatus.cell", "ClusterStatus.partitions_astray",
 		"Table.indexes", "Table.index_counts", "Settings.indexed", "PartitionState.indexes", "Change.entries",
 		"Census.indexes", "CensusStep.indexes", "SweptItem.entries",
 		"RestoreRequest.indexes", "PartitionStatus.indexes", "RangeRead.index",

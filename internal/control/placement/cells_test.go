@@ -1,0 +1,216 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// regroup has the cells formed as control would, and returns how many nodes changed cells.
+func (w *world) regroup() (changed int) {
+	changed = len(w.Regroup(w.now))
+	w.now += regroupPatience
+	return changed + len(w.Regroup(w.now))
+}
+
+func newCelledWorld(t testing.TB, nodes, cellSize int) *world {
+	w := newWorld(t, nodes, 3)
+	w.SetCellSize(cellSize)
+	w.regroup()
+	return w
+}
+
+// cellsOf returns the cells that have any replica of the partitions.
+func (w *world) cellsOf(ids ...ID) (cells []int) {
+	for _, id := range ids {
+		for _, address := range w.truth[id].Voters {
+			cells = append(cells, w.byAddress[address].cell)
+		}
+	}
+	slices.Sort(cells)
+	return slices.Compact(cells)
+}
+
+// wantTidy wants each partition in one cell and three zones, and each table that fill makes in one cell.
+func (w *world) wantTidy() {
+	w.t.Helper()
+	w.wantZones(3)
+	tables := map[uint64][]ID{}
+	for id := range w.truth {
+		tables[id.Table] = append(tables[id.Table], id)
+		if cells := w.cellsOf(id); len(cells) != 1 {
+			w.t.Fatalf("partition %v is in the cells %v", id, cells)
+		}
+	}
+	for table, ids := range tables {
+		if cells := w.cellsOf(ids...); len(ids) <= 16 && len(cells) != 1 {
+			w.t.Fatalf("table %d has %d partitions in the cells %v", table, len(ids), cells)
+		}
+	}
+}
+
+func TestCellsAreOfAboutTheirSizeAndSpanTheZones(t *testing.T) {
+	for nodes, want := range map[int]int{3: 1, 60: 1, 90: 1, 91: 2, 150: 2, 151: 3, 600: 10, 1200: 20} {
+		w := newCelledWorld(t, nodes, CellSize)
+		inZone := map[cellZone]int{}
+		for _, n := range w.nodes {
+			inZone[cellZone{n.cell, n.zone}]++
+		}
+		for place, have := range inZone {
+			if even := nodes / want / 3; have < even || have > even+1 {
+				t.Errorf("%d nodes: %v has %d", nodes, place, have)
+			}
+		}
+		if w.Cells() != want || len(inZone) != 3*want || w.regroup() > 0 {
+			t.Errorf("%d nodes made %d cells, want %d that stay as they are", nodes, w.Cells(), want)
+		}
+	}
+}
+
+func TestATableIsPlacedInAsFewCellsAsWillDo(t *testing.T) {
+	w := newCelledWorld(t, 240, CellSize)
+	w.fill(6000)
+	for partitions, want := range map[int]int{200: 1, 400: 2, 640: 3, 2000: 4} {
+		if cells := w.cellsOf(w.addTable(partitions)...); len(cells) != want {
+			t.Errorf("%d partitions are in the cells %v, want %d", partitions, cells, want)
+		}
+	}
+	w.settle()
+	w.wantTidy()
+}
+
+func TestAnExistingClusterIsRearrangedGradually(t *testing.T) {
+	w := newWorld(t, 120, 3)
+	w.fill(6000)
+	w.SetCellSize(30)
+	w.regroup()
+	most := 0
+	for range 30 {
+		most = max(most, count(w.second(), Move))
+		w.wantZones(3)
+	}
+	steps := w.settle()
+	t.Logf("at most %d moves at once, and %d after 30 s", most, count(steps, Move))
+	if most > len(w.nodes)*balanceTraffic/2 || w.Astray() > 0 {
+		t.Errorf("%d partitions are astray", w.Astray())
+	}
+	w.wantTidy()
+	w.wantSpread("replicas", replicas, 125, 175)
+	w.wantSpread("peers", peers, 1, 20)
+}
+
+func TestNewNodesMakeANewCellWhichTakesWholeTables(t *testing.T) {
+	w := newCelledWorld(t, 60, 30)
+	w.fill(3000)
+	for range 30 {
+		w.addNode(3)
+	}
+	w.regroup()
+	for i, n := range w.nodes {
+		if (n.cell == 3) != (i >= 60) {
+			t.Fatalf("%s is in cell %d", n.address, n.cell)
+		}
+	}
+	if moves := count(w.settle(), Move); moves > 3300 {
+		t.Errorf("%d moves, though the new nodes' share is 3,000 replicas", moves)
+	}
+	w.wantTidy()
+	w.wantSpread("replicas", replicas, 80, 115)
+}
+
+func TestAHotTableGrowsOutOfItsCellAndIsGatheredOnceItHasCooled(t *testing.T) {
+	w := newCelledWorld(t, 48, 12)
+	w.fill(1000)
+	ids := w.addTable(24)
+	heat := func(load float64) []int {
+		for _, id := range ids {
+			w.edit(id, func(p *Partition) { p.Load = load })
+		}
+		w.settle()
+		w.wantTidy()
+		return w.cellsOf(ids...)
+	}
+	if warm, hot, cool := heat(250), heat(1000), heat(1); len(warm) != 1 || len(hot) < 2 || len(cool) != 1 {
+		t.Errorf("it was in the cells %v, then %v, then %v", warm, hot, cool)
+	}
+}
+
+func TestRepairKeepsToTheCellAndALostZoneChangesNoCell(t *testing.T) {
+	w := newCelledWorld(t, 48, 12)
+	w.fill(1000)
+	w.set(name(0), Dead)
+	w.settle()
+	w.wantTidy()
+	for i := 1; i < 48; i += 3 {
+		w.set(name(i), Dead)
+	}
+	if w.regroup() > 0 {
+		t.Error("nodes changed cells")
+	}
+	w.settle()
+	for id, p := range w.truth {
+		if !p.Healthy || len(w.cellsOf(id)) != 1 {
+			t.Fatalf("partition %v is %+v", id, p)
+		}
+	}
+}
+
+func TestACellThatIsDrainedGivesUpItsTablesAndIsDissolved(t *testing.T) {
+	w := newCelledWorld(t, 36, 12)
+	w.fill(600)
+	leaving := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.cell != 2 })
+	for _, n := range leaving {
+		w.set(n.address, Draining)
+	}
+	w.settle()
+	for _, n := range leaving {
+		if !w.RemoveNode(n.address) {
+			t.Fatalf("%s isn't empty", n.address)
+		}
+	}
+	w.regroup()
+	if moves := count(w.settle(), Move); w.Cells() != 2 || moves > 0 {
+		t.Errorf("%d cells, after %d more moves", w.Cells(), moves)
+	}
+	w.wantTidy()
+}
+
+func TestPoolsFollowCellsAndAreNeverLargerThanOne(t *testing.T) {
+	for _, nodes := range []int{60, 61, 90, 600} {
+		w := newCelledWorld(t, nodes, CellSize)
+		var hosts []string
+		for i := range nodes {
+			hosts = append(hosts, name(i))
+		}
+		pools := w.Pools(hosts)
+		if nodes == 60 != (pools == nil) || pools != nil && !slices.Equal(slices.Sorted(slices.Values(slices.Concat(pools...))), hosts) {
+			t.Errorf("%d hosts have the pools %v", nodes, pools)
+		}
+		for _, pool := range pools {
+			for i := 1; i < len(pool); i++ {
+				if a, b := w.byAddress[pool[i-1]], w.byAddress[pool[i]]; len(pool) > CellSize || a.cell != b.cell || a.zone == b.zone {
+					t.Fatalf("%d hosts: a pool of %d has %s after %s", nodes, len(pool), b.address, a.address)
+				}
+			}
+		}
+	}
+}
+
+// BenchmarkRearranging turns production's cluster into cells.
+func BenchmarkRearranging(b *testing.B) {
+	w := newWorld(b, 600, 3)
+	w.fill(100_000)
+	w.regroup()
+	var moves, mostPeers int
+	var longest time.Duration
+	for first := true; first || w.Astray() > 0 && w.now < 2*time.Hour; first = false {
+		began := time.Now()
+		steps := w.second()
+		_, peers := w.spread(peers)
+		moves, mostPeers, longest = moves+count(steps, Move), max(mostPeers, peers), max(longest, time.Since(began))
+	}
+	w.wantTidy()
+	w.wantSpread("replicas", replicas, 400, 600)
+	w.wantSpread("peers", peers, 1, 40)
+	b.Logf("%d moves in %v, with at most %d peers, and %v for a plan", moves, w.now, mostPeers, longest)
+}
