@@ -1,16 +1,28 @@
 package controller
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"strconv"
 	"time"
 
+	"heatsink/internal/control/placement"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/level"
 )
 
 // maxCells bounds what a node's report is believed to say.
 const maxCells = 1 << 12
+
+// cellSize can be set by the linker, for a test that can't afford cells of placement.CellSize:
+// -ldflags "-X heatsink/internal/control/controller.cellSize=3".
+var cellSize string
+
+func (cfg Config) cellSize() int {
+	linked, _ := strconv.Atoi(cellSize)
+	return cmp.Or(cfg.CellSize, linked, placement.CellSize)
+}
 
 // cellSet keeps the cells that placement forms. Each node's is in its record, and also
 // on its own disk, so that a catalog which has gone back to an old copy learns them again and moves no data.

@@ -49,7 +49,6 @@ func TestCellsWaitForTheLevelAndSurviveElectionsAndAnOldCatalog(t *testing.T) {
 	w.deliver = func(c Command) bool {
 		if c.Op.GetMove() != nil {
 			moves++
-			t.Log(w.clock, c.Op)
 		}
 		return true
 	}

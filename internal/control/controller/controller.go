@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -81,7 +80,7 @@ type Controller struct {
 func newController(cfg Config) *Controller {
 	cfg.MergeAfter = max(cfg.MergeAfter, leastMergeAfter)
 	s := &Controller{cfg: cfg, out: new(outbox), changes: newChangelog(), placement: placement.New(cfg.Rand)}
-	s.placement.SetCellSize(cmp.Or(cfg.CellSize, placement.CellSize))
+	s.placement.SetCellSize(cfg.cellSize())
 	s.Keys = &Keyring{out: s.out, changes: s.changes}
 	s.decisions = newDecisions(s.out, &s.uptime, s.date)
 	s.earlier = &earlierWrites{

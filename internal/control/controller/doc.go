@@ -35,6 +35,7 @@
 //   - confirmations: what reports have said that would change a record, until the table's nodes have been asked.
 //   - Backups: the backups that are being written, deleted or restored, and how far each has got.
 //   - rollCall: which nodes have yet to say what they hold since the catalog was founded, perhaps on an old copy.
+//   - cellSet: which cell each node is in.
 //   - catchUp: the tables whose partitions may have logged a later record than the catalog's.
 //   - strays: the tables that nodes hold and the catalog has missed, until they have been adopted.
 //

@@ -1,0 +1,86 @@
+# Cells
+
+**Decision.** A table on more than 60 nodes has a pool for each cell, and those borrow from the table's pool. Control divides a cluster of more than 90 nodes into cells of about 60, and keeps each table in few.
+Figures are from the simulation or from placement's own test world, one run each, on a busy machine. Nothing here has run on separate machines.
+
+## The problem
+
+While a table is contended, its keeper calls on every host 25 times a second for each of two budgets, and answers their asks. That is about 100 messages a second for each host.
+A model of 600 nodes put a test machine's limit at 23,000 packets a second, and the keeper alone sent 33,000. With nodes capped at 11,500, 252 requests were unavailable and 79 writes unknown.
+Placement also made all 600 nodes one web of peers, so a table of a few hundred partitions was on every node.
+
+## What the pools gain by themselves
+
+A tournament at twice the budget (`TestNoNodeSendsManyMessagesForAWideTable`). The table is on every node, and placement is as it was.
+
+| hosts | busiest node, messages a second | all nodes, in the run | bystanders refused | their longest wait, ms | served at the end, of the budget |
+|--:|--:|--:|--:|--:|--:|
+| 60 | 5,721, with one pool as before | 36,843 | 0 | 11 | 99% |
+| 150 | 16,331 → 2,867 | 98,821 → 93,188 | 0 → 0 | 20 → 17 | 100% → 101% |
+| 600 | 60,859 → 3,736 | 361,382 → 352,595 | 0 → 0 | 24 → 28 | 101% → 100% |
+
+The work is the same, and shared. A cell's keeper sends half of what a lone keeper of as many hosts does, since reads and writes have different ones.
+The table's keeper sends about 100 a second for each cell, so by calculation it passes 6,000 at some 30 cells if it also keeps one's pool, and at 60 if it doesn't.
+
+To see what the second tier costs in fairness, eleven shapes of the scorecard were played with pools of two hosts, on two seeds. Of 129,503 bystanders' requests, 53 → 58 were refused and 346 → 330 took over 100 ms.
+Hot keys' share moved by 3 points at most, and the peak stayed within 108%. The worst change was `ticks3`, with 11 → 17 refused, which two seeds can't tell from chance.
+
+The 110% needs no new argument. Each hop is a question and its answer, and a token's life is counted from the question, so no number of hops can freshen one.
+
+## The shape of the pools
+
+All but the chosen one were only reasoned.
+
+| option | why not |
+|---|---|
+| Slower rounds for a wide table | The level would be 400 ms old at 600 hosts, and it steers a bucket that holds 550 ms. |
+| A census of a sample of hosts | It bounds the calls but not the asks, and tokens would expire on the hosts that were left out. |
+| A fixed part of the budget for each cell | One hot key could no longer use the whole. |
+| Cells' pools that ask each other directly | No one would know the table's level, which is what makes hot keys' shares equal. The messages grow with the square of the cells. |
+| Relays that hold no tokens | Every small loan would go to the top, and trouble several whole cells. |
+| **A cell's pool is a pool below and an account above** | Chosen. It reuses both halves of the protocol, and a loan that the cell can meet stays there. |
+
+A cell takes its census when the table's pool calls, and not by a clock of its own, so the level is no older than with one pool. It waits 20 ms for a dead host.
+Nobody elects a cell's keeper. All try the cell's hosts in one order, which alternates between zones, and accounts follow whichever the table's pool calls on.
+Losing any one of three zones, with its keepers, refused none of 2,805 bystanders' requests in each of six runs. The longest wait for tokens was 45 ms.
+
+Pools follow cells, but don't depend on them: a cell of 61 to 90 nodes has two, since one keeper would pass 6,000, and a table with a few hosts in each of several cells has one.
+
+## Forming cells
+
+- **Not by a hash of the addresses.** That would need no record, but a change in the number of cells would move most nodes, and their data. Stored numbers let new, empty nodes be the new cell.
+- **Not from where the data is**, after an old catalog. That can't tell a node that has just changed cells from one that the catalog has wrong. Each node keeps its number and a version beside its list of nodes.
+- **Partitions' homes aren't stored.** Each is where most of the replicas are, so a new control carries on from any half-finished move.
+- **A table's size is counted in partitions**, and a busy one counts for more. They already split for both size and heat, and an announced event's keys get theirs ahead of the load.
+
+Rearranging 600 nodes and 100,000 partitions took 241,000 moves, of 300,000 replicas (`BenchmarkRearranging`). Random placement leaves about one replica in three at home, so 200,000 is near the least.
+Nodes had up to 57 peers on the way and 27 to 40 at the end, against 24 in a cluster that began with cells. They held 492 to 596 replicas.
+On nine real nodes with cells of three, one key asked for three times the budget through the rearrangement and the loss of a zone. No bystander was throttled, and the peak was 100.2%.
+
+Two mistakes, both found by tests:
+
+- With a zone down, every partition has two replicas in one zone, and balancing may then look in any cell for a third. It also moved replicas there for weight alone, and they were brought home again, for ever.
+- After an old catalog, homes were taken from its map, and replicas were moved back to where they had been. A home is now forgotten when the members turn out to be others, and a table isn't judged until all its leaders have been heard.
+
+## What else was weighed for 600 nodes
+
+These come from a model fitted to the earlier runs and the simulation, at 1.5 million requests a second. Against real processes' packets it was 7% low to 24% high. Routers go on talking straight to leaders.
+
+| | packets a request | added ms | verdict |
+|---|--:|--:|---|
+| Today | 6.1 | 0 | Suits good networks |
+| 8 peers for a node, and sending in slots of 2 ms | 4.2 | 2 | The next thing to measure. A node's rebuild takes 35 minutes for 10, unless snapshots go faster |
+| 4 peers, or fixed trios, with slots | 3.5, 3.1 | 2 | Hot pieces don't spread, and rebuilds are slowest |
+| A gateway for each 60 nodes | 2.4 | 6 and a round trip | It needs 107,000 packets a second |
+| Cells of 12, all of them gateways | 3.7 | 6 and a round trip | No gain |
+| Endpoints for each cell | 2.7 | 4 | Clients would have to know; perhaps later |
+| A mesh of routers, with slots of 2 or 10 ms | 3.9, 2.2 | 6 or 22, and a round trip | No gain, or too slow |
+| Datagrams | 4.7 | 0 | Too little gain |
+| Slots of 8 ms everywhere | 3.9 | 16 | Too slow |
+| A fixed partner, with the third replica 30 ms behind | 3.4 | 2 | Slower failover |
+
+## What is left
+
+- Large items and pages are gathered straight from all hosts. On 600 hosts, a Scan that uses a whole budget of 850 would by calculation make its node send about 6,000 messages a second.
+- A directory lists all of a table's hosts, and a divided one lists them twice. Each change is sent to each of them.
+- Cells are evened out by weight. A table that fits its cell stays there though the cell's machines are slow, or the other cells are idle.
