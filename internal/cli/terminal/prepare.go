@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"strings"
 	"time"
-
-	"github.com/alecthomas/kong"
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/router/inspect"
@@ -16,13 +16,13 @@ import (
 // Prepare announces an event, cancels it, or shows it.
 type Prepare struct {
 	OnTable  `embed:""`
-	Prefix   []string             `help:"The event's partition keys begin with this. Repeat it for up to 100." sep:"none" env:"-"`
-	Key      []string             `help:"One of its partition keys. Repeat it for up to 1,000. Listed keys are also given partitions of their own." sep:"none" env:"-"`
-	KeysFile kong.FileContentFlag `help:"A file of such keys, one to a line, or - for standard input." placeholder:"FILE" env:"-"`
-	From     time.Time            `help:"When it begins, such as 2030-05-17T18:00:00Z (default: now)." placeholder:"TIME" env:"-"`
-	Until    time.Time            `help:"When it ends." xor:"end" placeholder:"TIME" env:"-"`
-	For      time.Duration        `help:"How long it lasts, such as 2h30m." xor:"end" placeholder:"DURATION" env:"-"`
-	Cancel   bool                 `help:"Withdraw the table's announcement." env:"-"`
+	Prefix   []string      `help:"The event's partition keys begin with this. Repeat it for up to 100." sep:"none" env:"-"`
+	Key      []string      `help:"One of its partition keys. Repeat it for up to 1,000. Listed keys are also given partitions of their own." sep:"none" env:"-"`
+	KeysFile *os.File      `help:"A file of such keys, one to a line, or - for standard input." placeholder:"FILE" env:"-"`
+	From     time.Time     `help:"When it begins, such as 2030-05-17T18:00:00Z (default: now)." placeholder:"TIME" env:"-"`
+	Until    time.Time     `help:"When it ends." xor:"end" placeholder:"TIME" env:"-"`
+	For      time.Duration `help:"How long it lasts, such as 2h30m." xor:"end" placeholder:"DURATION" env:"-"`
+	Cancel   bool          `help:"Withdraw the table's announcement." env:"-"`
 }
 
 // Help is shown by --help.
@@ -61,7 +61,10 @@ func (c *Prepare) Run(ctx context.Context) error {
 
 // announcement returns the parameters that the flags give, if any.
 func (c *Prepare) announcement(ctx context.Context) (object, error) {
-	keys := append(c.Key, strings.FieldsFunc(string(c.KeysFile), func(r rune) bool { return r == '\n' || r == '\r' })...)
+	keys, err := c.keys()
+	if err != nil {
+		return nil, err
+	}
 	named, ends := len(c.Prefix)+len(keys) > 0, c.For != 0 || !c.Until.IsZero()
 	switch given := named || ends || !c.From.IsZero() || c.KeysFile != nil; {
 	case c.Cancel && given:
@@ -84,6 +87,15 @@ func (c *Prepare) announcement(ctx context.Context) (object, error) {
 		in["Until"] = inSeconds(from.Add(c.For))
 	}
 	return in, err
+}
+
+func (c *Prepare) keys() ([]string, error) {
+	if c.KeysFile == nil {
+		return c.Key, nil
+	}
+	defer c.KeysFile.Close()
+	lines, err := io.ReadAll(c.KeysFile)
+	return append(c.Key, strings.FieldsFunc(string(lines), func(r rune) bool { return r == '\n' || r == '\r' })...), err
 }
 
 func inSeconds(t time.Time) float64 { return float64(t.UnixMilli()) / 1000 }
