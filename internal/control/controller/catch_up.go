@@ -65,14 +65,8 @@ func (t *table) checkCurrent() error {
 	return status.Errorf(codes.Unavailable, "the catalog may be an old copy, so control can't be sure of table %s until it has heard from the leader of each partition and most of its nodes", t.Table.Name)
 }
 
-// vouchedFor reports whether some leader has this record, so that the table exists, and was so at some time since the founding.
-func (t *table) vouchedFor() bool {
-	heard := !t.unsure
-	for p := range t.all() {
-		heard = heard || p.leaderHeard
-	}
-	return heard && t.ahead() == nil
-}
+// vouchedFor reports whether some partition has had this record as its latest since the founding, so that the table may be described.
+func (t *table) vouchedFor() bool { return (!t.unsure || t.vouched) && t.ahead() == nil }
 
 // adopt takes a table that has been read from the records, or found on the nodes.
 func (c *catchUp) adopt(t *table) {
@@ -120,7 +114,11 @@ func (c *catchUp) flush(now time.Duration) {
 	}
 	warm := c.nodes.warm(now)
 	for _, t := range inOrder(maps.Keys(c.due)) {
-		switch q, ahead := c.behind[t], t.ahead(); {
+		q, ahead := c.behind[t], t.ahead()
+		if q != nil && len(q.later) == 0 && !t.vouched {
+			t.vouched = slices.ContainsFunc(slices.Collect(t.all()), c.heard)
+		}
+		switch {
 		case q == nil:
 		case !c.tables.holds(t):
 			delete(c.behind, t)
@@ -141,12 +139,14 @@ func (c *catchUp) flush(now time.Duration) {
 // heardAll doesn't wait for a partition that can never have a leader again, unless it may have moved to nodes that have yet to report.
 func (c *catchUp) heardAll(t *table, warm bool) bool {
 	for p := range t.all() {
-		if !(p.leaderHeard && c.majorityReported(p)) && !(warm && c.roll.sure && c.behind[t].answered() && c.nodes.neverLed(p)) {
+		if !c.heard(p) && !(warm && c.roll.sure && c.behind[t].answered() && c.nodes.neverLed(p)) {
 			return false
 		}
 	}
 	return true
 }
+
+func (c *catchUp) heard(p *partition) bool { return p.leaderHeard && c.majorityReported(p) }
 
 // majorityReported guards against a leader that has been paused, and doesn't know that the others have gone on without it.
 // One of them is in any majority, and its node has reported the later record.

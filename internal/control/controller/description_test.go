@@ -79,8 +79,9 @@ func TestPartitionsOfAnEarlierReleaseAreGivenTheDescription(t *testing.T) {
 	w.cfg.Founding++
 	w.amendRecord(func(record *wire.TableRecord) { record.Settings.Version, record.Settings.Description = 1, nil })
 	for range 40 {
-		w.run(RetryEvery)
-		w.wantStatus("players", wire.Table_ACTIVE)
+		if w.run(RetryEvery); w.Routes("players").Table.Status != wire.Table_ACTIVE {
+			t.Fatalf("routers are told %v", w.Routes("players"))
+		}
 	}
 	w.wantDescribed("players")
 }

@@ -23,6 +23,7 @@ type table struct {
 	*wire.TableRecord
 	partitions keyspace.Map[*partition] // without gaps
 	unsure     bool                     // since the catalog was founded, some partition has yet to show that it has no later record: see catchUp
+	vouched    bool                     // while it is unsure: at least one has shown that
 	unseen     bool                     // it was read from the records, and no node has said that it holds any of it
 	doomed     bool                     // some partition has logged its deletion
 	loggedAt   time.Duration            // when all its partitions were first seen to have its settings, or zero
