@@ -17,6 +17,8 @@ const (
 	// lets half a second pass: a split that wasn't needed costs little, since its pieces merge again.
 	nearCeiling = 0.95
 	sustained   = 550 * time.Millisecond
+	// Spikes add up for as long as the lulls between them don't make up for their excess. A lull of longestLull makes up for any.
+	longestLull = 10 * time.Second
 
 	// A key that wants aloneShare of the ceiling gets a range to itself.
 	aloneShare = 0.4
@@ -32,17 +34,26 @@ const (
 //
 // It sees only whole periods, and a spike of half a second can touch three. So the first
 // and the last count for as much of themselves as their demand is of their neighbour's.
+//
+// Demand may also come in pulses, each as short as a spike. The partition has cooled only when it could have caught up with them.
 type Watch struct {
 	hotFor  time.Duration
 	last    float64       // the demand of the last period, if that was hot
 	opening time.Duration // its length, if it was the first to be
+	excess  float64       // units that it would still owe, had it refused nothing
+	pulsed  bool          // there has been a lull since it first owed any
 	growth  float64
 }
 
 // Observe takes the demand of a period that has just ended, in units a second, and
 // reports whether it is time to consult ForHeat. If so, it starts over.
 func (w *Watch) Observe(period time.Duration, demand, ceiling float64) bool {
-	if demand < nearCeiling*ceiling {
+	limit := nearCeiling * ceiling
+	excess := min(w.excess+(demand-limit)*period.Seconds(), limit*longestLull.Seconds())
+	if demand < limit && excess > 0 {
+		*w = Watch{hotFor: w.hotFor, excess: excess, pulsed: true}
+		return false
+	} else if demand < limit {
 		*w = Watch{hotFor: max(0, w.hotFor-2*period)}
 		return false
 	}
@@ -50,14 +61,17 @@ func (w *Watch) Observe(period time.Duration, demand, ceiling float64) bool {
 		return time.Duration(float64(d) * max(0, 1-demand/neighbour))
 	}
 	before := *w
-	*w = Watch{hotFor: before.hotFor + period - missing(before.opening, before.last, demand), last: demand}
+	*w = Watch{hotFor: before.hotFor + period - missing(before.opening, before.last, demand), last: demand, excess: excess, pulsed: before.pulsed}
 	if before.last == 0 {
 		w.opening = period
 	}
 	if w.hotFor-missing(period, demand, before.last) < sustained {
 		return false
 	}
-	*w = Watch{growth: min(maxGrowth, 1+(1-before.last/demand)*float64(lookAhead)/float64(period))}
+	*w = Watch{growth: 1}
+	if !before.pulsed { // the rise of a pulse is no trend
+		w.growth = min(maxGrowth, 1+(1-before.last/demand)*float64(lookAhead)/float64(period))
+	}
 	return true
 }
 

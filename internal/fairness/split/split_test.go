@@ -132,12 +132,38 @@ func watch(demandAt func(time.Duration) float64) time.Duration {
 	return 0
 }
 
+func TestAWatchFiresForPulsesWhoseMeanIsOverTheCeiling(t *testing.T) {
+	const ms = time.Millisecond
+	for _, every := range []time.Duration{600 * ms, 950 * ms, 2 * time.Second, 5 * time.Second} {
+		for _, length := range []time.Duration{10 * ms, 100 * ms, 300 * ms} {
+			for start := time.Duration(0); start < 250*ms; start += 10 * ms {
+				pulses := func(mean float64) func(time.Duration) float64 {
+					return func(at time.Duration) float64 {
+						if at < start || (at-start)%every >= length {
+							return 0
+						}
+						return mean * float64(every) / float64(length)
+					}
+				}
+				if at := watch(pulses(1000)); at == 0 || at > 3*every+time.Second {
+					t.Fatalf("pulses of %v every %v from %v, at twice the ceiling, fired it at %v", length, every, start, at)
+				}
+				if at := watch(pulses(200)); at != 0 {
+					t.Fatalf("pulses of %v every %v from %v, at 40%% of the ceiling, fired it at %v", length, every, start, at)
+				}
+			}
+		}
+	}
+}
+
 func TestAWatchIgnoresSpikesAndFiresWithinASecond(t *testing.T) {
 	for start := time.Second; start < 1250*time.Millisecond; start += 10 * time.Millisecond {
 		for _, height := range []float64{500, 1000, 5000, 50000} {
+			// Spikes are 3 s apart, or as much further as lets the partition catch up between them.
+			apart := min(max(3*time.Second, time.Duration(height/400*float64(time.Second)/2)+time.Second), longestLull+2500*time.Millisecond)
 			surge := func(length, ramp time.Duration) func(time.Duration) float64 {
 				return func(at time.Duration) float64 {
-					if at -= start; at < 0 || at%(3*time.Second) >= length {
+					if at -= start; at < 0 || at%apart >= length {
 						return 50
 					}
 					return height * min(1, float64(at+1)/float64(ramp+1))
