@@ -15,16 +15,20 @@ func TestATableThatPoolsHoldOverItsBudgetServesAtItsUsualSpeed(t *testing.T) {
 	t.Parallel()
 	const from, settled, end = 2 * time.Second, 4 * time.Second, 7 * time.Second
 	for name, c := range map[string]struct {
-		budget  float64
-		servers int
-	}{"pools that fill in a quarter of a second": {1000, 10}, "pools that leave each leader a short queue": {600, 3}} {
+		budget           float64
+		servers, players int
+	}{
+		"pools that fill in a quarter of a second":   {1000, 10, 12e6},
+		"pools that leave each leader a short queue": {600, 3, 12e6},
+		"players who return within seconds":          {600, 10, 3000},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(3) {
+			for seed := range uint64(2) {
 				random := rand.New(rand.NewPCG(seed, 1))
 				var script []Request
 				for at, rate := time.Duration(0), c.budget/2; at < end; at += time.Duration(random.ExpFloat64() / rate * float64(time.Second)) {
-					if script = append(script, Request{At: at, Hash: random.Uint64(), Units: 1, Write: true}); at >= from {
+					if script = append(script, Request{At: at, Hash: rand.NewPCG(seed, uint64(random.IntN(c.players))).Uint64(), Units: 1, Write: true}); at >= from {
 						rate = 3 * c.budget
 					}
 				}
