@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -97,13 +98,15 @@ func wantAllServed(t *testing.T, h *history.History) {
 }
 
 // features are calls that need the newest level.
-var features = map[string]Fields{}
+var features = map[string]Fields{
+	client.Operator + "PrepareTable": {"TableName": Table, "KeyPrefixes": []string{"cup#"}, "Until": time.Now().Add(time.Hour).Unix()},
+}
 
 // wantFeatures makes each of those calls, which must work, or else say what the operator has to do.
 func (s site) wantFeatures(ctx context.Context, on bool) error {
 	for target, in := range features {
 		err := s.Operator.Call(ctx, target, in, nil)
-		if on && err != nil || !on && !client.IsType(err, "ValidationException") {
+		if on && err != nil || !on && !strings.Contains(fmt.Sprint(err), "heatsink upgrade --finish") {
 			return fmt.Errorf("%s, with the upgrade finished: %t: %v", target, on, err)
 		}
 	}

@@ -55,6 +55,10 @@ func TestSeedsThatReshapeAllTheTimeAndLoseAMachine(t *testing.T) {
 	runSeeds(t, firstUpheavalSeed+*first, (*seeds+3)/4, "partitions probed", "splits ordered", "merges ordered")
 }
 
+func TestSeedsWithLocalIndexes(t *testing.T) {
+	runSeeds(t, firstIndexSeed+*first, (*seeds+3)/4, "reads through an index", "entries compared")
+}
+
 func TestSeedsWithAnOldCatalog(t *testing.T) {
 	runSeeds(t, firstOldCatalogSeed+*first, (*seeds+3)/4, "old catalogs", "changes logged")
 }
