@@ -232,6 +232,8 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [F18](bug-f18-a-backlog-before-its-leader-mints.md) | what a router had held was refused as hot if it came before its new leader could mint | **partly open** |
 | [F19](bug-f19-a-bar-that-is-refused.md) | a throttled batch gets a 500, because its bars are refused | fixed |
 | [F20](bug-f20-messages-of-a-slow-key.md) | borrowing for one slow key costs more messages than its tests allow | **open** |
+| [F23](bug-f23-demand-in-pulses.md) | a partition whose demand came in pulses never split | fixed |
+| [F24](bug-f24-pools-hide-an-overload.md) | a table over its budget served slowly, because its clients' pools hid the overload | fixed |
 
 **Tools**
 
