@@ -15,6 +15,7 @@ wrong answers don't suffer from that. Latencies do.
 - [admission](admission.md): leaders spend the budget, against routers that lease it
 - [scheduler](scheduler.md): one classifier, one queue and one rule for waiting, in place of much of the above
 - [scorecard](scorecard.md): 35 shapes of surge in place of a test for each case, and how each fared at first
+- [hot-items](hot-items.md): within a hot key, a flooded item pays before the others
 - [split-boundaries](split-boundaries.md): where to cut, against a midpoint and a median
 - [bolder-splits](bolder-splits.md): room within a second, and the four things besides the wait that stood in the way
 - [merges](merges.md): undoing a split, with a freeze that is never undone; a hundred openings
@@ -48,6 +49,7 @@ wrong answers don't suffer from that. Latencies do.
 - [rebuilding](rebuilding.md): why a large partition under writes was never rebuilt, and why no test saw it
 - [replica-parts](replica-parts.md): one type of 120 methods becomes a dozen
 - [request-ids](request-ids.md): remembering every write for ten minutes
+- [copying-tables](copying-tables.md): importing from a running service, and verifying a table whose items expire
 - [backups](backups.md): accounts kept by hash, a catalog that picks the attempt, and restores through the log
 - [items](items.md), [time-to-live](time-to-live.md)
 
@@ -58,6 +60,7 @@ wrong answers don't suffer from that. Latencies do.
 - [catching-up](catching-up.md): an old catalog takes from the nodes what it has missed, where it used to overrule them
 - [cluster-levels](cluster-levels.md): two releases side by side, and a process that stops on what it doesn't know
 - [catalog](catalog.md), [control-recovery](control-recovery.md), [placement](placement.md)
+- [cells](cells.md): pools that lend to each other, and tables kept to a part of a large cluster
 - [client-limits](client-limits.md): whom to evict when connections or memory run short
 - [access](access.md): a certificate for each role, rotation without an authority's key, and limits with no counter
 - [false-reports](false-reports.md): control calls back before a report changes the catalog
@@ -89,6 +92,7 @@ wrong answers don't suffer from that. Latencies do.
 - [admissions-parts](admissions-parts.md): each part switched off in turn, over many seeds with faults, and the one that was deleted
 - [failing-seeds](failing-seeds.md): the seeds that still failed, each traced, and how often new ones do
 - [tests-judged](tests-judged.md): guards that no test missed, verdicts that were thrown away, and checks that had been loosened after a failure
+- [ci-as-one-queue](ci-as-one-queue.md): each test on cores of its own, the longest first, and how many it needs
 - [tests-that-fail-by-chance](tests-that-fail-by-chance.md): how narrowly the tests on real time pass
 - [backlogs](backlogs.md): why bystanders were refused in the seconds after an outage, and the checks that changed
 - [simulating-what-ships](simulating-what-ships.md): the real routers and controller in the simulation, bystanders checked there, and what that found
@@ -234,6 +238,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [F20](bug-f20-messages-of-a-slow-key.md) | borrowing for one slow key costs more messages than its tests allow | **open** |
 | [F23](bug-f23-demand-in-pulses.md) | a partition whose demand came in pulses never split | fixed |
 | [F24](bug-f24-pools-hide-an-overload.md) | a table over its budget served slowly, because its clients' pools hid the overload | fixed |
+| [F22](bug-f22-large-bystanders.md) | beside a surge, bystanders with items of middling size waited 3 s and were refused | **partly open** |
 
 **Tools**
 

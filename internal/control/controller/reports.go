@@ -13,6 +13,7 @@ import (
 func (s *Controller) Report(now time.Duration, report *wire.NodeReport) (wantFull bool) {
 	joins := s.nodes.byAddress[report.Node.Address] == nil
 	n := s.nodes.heard(now, report)
+	s.cells.hear(n, report.Membership)
 	if joins {
 		s.roll.excuse(n)
 	}
@@ -63,7 +64,7 @@ func (s *Controller) tableOf(status *wire.PartitionStatus) *table {
 }
 
 func (s *Controller) observeReported(now time.Duration, t *table, status *wire.PartitionStatus) {
-	if !s.tables.deleted(t.Table.Id) { // as it may have been while the status was held
+	if s.tables.holds(t) { // as it may have been while the status was held
 		s.observe(now, t, status, true)
 	}
 }
@@ -99,6 +100,7 @@ func (s *Controller) reconcile(now time.Duration, report *wire.NodeReport) (unkn
 			unknown = append(unknown, id)
 		default:
 			t.unseen = false
+			s.catchUp.hearVersion(t, address, report.SettingsVersions[id])
 			s.directories.check(now, address, t, version)
 		}
 	}

@@ -12,8 +12,11 @@ import (
 
 // A machine is an address, a disk and two clocks, on which one process after another runs.
 type machine struct {
+	poolMessages int // that it has sent to others in the present second
+
 	*host
 	w       *world
+	zone    string
 	disk    disk
 	backups []disk
 	mark    []byte // until the power is cut
@@ -31,7 +34,8 @@ type machine struct {
 	fullness  wire.Fullness
 	logLimits replica.LogLimits
 
-	allNodes []string // as control last listed them
+	allNodes   []string // as control last listed them
+	membership *wire.Membership
 }
 
 type disk struct {
@@ -41,6 +45,9 @@ type disk struct {
 
 func newMachine(w *world, index int) *machine {
 	m := &machine{w: w, host: newHost(fmt.Sprint("n", index), w.NodeLink), disk: disk{Engine: memory.New()}}
+	if w.Zones > 0 {
+		m.zone = fmt.Sprint("z", index%w.Zones)
+	}
 	m.rate = 1 + (w.rng.Float64()-0.5)/500
 	m.syncTime, m.itemCache = ms, 64<<20
 	if w.extremes {
