@@ -8,14 +8,13 @@ import (
 
 const label = `([A-Z]\d+)`
 
-// knownIssues returns the items of the README's list. Each links its labels to the journal, and names its tests.
+// knownIssues returns the entries of docs/known-issues.md. Each links its labels to the journal, and names its tests.
 func knownIssues(t *testing.T) []string {
-	_, section, _ := strings.Cut(read(t, "README.md")["README.md"], "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	return strings.Split(section, "\n- ")
+	const page = "docs/known-issues.md"
+	return strings.Split(read(t, page)[page], "\n### ")
 }
 
-func labelsOf(issue string) []string { return matches(`\[`+label+`\]\(journal/`, issue) }
+func labelsOf(issue string) []string { return matches(`\[`+label+`\]\(\.\./journal/`, issue) }
 
 // marks returns the bugs that each test is marked for. Those of the simulation's seeds are under knownSeeds.
 func marks(t *testing.T) map[string][]string {
@@ -38,7 +37,7 @@ func TestEveryMarkedBugIsAKnownIssue(t *testing.T) {
 	for test, bugs := range marks(t) {
 		for _, bug := range bugs {
 			if !slices.Contains(listed, bug) {
-				t.Errorf("%s is marked for %s, which isn't among the README's known issues", test, bug)
+				t.Errorf("%s is marked for %s, which isn't in docs/known-issues.md", test, bug)
 			}
 		}
 	}
@@ -50,7 +49,7 @@ func TestTheTestsOfKnownIssuesAreMarked(t *testing.T) {
 		labels := labelsOf(issue)
 		for _, test := range matches("`(Test[A-Z]\\w+)`", issue) {
 			if !slices.ContainsFunc(marked[test], func(bug string) bool { return slices.Contains(labels, bug) }) {
-				t.Errorf("the README's known issues name %s for %v, but it is marked for %v", test, labels, marked[test])
+				t.Errorf("docs/known-issues.md names %s for %v, but it is marked for %v", test, labels, marked[test])
 			}
 		}
 	}

@@ -101,7 +101,7 @@ wrong answers don't suffer from that. Latencies do.
 
 ## Bugs
 
-One page for each bug that was found after 0.2: how it showed, its cause, what was done and what that cost, and its tests. The [known issues](../README.md#known-issues) say how to avoid those that are open.
+One page for each bug that was found after 0.2: how it showed, its cause, what was done and what that cost, and its tests. The [known issues](../docs/known-issues.md) say how to avoid those that are open.
 
 **Lost data and wrong answers**
 

@@ -42,4 +42,4 @@ It also ended one of [F9](bug-f9-bystanders-that-wait.md)'s waits, and the waits
 
 **What it costs.** In an unannounced surge of large items, hot keys get 11 to 24 points less of their room from the fifth second on. Their first requests are now advanced tokens, which the next 10 s make up for (reasoned).
 
-**What is open.** Unannounced, an item of a fifth of a second of the budget can still wait 2 s, and a few in a thousand of those are refused. The README lists that under F9.
+**What is open.** Unannounced, an item of a fifth of a second of the budget can still wait 2 s, and a few in a thousand of those are refused. The known issues list that under F9.

@@ -22,7 +22,7 @@ Those that passed 110% of a budget were [F4](bug-f4-large-items-pass-the-budget.
 
 - `NoBystanders`, where ordinary keys alone ask for more than there is. The test then says what they are owed.
 - `OpenBug`, for waits and refusals while a surge fills the links ([F1](bug-f1-crowd-fills-the-links.md)), for a few long waits for tokens and the seconds before a late leader is replaced ([F9](bug-f9-bystanders-that-wait.md)), and for a brief relapse ([F12](bug-f12-slow-recovery.md)).
-  Such a mark fails the run once its bug has left the README. It doesn't notice if its own scenario comes right sooner.
+  Such a mark fails the run once its bug has left the known issues. It doesn't notice if its own scenario comes right sooner.
 
 ## Changes after a failure
 

@@ -12,7 +12,7 @@ of a machine whose load was 100 to 200: plain, under the race detector, and at f
 | Those that use `rapid` | Each passed 10,000 checks, and the quick ones 300,000. | Nothing. |
 | `TestNoScheduleOverspends` | It passed 808 schedules, and 95% came near the budget, where it wants 80%. But it plays 300 new simulations in each run. | It draws the same schedules each time, as the simulation's own seeds do. `-rapid.seed` draws others. |
 
-The other tests under `e2e` still draw a new seed in each run. So the torture can meet an [open bug](../README.md#known-issues) that refuses a bystander.
+The other tests under `e2e` still draw a new seed in each run. So the torture can meet an [open bug](../docs/known-issues.md) that refuses a bystander.
 
 **Skips.** A test now skips only if the system lacks or forbids what it needs, such as seccomp or user namespaces. Any other error fails it.
 One still skips by chance: `TestAStoreThatIsSetAsideLeavesRoomForItsRefill`, if nothing needed the file that it removed.

@@ -1,5 +1,5 @@
 // Package knownbug marks tests that show a bug which is still open, so that they run without failing the build.
-// The README's "Known issues" describes each bug under the label that its tests give. A marked test begins:
+// docs/known-issues.md describes each bug under the label that its tests give. A marked test begins:
 //
 //	if knownbug.Fails(t, "X1") {
 //		return
@@ -40,7 +40,7 @@ func Fails(t *testing.T, bug string) (ran bool) {
 		return false
 	}
 	if !failsApart(t, bug) {
-		t.Errorf("this passes, though it is marked as failing for %s: take the mark off, and the bug out of the README's known issues", bug)
+		t.Errorf("this passes, though it is marked as failing for %s: take the mark off, and the bug out of docs/known-issues.md", bug)
 	}
 	return true
 }

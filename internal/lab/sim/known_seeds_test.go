@@ -18,7 +18,7 @@ type knownFailure struct {
 	promise history.Promise
 }
 
-// knownSeeds are those that fail for a bug in the README's known issues. Nearly any change to the store
+// knownSeeds are those that fail for a bug in docs/known-issues.md. Nearly any change to the store
 // reshuffles what a seed does, and a mark that no longer holds fails the run.
 var knownSeeds = map[uint64]knownFailure{
 	13:         {"F9", StaysUp},        // the election is on time, and a key's write then waits 1.1 s behind the backlog at the ceiling

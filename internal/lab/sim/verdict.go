@@ -23,8 +23,8 @@ var excusable = []history.Promise{history.NotRefused, NotKeptWaiting, OutlastsOv
 // NoBystanders is for a scenario in which ordinary keys by themselves ask for more than its limits, links or disks allow.
 var NoBystanders = Excuse{history.NotRefused, NotKeptWaiting}
 
-// OpenBug excuses what a bug in the README's known issues does to a scenario whose subject is something else.
-// The label is for the test that compares such marks with the README, so that none outlives its bug.
+// OpenBug excuses what a bug in docs/known-issues.md does to a scenario whose subject is something else.
+// The label is for the test that compares such marks with that page, so that none outlives its bug.
 func OpenBug(label string, promises ...history.Promise) Excuse { return promises }
 
 // Play runs a scenario to its end, and fails the test for each promise that it broke without an excuse.
