@@ -117,7 +117,7 @@ func TestTablesAreCopiedWithTheirSettings(t *testing.T) {
 	// The application has moved in, and nothing may undo its writes.
 	maps.Copy(want["sessions"], to.fill("sessions", scores(1)))
 	to.wantImport(from, true, "an earlier run finished it")
-	to.wantImport(from, false, "which a copy would overwrite", "--checkpoint", "elsewhere")
+	to.wantImport(from, false, "with items in it", "--checkpoint", "elsewhere")
 	sameItems(t, to.scan("sessions"), want["sessions"])
 }
 
@@ -178,4 +178,22 @@ func TestACopyFailsIfItsSourceHasChanged(t *testing.T) {
 	check(t, err)
 	to.wantImport(from, true, "verified 600 items")
 	sameItems(t, to.scan("scores"), from.scan("scores"))
+}
+
+func TestACopyThatGoesOnOverwritesNothingThatWasWrittenMeanwhile(t *testing.T) {
+	t.Parallel()
+	from, to := twoSites(t)
+	from.createTable("scores", 2)
+	from.fill("scores", padded(600))
+	to.killImport(from, "scores")
+	copied := to.scan("scores")
+	var early []attributes // the application has moved in too soon
+	for key, item := range from.scan("scores") {
+		if copied[key] == nil {
+			early = append(early, attributes{"pk": item["pk"], "sk": item["sk"]})
+		}
+	}
+	maps.Copy(copied, to.fill("scores", early))
+	to.wantImport(from, false, "stop whatever writes to it")
+	sameItems(t, to.scan("scores"), copied)
 }

@@ -25,6 +25,7 @@ import (
 const (
 	tablesAtOnce = 4
 	segments     = 16 // of a table that has more than one page
+	putsAtOnce   = 32 // in each segment
 	// firstContact is how long a wrong endpoint is taken for one that is about to come back.
 	firstContact = 5 * time.Second
 )
@@ -133,7 +134,7 @@ type tableCopy struct {
 type copyProgress struct {
 	Source, Target string // their TableIds
 	// RequestID serves all the table's items, in every run: on another item an ID is another write.
-	// An ID for each batch wouldn't do, since a page that is read again may be cut differently.
+	// So an attempt that a router serves late can't bring back an item that the application has since deleted.
 	RequestID string
 	Billing   billing // the target's own, which it gets back once it is full
 	InForce   billing // the same, with the cluster's default where it has no limit
@@ -187,7 +188,7 @@ func (t *tableCopy) open(ctx context.Context) error {
 
 func (t *tableCopy) begin(ctx context.Context, found description, made bool) error {
 	if !made {
-		errHasItems := errors.New("this cluster has a table of that name with items in it, which a copy would overwrite. " +
+		errHasItems := errors.New("this cluster has a table of that name with items in it, which a copy would be mixed with. " +
 			"If an earlier run began it, give that run's --checkpoint")
 		err := scan(ctx, t.target(), t.Name, make([]cursor, 1), func(_ context.Context, _ int, items []json.RawMessage, _ cursor) error {
 			if len(items) > 0 {
@@ -270,14 +271,12 @@ var errChanged = errors.New("stop whatever writes to it at either end, delete it
 
 func (t *tableCopy) fill(ctx context.Context) error {
 	err := scan(ctx, t.source(), t.Name, slices.Clone(t.saved.Cursors), func(ctx context.Context, segment int, items []json.RawMessage, next cursor) error {
-		writes := make([]writeRequest, len(items))
-		for i, text := range items {
-			writes[i].PutRequest.Item = text
+		puts, ctx := errgroup.WithContext(ctx)
+		puts.SetLimit(putsAtOnce)
+		for _, text := range items {
+			puts.Go(func() error { return t.add(ctx, text) })
 		}
-		err := inBatches(ctx, writes, func(ctx context.Context, _ int, batch []writeRequest) error {
-			return t.writeBatch(ctx, t.To, t.Name, t.saved.RequestID, batch)
-		})
-		if err != nil {
+		if err := puts.Wait(); err != nil {
 			return fmt.Errorf("writing: %w", err)
 		}
 		t.mu.Lock()
@@ -290,6 +289,21 @@ func (t *tableCopy) fill(ctx context.Context) error {
 		return fmt.Errorf("an item has changed since it was first copied: %w", errChanged)
 	}
 	return err
+}
+
+// add writes an item only where there is none, which a batch can't do. One that is there already is an earlier run's,
+// or else somebody's newer write, and verifying tells those apart.
+func (t *tableCopy) add(ctx context.Context, text json.RawMessage) error {
+	in := object{
+		"TableName": t.Name, "Item": text,
+		"ConditionExpression": "attribute_not_exists(#key)", "ExpressionAttributeNames": object{"#key": t.description.KeySchema[0].AttributeName},
+	}
+	err := t.target().CallAs(ctx, t.saved.RequestID, client.Dynamo+"PutItem", in, nil)
+	if err != nil && !client.IsType(err, "ConditionalCheckFailedException") {
+		return err
+	}
+	t.Written.Add(1)
+	return nil
 }
 
 // verify reads both tables afresh, and so also notices a source that has changed during the copy.

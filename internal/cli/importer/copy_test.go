@@ -107,3 +107,15 @@ func TestADigestTellsItemsApartByTheirValuesAlone(t *testing.T) {
 		}
 	}
 }
+
+// Applications write such dates to say "never", and no service deletes those items.
+func TestItemsWhoseDatesAreTooOldToExpireAreVerified(t *testing.T) {
+	began := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	for date, expires := range map[int64]bool{-1: false, 0: false, 86_400: false, began.AddDate(-6, 0, 0).Unix(): false, began.AddDate(-5, 0, 0).Unix(): true, began.Unix() - 1: true} {
+		d := digest{expiresBy: "until", began: began, byMinute: map[int64]sum{}}
+		check(t, d.add(fmt.Appendf(nil, `{"until":{"N":"%d"}}`, date)))
+		if live, expiring := d.split(began); live.items+expiring != 1 || (expiring == 1) != expires {
+			t.Errorf("at the date %d it verifies %d items, and leaves out %d", date, live.items, expiring)
+		}
+	}
+}

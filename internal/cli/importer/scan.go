@@ -86,6 +86,8 @@ type digest struct {
 const (
 	// clockSlack allows for a source whose clock is ahead of ours.
 	clockSlack = time.Minute
+	// tooOld is the age from which a date means "never" to DynamoDB and to us: five years, however leap days are counted.
+	tooOld = 5 * 366 * 24 * time.Hour
 	// horizon bounds a digest's size. Items that outlast it are summed together.
 	horizon = 7 * 24 * time.Hour
 )
@@ -96,7 +98,7 @@ func (d *digest) add(text []byte) error {
 		return err
 	}
 	expiry := d.began.Add(horizon).Unix()
-	if at, ok := it.Get(d.expiresBy).Whole(); ok && d.expiresBy != "" {
+	if at, ok := it.Get(d.expiresBy).Whole(); ok && d.expiresBy != "" && at > d.began.Add(-tooOld).Unix() {
 		expiry = min(expiry, max(at, d.began.Unix()))
 	}
 	hash := sha256.Sum256(it)
