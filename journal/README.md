@@ -152,6 +152,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D42, D46](catching-up.md) | two updates brought back a time to live after an old catalog, and control stripped settings that it didn't know | fixed |
 | [D41](bug-d41-late-copies-of-merges-and-rejections.md) | a retried merge undid a later split, and a copy of a rejected call can take effect | **partly open** |
 | [D43](bug-d43-throttled-but-stored.md) | a write that the application was told was throttled had been stored | fixed |
+| [D70, D71](bug-d70-d71-wrong-copies-verified.md) | `import --from` overwrote newer writes, left some items unchecked, and called the copy verified | fixed |
 | [time to live's status](bug-disabled-too-soon.md) | it was `DISABLED` while items could still be deleted | fixed |
 
 **Hangs, crashes, and majorities that don't serve**
@@ -240,6 +241,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [F23](bug-f23-demand-in-pulses.md) | a partition whose demand came in pulses never split | fixed |
 | [F24](bug-f24-pools-hide-an-overload.md) | a table over its budget served slowly, because its clients' pools hid the overload | fixed |
 | [F22](bug-f22-large-bystanders.md) | beside a surge, bystanders with items of middling size waited 3 s and were refused | **partly open** |
+| [F29](bug-f29-just-over-the-budget.md) | steady keys that stay just over a budget wait for seconds | **open** |
 
 **Tools**
 
