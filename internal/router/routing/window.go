@@ -19,6 +19,8 @@ const (
 	// That is more than many links can queue. So while one loses packets the target is this, or TCP's backoff would keep
 	// some connection silent for seconds: its writes would end unknown, and its node be taken for dead.
 	overflowDelay = 100 * time.Millisecond
+	// So many ordinary calls that wait earn their window another spare try, up to mostEarned.
+	callsPerSpare, mostEarned = 8, 16
 	// While answers take less than this, there is no window.
 	calmDelay = 25 * time.Millisecond
 	// While calls wait for it, it grows by at most this factor in a round trip.
@@ -133,7 +135,19 @@ func (w *window) size(a aim, atLeast time.Duration) int {
 	if w.waiting() > 0 { // a few quick answers don't show that a whole backlog would get them
 		growth = min(growth, a.growth)
 	}
-	return int(w.behind*growth) + spareTries
+	return int(w.behind*growth) + w.spare()
+}
+
+// spare is how many tries the window holds beyond what its node answers in time. Routers come to share a full node in proportion to it.
+//
+// Were it the same for all, a router whose connection had lost a packet would be left with half a window and a backlog, and would take seconds
+// to win back what the others had taken. A line that stands earns nothing: it is an overload, and more tries would only make the node later.
+func (w *window) spare() int {
+	ordinary := &w.lines[wire.Line_ORDINARY]
+	if ordinary.stands {
+		return spareTries
+	}
+	return spareTries + min(ordinary.calls.Len()/callsPerSpare, mostEarned)
 }
 
 // shareToYielding is how full the window may be for a call that yields. A link that stalls has likely overflowed and lost packets,
