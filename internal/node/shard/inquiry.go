@@ -11,8 +11,8 @@ import (
 
 // An inquiryJob tells a router which of the writes that it is about to refuse have taken effect, or may yet.
 //
-// A write is under way at its leader until it has been applied, and on record from then on. So one that is neither, looked at in that
-// order, has not been logged here. Nor has it anywhere else, if the leader has committed an entry and holds its lease. A round of
+// A write is under way at its leader from its arrival until it has been refused or applied, and on record from then on. So one that is neither,
+// looked at in that order, has not been logged here. Nor has it anywhere else, if the leader has committed an entry and holds its lease. A round of
 // heartbeats would show that with no clock, but would make a storm of retries a storm between the nodes.
 type inquiryJob struct {
 	Job
@@ -28,9 +28,9 @@ type inquiryJob struct {
 // A witness is one replica's part in an inquiry.
 type witness struct {
 	holding
-	finding  wire.Finding // Unseen if it can tell, and otherwise why not
-	underWay [][16]byte
-	basis    partition.Basis
+	finding wire.Finding // Unseen if it can tell, and otherwise why not
+	inLog   [][16]byte
+	basis   partition.Basis
 }
 
 func inquire(s *server, c *call) {
@@ -47,7 +47,7 @@ func inquire(s *server, c *call) {
 			at, asked = len(asked), append(asked, j.ask(g))
 		}
 		w, finding := asked[at], asked[at].finding
-		if slices.Contains(w.underWay, name) {
+		if finding == wire.Unseen && (slices.Contains(w.inLog, name) || s.unanswered.has(c.req.Table, hash, name)) {
 			finding = wire.Seen
 		}
 		j.findings, j.witness = append(j.findings, finding), append(j.witness, w)
@@ -70,7 +70,7 @@ func (j *inquiryJob) ask(g *group) *witness {
 	case !g.lead.open() || merge.Frozen(g.applied()) || g.replica.AsLeader().LeaseUntil() <= now:
 		w.finding = wire.AskAgain
 	default:
-		w.holding, w.finding, w.underWay, w.basis = holdingOf(g), wire.Unseen, g.lead.writes.underWay(), partition.BasisOf(g.replica.State(), 0)
+		w.holding, w.finding, w.inLog, w.basis = holdingOf(g), wire.Unseen, g.lead.writes.inLog(), partition.BasisOf(g.replica.State(), 0)
 	}
 	return w
 }

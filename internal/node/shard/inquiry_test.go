@@ -59,3 +59,27 @@ func TestFreeReplaysAreBounded(t *testing.T) {
 	}
 	st.wantCount(1, 1)
 }
+
+// D51: its client has timed out, or lost its router, and a retry must not be throttled while this attempt can still be admitted.
+func TestAnInquiryFindsAWriteThatWaitsForTokens(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.shareReads(false, 200) // and a write budget of as much
+	var writes []*wire.Request
+	var tickets flow
+	for hash := range uint64(300) {
+		writes = append(writes, st.increment(100+hash))
+		tickets = append(tickets, st.send("a", writes[hash]))
+	}
+	st.run(50 * time.Millisecond)
+	last := len(writes) - 1
+	if tickets[last].reply != nil {
+		t.Fatalf("the last of the burst didn't wait: %v", tickets[last].reply)
+	}
+	st.wantFinding("a", writes[last], wire.Seen)
+	st.wantFinding("a", st.increment(writes[last].Hash), wire.Unseen)
+	st.run(3 * time.Second)
+	st.wantCount(writes[last].Hash, 1)
+	if left := len(st.actors["a"].shard.server.unanswered); left != 0 {
+		t.Errorf("%d keys' writes are still listed", left)
+	}
+}

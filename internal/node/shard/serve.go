@@ -44,6 +44,7 @@ type call struct {
 	bulk     uint32     // the units that it has of the shard's
 	among    *bars      // that count it, if any
 	recalled bool       // its request ID has been looked for in vain
+	fellows  fellows    // of a write
 	watch    *stopwatch // nil unless the request is timed
 }
 
@@ -87,6 +88,7 @@ type server struct {
 	sharing      sharing
 	bulk         bulk
 	catchUps     catchUps
+	unanswered   unanswered
 	jobs         []*Job       // to be handed out at the end of this Flush
 	runnable     []*itemQueue // likewise, once they have been given one
 	recalls      int          // jobs for calls that admission has yet to see
@@ -112,6 +114,7 @@ func (s *server) newCall(from Client, req *wire.Request) *call {
 
 func (s *server) request(from Client, req *wire.Request) {
 	c := s.newCall(from, req)
+	s.unanswered.add(c)
 	if g := s.tables.holder(req.Table, req.Hash); g != nil {
 		s.host.peers.noteRequest(s.now, g)
 		event := g.replica.State().GetSettings().GetPreparation()
@@ -315,6 +318,7 @@ func (s *server) reply(c *call, r *wire.Reply, used uint32) {
 	}
 	r.Id, r.Timing, r.OwnNs = c.req.Id, c.watch.stop(s.now), int64(s.ownUntil(c)-c.arrived)
 	s.stats.InFlight--
+	s.unanswered.remove(c)
 	c.client.Reply(r, c.flow())
 }
 

@@ -110,14 +110,9 @@ func (w *writeQueues) awaitsRecord(c *call) bool {
 	return q != nil && (q.repeats(c, q.waiting) || q.repeats(c, q.taken))
 }
 
-// underWay returns the names of the writes that have been admitted, and may yet apply.
-func (w *writeQueues) underWay() (names [][16]byte) {
+// inLog returns the names of the writes that have been logged and not yet applied, including those that nobody waits for any more.
+func (w *writeQueues) inLog() (names [][16]byte) {
 	for _, q := range w.byPlace {
-		for _, c := range slices.Concat(q.waiting, q.taken) {
-			if c.req.Bar == 0 {
-				names = append(names, wire.WriteName(c.req.Key, c.req.RequestId))
-			}
-		}
 		for _, cmd := range q.unapplied {
 			if !cmd.Bar {
 				names = append(names, wire.WriteName(cmd.Key, cmd.RequestId))
