@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -82,4 +83,19 @@ func TestAnInquiryFindsAWriteThatWaitsForTokens(t *testing.T) {
 	if left := len(st.actors["a"].shard.server.unanswered); left != 0 {
 		t.Errorf("%d keys' writes are still listed", left)
 	}
+}
+
+// The client gave up on an attempt that its router was holding, and sent a retry through another.
+func TestAnAttemptThatWasHeldUpIsNotStoredAfterItsRetryWasThrottled(t *testing.T) {
+	if knownbug.Fails(t, "D52") {
+		return
+	}
+	st := newStage(t, "a", "b", "c")
+	st.do(st.increment(1))
+	held := st.increment(1)
+	st.wantFinding("a", held, wire.Unseen)
+	st.run(10 * time.Millisecond)
+	held.WaitedMs = 500
+	st.ask("a", held)
+	st.wantCount(1, 1)
 }

@@ -18,10 +18,12 @@ const (
 	anyAttempt                  // it doesn't tell
 )
 
+const sdkCountHeader = "amz-sdk-request"
+
 // attemptOf reads a header such as "amz-sdk-request: attempt=2; max=3". An SDK counts only the attempts that it has made itself.
 func attemptOf(header *httpd.Header) attempt {
 	counted := false
-	for field := range bytes.SplitSeq(header.Get("amz-sdk-request"), []byte(";")) {
+	for field := range bytes.SplitSeq(header.Get(sdkCountHeader), []byte(";")) {
 		number, ok := bytes.CutPrefix(bytes.TrimSpace(field), []byte("attempt="))
 		if ok && string(number) != "1" {
 			return laterAttempt

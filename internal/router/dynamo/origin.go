@@ -61,7 +61,7 @@ func checkEarlier(c *call, earlier *wire.EarlierWrites, write *wire.Request) err
 func mayBeRetry(c *call) bool {
 	_, signed, _ := clientsID(c)
 	attempt := attemptOf(&c.http.Header)
-	return attempt == laterAttempt || attempt == anyAttempt || signed && !c.auth.Covers("amz-sdk-request")
+	return attempt == laterAttempt || attempt == anyAttempt || signed && !c.auth.Covers(sdkCountHeader)
 }
 
 // clientsID returns the ID that the client gave its request, if it gave one. It points into the request.

@@ -128,7 +128,7 @@ func TestAStockSDKsAttemptsCrossTheMostPartitionsThatATableMayHave(t *testing.T)
 	d.with(func() { d.budget = 1; d.tables["bags"].divide(10_000) })
 	var got answer
 	for attempt := 0; attempt < 3 && got.status != 200; attempt++ {
-		got = d.call("Scan", `{'TableName':'bags','Select':'COUNT'}`, sdkIDHeader, "one call")
+		got = d.call("Scan", `{'TableName':'bags','Select':'COUNT'}`, sdkIDHeader, "one call", sdkCountHeader, fmt.Sprint("attempt=", attempt+1))
 	}
 	got.is(`{'Count':3,'ScannedCount':3}`)
 }

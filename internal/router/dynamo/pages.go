@@ -62,7 +62,8 @@ type pageState uint8
 const (
 	pageOpen pageState = iota
 	pageFull
-	pageLast // nothing is left for another page
+	pageLast     // nothing is left for another page
+	pageOutgrown // the budget has been lowered, and can never hold it
 )
 
 func (c *call) readPage(kind wire.Request_Kind) error {
@@ -106,20 +107,21 @@ func (c *call) readPage(kind wire.Request_Kind) error {
 }
 
 // attempt goes on from the call's last attempt, and leaves what it can't finish to the next.
+// Only an SDK's count shows that there was a last attempt: a client may give one ID to many reads, and each must see the writes before it.
 func (p *pager) attempt() error {
 	id := p.http.Header.Get(sdkIDHeader)
 	if len(id) == 0 {
 		return p.fill()
 	}
 	key := string(digest([]byte(p.caller.Id), binary.AppendUvarint(nil, p.table.id), id, p.body))
-	if kept := p.server.unfinished.take(time.Now(), key); kept != nil {
+	if kept := p.server.unfinished.take(time.Now(), key); kept != nil && attemptOf(&p.http.Header) == laterAttempt {
 		if p.pageProgress, p.out = kept.pageProgress, append(p.out[:0], kept.out...); p.latest != nil {
 			p.cursor.Advance(p.latest)
 		}
 	}
 	err := p.fill()
 	// A page that hasn't begun is kept too, for its age. A hot key's isn't, since a flood of those would push out the others.
-	if r, refused := err.(*refusal); refused && (p.latest != nil || r.reason != wire.Refusal_HOT_KEY) {
+	if r, refused := err.(*refusal); refused && p.state != pageOutgrown && (p.latest != nil || r.reason != wire.Refusal_HOT_KEY) {
 		p.server.unfinished.keep(time.Now(), &unfinishedPage{key: key, pageProgress: p.pageProgress, out: bytes.Clone(p.out)})
 	}
 	return err
@@ -144,6 +146,10 @@ func (p *pager) fill() error {
 	reply, err := p.await(p.first.Payment(p.units()), p.start.Add(paymentTimeout))
 	if err != nil {
 		return err
+	}
+	if reply.Least > 0 && p.scanned > 1 { // only a page's first item may pass what the budget held as it was read
+		p.state = pageOutgrown
+		return &refusal{reason: reply.Refusal, table: p.table.name, detail: "The table's read budget was lowered while the page was being read. A retry gets a smaller page"}
 	}
 	return p.undone(&p.table, reply, false)
 }

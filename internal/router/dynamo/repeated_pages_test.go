@@ -21,8 +21,8 @@ const (
 // callWithRetries makes up to ten attempts under one ID, as boto3 does.
 func (d *door) callWithRetries(agent, call, body string) (got answer) {
 	id := rand.Text()
-	for range 10 {
-		if got = d.call(call, body, "User-Agent", agent, sdkIDHeader, id); got.header.Get("X-Heatsink-Refusal") == "" {
+	for n := range 10 {
+		if got = d.call(call, body, "User-Agent", agent, sdkIDHeader, id, sdkCountHeader, fmt.Sprint("attempt=", n+1)); got.header.Get("X-Heatsink-Refusal") == "" {
 			break
 		}
 	}
@@ -138,7 +138,7 @@ func TestOnlyARetryOfTheSameCallGoesOnWithARefusedPage(t *testing.T) {
 				return nil
 			}
 		})
-		page := d.call("Scan", body, "User-Agent", botoPaginator, sdkIDHeader, id).body
+		page := d.call("Scan", body, "User-Agent", botoPaginator, sdkIDHeader, id, sdkCountHeader, "attempt=2").body
 		return n.Load(), page
 	}
 	d.with(func() { d.intercept = refuseEveryOther(10_000) })

@@ -26,7 +26,7 @@ func (u *unfinishedPage) weight() int { return unfinishedOverhead + len(u.out) +
 // unfinishedPages keeps them for the SDK's next attempt. If each attempt began afresh, a page that takes longer to read than one attempt may
 // would never be served, and one that waits for the budget would be read again each time and lose its turn.
 //
-// Only an attempt of the same call takes one, so its items are still as new as the start of that call.
+// Only a later attempt of the same call takes one, so its items are still as new as the start of that call.
 // Losing one costs only its reads, and the oldest go first.
 type unfinishedPages struct {
 	mu     sync.Mutex

@@ -1,0 +1,50 @@
+package partition
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"heatsink/internal/fairness/budget"
+	"heatsink/internal/lab/knownbug"
+	"heatsink/internal/node/store/disk"
+	"heatsink/internal/rpc/wire"
+)
+
+// A key is used as a queue, on the real engine. A fix may make the Query cheaper or dearer.
+func TestAQueryBehindDeletedItemsTakesNoMoreWorkThanItPaysFor(t *testing.T) {
+	if knownbug.FailsSlowly(t, "F21") {
+		return
+	}
+	const queue, fresh, deleted = 1, 2, 20_000
+	engine := must(disk.Open(disk.Options{Dir: t.TempDir(), Cache: 64 << 20}))
+	defer engine.Close()
+	st := newTable().parts[0].state
+	do := func(w write) {
+		req, batch := w.request(), engine.NewBatch()
+		stored, _ := batch.Get(Place(st.Desc.Table, req.Hash, req.Key))
+		e := BasisOf(st, 0).Evaluate(batch, req, stored, 1, unlimited)
+		Apply(batch, st, &wire.Command{Kind: &wire.Command_Write{Write: e.Command}})
+		batch.Commit()
+	}
+	for i := range deleted {
+		do(put(keyOf(queue, i)))
+		do(remove(keyOf(queue, i)))
+	}
+	// The fastest of many is the one that a busy machine has disturbed least.
+	timePerUnit := func(key int) time.Duration {
+		do(put(keyOf(key, deleted)))
+		keys, least := keyOf(key, 0).Partition().Prefixed(), time.Duration(math.MaxInt64)
+		req := &wire.Request{Kind: wire.Request_QUERY, Hash: hashOf(keys.Start), Body: marshal(&wire.RangeRead{Start: keys.Start, End: keys.End, Limit: 1})}
+		for range 50 {
+			began := time.Now()
+			outcome, _ := ReadRange(engine, st.Desc, req, budget.PageLimitsOf(500, 500), unlimited)
+			least = min(least, time.Since(began)/time.Duration(outcome.Units))
+		}
+		return least
+	}
+	// Any request costs a node some 100 µs outside its store.
+	if behind, usual := timePerUnit(queue), timePerUnit(fresh); behind > 5*(usual+100*time.Microsecond) {
+		t.Errorf("a unit takes %v behind %d deleted items, and %v behind none", behind, deleted, usual)
+	}
+}
