@@ -82,6 +82,7 @@ wrong answers don't suffer from that. Latencies do.
 - [promises-checked-a-third-time](promises-checked-a-third-time.md): 232 more, before and after the third set
 - [promises-checked-a-fourth-time](promises-checked-a-fourth-time.md): 155 more, before and after the fourth set
 - [promises-checked-a-fifth-time](promises-checked-a-fifth-time.md): before and after the closing fixes
+- [retries-and-pages-checked](retries-and-pages-checked.md): the new rules for throttled writes and for pages, on real processes
 - [what-the-fixes-cost](what-the-fixes-cost.md): the peak and the tournament, before and after the fixes of the bugs below
 
 **Finding bugs**
@@ -148,8 +149,9 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D40](bug-d40-splits-put-off-expiry.md) | items that were older than time to live didn't expire while their partition kept splitting | fixed |
 | [D41](bug-d41-late-copies-of-merges-and-rejections.md) | a retried merge undid a later split, and a copy of a rejected call took effect | fixed |
 | [D42, D46](catching-up.md) | two updates brought back a time to live after an old catalog, and control stripped settings that it didn't know | fixed |
-| [D41](bug-d41-late-copies-of-merges-and-rejections.md) | a retried merge undid a later split, and a copy of a rejected call can take effect | **partly open** |
 | [D43](bug-d43-throttled-but-stored.md) | a write that the application was told was throttled had been stored | fixed |
+| [D51, D52](bug-d51-an-attempt-that-was-given-up.md) | the same, after an attempt that its client had given up | **partly open** |
+| [D53, D54](retries-and-pages-checked.md#what-broke) | a page that was kept for its retry went to a later call, or could never be paid for | fixed |
 | [time to live's status](bug-disabled-too-soon.md) | it was `DISABLED` while items could still be deleted | fixed |
 
 **Hangs, crashes, and majorities that don't serve**
