@@ -35,6 +35,7 @@ type Config struct {
 	Rand     *rand.Rand      // also draws hash seeds, so it must be unpredictable in production
 	Log      *slog.Logger
 	Level    *level.Gate  // the process's, which an old catalog may be behind
+	CellSize int          // zero for placement.CellSize; only tests have another
 	Controls []string     // the addresses of all control processes
 	Date     func() int64 // milliseconds since 1970, for the history and for the dates of signatures; nil stops that clock
 }
@@ -62,6 +63,7 @@ type Controller struct {
 	directories   *directories
 	lifecycle     *lifecycle
 	roll          *rollCall
+	cells         *cellSet
 	catchUp       *catchUp
 	strays        *strays
 	credit        *splitCredit
@@ -78,6 +80,7 @@ type Controller struct {
 func newController(cfg Config) *Controller {
 	cfg.MergeAfter = max(cfg.MergeAfter, leastMergeAfter)
 	s := &Controller{cfg: cfg, out: new(outbox), changes: newChangelog(), placement: placement.New(cfg.Rand)}
+	s.placement.SetCellSize(cfg.cellSize())
 	s.Keys = &Keyring{out: s.out, changes: s.changes}
 	s.decisions = newDecisions(s.out, &s.uptime, s.date)
 	s.earlier = &earlierWrites{
@@ -99,7 +102,7 @@ func newController(cfg Config) *Controller {
 		leftovers: s.leftovers, reserving: map[*table]struct{}{},
 	}
 	s.partitions = &partitionMap{history: s.history, window: cfg.MergeAfter, tables: s.tables, placement: s.placement, out: s.out}
-	s.directories = &directories{stale: map[*table]struct{}{}, tables: s.tables, nodes: s.nodes, placement: s.placement}
+	s.directories = &directories{stale: map[*table]struct{}{}, tables: s.tables, nodes: s.nodes, placement: s.placement, levels: s.Levels}
 	s.lifecycle = &lifecycle{
 		unsettled: map[*table]struct{}{}, due: map[*table]struct{}{},
 		policy: cfg.Policy, founding: cfg.Founding, tables: s.tables, partitions: s.partitions, nodes: s.nodes, earlier: s.earlier, leftovers: s.leftovers, out: s.out,
@@ -113,6 +116,7 @@ func newController(cfg Config) *Controller {
 	s.confirmations = &confirmations{held: map[*table]map[claim]*wire.PartitionStatus{}, out: s.out, log: cfg.Log, accept: s.observeReported}
 	s.Backups = &Backups{jobs: map[uint64]*wire.BackupJob{}, progress: map[uint64][]*wire.BackupManifest{}, tables: s.tables, lifecycle: s.lifecycle, earlier: s.earlier, out: s.out, log: cfg.Log}
 	s.roll = &rollCall{founding: cfg.Founding, nodes: s.nodes}
+	s.cells = &cellSet{nodes: s.nodes, roll: s.roll, levels: s.Levels, directories: s.directories}
 	s.catchUp = &catchUp{
 		founding: cfg.Founding, behind: map[*table]*inquiry{}, due: map[*table]struct{}{},
 		tables: s.tables, nodes: s.nodes, roll: s.roll, lifecycle: s.lifecycle, decisions: s.decisions, backups: s.Backups, out: s.out, log: cfg.Log, reconsider: s.reconsider,
@@ -151,6 +155,7 @@ func (s *Controller) review(now time.Duration) {
 	s.processes.review(now)
 	s.nodes.review(now)
 	s.Levels.review(now)
+	s.cells.review(now)
 	s.strays.review()
 	s.catchUp.review()
 	s.leftovers.review(now)
