@@ -41,7 +41,7 @@ func (e *Echo) Hear(now time.Duration, batch *wire.RequestBatch) {
 	e.offset, e.heard = min(offset, e.offset+(now-e.heard)/maxDrift), now
 	if late := (offset - e.offset).Milliseconds(); late > 0 && sent != 0 {
 		for _, req := range batch.Requests {
-			req.TimeoutMs = uint32(max(int64(req.TimeoutMs)-late, min(int64(req.TimeoutMs), 1)))
+			req.TimeoutMs = uint32(max(int64(req.TimeoutMs)-late, min(int64(req.TimeoutMs), wire.TimedOut)))
 		}
 	}
 	if batch.StampNs != 0 {

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -29,5 +30,17 @@ func TestARequestThatWasHeldUpOnItsWayLosesThatTime(t *testing.T) {
 		if got := left(c.sent, c.arrived); got < c.least || got > c.most {
 			t.Errorf("%s has %d ms left", c.what, got)
 		}
+	}
+}
+
+func TestAWriteWhoseTimeRunsOutInTheQueueReachesItsShardAsTimedOut(t *testing.T) {
+	in := NewRequests()
+	for _, timeout := range []uint32{4000, 6000} {
+		in.Offer(Request{Request: &wire.Request{Kind: wire.Request_WRITE, TimeoutMs: timeout}})
+	}
+	var got []uint32
+	in.Turn(func() time.Duration { return 5 * time.Second }, func(q Request, _ time.Duration) { got = append(got, q.TimeoutMs) }, nil)
+	if want := []uint32{wire.TimedOut, 6000}; !slices.Equal(got, want) {
+		t.Errorf("the timeouts are %v, want %v", got, want)
 	}
 }

@@ -79,6 +79,9 @@ func (in *Requests) Turn(clock func() time.Duration, serve func(q Request, now t
 		}
 		in.mu.Unlock()
 		taken := now
+		if q.Kind == wire.Request_WRITE && now-q.Arrived >= time.Duration(q.TimeoutMs)*time.Millisecond { // the shard counts from when it is served
+			q.TimeoutMs = min(q.TimeoutMs, wire.TimedOut)
+		}
 		serve(q, taken)
 		in.mu.Lock()
 		now = clock()

@@ -99,3 +99,15 @@ func TestAnAttemptThatWasHeldUpIsNotStoredAfterItsRetryWasThrottled(t *testing.T
 	st.ask("a", held)
 	st.wantCount(1, 1)
 }
+
+// D55: its router has called it unknown, and a retry may have been throttled since.
+func TestAWriteThatArrivesAfterItsDeadlineIsNotLogged(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.do(st.increment(1))
+	late := st.increment(1)
+	late.TimeoutMs = wire.TimedOut
+	if reply := st.ask("a", late); reply.Status != wire.Reply_REFUSED {
+		t.Errorf("got %v", reply)
+	}
+	st.wantCount(1, 1)
+}

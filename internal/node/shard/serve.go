@@ -49,7 +49,10 @@ type call struct {
 }
 
 // expired reports whether the call may wait no longer.
-func (c *call) expired(now time.Duration) bool { return c.giveUp() != 0 && now > c.giveUp() }
+// A write that came too late gets no time at all: its retry may have been told that no attempt was under way.
+func (c *call) expired(now time.Duration) bool {
+	return c.giveUp() != 0 && now > c.giveUp() || c.req.Kind == wire.Request_WRITE && c.req.TimeoutMs == wire.TimedOut
+}
 
 func (c *call) giveUp() time.Duration {
 	if c.req.TimeoutMs == 0 {

@@ -338,7 +338,7 @@ func (r *Router) Pack(now time.Duration, s *Stream, ids []uint64) (batch *wire.R
 			c.sent = true
 			s.count(c, +1)
 			c.behind = max(0, s.node.underWay()-1)
-			c.req.WaitedMs, c.req.TimeoutMs = uint32(c.waited().Milliseconds()), uint32(max((c.lastMoment()-now).Milliseconds(), 1))
+			c.req.WaitedMs, c.req.TimeoutMs = uint32(c.waited().Milliseconds()), uint32(max((c.lastMoment()-now).Milliseconds(), wire.TimedOut))
 			batch.Requests = append(batch.Requests, c.req)
 		}
 	}

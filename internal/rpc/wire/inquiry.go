@@ -37,3 +37,6 @@ func Inquired(body []byte) iter.Seq2[uint64, [16]byte] {
 func (r Refusal) OverALimit() bool {
 	return r == Refusal_HOT_KEY || r == Refusal_PARTITION_CEILING || r == Refusal_TABLE_BUDGET
 }
+
+// TimedOut is the TimeoutMs of a request whose time has run out. Zero would mean that it has no limit.
+const TimedOut = 1
