@@ -154,6 +154,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D43](bug-d43-throttled-but-stored.md) | a write that the application was told was throttled had been stored | fixed |
 | [D51, D52](bug-d51-an-attempt-that-was-given-up.md) | the same, after an attempt that its client had given up | **partly open** |
 | [D53, D54](retries-and-pages-checked.md#what-broke) | a page that was kept for its retry went to a later call, or could never be paid for | fixed |
+| [D55](retries-and-pages-checked.md#what-broke) | a write that a cut had held up was stored after its retry was throttled | fixed |
 | [time to live's status](bug-disabled-too-soon.md) | it was `DISABLED` while items could still be deleted | fixed |
 
 **Hangs, crashes, and majorities that don't serve**
