@@ -155,6 +155,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D51, D52](bug-d51-an-attempt-that-was-given-up.md) | the same, after an attempt that its client had given up | **partly open** |
 | [D53, D54](retries-and-pages-checked.md#what-broke) | a page that was kept for its retry went to a later call, or could never be paid for | fixed |
 | [D55](retries-and-pages-checked.md#what-broke) | a write that a cut had held up was stored after its retry was throttled | fixed |
+| [D70, D71](bug-d70-d71-wrong-copies-verified.md) | `import --from` overwrote newer writes, left some items unchecked, and called the copy verified | fixed |
 | [time to live's status](bug-disabled-too-soon.md) | it was `DISABLED` while items could still be deleted | fixed |
 
 **Hangs, crashes, and majorities that don't serve**
@@ -243,6 +244,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [F23](bug-f23-demand-in-pulses.md) | a partition whose demand came in pulses never split | fixed |
 | [F24](bug-f24-pools-hide-an-overload.md) | a table over its budget served slowly, because its clients' pools hid the overload | fixed |
 | [F22](bug-f22-large-bystanders.md) | beside a surge, bystanders with items of middling size waited 3 s and were refused | **partly open** |
+| [F29](bug-f29-just-over-the-budget.md) | steady keys that stay just over a budget wait for seconds | **open** |
 
 **Tools**
 
