@@ -30,8 +30,8 @@ Our first guess was that announced keys skipped the inquiry, since the first two
 
 | | cases |
 |---|--:|
-| With no fault, no write was unknown, also through splits, merges and moves, and in batches for a flooded key | 110,000 attempts |
-| A write that was only ever refused was not stored | over 200,000 |
+| With no fault, no write was unknown, also through splits, merges and moves, and in batches for a flooded key | 110,000 attempts at an item |
+| A write that was only ever refused was not stored | 190,000 |
 | A write that was done was stored once | over 100,000 |
 | A repeated request got the same page, which ended at its last item's key | 1,837 checks |
 | A walk returned each item once | 635 walks |
