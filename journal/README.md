@@ -84,6 +84,7 @@ wrong answers don't suffer from that. Latencies do.
 - [promises-checked-a-third-time](promises-checked-a-third-time.md): 232 more, before and after the third set
 - [promises-checked-a-fourth-time](promises-checked-a-fourth-time.md): 155 more, before and after the fourth set
 - [promises-checked-a-fifth-time](promises-checked-a-fifth-time.md): before and after the closing fixes
+- [fixes-in-0.3](fixes-in-0.3.md): the long list behind the changelog
 - [what-the-fixes-cost](what-the-fixes-cost.md): the peak and the tournament, before and after the fixes of the bugs below
 
 **Finding bugs**
