@@ -38,6 +38,9 @@ const (
 	// searchRest, for each of its replicas, follows a search of a node that found nothing.
 	// It bounds the work spent on an imbalance that can't be mended.
 	searchRest = 10 * time.Millisecond
+	// Each cell has its turn in one of mostTurns plans, which is about as long as a full node rests.
+	// A rest is cut short by up to turnSlack, sooner than have the node miss a turn.
+	mostTurns, turnSlack = 10, time.Second
 )
 
 // Weights say nothing of how much a disk can hold, so one that had to be relieved would be filled again at once, and so on.
@@ -94,6 +97,16 @@ func (b *imbalance) persists(found bool, n *node, now, patience time.Duration) b
 	return found && now-b.since >= patience
 }
 
+// maySearch reports whether to look for a step of the node's. Cells take turns at that, or all nodes' rests would end together,
+// and one plan would walk every partition while routers wait for their maps. A node that has found a step goes on.
+func (pl *plan) maySearch(n *node, b imbalance) bool {
+	turns := min(pl.cells.count, mostTurns)
+	if turns == 0 || b.seen {
+		return pl.now >= b.restUntil
+	}
+	return n.cell%turns == pl.cells.plans%turns && pl.now+turnSlack >= b.restUntil
+}
+
 // A choice is the best step that a search has found so far.
 type choice struct {
 	p      *partition
@@ -112,6 +125,7 @@ func (pl *plan) balance() {
 	nodes := slices.DeleteFunc(slices.Clone(pl.nodes), func(n *node) bool { return !n.condition.running() })
 	slices.SortStableFunc(nodes, func(a, b *node) int { return cmp.Compare(a.held.total(), b.held.total()) })
 	pl.reviewRelapses(nodes)
+	pl.cells.plans++
 	targets := make([][]*node, pl.cells.count+1) // by cell
 	inZone := map[cellZone]int{}
 	for _, n := range nodes {
@@ -147,7 +161,7 @@ func (pl *plan) search(n *node, visit func(*partition)) {
 func (p *partition) degraded() bool { return running(p.seats) < len(p.seats) }
 
 func (pl *plan) shedLeaders(n *node) {
-	if pl.now < n.leaderImbalance.restUntil {
+	if !pl.maySearch(n, n.leaderImbalance) {
 		return
 	}
 	for shed := 0.0; shed < transfersPerPlan; {
@@ -196,7 +210,7 @@ func (pl *plan) bestTransfer(n *node) (best choice) {
 }
 
 func (pl *plan) shedReplicas(n *node, targets, anywhere []*node) {
-	if pl.now < n.replicaImbalance.restUntil {
+	if !pl.maySearch(n, n.replicaImbalance) {
 		return
 	}
 	for shed := 0; shed < balanceTraffic && pl.moves < maxMoves/2; {

@@ -23,6 +23,7 @@ const regroupPatience = 10 * time.Second
 type cells struct {
 	size  int
 	count int // zero if the cluster is one cell
+	plans int // so far
 
 	nodes      int // that there were at the last look
 	stillSince time.Duration

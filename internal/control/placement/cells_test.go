@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"fmt"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -213,4 +215,29 @@ func BenchmarkRearranging(b *testing.B) {
 	w.wantSpread("replicas", replicas, 400, 600)
 	w.wantSpread("peers", peers, 1, 40)
 	b.Logf("%d moves in %v, with at most %d peers, and %v for a plan", moves, w.now, mostPeers, longest)
+}
+
+// BenchmarkPlanningInCalm is production's cluster, with and without cells. Routers' calls for maps wait while a plan is made.
+func BenchmarkPlanningInCalm(b *testing.B) {
+	for _, size := range []int{600, CellSize} {
+		b.Run(fmt.Sprint("cells of ", size), func(b *testing.B) {
+			w := newCelledWorld(b, 600, size)
+			w.fill(100_000)
+			for id := range w.truth {
+				w.edit(id, func(p *Partition) { p.Bytes, p.Load = 450e6, 15 })
+			}
+			w.settle()
+			runtime.GC()
+			var longest time.Duration
+			for b.Loop() {
+				began := time.Now()
+				w.now += time.Second / 2 // as control does
+				w.Plan(w.now)
+				longest = max(longest, time.Since(began))
+			}
+			_, mostPeers := w.spread(peers)
+			b.ReportMetric(float64(longest.Microseconds())/1000, "longest-ms")
+			b.ReportMetric(float64(mostPeers), "peers")
+		})
+	}
 }

@@ -66,9 +66,12 @@ func (p *partition) span() float64 { return max(1, p.Load/spanLoad) }
 
 // cell is the partition's home or, until it has one, the cell that has most of its replicas.
 func (p *partition) cell() int {
-	best, most := p.home, 0
+	if p.home != 0 {
+		return p.home
+	}
+	best, most := 0, 0
 	for _, n := range p.seats {
-		if count := len(p.seats) - p.awayFrom(n.cell); p.home == 0 && count > most {
+		if count := len(p.seats) - p.awayFrom(n.cell); count > most {
 			best, most = n.cell, count
 		}
 	}
