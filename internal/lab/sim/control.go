@@ -87,6 +87,9 @@ func (c *control) failOver() {
 		Rand:     rand.New(rand.NewPCG(c.w.id(), 0)), Log: slog.New(slog.DiscardHandler), Date: c.w.wallMs,
 	}, maps.Clone(c.catalog))
 	must(err)
+	if c.w.owner != nil {
+		clear(c.w.owner.accepted)
+	}
 	c.Controller, c.elected, c.directories = successor, c.w.now, map[string][]*wire.AdminOp{}
 }
 
@@ -125,6 +128,9 @@ func (c *control) flush() {
 		if value == nil {
 			delete(c.catalog, key)
 		}
+	}
+	if c.w.owner != nil {
+		c.w.owner.committed()
 	}
 	for _, id := range out.Settled {
 		if c.w.owner != nil {

@@ -22,8 +22,9 @@ type owner struct {
 	w      *world
 	copies []map[string][]byte // the first is of a cluster that has no table, and may have no node
 
-	serial       int
-	asked, bound map[*table]int // the latest tag that control has accepted, and the least that it may show
+	serial int
+	// The latest tag that control has accepted but not yet committed or answered, the latest that it has, and the least that it may show.
+	accepted, asked, bound map[*table]int
 
 	// One more table is created and deleted over and over, under one name.
 	passing      uint64          // the one that is known to exist, or zero
@@ -31,7 +32,7 @@ type owner struct {
 }
 
 func (w *world) goBackNowAndThen() {
-	o := &owner{w: w, asked: map[*table]int{}, bound: map[*table]int{}, opened: map[uint64]bool{}, gone: map[uint64]bool{}}
+	o := &owner{w: w, accepted: map[*table]int{}, asked: map[*table]int{}, bound: map[*table]int{}, opened: map[uint64]bool{}, gone: map[uint64]bool{}}
 	o.copies, w.owner = append(o.copies, maps.Clone(w.control.catalog)), o
 	repeat := func(gap time.Duration, do func()) {
 		w.every(w.around(gap), func() bool {
@@ -67,7 +68,7 @@ func (o *owner) change() {
 	c, t := o.w.control, pick(o.w, o.w.control.tables...)
 	o.serial++
 	if _, err := c.UpdateTable(c.now(), &wire.TableUpdate{Name: t.name, SetTags: map[string]string{serialTag: strconv.Itoa(o.serial)}}); err == nil {
-		o.asked[t] = o.serial
+		o.accepted[t] = o.serial
 		c.nudge()
 	}
 }
@@ -80,6 +81,12 @@ func (o *owner) replace() {
 		o.passing = 0
 	}
 	c.nudge()
+}
+
+// committed takes the news that control has answered all that it had accepted.
+func (o *owner) committed() {
+	maps.Copy(o.asked, o.accepted)
+	clear(o.accepted)
 }
 
 // settled takes the news that the table's partitions have all logged its record, or that it is gone.
