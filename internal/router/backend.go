@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"heatsink/internal/router/dispatch"
@@ -27,7 +28,8 @@ var errStopping = errors.New("stopping")
 type backend struct {
 	*keys
 	*tables
-	control wire.ControlClient
+	control   wire.ControlClient
+	preloaded atomic.Bool
 }
 
 // newBackend returns a backend that follows control until ctx ends.

@@ -57,6 +57,7 @@ func Run(ctx context.Context, cfg Config) error {
 	dispatcher := dispatch.New(behind, levelled{dispatch.NewNetwork(behind, cluster.TLS(secrets.Node)), keeper}, obs.Registry)
 	backend := newBackend(behind, control, dispatcher)
 	backend.keys.explain = control.Explain
+	go backend.preload(behind)
 	door, err := dynamo.NewServer(cfg.Door, backend, obs.Registry)
 	if err != nil {
 		return err
@@ -73,7 +74,7 @@ func Run(ctx context.Context, cfg Config) error {
 		if ctx.Err() != nil {
 			return errStopping
 		}
-		return backend.keys.ready()
+		return backend.readyForTraffic()
 	}
 	obs.SetReady(ready)
 	address := nameOf(cmp.Or(cfg.Advertise, listener.Addr().String()))

@@ -39,7 +39,7 @@ var (
 	errUnsure = status.Error(codes.Unavailable, "control has yet to hear from the nodes which table has this name")
 )
 
-// tables caches, by name, the tables that this router has been asked for.
+// tables caches, by name, the tables that there were when this router started, and those that it has been asked for since.
 // Nothing is ever evicted, since control may be down when it is next wanted.
 type tables struct {
 	ctx        context.Context
