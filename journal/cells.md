@@ -62,6 +62,20 @@ Two mistakes, both found by tests:
 - With a zone down, every partition has two replicas in one zone, and balancing may then look in any cell for a third. It also moved replicas there for weight alone, and they were brought home again, for ever.
 - After an old catalog, homes were taken from its map, and replicas were moved back to where they had been. A home is now forgotten when the members turn out to be others, and a table isn't judged until all its leaders have been heard.
 
+## Control's plans
+
+Routers' calls for maps wait while placement plans. At 600 nodes and 100,000 partitions, all nodes' rests between searches ended together, so one plan in ten walked every partition.
+Cells now take turns. In the processor's own time, the longest of 80 calm plans went from 92 to 41 ms, and the median from under 1 to 6 ms.
+What remains is the review of homes, which looks at every table each 5 s. Planning is still under the lock: taking it out needs a second copy of placement's state, or a lock of its own that reports would then wait for. That wasn't built.
+
+## A router's start
+
+By calculation, 200 cold routers at full load ask for 580,000 maps in their first second, and control gives 168,000. A router now loads every table before it reports ready, through the calls that there were.
+On two shared cores, one real router loaded 10,000 tables in 1.0 s, and then held 130 MiB.
+
+- **Only the busiest thousand** would be quicker, but by calculation two thirds of the first second's tables are outside them. They are loaded first instead.
+- **One snapshot, encoded once for all routers**, would cost control less, but needs a new call and a cache that can be stale. It is the thing to try if all routers must start at once: 200 of them would each get only about 4,000 tables in the 5 s for which they stay unready.
+
 ## What else was weighed for 600 nodes
 
 These come from a model fitted to the earlier runs and the simulation, at 1.5 million requests a second. Against real processes' packets it was 7% low to 24% high. Routers go on talking straight to leaders.

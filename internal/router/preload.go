@@ -10,8 +10,8 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// preloadTimeout bounds how long a router stays unready for the sake of its maps. One loads 30,000 in far less.
-// But if hundreds start together, the cluster has no routers meanwhile, and is better off with cold ones.
+// preloadTimeout bounds how long a router stays unready for the sake of its maps. That is time for one to load some
+// 50,000. If hundreds start together, the cluster has no routers meanwhile, and is better off with cold ones.
 const preloadTimeout = 5 * time.Second
 
 var errPreloading = errors.New("loading the tables' maps")
