@@ -85,6 +85,7 @@ wrong answers don't suffer from that. Latencies do.
 - [promises-checked-a-fourth-time](promises-checked-a-fourth-time.md): 155 more, before and after the fourth set
 - [promises-checked-a-fifth-time](promises-checked-a-fifth-time.md): before and after the closing fixes
 - [retries-and-pages-checked](retries-and-pages-checked.md): the new rules for throttled writes and for pages, on real processes
+- [fixes-in-0.3](fixes-in-0.3.md): the long list behind the changelog
 - [what-the-fixes-cost](what-the-fixes-cost.md): the peak and the tournament, before and after the fixes of the bugs below
 
 **Finding bugs**
@@ -102,7 +103,7 @@ wrong answers don't suffer from that. Latencies do.
 
 ## Bugs
 
-One page for each bug that was found after 0.2: how it showed, its cause, what was done and what that cost, and its tests. The [known issues](../README.md#known-issues) say how to avoid those that are open.
+One page for each bug that was found after 0.2: how it showed, its cause, what was done and what that cost, and its tests. The [known issues](../docs/known-issues.md) say how to avoid those that are open.
 
 **Lost data and wrong answers**
 
