@@ -52,6 +52,6 @@ The ceiling was checked for pages only on a table of one partition. Rights were 
 
 They are as strict as before, or wanted what has been decided against: a hot key's write given up in 30 ms, pages that depend on `User-Agent`, and boto's token across a limit that is lowered to under 64.
 
-- Seven seeds lost their marks for [F9](bug-f9-bystanders-that-wait.md). We ran them and they pass, but only because they were reshuffled: F9 is not fixed, and six of them are no longer run. Seeds 13 and 5000000019 gained marks, which excuse one promise of prompt service each.
+- Seven seeds lost their marks for [F9](bug-f9-bystanders-that-wait.md). We ran them and they pass, but only because they were reshuffled: F9 is not fixed, and six of them are no longer run. Seeds 13 and 5000000019 gained marks, which excuse one promise of prompt service each. The fixes above reshuffled 5000900026 too, which now passes and has lost its mark.
 - The new check of unknown writes is excused by any fault anywhere in the 10 s before, so it says little in a run that is full of faults. The simulation's faults that were added for it excuse nothing else.
 - The check of throttled retries lets off a write whose earlier attempt got no answer, unless its effect had already shown. So it could not have found D51 or D52.

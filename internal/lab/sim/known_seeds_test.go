@@ -23,7 +23,6 @@ type knownFailure struct {
 var knownSeeds = map[uint64]knownFailure{
 	13:         {"F9", StaysUp},        // the election is on time, and a key's write then waits 1.1 s behind the backlog at the ceiling
 	5000000019: {"F9", NotKeptWaiting}, // behind a backlog, a write waits 1.6 s for tokens
-	5000900026: {"F9", NotKeptWaiting}, // behind a backlog, a key's second request is put last
 }
 
 // markable are the promises of prompt service. No mark covers lost data or a wrong answer.
