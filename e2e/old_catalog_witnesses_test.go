@@ -1,0 +1,123 @@
+//go:build linux
+
+// Links can be cut only on Linux.
+
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"heatsink/internal/cli/client"
+	"heatsink/internal/cli/cluster"
+	. "heatsink/internal/lab/e2etest"
+)
+
+// These tests are about whose word a catalog that has gone back may rely on.
+
+func (c *oldCatalog) loseCatalog() {
+	c.Machines.Down(c.control)
+	Check(c.t, errors.Join(c.control.Wipe(), c.Machines.Up(c.control), c.Machines.AwaitReady(Patiently(c.t), c.control)))
+}
+
+// wantNeverMissing asks for the table through a router that knows it, and through one that doesn't.
+func (c *oldCatalog) wantNeverMissing(table string) {
+	c.t.Helper()
+	get := fmt.Sprintf(`{"TableName":%q,"Key":{"pk":{"S":"item"}}}`, table)
+	for end := time.Now().Add(7 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		for router := range 2 {
+			if got := string(Send(c.Operator, router, "GetItem", "", get).Body()); strings.Contains(got, "ResourceNotFound") {
+				c.t.Fatalf("router %d says %s", router, got)
+			}
+		}
+	}
+}
+
+func TestAnEmptyCatalogThatHasHeardNoNodeCallsNoTableMissing(t *testing.T) {
+	t.Parallel()
+	c := startOldCatalog(t, 3)
+	c.create("later", "pk")
+	c.put(0, "later", "pk", "item")
+	c.cutFromControl(c.Machines.Members(cluster.Node)...)
+	c.loseCatalog()
+	c.wantNeverMissing("later")
+	c.Machines.Heal()
+	c.wantItem(1, "later", "pk", "item")
+}
+
+func TestEmptyNodesDoNotSpeakForTheOthersToAnEmptyCatalog(t *testing.T) {
+	t.Parallel()
+	c := startOldCatalog(t, 3)
+	c.create("later", "pk")
+	c.put(0, "later", "pk", "item")
+	holders := c.Machines.Members(cluster.Node)
+	c.cutFromControl(holders...)
+	c.loseCatalog()
+	for range 3 {
+		_, err := c.Machines.Add(Patiently(t), cluster.Node)
+		Check(t, err)
+	}
+	c.wantNeverMissing("later")
+	c.Machines.Heal()
+	c.wantItem(1, "later", "pk", "item")
+}
+
+func budget(units int) string {
+	return fmt.Sprintf(`{"TableName":%q,"ProvisionedThroughput":{"ReadCapacityUnits":%d,"WriteCapacityUnits":10000}}`, Table, units)
+}
+
+func (c *oldCatalog) wantTTLStillOff() {
+	c.t.Helper()
+	c.await("DescribeTable", named(Table), `"ACTIVE"`)
+	c.want(0, "DescribeTimeToLive", named(Table), `"DISABLED"`)
+	c.wantNoExpiry("kept")
+}
+
+func TestTimeToLiveStaysOffThoughOnlyFollowersOfAMovedPartitionAreHeard(t *testing.T) {
+	t.Parallel()
+	c := startOldCatalog(t, 6)
+	c.setTTL(true)
+	leader, followers := LeaderOf(t, c.Rig)
+	c.takeCopy()
+	c.setTTL(false)
+	c.leaveFormerNodes()
+	former := append(followers, leader)
+	for _, m := range former {
+		Check(t, errors.Join(m.Wipe(), c.Machines.Up(m)))
+	}
+	Check(t, c.Machines.AwaitReady(Patiently(t), former...))
+	if leader, _ = LeaderOf(t, c.Rig); slices.Contains(former, leader) {
+		t.Fatal("the partition has moved back")
+	}
+	c.cutFromControl(leader)
+	c.goBack()
+	time.Sleep(5 * time.Second)
+	Send(c.Operator, 0, "UpdateTable", "", budget(10_001))
+	c.Machines.Heal()
+	c.wantTTLStillOff()
+}
+
+func TestTimeToLiveStaysOffThoughADeposedLeaderIsHeardFirst(t *testing.T) {
+	t.Parallel()
+	c := startOldCatalog(t, 3)
+	c.setTTL(true)
+	c.takeCopy()
+	leader, followers := LeaderOf(t, c.Rig)
+	leader.Pause()
+	c.setTTL(false)
+	c.cutFromControl(followers...)
+	c.Machines.Separate([]*cluster.Member{leader}, followers)
+	c.goBack()
+	update := c.heldUp("UpdateTable", budget(10_001))
+	leader.Resume()
+	time.Sleep(4 * time.Second)
+	c.Machines.Heal()
+	if err := update(); err != nil && !client.IsType(err, "ServiceUnavailable") {
+		t.Error(err)
+	}
+	c.wantTTLStillOff()
+}
