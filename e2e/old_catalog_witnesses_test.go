@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 	. "heatsink/internal/lab/e2etest"
 )
@@ -49,23 +48,6 @@ func TestAnEmptyCatalogThatHasHeardNoNodeCallsNoTableMissing(t *testing.T) {
 	c.wantItem(1, "later", "pk", "item")
 }
 
-func TestEmptyNodesDoNotSpeakForTheOthersToAnEmptyCatalog(t *testing.T) {
-	t.Parallel()
-	c := startOldCatalog(t, 3)
-	c.create("later", "pk")
-	c.put(0, "later", "pk", "item")
-	holders := c.Machines.Members(cluster.Node)
-	c.cutFromControl(holders...)
-	c.loseCatalog()
-	for range 3 {
-		_, err := c.Machines.Add(Patiently(t), cluster.Node)
-		Check(t, err)
-	}
-	c.wantNeverMissing("later")
-	c.Machines.Heal()
-	c.wantItem(1, "later", "pk", "item")
-}
-
 func budget(units int) string {
 	return fmt.Sprintf(`{"TableName":%q,"ProvisionedThroughput":{"ReadCapacityUnits":%d,"WriteCapacityUnits":10000}}`, Table, units)
 }
@@ -95,9 +77,9 @@ func TestTimeToLiveStaysOffThoughOnlyFollowersOfAMovedPartitionAreHeard(t *testi
 	}
 	c.cutFromControl(leader)
 	c.goBack()
-	time.Sleep(5 * time.Second)
-	Send(c.Operator, 0, "UpdateTable", "", budget(10_001))
+	update := c.heldUp("UpdateTable", budget(10_001))
 	c.Machines.Heal()
+	Check(t, update())
 	c.wantTTLStillOff()
 }
 
@@ -116,8 +98,6 @@ func TestTimeToLiveStaysOffThoughADeposedLeaderIsHeardFirst(t *testing.T) {
 	leader.Resume()
 	time.Sleep(4 * time.Second)
 	c.Machines.Heal()
-	if err := update(); err != nil && !client.IsType(err, "ServiceUnavailable") {
-		t.Error(err)
-	}
+	Check(t, update())
 	c.wantTTLStillOff()
 }

@@ -37,7 +37,7 @@ type catchUp struct {
 // An inquiry is what the nodes have been asked about one table.
 type inquiry struct {
 	asked     map[string]bool // by address, whether it has answered. One that failed to is deleted, and so asked again
-	later     map[string]bool // the nodes that have reported a later record, and whether each is being asked for it
+	later     map[string]bool // the nodes that have reported a later record or an unknown replica, and whether each is being asked
 	fetching  bool            // the later record
 	tries     int
 	notBefore time.Duration
@@ -92,11 +92,13 @@ func (c *catchUp) hear(now time.Duration, t *table, status *wire.PartitionStatus
 }
 
 // hearVersion takes the latest record that a node has of the table, whether it leads or not.
+// A node that the map doesn't name is asked too: a partition that seems beyond repair may have moved there.
 func (c *catchUp) hearVersion(t *table, address string, version uint64) {
 	if !t.unsure {
 		return
 	}
-	if c.watch(t); version > t.Settings.Version && !c.behind[t].later[address] {
+	news := version > t.Settings.Version || version > 0 && !slices.Contains(t.Directory.Hosts, address)
+	if c.watch(t); news && !c.behind[t].later[address] {
 		c.behind[t].later[address] = false
 	}
 }

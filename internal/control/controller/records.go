@@ -64,7 +64,7 @@ func Open(cfg Config, records map[string][]byte) (*Controller, error) {
 	s.history.unsaved = false // a node that the records show to be dead is no news
 	s.tickHistory(0)
 	s.tables.loaded()
-	s.roll.count(0)
+	s.roll.resume()
 	s.changes.loaded(s.Keys.record.Changed)
 	for _, t := range inOrder(maps.Values(s.tables.byID)) {
 		for p := range t.all() {

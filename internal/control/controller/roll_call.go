@@ -16,8 +16,8 @@ import (
 // said which tables they hold, no table has been missed, and a name that the catalog doesn't know is free.
 type rollCall struct {
 	founding uint64
-	over     bool     // all but one have answered. Nodes that join from then on are not waited for
-	sure     bool     // it is over, or there are too few nodes for any table to have been made
+	sure     bool     // all but one are accounted for, and at least a partition's majority: a catalog that knows no node may just not have heard from one yet
+	over     bool     // it is sure, and every node has had time to report. Those that join from then on are not waited for
 	absent   []string // as of the last count, while it isn't over
 
 	nodes *nodeSet
@@ -67,18 +67,21 @@ func (r *rollCall) count(now time.Duration) {
 	if r.over {
 		return
 	}
-	present := 0
 	r.absent = nil
 	for address, n := range r.nodes.byAddress {
-		if !r.awaits(n) {
-			present++
-		} else if !r.nodes.isLost(n) {
+		if r.awaits(n) && !r.nodes.isLost(n) {
 			r.absent = append(r.absent, address)
 		}
 	}
 	const majority = placement.Replicas/2 + 1
-	r.over = len(r.absent) < majority && present >= majority
-	r.sure = r.over || len(r.absent) < majority && now >= silence // a catalog that knows no node may just not have heard from one yet
+	r.sure = len(r.absent) < majority && len(r.nodes.byAddress)-len(r.absent) >= majority
+	r.over = r.sure && now >= silence // the first to report may be new nodes, which know of no others
+}
+
+// resume takes up the roll call from the records. One that an earlier controller has finished doesn't begin again.
+func (r *rollCall) resume() {
+	r.count(0)
+	r.over = r.sure
 }
 
 // waitingFor says why the catalog may lack tables, or returns "".

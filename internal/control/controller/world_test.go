@@ -37,6 +37,7 @@ type host struct {
 	id          *wire.Identity
 	zone        string
 	down, full  bool
+	cutOff      bool // from control only
 	diskFull    bool
 	directories map[uint64]*wire.Directory
 	collected   []uint64
@@ -102,7 +103,7 @@ func (w *world) commit() []Command {
 func (w *world) round() {
 	for _, e := range w.commit() {
 		var result *wire.AdminResult
-		if h := w.host(e.Address); !h.down && (w.deliver == nil || w.deliver(e)) {
+		if h := w.host(e.Address); !h.down && !h.cutOff && (w.deliver == nil || w.deliver(e)) {
 			result = w.perform(h, e.Op)
 		}
 		w.Answer(w.clock, e, result)
@@ -137,7 +138,7 @@ func (w *world) report() {
 		}
 	}
 	for _, h := range w.hosts {
-		if report := reports[h]; report != nil {
+		if report := reports[h]; report != nil && !h.cutOff {
 			for id, directory := range h.directories {
 				report.Directories[id] = directory.Version
 			}

@@ -1,0 +1,66 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"heatsink/internal/rpc/wire"
+)
+
+func TestAnEmptyCatalogWaitsForNodesHoweverLongTheyTake(t *testing.T) {
+	w := newWorld(t, 3)
+	was := w.activeTable("players", 1)
+	setDown(true, w.hosts...)
+	w.goBack(map[string][]byte{})
+	w.run(time.Minute)
+	w.wantNoWordOn("players")
+	wantCode(t, "listing", w.CheckComplete(&wire.TableList{}), codes.Unavailable)
+	setDown(false, w.hosts...)
+	w.run(5 * time.Second)
+	w.wantSameTable(was)
+}
+
+func TestNewNodesThatReportFirstDoNotEndTheRollCall(t *testing.T) {
+	w := newWorld(t, 3)
+	was, holders := w.activeTable("players", 1), w.hosts
+	setDown(true, holders...)
+	w.goBack(map[string][]byte{})
+	w.join(2)
+	setDown(false, holders[0])
+	w.run(time.Minute)
+	w.wantNoWordOn("other")
+	setDown(false, holders...)
+	w.run(5 * time.Second)
+	w.wantSameTable(was)
+}
+
+// The nodes that the old catalog names have been emptied, so by its map the partition is beyond repair.
+func TestAnOldCatalogFindsAMovedPartitionThroughItsFollowers(t *testing.T) {
+	w := newWorld(t, 6)
+	w.activeTable("players", 1)
+	g, former := w.groups[0], w.holders(w.groups[0])
+	w.missing(func() {
+		for _, h := range former {
+			if _, err := w.ChangeNode(w.clock, &wire.NodeChange{Address: h.id.Address, Action: wire.NodeChange_DRAIN}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		w.run(time.Minute)
+		for _, h := range former {
+			h.id, h.full = &wire.Identity{Address: h.id.Address, Store: h.id.Store + 100, Boot: h.id.Boot + 100}, true
+			clear(h.directories)
+			delete(g.created, h.id.Address)
+		}
+	})
+	leader := w.host(w.leader(g).Address)
+	w.forgetful, leader.cutOff = true, true
+	w.run(10 * time.Second)
+	w.wantNoChange()
+	leader.cutOff = false
+	w.run(10 * time.Second)
+	w.wantTrueMap("players")
+	w.update(budgets(2))
+	w.wantSettings("", 2)
+}
