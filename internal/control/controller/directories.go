@@ -6,6 +6,7 @@ import (
 
 	"heatsink/internal/control/placement"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // maxRollback is more versions of a directory than a catalog can have lost. Without a bound,
@@ -19,12 +20,28 @@ type directories struct {
 	tables    *tableSet
 	nodes     *nodeSet
 	placement *placement.Cluster
+	levels    *Levels
+	divides   bool // the cluster's level has allowed cells
+	regrouped bool // nodes have changed cells
 }
 
 func (ds *directories) invalidate(t *table) { ds.stale[t] = struct{}{} }
 
+// invalidateWide is for a change in the cells.
+func (ds *directories) invalidateWide() {
+	for _, t := range ds.tables.byID {
+		if ds.placement.Pools(t.Directory.GetHosts()) != nil {
+			ds.invalidate(t)
+		}
+	}
+}
+
 // flush refreshes every directory that is stale.
 func (ds *directories) flush(now time.Duration) {
+	if (ds.regrouped || !ds.divides) && ds.levels.allows(level.Cells) {
+		ds.divides, ds.regrouped = true, false
+		ds.invalidateWide()
+	}
 	for t := range ds.stale {
 		ds.refresh(now, t)
 	}
@@ -33,7 +50,7 @@ func (ds *directories) flush(now time.Duration) {
 
 // refresh sends the table's hosts a new directory, if its members call for one.
 func (ds *directories) refresh(now time.Duration, t *table) {
-	if ds.tables.byID[t.Table.Id] == t && !ds.build(t, t.Directory.Version).EqualVT(t.Directory) {
+	if ds.tables.holds(t) && !ds.build(t, t.Directory.Version).EqualVT(t.Directory) {
 		ds.publish(now, t, t.Directory.Version+1)
 	}
 }
@@ -64,6 +81,11 @@ func (ds *directories) build(t *table, version uint64) *wire.Directory {
 	}
 	slices.Sort(d.Hosts)
 	d.Hosts = slices.Clone(slices.Compact(d.Hosts))
+	if ds.levels.allows(level.Cells) {
+		for _, hosts := range ds.placement.Pools(d.Hosts) {
+			d.Cells = append(d.Cells, &wire.Cell{Hosts: hosts})
+		}
+	}
 	return d
 }
 

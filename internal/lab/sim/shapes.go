@@ -8,7 +8,7 @@ import (
 
 // Shapes are the surges by which package scorecard judges the rules of fairness. Most are far harder than a tournament's opening.
 func Shapes() []Opening {
-	return slices.Concat(openingShapes(), crowdShapes(), burstShapes(), largeItemShapes(), linkShapes(), faultShapes())
+	return slices.Concat(openingShapes(), crowdShapes(), burstShapes(), itemShapes(), largeItemShapes(), linkShapes(), faultShapes())
 }
 
 const second = time.Second
@@ -116,11 +116,37 @@ func ticksTogether(seed uint64) []Request {
 	return script
 }
 
+// itemShapes flood one item under each hot key. Those who use the keys' other items count as bystanders.
+func itemShapes() []Opening {
+	s := Scenario{
+		Cluster: Cluster{Nodes: 3, Routers: 2, Ceiling: 500}, ReadBudget: 2000, WriteBudget: 2000, Partitions: 16, Reshape: true,
+		Traffic: Traffic{Duration: 14 * second, Writes: 0.8, SurgeAt: 4 * second, Hot: 3000, HotKeys: 1, Entries: 50},
+	}
+	return []Opening{
+		shapeOf("entries", s),
+		shapeOf("entries-budget", s, func(s *Scenario, t *Traffic) { s.WriteBudget, t.HotKeys, t.Skew = 500, 20, 1 }),
+	}
+}
+
 func largeItemShapes() []Opening {
 	return []Opening{
 		shapeOf("large-hot", preset("large-items"), fifth),
 		shapeOf("large-both", surgeOfLargeWrites(), lasting(16*second)),
 		shapeOf("large-cold", slowCrowd(150), func(_ *Scenario, t *Traffic) { t.Cold, t.BurstShare, t.ColdUnits = 12, 0, []uint32{1, 1, 1, 1, 4, 40} }),
+		// One node leads the whole table, so no token is borrowed.
+		shapeOf("large-alone", slowCrowd(150), func(s *Scenario, t *Traffic) {
+			s.Partitions, t.Cold, t.BurstShare, t.ColdUnits = 1, 8, 0, []uint32{1, 1, 1, 1, 1, 1, 20, 70}
+		}),
+		// Each of nine nodes holds fewer tokens than a large item costs.
+		shapeOf("large-spread", slowCrowd(150), func(s *Scenario, t *Traffic) {
+			s.Nodes, s.Partitions, s.WriteBudget, t.Hot = 9, 9, 500, 1200
+			t.Cold, t.BurstShare, t.ColdUnits = 16, 0, []uint32{1, 1, 1, 1, 1, 12, 30, 90}
+		}),
+		// So does each of sixteen, though the items are a small part of the budget.
+		shapeOf("large-thin", slowCrowd(150), lasting(14*second), func(s *Scenario, t *Traffic) {
+			s.Nodes, s.Partitions, s.WriteBudget, t.Hot = 16, 16, 1000, 1500
+			t.Cold, t.BurstShare, t.ColdUnits = 40, 0, []uint32{1, 1, 1, 1, 1, 12, 30, 48}
+		}),
 		shapeOf("huge-slow", Scenario{
 			Cluster: Cluster{Nodes: 3, Routers: 3, Ceiling: 500}, ReadBudget: 1000, WriteBudget: 1000, Partitions: 4, Reshape: true,
 			Traffic: Traffic{Duration: 16 * second, Writes: 1, Cold: 100, SurgeAt: 5 * second, Hot: 40, HotKeys: 20, HotUnits: 100, Packing: 0.1},
