@@ -91,13 +91,14 @@ func TestTimeToLiveStaysOffThoughADeposedLeaderIsHeardFirst(t *testing.T) {
 	leader, followers := LeaderOf(t, c.Rig)
 	leader.Pause()
 	c.setTTL(false)
+	c.call("UpdateTable", Fields{"TableName": Table, "DeletionProtectionEnabled": true})
 	c.cutFromControl(followers...)
 	c.Machines.Separate([]*cluster.Member{leader}, followers)
 	c.goBack()
 	update := c.heldUp("UpdateTable", budget(10_001))
 	leader.Resume()
-	time.Sleep(4 * time.Second)
+	describe := c.heldUp("DescribeTable", named(Table)) // it would deny the protection
 	c.Machines.Heal()
-	Check(t, update())
+	Check(t, errors.Join(update(), describe()))
 	c.wantTTLStillOff()
 }

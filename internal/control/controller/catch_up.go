@@ -66,13 +66,7 @@ func (t *table) checkCurrent() error {
 }
 
 // vouchedFor reports whether some leader has this record, so that the table exists, and was so at some time since the founding.
-func (t *table) vouchedFor() bool {
-	heard := !t.unsure
-	for p := range t.all() {
-		heard = heard || p.leaderHeard
-	}
-	return heard && t.ahead() == nil
-}
+func (t *table) vouchedFor() bool { return (!t.unsure || t.heardInPart) && t.ahead() == nil }
 
 // adopt takes a table that has been read from the records, or found on the nodes.
 func (c *catchUp) adopt(t *table) {
@@ -122,7 +116,11 @@ func (c *catchUp) flush(now time.Duration) {
 	}
 	warm := c.nodes.warm(now)
 	for _, t := range inOrder(maps.Keys(c.due)) {
-		switch q, ahead := c.behind[t], t.ahead(); {
+		q := c.behind[t]
+		if q != nil && len(q.later) == 0 {
+			t.heardInPart = t.heardInPart || slices.ContainsFunc(slices.Collect(t.all()), c.heard)
+		}
+		switch ahead := t.ahead(); {
 		case q == nil:
 		case !c.tables.holds(t):
 			delete(c.behind, t)
@@ -143,12 +141,14 @@ func (c *catchUp) flush(now time.Duration) {
 // heardAll doesn't wait for a partition that can never have a leader again, unless it may have moved to nodes that have yet to report.
 func (c *catchUp) heardAll(t *table, warm bool) bool {
 	for p := range t.all() {
-		if !(p.leaderHeard && c.majorityReported(p)) && !(warm && c.roll.sure && c.behind[t].answered() && c.nodes.neverLed(p)) {
+		if !c.heard(p) && !(warm && c.roll.sure && c.behind[t].answered() && c.nodes.neverLed(p)) {
 			return false
 		}
 	}
 	return true
 }
+
+func (c *catchUp) heard(p *partition) bool { return p.leaderHeard && c.majorityReported(p) }
 
 // majorityReported guards against a leader that has been paused, and doesn't know that the others have gone on without it.
 // One of them is in any majority, and its node has reported the later record.

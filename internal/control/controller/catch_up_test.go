@@ -503,6 +503,8 @@ func TestALeaderThatHasBeenDeposedUnawaresMakesNoTableSure(t *testing.T) {
 	report(paused, stale.SettingsVersion, stale)
 	w.round()
 	w.wantNoChange()
+	_, err := w.DescribeTable("players")
+	wantCode(t, "describing it", err, codes.Unavailable)
 	follower := w.host(w.working(g)[1].Address)
 	report(follower, g.settings.Version)
 	questions := w.commit()

@@ -78,6 +78,7 @@ func TestPartitionsOfAnEarlierReleaseAreGivenTheDescription(t *testing.T) {
 	w.activeTable("players", 500)
 	w.cfg.Founding++
 	w.amendRecord(func(record *wire.TableRecord) { record.Settings.Version, record.Settings.Description = 1, nil })
+	setDown(false, w.hosts...) // they have restarted too, and so report in full
 	for range 40 {
 		w.run(RetryEvery)
 		w.wantStatus("players", wire.Table_ACTIVE)
