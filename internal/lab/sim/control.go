@@ -88,6 +88,7 @@ func (c *control) failOver() {
 	}, maps.Clone(c.catalog))
 	must(err)
 	c.Controller, c.elected, c.directories = successor, c.w.now, map[string][]*wire.AdminOp{}
+	c.w.owner.conclude(false)
 }
 
 func (c *control) now() time.Duration { return c.w.now - c.elected }
@@ -126,6 +127,7 @@ func (c *control) flush() {
 			delete(c.catalog, key)
 		}
 	}
+	c.w.owner.conclude(true)
 	for _, id := range out.Settled {
 		if c.w.owner != nil {
 			c.w.owner.settled(id)

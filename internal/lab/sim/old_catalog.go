@@ -23,7 +23,8 @@ type owner struct {
 	copies []map[string][]byte // the first is of a cluster that has no table, and may have no node
 
 	serial       int
-	asked, bound map[*table]int // the latest tag that control has accepted, and the least that it may show
+	uncommitted  map[*table]int // tags that control has accepted since its last commit. An election loses them, and no client is told of them
+	asked, bound map[*table]int // the latest tag that control has committed, and the least that it may show
 
 	// One more table is created and deleted over and over, under one name.
 	passing      uint64          // the one that is known to exist, or zero
@@ -31,7 +32,7 @@ type owner struct {
 }
 
 func (w *world) goBackNowAndThen() {
-	o := &owner{w: w, asked: map[*table]int{}, bound: map[*table]int{}, opened: map[uint64]bool{}, gone: map[uint64]bool{}}
+	o := &owner{w: w, uncommitted: map[*table]int{}, asked: map[*table]int{}, bound: map[*table]int{}, opened: map[uint64]bool{}, gone: map[uint64]bool{}}
 	o.copies, w.owner = append(o.copies, maps.Clone(w.control.catalog)), o
 	repeat := func(gap time.Duration, do func()) {
 		w.every(w.around(gap), func() bool {
@@ -67,7 +68,7 @@ func (o *owner) change() {
 	c, t := o.w.control, pick(o.w, o.w.control.tables...)
 	o.serial++
 	if _, err := c.UpdateTable(c.now(), &wire.TableUpdate{Name: t.name, SetTags: map[string]string{serialTag: strconv.Itoa(o.serial)}}); err == nil {
-		o.asked[t] = o.serial
+		o.uncommitted[t] = o.serial
 		c.nudge()
 	}
 }
@@ -80,6 +81,17 @@ func (o *owner) replace() {
 		o.passing = 0
 	}
 	c.nudge()
+}
+
+// conclude follows each commit, and each election, which commits nothing.
+func (o *owner) conclude(committed bool) {
+	if o == nil {
+		return
+	}
+	if committed {
+		maps.Copy(o.asked, o.uncommitted)
+	}
+	clear(o.uncommitted)
 }
 
 // settled takes the news that the table's partitions have all logged its record, or that it is gone.
