@@ -84,6 +84,7 @@ wrong answers don't suffer from that. Latencies do.
 - [promises-checked-a-third-time](promises-checked-a-third-time.md): 232 more, before and after the third set
 - [promises-checked-a-fourth-time](promises-checked-a-fourth-time.md): 155 more, before and after the fourth set
 - [promises-checked-a-fifth-time](promises-checked-a-fifth-time.md): before and after the closing fixes
+- [old-catalogs-and-upgrades-checked](old-catalogs-and-upgrades-checked.md): the catch-up and cluster levels, tried from outside
 - [what-the-fixes-cost](what-the-fixes-cost.md): the peak and the tournament, before and after the fixes of the bugs below
 
 **Finding bugs**
@@ -150,8 +151,10 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D40](bug-d40-splits-put-off-expiry.md) | items that were older than time to live didn't expire while their partition kept splitting | fixed |
 | [D41](bug-d41-late-copies-of-merges-and-rejections.md) | a retried merge undid a later split, and a copy of a rejected call took effect | fixed |
 | [D42, D46](catching-up.md) | two updates brought back a time to live after an old catalog, and control stripped settings that it didn't know | fixed |
-| [D41](bug-d41-late-copies-of-merges-and-rejections.md) | a retried merge undid a later split, and a copy of a rejected call can take effect | **partly open** |
 | [D43](bug-d43-throttled-but-stored.md) | a write that the application was told was throttled had been stored | fixed |
+| [D70, D71](bug-d70-d71-wrong-copies-verified.md) | `import --from` overwrote newer writes, left some items unchecked, and called the copy verified | fixed |
+| [D60, D61, D63](old-catalogs-and-upgrades-checked.md) | an old catalog took a moved partition for a lost one, an empty one said that live tables didn't exist, and a deposed leader vouched for old settings | fixed |
+| [D62](bug-d62-late-copies-after-an-old-catalog.md) | late copies reach the next table of a name, if an old catalog has missed the first one's whole life | **open** |
 | [time to live's status](bug-disabled-too-soon.md) | it was `DISABLED` while items could still be deleted | fixed |
 
 **Hangs, crashes, and majorities that don't serve**
@@ -237,7 +240,10 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [F18](bug-f18-a-backlog-before-its-leader-mints.md) | what a router had held was refused as hot if it came before its new leader could mint | **partly open** |
 | [F19](bug-f19-a-bar-that-is-refused.md) | a throttled batch gets a 500, because its bars are refused | fixed |
 | [F20](bug-f20-messages-of-a-slow-key.md) | borrowing for one slow key costs more messages than its tests allow | **open** |
+| [F23](bug-f23-demand-in-pulses.md) | a partition whose demand came in pulses never split | fixed |
+| [F24](bug-f24-pools-hide-an-overload.md) | a table over its budget served slowly, because its clients' pools hid the overload | fixed |
 | [F22](bug-f22-large-bystanders.md) | beside a surge, bystanders with items of middling size waited 3 s and were refused | **partly open** |
+| [F29](bug-f29-just-over-the-budget.md) | steady keys that stay just over a budget wait for seconds | **open** |
 
 **Tools**
 

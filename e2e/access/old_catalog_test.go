@@ -29,7 +29,9 @@ func TestLateCopiesSpareTheNextTableThoughTheCatalogNeverKnewTheFirst(t *testing
 		}
 		Check(t, c.WaitReady(ctx))
 	}
-	create := func() { Check(t, workload.Until(ctx, func() error { return operator.CreateTable(ctx, lateCopyTable) })) }
+	create := func() {
+		Check(t, workload.Until(ctx, func() error { return operator.CreateTable(ctx, lateCopyTable) }))
+	}
 	Check(t, operator.DeleteTable(ctx, lateCopyTable.Name))
 	whileControlIsDown((*cluster.Member).CopyDisk)
 

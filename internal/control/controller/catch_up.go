@@ -65,8 +65,8 @@ func (t *table) checkCurrent() error {
 	return status.Errorf(codes.Unavailable, "the catalog may be an old copy, so control can't be sure of table %s until it has heard from the leader of each partition and most of its nodes", t.Table.Name)
 }
 
-// vouchedFor reports whether some leader has this record, so that the table exists, and was so at some time since the founding.
-func (t *table) vouchedFor() bool { return (!t.unsure || t.heardInPart) && t.ahead() == nil }
+// vouchedFor reports whether some partition has had this record as its latest since the founding, so that the table may be described.
+func (t *table) vouchedFor() bool { return (!t.unsure || t.vouched) && t.ahead() == nil }
 
 // adopt takes a table that has been read from the records, or found on the nodes.
 func (c *catchUp) adopt(t *table) {
@@ -116,11 +116,11 @@ func (c *catchUp) flush(now time.Duration) {
 	}
 	warm := c.nodes.warm(now)
 	for _, t := range inOrder(maps.Keys(c.due)) {
-		q := c.behind[t]
-		if q != nil && len(q.later) == 0 {
-			t.heardInPart = t.heardInPart || slices.ContainsFunc(slices.Collect(t.all()), c.heard)
+		q, ahead := c.behind[t], t.ahead()
+		if q != nil && len(q.later) == 0 && !t.vouched {
+			t.vouched = slices.ContainsFunc(slices.Collect(t.all()), c.heard)
 		}
-		switch ahead := t.ahead(); {
+		switch {
 		case q == nil:
 		case !c.tables.holds(t):
 			delete(c.behind, t)

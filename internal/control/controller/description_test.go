@@ -78,10 +78,10 @@ func TestPartitionsOfAnEarlierReleaseAreGivenTheDescription(t *testing.T) {
 	w.activeTable("players", 500)
 	w.cfg.Founding++
 	w.amendRecord(func(record *wire.TableRecord) { record.Settings.Version, record.Settings.Description = 1, nil })
-	setDown(false, w.hosts...) // they have restarted too, and so report in full
 	for range 40 {
-		w.run(RetryEvery)
-		w.wantStatus("players", wire.Table_ACTIVE)
+		if w.run(RetryEvery); w.Routes("players").Table.Status != wire.Table_ACTIVE {
+			t.Fatalf("routers are told %v", w.Routes("players"))
+		}
 	}
 	w.wantDescribed("players")
 }
