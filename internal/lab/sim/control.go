@@ -87,8 +87,10 @@ func (c *control) failOver() {
 		Rand:     rand.New(rand.NewPCG(c.w.id(), 0)), Log: slog.New(slog.DiscardHandler), Date: c.w.wallMs,
 	}, maps.Clone(c.catalog))
 	must(err)
+	if c.w.owner != nil {
+		clear(c.w.owner.accepted)
+	}
 	c.Controller, c.elected, c.directories = successor, c.w.now, map[string][]*wire.AdminOp{}
-	c.w.owner.conclude(false)
 }
 
 func (c *control) now() time.Duration { return c.w.now - c.elected }
@@ -127,7 +129,9 @@ func (c *control) flush() {
 			delete(c.catalog, key)
 		}
 	}
-	c.w.owner.conclude(true)
+	if c.w.owner != nil {
+		c.w.owner.committed()
+	}
 	for _, id := range out.Settled {
 		if c.w.owner != nil {
 			c.w.owner.settled(id)
