@@ -4,6 +4,8 @@ One page for each decision that shaped Heatsink: what the problem was, what was 
 guesses. Pages say what was only reasoned and not run. They are a record, so they aren't rewritten when the code
 moves on; [docs/](../docs) says how things are now. Designs that lost are kept in [experiments/](../experiments).
 
+Heatsink is written and tested by language models. An *independent check*, or on older pages a *tester*, is a model that wrote none of the code in question.
+
 Many figures were taken on a machine that was busy with other work, and are marked as rough. Counts of refusals and
 wrong answers don't suffer from that. Latencies do.
 

@@ -1,6 +1,6 @@
 # D23: settings that the catalog had lost stayed in force
 
-Found by a tester.
+Found by an independent check.
 
 **How it showed.** Control went back to a catalog that had been set aside, as the documents describe. One table had been given time to live since, and now showed it as `DISABLED`, but its items were still deleted.
 Another showed its earlier budget, and was admitted 425% of it. A third, which had been deleted, was back, and stayed `DELETING` for good when it was deleted again.
@@ -12,7 +12,7 @@ A node says that it has dropped a table, and that ends the wait for a deletion.
 
 **Cost.** After such a step back, time to live must be turned on again for the tables whose settings had changed. An answer of the nodes has a new field.
 
-**What an attack on the fix found.** Another tester found three things, on real processes. The worst is [D27](bug-d27-jobs-of-an-old-catalog.md).
+**What an attack on the fix found.** Another check found three things, on real processes. The worst is [D27](bug-d27-jobs-of-an-old-catalog.md).
 And a change that was being retried as control came back got the version of a lost one, in five runs of six, and never took effect. We had thought that window too short to matter.
 Partitions now report a digest of their settings, and one that differs under the same version counts as lost too (`TestAChangeThatTakesALostOnesVersionStillTakesEffect`).
 
@@ -29,7 +29,7 @@ That was wrong: control needn't believe a report to stop the harm.
 **First fix.** Whenever it held back a report that named other settings than the catalog's, it told the members that the report named that those settings were *disowned*. No item expires by disowned settings.
 If the report was false, nothing that the catalog asks for has been stopped. Control takes its word back if the catalog comes to have the same time to live. The next section replaces how the word is asked for and delivered.
 
-At first the nodes kept that word only in memory. A tester restarted them, and the new leader deleted all 500 items that had fallen due before control could repeat it. It is now stored.
+At first the nodes kept that word only in memory. An independent check restarted them, and the new leader deleted all 500 items that had fallen due before control could repeat it. It is now stored.
 
 **Cost.** A new operation of the nodes, and a new record in their stores.
 
@@ -37,7 +37,7 @@ At first the nodes kept that word only in memory. A tester restarted them, and t
 
 ## When the leader can't reach control
 
-A tester cut the leader's node off from control, and all 500 items expired, twice. Only leaders reported their settings, so control never heard of them.
+An independent check cut the leader's node off from control, and all 500 items expired, twice. Only leaders reported their settings, so control never heard of them.
 
 **The fix that we didn't make.** The simplest rule is that a leader deletes only while it has recent word from control. But then nothing expires while control is down.
 We promise that items go about a second late, with no exception for that, and `TestOneMachinesClockJumps` waits for items to expire while its only control process is down.
@@ -57,8 +57,8 @@ After an election, `DescribeTimeToLive` waits about a second. If a partition has
 **Tests.** On real processes: `TestNothingExpiresByLostSettingsThoughOnlyAFollowerReachesControl`, `TestNothingExpiresByLostSettingsThoughTheFormerNodesAreGoneAndTheLeaderIsCutOff`, `TestTimeToLiveIsNotCalledDisabledWhileNoNodeReachesControl` and `TestTimeToLiveIsNotCalledDisabledUntilAMovedPartitionHasBeenFound`.
 They go back by putting a copy of control's folder in its place. Of the parts: `TestALeaderThatIsCutFromControlExpiresNothingByDisownedSettings`, `TestALeaderThatMissedAVerdictGetsItAgainAndKeepsIt` and `TestControlIsSureOfTimeToLiveOnceEveryLeaderHasBeenHeard`.
 
-A tester then tried to turn the lost time to live off, and was told that it was already disabled, while it went on deleting. That rejection describes it too, so control now holds it back until it is sure (`TestTimeToLiveIsNotCalledDisabledWhileNoNodeReachesControl`).
-At first the router did that, and another tester showed that a repeat of a change that had been made then didn't get its first answer.
+An independent check then tried to turn the lost time to live off, and was told that it was already disabled, while it went on deleting. That rejection describes it too, so control now holds it back until it is sure (`TestTimeToLiveIsNotCalledDisabledWhileNoNodeReachesControl`).
+At first the router did that, and another check showed that a repeat of a change that had been made then didn't get its first answer.
 
 ## After `rebuild-map`
 

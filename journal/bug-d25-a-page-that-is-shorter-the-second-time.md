@@ -2,7 +2,7 @@
 
 **All that is described here has since been replaced by [one rule for pages](pages.md).**
 
-Found by a tester.
+Found by an independent check.
 
 **How it showed.** With no fault and no writes, a walk of 1,200 items with `MaxItems` and `StartingToken` returned up to 1,238, on a read budget of 50. The AWS CLI's `--max-items` and `--starting-token` use the same code. No item was left out.
 
@@ -47,7 +47,7 @@ And if only paginators get such pages, a split makes one shorter though the budg
 
 ### Refusing a fixed page
 
-At first a fixed page was still cut short after 3 s. A tester met that with only three clients and items of up to 390 KB, in one walk of about 80.
+At first a fixed page was still cut short after 3 s. An independent check met that with only three clients and items of up to 390 KB, in one walk of about 80.
 Refusing it had been ruled out by the third row above. But a fixed page is a sixth of that size, and wastes far less.
 
 These are `Scan`s by boto3 through two routers, in 12 partitions unless it says otherwise, with one run of 45 s for each cell. The cells read as above. Other runs shared the cores, and each table has its own hashes, so the figures in brackets are rough.
@@ -76,7 +76,7 @@ The figures are from real processes, with boto3 1.43.11 and tables of 600 items 
 A fixed page's size followed the budget. With `MaxItems` of 100, lowering that from 2,000 to 20 between two calls gave 78 items twice, in a `Query` and in a `Scan`.
 We gave a paginator that sets no page size pages of 16 KiB, which any budget can serve. Neither walk then gave an item twice, and whole scans were 4 to 8 times as slow.
 
-**That was undone**, since a tester showed that it broke plain use on any budget. With 200 items of 900 bytes, boto3's resource layer raised a `TypeError` for `MaxItems`, because botocore can't make a token of a `Decimal` key, and needs none for a first page.
+**That was undone**, since an independent check showed that it broke plain use on any budget. With 200 items of 900 bytes, boto3's resource layer raised a `TypeError` for `MaxItems`, because botocore can't make a token of a `Decimal` key, and needs none for a first page.
 And `aws dynamodb scan --query Count --output text` printed twelve counts. DynamoDB's clients meet both past 1 MB, and ours past a quarter of a second of the budget.
 
 ### An older CLI
@@ -102,7 +102,7 @@ Then 156 walks were made with random calls, filters, page sizes and `MaxItems`, 
 1. **A `Scan`'s page has reached its bound on partitions, and between the two calls one of them splits, or the budget is lowered.** That takes a table with little in each partition: the page spans 256 of them, or at least 7 on a read budget of 5.
 2. **An older boto3 gets ordinary pages**, so it can repeat items, and skip them as above. Release 1.29.27 of botocore doesn't name its paginator. Nor does a client whose `User-Agent` has been replaced.
 3. **The read budget or the ceiling is lowered between two calls.**
-4. **A new paginator starts from a key that has `heatsink:rest`, and `MaxItems` cuts one of its pages.** Its count starts at nothing, while the router finishes the old paginator's. A tester's worker, stopped after a short page and resumed on a larger budget, skipped 18 of 300 items.
+4. **A new paginator starts from a key that has `heatsink:rest`, and `MaxItems` cuts one of its pages.** Its count starts at nothing, while the router finishes the old paginator's. In one check, a worker, stopped after a short page and resumed on a larger budget, skipped 18 of 300 items.
    `heatsink:rest` brought this case. We kept it, since without it that worker skipped 14 to 56 items when it was never stopped. A router can't tell the new paginator from the old (`TestAPaginatorThatGoesOnFromAnothersShortPageSkipsNothing`, expected to fail).
 
 ### What a complete fix would take
@@ -132,7 +132,7 @@ Many applications don't follow `LastEvaluatedKey` for so little, and would silen
 
 Charging nothing for a page's later reads would remove the bound on partitions. But one unit could then buy thousands of reads on the nodes that other tables share (reasoned).
 
-**Tests.** `TestBotosPaginatorGetsEachItemOnceThoughReadsAreRefused`, `TestOnlyBotosPaginatorsGetFixedPages`, and `TestBotosPaginatorGetsTheSamePagesWhateverThePartitions`, which pages of one read fail. The tester's 15 walks are now all exact.
+**Tests.** `TestBotosPaginatorGetsEachItemOnceThoughReadsAreRefused`, `TestOnlyBotosPaginatorsGetFixedPages`, and `TestBotosPaginatorGetsTheSamePagesWhateverThePartitions`, which pages of one read fail. The check's 15 walks are now all exact.
 For refusals: `TestBotosPaginatorGetsEachItemOnceThoughOthersKeepTheBudget`, `TestAFixedPageThatRunsOutOfTimeIsRefusedAndThenServedWhole`, `TestOnlyARetryOfTheSameCallGoesOnWithARefusedPage`,
 `TestAFixedPageSpansNoMorePartitionsThanCanBeReadInTime`, `TestAFixedPageDoesNotPayForALargeItemThatItLeavesOut` and `TestARouterKeepsOnlySoMuchOfRefusedPagesAndOnlySoLong`.
 For the last changes: `TestBotosPaginatorGetsASmallResultInOnePageIfTheBudgetAllows`, `TestBotosPaginatorGetsItsPageSizeIfTheBudgetAllows`, `TestAnOlderCLIGetsEachItemOnce`,

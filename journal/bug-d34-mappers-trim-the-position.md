@@ -2,7 +2,7 @@
 
 **All that is described here has since been replaced by [one rule for pages](pages.md).**
 
-Found by a tester.
+Found by an independent check.
 
 **How it showed.** With no fault, and 24 clients scanning one table, 6 of 62 walks through OneTable gave items twice, and 13 of 62 through ElectroDB failed. On a small budget OneTable never got past the first items.
 
@@ -11,7 +11,7 @@ Found by a tester.
 **Fix.** Such a position also has the table's key attributes. Its partition key is 38 digits: a mark that comes from the table's secret, the hash, and a check. Either form is enough.
 A real key whose hash lies in the stretch just read was rejected (reasoned): a page that gets only one read would never pass the end of a partition.
 
-The point comes after the mark. At first the key was a whole number, and another tester found that JavaScript's SDK made a `BigInt` of it, so that `JSON.stringify` of the position threw.
+The point comes after the mark. At first the key was a whole number, and another check found that JavaScript's SDK made a `BigInt` of it, so that `JSON.stringify` of the position threw.
 We then made it all a fraction. A third found that a cursor of `int(key)` became 0, which passed for a real key, and items were skipped silently.
 
 **Cost.** An application that wrote an item under a made-up key, in the same table, would have a `Scan` that ends at that item go on from the wrong place.

@@ -1,6 +1,6 @@
 # D41: a retried merge undid a later split, and copies of two rejected calls take effect
 
-Found by a tester.
+Found by an independent check.
 
 **How it showed.** While another partition had no leader, a `MergePartitions` was retried through a second router. After its 200 the client split the partition again, and that split was undone: 17 times in 120.
 
@@ -8,14 +8,14 @@ Found by a tester.
 
 **Fix.** Each step asks, in the same turn on the controller. **Cost.** None.
 
-**Test.** `TestAnAttemptTakesNoStepOnceItsCallIsDecidedOrItsKeyRevoked` checks the rule. The race itself was checked only by the tester's script, in which all 40 splits now stood.
+**Test.** `TestAnAttemptTakesNoStepOnceItsCallIsDecidedOrItsKeyRevoked` checks the rule. The race itself was shown only by that check's script, in which all 40 splits now stood.
 
-Another tester had a slow merge take effect though it was said to have had none: one with no request ID that followed its twin within a second, and one whose key was revoked as control failed over.
-Both now get a 500. `TestARevokedKeysMergeIsNotSaidToHaveHadNoEffect` shows the second; only the tester's script showed the first.
+Another check had a slow merge take effect though it was said to have had none: one with no request ID that followed its twin within a second, and one whose key was revoked as control failed over.
+Both now get a 500. `TestARevokedKeysMergeIsNotSaidToHaveHadNoEffect` shows the second; only the check's script showed the first.
 
 ## What that left open
 
-The same tester delivered late copies of rejected calls, and two took effect, in three runs of three.
+The same check delivered late copies of rejected calls, and two took effect, in three runs of three.
 
 - **A call that met a key's limit.** Control doesn't record a `LimitExceededException`, since SDKs retry it under the same ID and must be able to succeed. It would have to record the date alone, and only for the limits that aren't there to bound its records.
   `TestALateCopyOfACallThatMetAKeysLimitHasNoEffect` is marked as failing.
@@ -23,7 +23,7 @@ The same tester delivered late copies of rejected calls, and two took effect, in
 
 No fix was tried for either. The copy does just what its client had asked for, and touches no item.
 
-And if a budget is raised 50 to 90 ms into a merge, and splits the partition again at the same hash, the merge is rejected though it was made: 10 times in 12, for another tester. Once a step has been taken, any rejection should be a 500. That wasn't tried, and has no test.
+And if a budget is raised 50 to 90 ms into a merge, and splits the partition again at the same hash, the merge is rejected though it was made: 10 times in 12, in another check. Once a step has been taken, any rejection should be a 500. That wasn't tried, and has no test.
 
 ## Decide once, record that, and then act
 

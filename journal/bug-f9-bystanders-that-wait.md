@@ -112,7 +112,7 @@ That trades one bystander's refusal for another's, so it was left out again. The
 **Cause.** A window starts small after a long silence, and a line that held an outage's backlog counted as having stood already. So two slow rounds of answers had it cut, from its end, where the new requests were.
 
 **Fix.** Only a line of over 1,024 counts as having stood. The backlog also yields to later requests there, as it does at a leader, and so is the first to be cut. Those four seeds now refuse none
-(`TestThoseWhoComeAfterALongOutageAreNotRefusedForItsBacklog`, `TestThoseWhoComeAfterABlackoutGoAheadOfWhatPiledUpInIt`). On real processes [a few are still refused](#what-a-tester-tried) now and then.
+(`TestThoseWhoComeAfterALongOutageAreNotRefusedForItsBacklog`, `TestThoseWhoComeAfterABlackoutGoAheadOfWhatPiledUpInIt`). On real processes [a few are still refused](#what-an-independent-check-tried) now and then.
 
 **Cost.** Requests wait that were refused at once before. With no exception for a long line, a backlog of 6,650 still cost a refusal 2 s later.
 
@@ -122,16 +122,16 @@ That trades one bystander's refusal for another's, so it was left out again. The
 
 **Cause.** Retries keep the queue for tokens about a second long. A player's second request waited half a second as a suspect. It was then put behind all the others, and half a second more, since only one request of each key kept its place by age.
 
-**This is open: its fix was undone.** Four of a former suspect's requests kept their places, and 5 of those 120 seeds then failed. But a tester ran an opening on 200 keys, at 2.5 requests a second each, on real processes.
+**This is open: its fix was undone.** Four of a former suspect's requests kept their places, and 5 of those 120 seeds then failed. But an independent check ran an opening on 200 keys, at 2.5 requests a second each, on real processes.
 Such keys are often acquitted with several old requests waiting, which then went ahead of bystanders: 544 of those were refused, against 87. That is worse than the wait.
 Applying the rule only while few keys are busy mended that case (103 refused), and was not tried further. `TestAPlayersRetriesWaitNoLongerThanOthersBehindABacklog` is marked as expected to fail.
 
 **What was tried.** Giving four places to requests that routers had held, too, left 2 of the 120 failing. But a key that comes after a failover then waited behind four requests of each other key, and seed 13 had a gap of 1.6 s in its writes.
 In two of three failures that were then traced, retries kept the ordinary queue itself about 1.5 s long.
 
-## What a tester tried
+## What an independent check tried
 
-A tester who wrote none of the fixes for an outage's wake compared builds with them (`ce94716`) and without (`bee05a1`), on real processes. The first still had the change that was undone.
+An independent check of the fixes for an outage's wake compared builds with them (`ce94716`) and without (`bee05a1`), on real processes. The first still had the change that was undone.
 
 - **All nodes were paused for 11 s, 12 times on each build. After one of those pauses 16 new requests were still refused as `busy`.** They were reads through one router, begun within 0.26 s of the wake and refused after 3.75 s.
   A router takes whatever it has held for over 250 ms for part of the backlog, and finding a leader takes longer if one must be elected. The backlog gets only what others leave, which its own retries use up.

@@ -1,6 +1,6 @@
 # Tests that could not fail, and checks that had been loosened
 
-A review found guards that no test missed, scenarios that ignored the simulation's verdict, and checks that were changed after a failure. Someone who had made none of those changes judged each.
+A review found guards that no test missed, scenarios that ignored the simulation's verdict, and checks that were changed after a failure. A model that had made none of those changes judged each.
 
 ## Guards
 
@@ -63,7 +63,7 @@ Someone else then read this release's changes to tests, and listed what each exc
 
 ## The last fixes' tests
 
-Three testers who had written none of these changes judged them, mostly by planting faults in the code.
+Three models that had written none of these changes judged them, mostly by planting faults in the code.
 
 | what was changed | judgement | now |
 |---|---|---|
