@@ -153,7 +153,6 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D40](bug-d40-splits-put-off-expiry.md) | items that were older than time to live didn't expire while their partition kept splitting | fixed |
 | [D41](bug-d41-late-copies-of-merges-and-rejections.md) | a retried merge undid a later split, and a copy of a rejected call took effect | fixed |
 | [D42, D46](catching-up.md) | two updates brought back a time to live after an old catalog, and control stripped settings that it didn't know | fixed |
-| [D41](bug-d41-late-copies-of-merges-and-rejections.md) | a retried merge undid a later split, and a copy of a rejected call can take effect | **partly open** |
 | [D43](bug-d43-throttled-but-stored.md) | a write that the application was told was throttled had been stored | fixed |
 | [D70, D71](bug-d70-d71-wrong-copies-verified.md) | `import --from` overwrote newer writes, left some items unchecked, and called the copy verified | fixed |
 | [time to live's status](bug-disabled-too-soon.md) | it was `DISABLED` while items could still be deleted | fixed |

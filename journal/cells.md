@@ -82,7 +82,7 @@ These come from a model fitted to the earlier runs and the simulation, at 1.5 mi
 
 | | packets a request | added ms | verdict |
 |---|--:|--:|---|
-| Today | 6.1 | 0 | Suits good networks |
+| As built | 6.1 | 0 | Suits good networks |
 | 8 peers for a node, and sending in slots of 2 ms | 4.2 | 2 | The next thing to measure. A node's rebuild takes 35 minutes for 10, unless snapshots go faster |
 | 4 peers, or fixed trios, with slots | 3.5, 3.1 | 2 | Hot pieces don't spread, and rebuilds are slowest |
 | A gateway for each 60 nodes | 2.4 | 6 and a round trip | It needs 107,000 packets a second |
