@@ -4,6 +4,8 @@ One page for each decision that shaped Heatsink: what the problem was, what was 
 guesses. Pages say what was only reasoned and not run. They are a record, so they aren't rewritten when the code
 moves on; [docs/](../docs) says how things are now. Designs that lost are kept in [experiments/](../experiments).
 
+Heatsink is written and tested by language models. An *independent check*, or on older pages a *tester*, is a model that wrote none of the code in question.
+
 Many figures were taken on a machine that was busy with other work, and are marked as rough. Counts of refusals and
 wrong answers don't suffer from that. Latencies do.
 
@@ -84,6 +86,9 @@ wrong answers don't suffer from that. Latencies do.
 - [promises-checked-a-third-time](promises-checked-a-third-time.md): 232 more, before and after the third set
 - [promises-checked-a-fourth-time](promises-checked-a-fourth-time.md): 155 more, before and after the fourth set
 - [promises-checked-a-fifth-time](promises-checked-a-fifth-time.md): before and after the closing fixes
+- [retries-and-pages-checked](retries-and-pages-checked.md): the new rules for throttled writes and for pages, on real processes
+- [old-catalogs-and-upgrades-checked](old-catalogs-and-upgrades-checked.md): the catch-up and cluster levels, tried from outside
+- [fixes-in-0.3](fixes-in-0.3.md): the long list behind the changelog
 - [what-the-fixes-cost](what-the-fixes-cost.md): the peak and the tournament, before and after the fixes of the bugs below
 
 **Finding bugs**
@@ -150,9 +155,13 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D40](bug-d40-splits-put-off-expiry.md) | items that were older than time to live didn't expire while their partition kept splitting | fixed |
 | [D41](bug-d41-late-copies-of-merges-and-rejections.md) | a retried merge undid a later split, and a copy of a rejected call took effect | fixed |
 | [D42, D46](catching-up.md) | two updates brought back a time to live after an old catalog, and control stripped settings that it didn't know | fixed |
-| [D41](bug-d41-late-copies-of-merges-and-rejections.md) | a retried merge undid a later split, and a copy of a rejected call can take effect | **partly open** |
 | [D43](bug-d43-throttled-but-stored.md) | a write that the application was told was throttled had been stored | fixed |
+| [D51, D52](bug-d51-an-attempt-that-was-given-up.md) | the same, after an attempt that its client had given up | **partly open** |
+| [D53, D54](retries-and-pages-checked.md#what-broke) | a page that was kept for its retry went to a later call, or could never be paid for | fixed |
+| [D55](retries-and-pages-checked.md#what-broke) | a write that a cut had held up was stored after its retry was throttled | fixed |
 | [D70, D71](bug-d70-d71-wrong-copies-verified.md) | `import --from` overwrote newer writes, left some items unchecked, and called the copy verified | fixed |
+| [D60, D61, D63](old-catalogs-and-upgrades-checked.md) | an old catalog took a moved partition for a lost one, an empty one said that live tables didn't exist, and a deposed leader vouched for old settings | fixed |
+| [D62](bug-d62-late-copies-after-an-old-catalog.md) | late copies reach the next table of a name, if an old catalog has missed the first one's whole life | **open** |
 | [time to live's status](bug-disabled-too-soon.md) | it was `DISABLED` while items could still be deleted | fixed |
 
 **Hangs, crashes, and majorities that don't serve**
