@@ -1,6 +1,6 @@
 # Cells
 
-**Decision.** A table on more than 60 nodes has a pool for each cell, and those borrow from the table's pool. Control divides a cluster of more than 90 nodes into cells of about 60, and keeps each table in few.
+**Decision.** A table on more than 48 nodes has a pool for each cell, and those borrow from the table's pool. Control divides a cluster of more than 90 nodes into cells of about 60, and keeps each table in few.
 Figures are from the simulation or from placement's own test world, one run each, on a busy machine. Nothing here has run on separate machines.
 
 ## The problem
@@ -15,12 +15,18 @@ A tournament at twice the budget (`TestNoNodeSendsManyMessagesForAWideTable`). T
 
 | hosts | busiest node, messages a second | all nodes, in the run | bystanders refused | their longest wait, ms | served at the end, of the budget |
 |--:|--:|--:|--:|--:|--:|
-| 60 | 5,721, with one pool as before | 36,843 | 0 | 11 | 99% |
+| 60 | 5,721 → 2,896 | 36,843 → 36,351 | 0 → 0 | 11 → 22 | 99% → 100% |
 | 150 | 16,331 → 2,867 | 98,821 → 93,188 | 0 → 0 | 20 → 17 | 100% → 101% |
 | 600 | 60,859 → 3,736 | 361,382 → 352,595 | 0 → 0 | 24 → 28 | 101% → 100% |
 
-The work is the same, and shared. A cell's keeper sends half of what a lone keeper of as many hosts does, since reads and writes have different ones.
+Placing the table by cell then took 150 nodes to 1,767 and 42,097, and 600 to 3,053 and 94,152, with waits of 11 and 8 ms.
+
+Pools alone leave the work the same, and share it. A cell's keeper sends half of what a lone keeper of as many hosts does, since reads and writes have different ones.
 The table's keeper sends about 100 a second for each cell, so by calculation it passes 6,000 at some 30 cells if it also keeps one's pool, and at 60 if it doesn't.
+
+A wrong guess: one pool seemed enough for 60 hosts, since the tournament gave 5,721. But while ordinary keys wait, rounds come every 10 ms, and 150% of the budget from such keys gave 12,919.
+A round of over 24 hosts is now followed by a gap in proportion, which left 6,854, more than half of it loans. So the second tier begins at 49 hosts, even if that makes one cell: reads and writes then have a keeper each.
+That overload now gives 5,241, 4,365, 5,446 and 4,574 on 24, 36, 48 and 60 hosts, and 4,573 on 120. A table on 24 nodes or fewer is served exactly as before.
 
 To see what the second tier costs in fairness, eleven shapes of the scorecard were played with pools of two hosts, on two seeds. Of 129,503 bystanders' requests, 53 → 58 were refused and 346 → 330 took over 100 ms.
 Hot keys' share moved by 3 points at most, and the peak stayed within 108%. The worst change was `ticks3`, with 11 → 17 refused, which two seeds can't tell from chance.
@@ -44,7 +50,7 @@ A cell takes its census when the table's pool calls, and not by a clock of its o
 Nobody elects a cell's keeper. All try the cell's hosts in one order, which alternates between zones, and accounts follow whichever the table's pool calls on.
 Losing any one of three zones, with its keepers, refused none of 2,805 bystanders' requests in each of six runs. The longest wait for tokens was 45 ms.
 
-Pools follow cells, but don't depend on them: a cell of 61 to 90 nodes has two, since one keeper would pass 6,000, and a table with a few hosts in each of several cells has one.
+Pools follow cells, but don't depend on them: a cell of 61 to 90 nodes has two, and a few hosts in each of several cells share one.
 
 ## Forming cells
 
@@ -54,7 +60,7 @@ Pools follow cells, but don't depend on them: a cell of 61 to 90 nodes has two, 
 - **A table's size is counted in partitions**, and a busy one counts for more. They already split for both size and heat, and an announced event's keys get theirs ahead of the load.
 
 Rearranging 600 nodes and 100,000 partitions took 241,000 moves, of 300,000 replicas (`BenchmarkRearranging`). Random placement leaves about one replica in three at home, so 200,000 is near the least.
-Nodes had up to 57 peers on the way and 27 to 40 at the end, against 24 in a cluster that began with cells. They held 492 to 596 replicas.
+Nodes had up to 57 peers on the way and 27 to 40 at the end, against 25 in a cluster that began with cells. They held 492 to 596 replicas.
 On nine real nodes with cells of three, one key asked for three times the budget through the rearrangement and the loss of a zone. No bystander was throttled, and the peak was 100.2%.
 
 Two mistakes, both found by tests:

@@ -152,11 +152,11 @@ func (g *grouping) even(tolerance int) bool {
 	return false
 }
 
-// Pools divides a table's hosts into those that are to share a pool for its budgets, or returns nil if one will do for all.
+// Pools divides a table's hosts into those that are to share a pool for its budgets, or returns nil if the table's own will do for all.
 // Each is a cell's hosts, unless those are too many for one keeper, or so few that they can share with another cell's.
 func (c *Cluster) Pools(hosts []string) (pools [][]string) {
 	size := c.cells.size
-	if len(hosts) <= size {
+	if len(hosts) <= size-size/5 { // fewer than a cell's pool has, since one keeper then has both budgets
 		return nil
 	}
 	byCell := map[int][]*node{}

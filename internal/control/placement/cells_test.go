@@ -178,14 +178,14 @@ func TestACellThatIsDrainedGivesUpItsTablesAndIsDissolved(t *testing.T) {
 }
 
 func TestPoolsFollowCellsAndAreNeverLargerThanOne(t *testing.T) {
-	for _, nodes := range []int{60, 61, 90, 600} {
+	for _, nodes := range []int{48, 49, 61, 90, 600} {
 		w := newCelledWorld(t, nodes, CellSize)
 		var hosts []string
 		for i := range nodes {
 			hosts = append(hosts, name(i))
 		}
 		pools := w.Pools(hosts)
-		if nodes == 60 != (pools == nil) || pools != nil && !slices.Equal(slices.Sorted(slices.Values(slices.Concat(pools...))), hosts) {
+		if nodes == 48 != (pools == nil) || pools != nil && !slices.Equal(slices.Sorted(slices.Values(slices.Concat(pools...))), hosts) {
 			t.Errorf("%d hosts have the pools %v", nodes, pools)
 		}
 		for _, pool := range pools {

@@ -34,6 +34,20 @@ func TestNoNodeSendsManyMessagesForAWideTable(t *testing.T) {
 	}
 }
 
+// Ordinary keys wait for tokens, and a pool then calls as often as it may. 48 hosts are the most that a table's pool calls on.
+func TestALoneKeeperSendsFewMessagesThoughOrdinaryKeysAreOverTheBudget(t *testing.T) {
+	t.Parallel()
+	s := wideTournament(48)
+	s.ReadBudget, s.WriteBudget = 1400, 600
+	s.Traffic = Traffic{Duration: 4 * time.Second, Writes: 0.3, Cold: 3000}
+	r := Play(t, s, NoBystanders)
+	served := r.Served(2*time.Second) / (s.ReadBudget + s.WriteBudget)
+	t.Logf("the busiest node sent %d messages in a second, and %.2f of the budget was served", r.Busiest, served)
+	if r.Busiest > 6000 || served < 0.95 {
+		t.Error("want at most 6,000, and 0.95")
+	}
+}
+
 func TestSeedsWithSmallCells(t *testing.T) {
 	runSeeds(t, firstCellSeed+*first, (*seeds+7)/8, "messages between pools")
 }

@@ -796,7 +796,7 @@ type Directory struct {
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Hosts         []string               `protobuf:"bytes,3,rep,name=hosts,proto3" json:"hosts,omitempty"`                          // every node that holds, or is about to hold, a replica
 	PoolHomes     []string               `protobuf:"bytes,4,rep,name=pool_homes,json=poolHomes,proto3" json:"pool_homes,omitempty"` // those that hold the lowest range
-	Cells         []*Cell                `protobuf:"bytes,190,rep,name=cells,proto3" json:"cells,omitempty"`                        // none, or two or more that divide the hosts among them
+	Cells         []*Cell                `protobuf:"bytes,190,rep,name=cells,proto3" json:"cells,omitempty"`                        // if there are any, each host is in one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
