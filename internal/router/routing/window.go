@@ -19,8 +19,6 @@ const (
 	// That is more than many links can queue. So while one loses packets the target is this, or TCP's backoff would keep
 	// some connection silent for seconds: its writes would end unknown, and its node be taken for dead.
 	overflowDelay = 100 * time.Millisecond
-	// So many ordinary calls that wait earn their window another spare try, up to mostEarned.
-	callsPerSpare, mostEarned = 8, 16
 	// While answers take less than this, there is no window.
 	calmDelay = 25 * time.Millisecond
 	// While calls wait for it, it grows by at most this factor in a round trip.
@@ -35,6 +33,8 @@ const (
 	hotShare, yieldingShare = 1 - heat.HotWatermark, 5.0 / 6
 	// They lose the difference when a ping has gone unanswered for stallTime and the pace, and win it back over regainTime.
 	stallTime, regainTime = targetDelay / 2, 8 * time.Second
+	// As a surge begins, a window with no backlog claims this part of its size, and one with so many windows' worth claims it all.
+	leastClaim, wholeClaimAt = 0.65, 2
 	// maxNotices keeps those of a batch to about one packet.
 	maxNotices = 64
 
@@ -135,19 +135,20 @@ func (w *window) size(a aim, atLeast time.Duration) int {
 	if w.waiting() > 0 { // a few quick answers don't show that a whole backlog would get them
 		growth = min(growth, a.growth)
 	}
-	return int(w.behind*growth) + w.spare()
+	return int(w.behind*growth*w.claim(a)) + spareTries
 }
 
-// spare is how many tries the window holds beyond what its node answers in time. Routers come to share a full node in proportion to it.
+// claim is the part of its size that the window takes. While a surge's keys are being found on a paced link, that goes by its backlog of ordinary calls.
 //
-// Were it the same for all, a router whose connection had lost a packet would be left with half a window and a backlog, and would take seconds
-// to win back what the others had taken. A line that stands earns nothing: it is an overload, and more tries would only make the node later.
-func (w *window) spare() int {
+// All routers' windows see the same delay, so each would keep what it has. One that had lost a packet would be left with half a window
+// for seconds, and its bystanders would wait while other routers served the surge. No claim is over one, since the link may overflow.
+func (w *window) claim(a aim) float64 {
 	ordinary := &w.lines[wire.Line_ORDINARY]
-	if ordinary.stands {
-		return spareTries
+	if a.paced == 0 || ordinary.stands || w.lines[wire.Line_SUSPECTS].calls.Len() == 0 {
+		return 1
 	}
-	return spareTries + min(ordinary.calls.Len()/callsPerSpare, mostEarned)
+	backlog := float64(ordinary.calls.Len()) / max(w.behind, standingRoom)
+	return leastClaim + (1-leastClaim)*min(1, backlog/wholeClaimAt)
 }
 
 // shareToYielding is how full the window may be for a call that yields. A link that stalls has likely overflowed and lost packets,
