@@ -161,9 +161,9 @@ func (n *node) windowSize(now time.Duration) int {
 		// The first answers to come back are the cheap ones, such as refusals, and by those alone the window would
 		// grow while all else was stuck. A try that is under way is on average halfway through.
 		// This can't wait for the pace: in the time that it takes to set in, a surge can send seconds of work.
-		return n.window.size(aim, 2*n.stream.meanAge(now))
+		return n.window.size(now, aim, 2*n.stream.meanAge(now))
 	}
-	size := n.window.size(aim, 0)
+	size := n.window.size(now, aim, 0)
 	if n.underWay() > 0 && n.link.Silence(now) < calmDelay {
 		return n.window.loosened(now, size)
 	}

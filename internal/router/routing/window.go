@@ -69,6 +69,7 @@ type window struct {
 	overloaded    bool
 	stalled       time.Duration // see shareToYielding; zero for never
 	surgeUntil    time.Duration // a little after it last refused a hot key, which waits in no line
+	onset         onset         // see claim
 
 	// Calls that find it full wait in the line that their keys' leaders name. Each line is judged alone, so that busy keys can't cost the others their wait.
 	lines  [wire.Line_MILDLY_HOT + 1]line
@@ -126,7 +127,7 @@ type aim struct {
 func (a aim) delay() time.Duration { return a.path + a.paced + a.queued }
 
 // size returns how many tries may be under way, given the least that their delay is known to be.
-func (w *window) size(a aim, atLeast time.Duration) int {
+func (w *window) size(now time.Duration, a aim, atLeast time.Duration) int {
 	delay := max(w.delay, atLeast.Seconds())
 	if delay < (calmDelay+a.path).Seconds() && w.waiting() == 0 {
 		return math.MaxInt
@@ -135,20 +136,34 @@ func (w *window) size(a aim, atLeast time.Duration) int {
 	if w.waiting() > 0 { // a few quick answers don't show that a whole backlog would get them
 		growth = min(growth, a.growth)
 	}
-	return int(w.behind*growth*w.claim(a)) + spareTries
+	return int(w.behind*growth*w.claim(now, a)) + spareTries
 }
 
-// claim is the part of its size that the window takes. While a surge's keys are being found on a paced link, that goes by its backlog of ordinary calls.
+// claim is the part of its size that the window takes. As a surge begins on a paced link, that goes by its backlog of ordinary calls.
 //
 // All routers' windows see the same delay, so each would keep what it has. One that had lost a packet would be left with half a window
 // for seconds, and its bystanders would wait while other routers served the surge. No claim is over one, since the link may overflow.
-func (w *window) claim(a aim) float64 {
+// The rule ends once the surge's keys have been found, or it would starve them on a network that is only late.
+func (w *window) claim(now time.Duration, a aim) float64 {
 	ordinary := &w.lines[wire.Line_ORDINARY]
-	if a.paced == 0 || ordinary.stands || w.lines[wire.Line_SUSPECTS].calls.Len() == 0 {
+	surging := ordinary.calls.Len() < w.waiting() || now < w.surgeUntil
+	if a.paced == 0 || ordinary.stands || !surging || w.onset.observe(now) >= surgeFoundIn {
 		return 1
 	}
 	backlog := float64(ordinary.calls.Len()) / max(w.behind, standingRoom)
 	return leastClaim + (1-leastClaim)*min(1, backlog/wholeClaimAt)
+}
+
+// An onset dates a surge. Another can begin once there has been no sign of it for surgeFoundIn.
+type onset struct{ began, seen time.Duration }
+
+// observe takes a sign of a surge, and returns that surge's age.
+func (o *onset) observe(now time.Duration) time.Duration {
+	if o.seen == 0 || now-o.seen > surgeFoundIn {
+		o.began = now
+	}
+	o.seen = now
+	return now - o.began
 }
 
 // shareToYielding is how full the window may be for a call that yields. A link that stalls has likely overflowed and lost packets,
@@ -221,11 +236,11 @@ func (w *window) wait(now time.Duration, c *call, size int, congested bool) (ref
 // tolerated is how long a line may stay, though it doesn't drain, without being cut to this room.
 // A cut refuses bystanders along with the keys of a surge that have yet to be found, so it is put off while there may be such keys.
 func (w *window) tolerated(now time.Duration, l wire.Line, room int) int {
-	onset := now-w.lines[l].since < surgeFoundIn
+	early := now-w.lines[l].since < surgeFoundIn
 	switch {
-	case onset && l == wire.Line_SUSPECTS:
+	case early && l == wire.Line_SUSPECTS:
 		return longQueue
-	case onset && now < w.surgeUntil || w.waitingTo(l) < w.waiting():
+	case early && now < w.surgeUntil || w.waitingTo(l) < w.waiting():
 		return min(surgeRooms*room, longQueue)
 	default:
 		return 2 * room
