@@ -99,12 +99,16 @@ func (r *router) sheds(t *table, hash uint64, key item.Key, write bool) bool {
 }
 
 func (r *router) send(t *table, req *wire.Request, answer func(*wire.Reply)) {
+	r.sendBy(r.now()+requestTimeout, t, req, answer)
+}
+
+func (r *router) sendBy(deadline time.Duration, t *table, req *wire.Request, answer func(*wire.Reply)) {
 	if r.tables[t] == nil {
 		r.tables[t] = r.core.NewTable(t.id, t.routes.all())
 		r.tables[t].Handle = t
 	}
 	req.Announced = t.event != nil && t.event.Names(r.w.wallMs(), req)
-	r.core.Send(r.now(), r.tables[t], req, r.now()+requestTimeout, answer)
+	r.core.Send(r.now(), r.tables[t], req, deadline, answer)
 	r.setAlarm()
 }
 
@@ -114,9 +118,10 @@ func (r *router) shed(t *table, req *wire.Request, answer func(*wire.Reply)) {
 		answer(routing.Shed())
 		return
 	}
-	r.send(t, &wire.Request{Kind: wire.Request_INQUIRY, Hash: req.Hash, Key: req.Key, RequestId: req.RequestId}, func(reply *wire.Reply) {
+	deadline := r.now() + requestTimeout
+	r.sendBy(deadline, t, &wire.Request{Kind: wire.Request_INQUIRY, Hash: req.Hash, Key: req.Key, RequestId: req.RequestId}, func(reply *wire.Reply) {
 		if req.Retry = reply.Status == wire.Reply_DONE; req.Retry {
-			r.send(t, req, answer)
+			r.sendBy(deadline, t, req, answer)
 		} else {
 			answer(reply)
 		}
