@@ -141,6 +141,36 @@ But under Zipf's law it refused bystanders in 2 seeds of 32, one of them that of
 
 **Still open.** As a surge on 600 keys begins, about 20 requests of returning players are refused, and about 250 wait for more than a second. With 300 keys some are refused in one run of five, and about 50 wait that long. `TestNoBystanderSuffersAsACrowdOfHotKeysBeginsToFillTheLinks` is marked as expected to fail.
 
+## One router was left with half a window
+
+Two tests of full links failed again after unrelated changes. We suspected larger messages, but nodes sent the same bytes to within 0.4%. Of 48 fresh seeds with 300 keys, 14 had a wait of over 1.5 s at `2ebfe65`, and 12 had now.
+Two earlier batches had looked worse (11 of 51 before and 19 of 51 after, and under Zipf's law 1 of 54 with a refusal before and 5 of 52 after), so a small regression isn't ruled out. We found no cause for one.
+
+A trace of one router's windows showed the old cause. Its connection lost a packet, and its window fell from 34 to 12. It stayed there for 3 s with up to 200 ordinary requests waiting.
+All windows see the same delay, so only their two spare tries move them toward equal shares, and nothing moves them toward the router that needs more.
+
+For the first 6 s of a surge, a window on a paced link now takes 65% to 100% of its size, by its backlog of ordinary requests. These are 32 seeds on which nothing was tuned, to 12 s of traffic, before and after:
+
+| surge on 300 keys | bystanders refused | waited over 1 s | seeds with a wait of over 1.5 s | packets dropped | hot keys served |
+|---|--:|--:|--:|--:|--:|
+| evenly | 0, 0 | 1,004, 30 | 7, 0 | 483, 121 | 67,700, 59,000 |
+| by Zipf's law, beside ten tables | 6, 0 | 2,949, 434 | 21, 2 | 609, 279 | 110,600, 99,600 |
+| beside 1,000 players who return | 19, 24 | 1,600, 1,510 | 32, 32 | 520, 127 | 70,300, 63,000 |
+
+**The cost** is in the last column, and on a network that is 0 to 100 ms late with nothing full. There, new keys at 3 a second lose 60% of their requests in their first 9 s, where they lost 12%. No bystander is refused. None of this was run on real processes behind narrow links.
+
+| also tried | why it lost |
+|---|---|
+| A spare try for every 8 ordinary requests that wait | As good for bystanders, but a plateau's onset overflowed the links: writes ended unknown in 2 seeds of 12, and one had 32 elections |
+| The same, only during a surge | Writes ended unknown in 2 of 24 plateaus that had some hot keys |
+| The same, up to a third of the window | Half as many packets again were dropped, and 6 of 24 seeds under Zipf's law still had a long wait |
+| The smaller claim for as long as a surge lasts | On the late network, keys lost two thirds for good |
+| Only while the link overflows | Waits doubled or worse, probably since the router that lost the packet is the first to know |
+| Only while suspects wait | Returning players were refused in twice as many runs |
+| Never under 80% of the window's peak | The late network's keys still lost 37%, and 5 of 24 seeds under Zipf's law had a long wait |
+
+`TestFewBystandersWaitAsASurgeOn300KeysFillsTheLinks` shows the fix.
+
 ## What a tester tried
 
 A tester ran surges behind narrow links on real processes, after lines were given longer before they are cut (`ee9aa01`).
