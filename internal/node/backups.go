@@ -9,12 +9,13 @@ import (
 
 	"heatsink/internal/backup/agent"
 	"heatsink/internal/data/keyspace"
+	"heatsink/internal/node/background"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/rpc/wire"
 )
 
 func newBackupAgent(n *node, registry prometheus.Registerer) *agent.Agent {
-	a := agent.New(backupHost{n}, n.cfg.BackupRate*mib)
+	a := agent.New(backupHost{n}, n.payer(background.Backups))
 	for direction, bytes := range map[string]func() uint64{"exported": a.Exported.Load, "loaded": a.Loaded.Load} {
 		promauto.With(registry).NewCounterFunc(prometheus.CounterOpts{
 			Name: "heatsink_node_backup_bytes_total", Help: "Bytes of items written to backups, and loaded from them.",

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"heatsink/internal/fairness/queue"
+	"heatsink/internal/node/background"
 	"heatsink/internal/node/intake"
 	"heatsink/internal/node/shard"
 	"heatsink/internal/node/store"
@@ -13,13 +14,15 @@ import (
 )
 
 // An executor runs the shards' jobs. Long ones get half of the cores, so that there is always one
-// for a shard or a socket: Go takes a core from a busy goroutine only every 10 ms.
+// for a shard or a socket: Go takes a core from a busy goroutine only every 10 ms. Background jobs have runners of their own, which rest after each.
 //
-// Its queues have no bounds of their own. Admission bounds the requests that jobs are for.
+// Its queues have no bounds of their own. Admission bounds the requests that jobs are for, and a partition has one background job at a time.
 type executor struct {
-	disk        store.Reader
-	now         func() time.Duration
-	short, long jobQueue
+	disk   store.Reader
+	now    func() time.Duration
+	budget *background.Budget
+
+	short, long, background jobQueue
 }
 
 // A pendingJob is a shard's job, and the way to give it back.
@@ -46,10 +49,11 @@ type jobQueue struct {
 
 type runner struct{ wake chan struct{} }
 
-func newExecutor(disk store.Reader, now func() time.Duration, cores int) *executor {
-	e := &executor{disk: disk, now: now}
+func newExecutor(disk store.Reader, now func() time.Duration, budget *background.Budget, cores int) *executor {
+	e := &executor{disk: disk, now: now, budget: budget}
 	e.short.init(intake.ShortRunners, intake.ShortJobTime)
 	e.long.init(max(1, cores/2), intake.LongJobTime)
+	e.background.init(max(1, cores/2), intake.LongJobTime)
 	return e
 }
 
@@ -63,7 +67,7 @@ func (q *jobQueue) init(runners int, expected time.Duration) {
 // run returns once ctx has ended, and no job is reading the disk.
 func (e *executor) run(ctx context.Context) {
 	var running sync.WaitGroup
-	for _, q := range []*jobQueue{&e.short, &e.long} {
+	for _, q := range []*jobQueue{&e.short, &e.long, &e.background} {
 		for _, r := range q.runners {
 			running.Go(func() { e.serve(ctx, q, r) })
 			context.AfterFunc(ctx, func() { wait.Wake(r.wake) })
@@ -74,7 +78,9 @@ func (e *executor) run(ctx context.Context) {
 
 func (e *executor) submit(j pendingJob) {
 	q := &e.short
-	if j.Long {
+	if j.Background > 0 {
+		q = &e.background
+	} else if j.Long {
 		q = &e.long
 	}
 	q.mu.Lock()
@@ -97,7 +103,10 @@ func (e *executor) serve(ctx context.Context, q *jobQueue, r *runner) {
 		j, ok := q.next(r, woken, last, took)
 		if woken, took = !ok, 0; ok {
 			last = j.Flow // before the job is its shard's again
-			took = e.do(j)
+			work := j.Background
+			if took = e.do(j); work > 0 {
+				wait.For(ctx, e.budget.Spend(e.now(), background.Jobs, work))
+			}
 		} else {
 			<-r.wake
 		}

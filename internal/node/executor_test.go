@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"heatsink/internal/fairness/queue"
+	"heatsink/internal/node/background"
 	"heatsink/internal/node/intake"
 	"heatsink/internal/node/shard"
 	"heatsink/internal/node/store"
@@ -37,7 +38,7 @@ func (j *sleepyJob) Run(store.Reader) bool {
 func execute(t *testing.T, jobs ...*sleepyJob) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
-		e := newExecutor(nil, func() time.Duration { return time.Since(began) }, 4)
+		e := newExecutor(nil, func() time.Duration { return time.Since(began) }, background.New(nil), 4)
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		go e.run(ctx)

@@ -40,6 +40,8 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	e.counter("snapshot_sent_bytes", "Data sent to rebuild replicas.", float64(n.snapshots.out.bytes.Load()))
 	e.counter("snapshot_received_bytes", "Data received to rebuild replicas.", float64(n.snapshots.in.bytes.Load()))
 
+	e.gauge("background_bytes_per_second", "What censuses, expiry, snapshots, backups and hot keys' large writes may now use together.", n.background.Rate(n.now()))
+
 	m := n.disk.Metrics()
 	e.counter("syncs", "Syncs of the log, each shared by all that waited.", float64(n.syncer.busy.Count()))
 	e.counter("sync_seconds", "Time spent in those syncs.", time.Duration(n.syncer.spent.Load()).Seconds())

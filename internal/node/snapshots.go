@@ -8,8 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
+	"heatsink/internal/node/background"
 	"heatsink/internal/node/shard"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/link"
@@ -37,7 +36,7 @@ var (
 	errSenderGone       = errors.New("the snapshot's sender has restarted, or is out of touch")
 )
 
-// snapshots moves partitions between nodes, each on its own connection, slowly enough not to be felt.
+// snapshots moves partitions between nodes, each on its own connection, at the pace of background work.
 type snapshots struct {
 	node    *node
 	out, in direction
@@ -45,16 +44,14 @@ type snapshots struct {
 
 type direction struct {
 	slots chan struct{}
-	pace  *rate.Limiter
+	pay   func(ctx context.Context, bytes int) error
 	bytes atomic.Uint64
 }
 
 func newSnapshots(n *node) *snapshots {
 	s := &snapshots{node: n}
 	s.out.slots, s.in.slots = make(chan struct{}, maxSending), make(chan struct{}, maxReceiving)
-	for _, d := range []*direction{&s.out, &s.in} {
-		d.pace = rate.NewLimiter(rate.Limit(n.cfg.SnapshotRate*mib), 2*chunkBytes)
-	}
+	s.out.pay, s.in.pay = n.payer(background.SendingSnapshots), n.payer(background.ReceivingSnapshots)
 	return s
 }
 
@@ -70,13 +67,10 @@ func (d *direction) enter(ctx context.Context) error {
 func (d *direction) leave() { <-d.slots }
 
 // pass waits until the chunk fits the pace.
-func (d *direction) pass(ctx context.Context, chunk *wire.SnapshotChunk) (err error) {
+func (d *direction) pass(ctx context.Context, chunk *wire.SnapshotChunk) error {
 	size := chunk.SizeVT()
 	d.bytes.Add(uint64(size))
-	for ; size > 0 && err == nil; size -= chunkBytes {
-		err = d.pace.WaitN(ctx, min(size, chunkBytes))
-	}
-	return err
+	return d.pay(ctx, size)
 }
 
 // impatient returns a context that ends unless allow is called again within the time that it was last given.

@@ -1,5 +1,5 @@
 // Package agent is a node's part in backups: it copies the items of partitions that the node leads
-// into an archive, and back. It works on goroutines of its own and at a fixed pace, and no table's budget pays for it.
+// into an archive, and back. It works on goroutines of its own and at the pace of the node's background work, and no table's budget pays for it.
 package agent
 
 import (
@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"heatsink/internal/backup/archive"
 	"heatsink/internal/data/item"
@@ -57,16 +56,16 @@ type Agent struct {
 
 	node  Node
 	slots *semaphore.Weighted
-	pace  *rate.Limiter
+	pay   func(ctx context.Context, bytes int) error
 
 	mu       sync.Mutex
 	location string
 	archive  *archive.Archive // the one last used, for its connections and credentials
 }
 
-// New returns an agent that moves at most so many bytes a second.
-func New(node Node, bytesPerSecond int) *Agent {
-	return &Agent{node: node, slots: semaphore.NewWeighted(CallsAtOnce), pace: rate.NewLimiter(rate.Limit(bytesPerSecond), stride)}
+// New returns an agent that calls pay for its work, which returns once more may be done.
+func New(node Node, pay func(ctx context.Context, bytes int) error) *Agent {
+	return &Agent{node: node, slots: semaphore.NewWeighted(CallsAtOnce), pay: pay}
 }
 
 // Stop waits for the calls in progress, whose contexts must have ended, and lets no other begin.
@@ -86,14 +85,6 @@ func (a *Agent) open(ctx context.Context, location string) (*archive.Archive, er
 }
 
 func cost(e item.Entry) int { return len(e.Key) + len(e.Item) + itemOverhead }
-
-// pay waits until the work fits the pace.
-func (a *Agent) pay(ctx context.Context, work int) (err error) {
-	for ; work > 0 && err == nil; work -= stride {
-		err = a.pace.WaitN(ctx, min(work, stride))
-	}
-	return err
-}
 
 // Export writes one segment.
 func (a *Agent) Export(ctx context.Context, req *wire.ExportRequest) (*wire.BackupSegment, error) {

@@ -3,7 +3,6 @@ package agent
 import (
 	"bytes"
 	"context"
-	"math"
 	"reflect"
 	"testing"
 	"testing/synctest"
@@ -61,16 +60,24 @@ func begin(t *testing.T) (url string, _ *archive.Archive) {
 	return url, a
 }
 
+// paySlowly allows a megabyte a second.
+func paySlowly(_ context.Context, bytes int) error {
+	time.Sleep(time.Duration(bytes) * time.Microsecond)
+	return nil
+}
+
+func payNothing(context.Context, int) error { return nil }
+
 func TestItemsGoOutAndComeBackAtThePace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		url, _ := begin(t)
 		from, to, began := hoard(), new(fakeNode), time.Now()
-		segment, err := New(from, 1e6).Export(t.Context(), &wire.ExportRequest{Url: url, Backup: "id"})
+		segment, err := New(from, paySlowly).Export(t.Context(), &wire.ExportRequest{Url: url, Backup: "id"})
 		if took := time.Since(began).Round(time.Second); err != nil || len(segment.Files) != 3 || took != 10*time.Second {
 			t.Fatalf("wrote %v in %v: %v", segment, took, err)
 		}
 		segment.First, segment.Last = 5, 30 // it begins within the first file, and a hash spans two
-		result, err := New(to, 1e6).Load(t.Context(), &wire.LoadRequest{Url: url, Backup: "id", Segment: segment})
+		result, err := New(to, paySlowly).Load(t.Context(), &wire.LoadRequest{Url: url, Backup: "id", Segment: segment})
 		if took := time.Since(began).Round(time.Second); err != nil || result.Items != 60 || !reflect.DeepEqual(to.entries, from.entries[20:80]) || took != 16*time.Second {
 			t.Fatalf("loaded %d items by %v: %v", len(to.entries), took, err)
 		}
@@ -79,14 +86,14 @@ func TestItemsGoOutAndComeBackAtThePace(t *testing.T) {
 
 func TestASegmentEndsOnlyBetweenPartitionKeys(t *testing.T) {
 	_, to := begin(t)
-	segment, err := New(nil, math.MaxInt).export(t.Context(), hoard(), to.NewWriter("id"), 2_500_000)
+	segment, err := New(nil, payNothing).export(t.Context(), hoard(), to.NewWriter("id"), 2_500_000)
 	if err != nil || segment.Items != 40 || segment.Last != 19 {
 		t.Errorf("%d items, up to %d: %v", segment.Items, segment.Last, err)
 	}
 }
 
 func TestNothingIsWrittenWhereControlWillNotLook(t *testing.T) {
-	if _, err := New(hoard(), math.MaxInt).Export(t.Context(), &wire.ExportRequest{Url: "file://" + t.TempDir(), Backup: "id"}); err == nil {
+	if _, err := New(hoard(), payNothing).Export(t.Context(), &wire.ExportRequest{Url: "file://" + t.TempDir(), Backup: "id"}); err == nil {
 		t.Error("it wrote to a folder in which no backup was begun")
 	}
 }

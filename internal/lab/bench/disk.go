@@ -185,8 +185,10 @@ func (d *diskRun) overwrite(ctx context.Context) error {
 			}
 			bytes += more
 		}
+		unsettled := d.nodes.space()
 		d.nodes.settle(ctx)
 		if measured {
+			d.note(spaceUnsettled, unsettled/(replicas*d.bytes()))
 			d.note(overwriteRate, bytes/1e6/seconds)
 			d.note(bytesWritten, float64(d.nodes.use().Written-before.Written)/(replicas*bytes))
 			d.note(spaceUsed, d.nodes.space()/(replicas*d.bytes()))

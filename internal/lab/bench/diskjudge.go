@@ -11,7 +11,7 @@ import (
 const (
 	loadRate, loadWritten        = "load_mb_s", "load_written"
 	overwriteRate, bytesWritten  = "overwrite_mb_s", "written"
-	spaceUsed                    = "space"
+	spaceUsed, spaceUnsettled    = "space", "space_unsettled"
 	readsForGet, kbForGet        = "reads_per_get", "kb_per_get"
 	largeServed, censusTime      = "large_served_per_s", "census_s"
 	backupRate, scanRate         = "backup_mb_s", "scan_mb_s"
@@ -29,6 +29,7 @@ var diskRows = []struct {
 	{fact: overwriteRate, about: "Overwriting, MB a second"},
 	{fact: bytesWritten, about: "Bytes written for each byte, overwriting", most: 5},
 	{fact: spaceUsed, about: "Space, over the items' size", most: 1.6},
+	{fact: spaceUnsettled, about: "The same as the overwriting ends, before compactions have caught up"},
 	{fact: readsForGet, about: "Blocks read for a GetItem", most: 1.2},
 	{fact: kbForGet, about: "KB read from the disk for it"},
 	{fact: largeServed, about: "Large writes served, a second"},
@@ -82,6 +83,8 @@ func (b *Disk) judgeDisturbance(r *report.Report, calm, disturbed *trial) {
 	refused := checkServed(r, name+": no ordinary request is refused", during)
 	r.Check(ratio <= limit, fmt.Sprintf("%s: their p99 rises at most %v times", name, limit), "%v", ratio)
 	r.Row(name, calmReads, reads, calmWrites, writes, ratio, refused)
+	r.Figure(name+"_calm_read_p99_ms", calmReads)
+	r.Figure(name+"_calm_write_p99_ms", calmWrites)
 	r.Figure(name+"_read_p99_ms", reads)
 	r.Figure(name+"_write_p99_ms", writes)
 	r.Figure(name+"_ratio", ratio)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"heatsink/internal/fairness/queue"
+	"heatsink/internal/node/background"
 	"heatsink/internal/node/shard"
 	"heatsink/internal/rpc/liveness"
 	"heatsink/internal/rpc/wire"
@@ -25,6 +26,8 @@ const (
 	// queueingMemory is the periods over which queueing is averaged: about a report's worth.
 	queueingMemory = 8
 	maxTimings     = 1024
+	// A larger request's time says more of its own size than of the node.
+	ordinaryUnits = 8
 )
 
 // Congestion judges whether the node has more work than it can keep up with, by timing one
@@ -100,9 +103,10 @@ func (c *Congestion) Gap(now, lateness time.Duration) time.Duration {
 // Queueing returns the median wait of cold requests to be taken up, while there are a great many.
 func (c *Congestion) Queueing(now time.Duration) time.Duration { return c.at(now).queueing }
 
-// A Sampler picks the requests of one shard that Congestion times.
+// A Sampler picks the requests of one shard that are timed, for Congestion and for the pace of background work.
 type Sampler struct {
 	Congestion *Congestion
+	Background *background.Budget // may be nil
 	Clock      func() time.Duration
 
 	timed   bool // it has picked one in this turn
@@ -121,7 +125,7 @@ func (s *Sampler) Client(q Request, now time.Duration) shard.Client {
 	if s.timed {
 		return q.From
 	}
-	timed := &timedClient{q.From, s, timing{q.Arrived, now, s.untimed}}
+	timed := &timedClient{q.From, s, q.Kind, timing{q.Arrived, now, s.untimed}}
 	s.timed, s.untimed = true, 0
 	return timed
 }
@@ -130,12 +134,17 @@ func (s *Sampler) Client(q Request, now time.Duration) shard.Client {
 type timedClient struct {
 	shard.Client
 	sampler *Sampler
+	kind    wire.Request_Kind
 	timing
 }
 
 func (c *timedClient) Reply(reply *wire.Reply, flow queue.Flow) {
 	if reply.Status == wire.Reply_DONE {
-		c.sampler.Congestion.served(c.sampler.Clock(), c.timing)
+		now := c.sampler.Clock()
+		c.sampler.Congestion.served(now, c.timing)
+		if write := c.kind == wire.Request_WRITE; (write || c.kind == wire.Request_GET) && reply.Units <= ordinaryUnits && !flow.Hot {
+			c.sampler.Background.Served(now, now-c.arrived, write)
+		}
 	}
 	c.Client.Reply(reply, flow)
 }

@@ -104,7 +104,7 @@ func untilPass(x *wire.Expiry, clockMs uint64, wallMs int64) (ms int64, ok bool)
 type passStep struct {
 	stretch
 	wire.PassStep
-	wallMs, guessMs int64 // see Sweeper.Next
+	wallMs, guessMs int64 // see NextStep
 }
 
 // deletes reports whether an item with this date is to go now.
@@ -128,7 +128,7 @@ func (p *passStep) read(disk store.Reader, st *wire.PartitionState) {
 	// Only the items know their sizes. If they prove large, the rest wait for the next step.
 	work := 0
 	for i, it := range p.Due {
-		if work >= stepWork {
+		if work >= StepWork {
 			p.Due, p.next = p.Due[:i], refiled(it.Place, store.Expiries)
 			p.End = p.next
 			break

@@ -25,8 +25,8 @@ var (
 		return hashOf(anyKey.Draw(t, "key")) + rapid.Uint64Range(0, 1).Draw(t, "past")
 	}))
 	// anyPadding is sometimes large enough to end a sweep's step, so that walks take several.
-	anyPadding = rapid.Map(rapid.SampledFrom([]int{0, 2000, stepWork}), padding)
-	anyWait    = rapid.SampledFrom([]time.Duration{stepGapMs * time.Millisecond, time.Second, 5 * time.Second, 20 * time.Second})
+	anyPadding = rapid.Map(rapid.SampledFrom([]int{0, 2000, StepWork}), padding)
+	anyWait    = rapid.SampledFrom([]time.Duration{stepMs * time.Millisecond, time.Second, 5 * time.Second, 20 * time.Second})
 )
 
 func anyWrite(t *rapid.T) write {

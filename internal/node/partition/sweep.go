@@ -11,42 +11,35 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// A sweep shares the log and the disk with clients' requests, so it does a short step of work
-// and leaves a gap before the next. Work is counted in bytes read, or the like of them.
+// A sweep shares the log and the disk with clients' requests, so it does a short step of work at a time, and its node's
+// budget for background work says how soon the next may follow. Work is counted in bytes read, or the like of them.
 const (
-	stepWork  = 128 << 10
+	// StepWork is about the most that one step does.
+	StepWork  = 128 << 10
 	visitWork = 128  // to step to the next key
 	writeWork = 1024 // to set or delete one
 
-	stepGapMs = 50
 	// maxWallWaitMs bounds a wait for a date, because wall clocks get corrected.
 	maxWallWaitMs = 60_000
 	// noDateWaitMs is the same while no date is known, as for a few seconds after a start.
 	noDateWaitMs = 1000
 )
 
-// A Sweeper tells a leader when to propose a sweep. What is to be done, and how far
-// it has got, is all in the replicated state, so a new leader starts with the zero Sweeper.
-type Sweeper struct {
-	notBeforeMs uint64
-}
-
-// Next returns a step to take now, if there is one, and when to ask again: zero
-// if there is nothing to wait for. A write or a change of settings may bring that
-// time forward. Asking reads nothing from disk, and asking too often does no harm.
+// NextStep returns a step for a leader to take now, or else when to ask again: zero if there is nothing to wait for.
+// A write or a change of settings may bring that time forward. Asking reads nothing from disk.
+// What is to be done, and how far it has got, is all in the replicated state, so a new leader carries on.
 //
 // clockMs is the partition's clock now. wallMs is a date that has surely passed, or zero if none is known.
 // guessMs is the best guess at the date, which can only spare an item.
-func (s *Sweeper) Next(st *wire.PartitionState, clockMs uint64, wallMs, guessMs int64) (step *Step, again time.Duration) {
+func NextStep(st *wire.PartitionState, clockMs uint64, wallMs, guessMs int64) (step *Step, again time.Duration) {
 	waitMs, ok := untilSweep(st, clockMs, wallMs)
 	if !ok {
 		return nil, 0
 	}
-	if waitMs = max(waitMs, int64(s.notBeforeMs-clockMs)); waitMs > 0 {
+	if waitMs > 0 {
 		return nil, time.Duration(waitMs) * time.Millisecond
 	}
-	s.notBeforeMs = clockMs + stepGapMs
-	return &Step{state: st.CloneVT(), clockMs: clockMs, wallMs: wallMs, guessMs: guessMs, written: writtenItems{}}, stepGapMs * time.Millisecond
+	return &Step{state: st.CloneVT(), clockMs: clockMs, wallMs: wallMs, guessMs: guessMs, written: writtenItems{}}, 0
 }
 
 // Forget returns a step that only lets old request IDs be forgotten, or nil if none are old enough. It adds nothing to a disk but its own entry.
@@ -178,7 +171,7 @@ func walk(r store.Reader, span store.Span, position []byte, visit func(key, valu
 	}
 	s, work := stretch{Span: span}, 0
 	r.Scan(span, false, func(key, value []byte) bool {
-		if work >= stepWork {
+		if work >= StepWork {
 			s.next = bytes.Clone(key)
 			s.End = s.next
 			return false

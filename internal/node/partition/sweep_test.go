@@ -93,7 +93,7 @@ func interruptPass(t *testing.T, splits ...uint64) {
 	for i := range 1000 {
 		tb.do(put(keyOf(i, 0), expiring(0), padding(i%10*1000)))
 	}
-	tb.wait(time.Second + 10*stepGapMs*time.Millisecond)
+	tb.wait(time.Second + 10*stepMs*time.Millisecond)
 	if left := tb.stored(store.Items); left < 500 || left == 1000 {
 		t.Fatalf("%d items are left after ten steps", left)
 	}

@@ -97,10 +97,9 @@ type table struct {
 }
 
 type part struct {
-	disk    *memory.Engine
-	state   *wire.PartitionState
-	sweeper Sweeper
-	step    *Step // that has been read, and is yet to be logged
+	disk  *memory.Engine
+	state *wire.PartitionState
+	step  *Step // that has been read, and is yet to be logged
 }
 
 func newTable() *table {
@@ -274,7 +273,7 @@ func (t *table) setTTL(attribute string) {
 	}
 }
 
-// wait lets time pass, with sweeps when the sweepers ask for them. It reports whether all have gone to sleep.
+// wait lets time pass, with sweeps when the partitions ask for them. It reports whether all have gone to sleep.
 func (t *table) wait(d time.Duration) (asleep bool) {
 	for end := t.elapsed + d; ; {
 		soonest := time.Duration(math.MaxInt64)
@@ -292,10 +291,14 @@ func (t *table) wait(d time.Duration) (asleep bool) {
 	}
 }
 
+// stepMs is how long a step takes, from being read to being applied.
+const stepMs = 50
+
 // beginStep reads a step if one is due. It is logged at the next look, so writes can come between.
 func (t *table) beginStep(p *part) (again time.Duration) {
-	if p.step, again = p.sweeper.Next(p.state, t.clockMs(), t.now().Add(-t.passedLag).UnixMilli(), t.now().Add(t.guessLead).UnixMilli()); p.step != nil {
+	if p.step, again = NextStep(p.state, t.clockMs(), t.now().Add(-t.passedLag).UnixMilli(), t.now().Add(t.guessLead).UnixMilli()); p.step != nil {
 		p.step.Read(p.disk)
+		return stepMs * time.Millisecond
 	}
 	return again
 }

@@ -38,12 +38,16 @@ func (s *Shard) LimitWriting(bytes int64) {
 	s.server.bulk.limit = uint32(min(max(bytes/item.WriteUnitBytes, 1), maxBulk))
 }
 
-// admitBulk reports whether the write may be proposed. If not, it is kept for releaseBulk.
+// admitBulk reports whether the write may be proposed. If not, it is kept for releaseBulk, or has been refused: a hot
+// key's large writes share the node's disk with its background work, and like that they give way to ordinary requests.
 func (s *server) admitBulk(c *call, st *wire.PartitionState) bool {
 	// An update may have paid for one unit, and read a large item only to find that it owes more.
 	units := max(c.ticket.Units, item.WriteUnits(int(st.Bytes/max(st.Items, 1))))
 	switch b := &s.bulk; {
 	case units < bulkyUnits*b.limit/maxBulk:
+	case c.bulk == 0 && c.ticket.Hot && units >= bulkyUnits && !s.host.cfg.Background.AdmitWrite(s.now, int(units)*item.WriteUnitBytes):
+		s.refuse(c, wire.Refusal_HOT_KEY, busyRetry)
+		return false
 	case c.bulk > 0 || b.units < b.limit && b.waiting.Len() == 0:
 		b.count(c, units)
 	default:

@@ -29,6 +29,8 @@ type Terms struct {
 	Flow     queue.Flow    // its table
 	Deadline time.Duration // after which it need not be run; zero for never
 	Long     bool
+	// Background is not zero if no client waits for the job. It is about how many bytes the job reads, which the node's budget for background work pays for.
+	Background int
 }
 
 // A task is a kind of job.

@@ -149,7 +149,7 @@ func (l *leadership) applied(cmd *wire.Command, took bool) {
 		l.writes.applied(write)
 		l.maintainAt(l.s.now + maintenanceDelay)
 	} else if cmd.GetSweep() != nil {
-		l.sweep.end()
+		l.sweep.applied(cmd.GetSweep(), took)
 	}
 	if len(l.proposed) == 0 || l.proposed[0].id != cmd.Proposal {
 		return // nobody waits for it

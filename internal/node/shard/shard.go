@@ -10,6 +10,7 @@ import (
 	"heatsink/internal/fairness/admission"
 	"heatsink/internal/fairness/heat"
 	"heatsink/internal/fairness/queue"
+	"heatsink/internal/node/background"
 	"heatsink/internal/node/replica"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
@@ -63,11 +64,12 @@ type Config struct {
 	Level           *level.Gate    // likewise
 	Rand            *rand.Rand
 	Log             *slog.Logger
-	FirstBoot       uint64            // of the incarnation: every run since that one has proved its disk the latest
-	ItemCache       int               // bytes for the items read and written most lately
-	LogLimits       replica.LogLimits // zero for the default
-	TombstoneReview time.Duration     // likewise
-	Minted          admission.Ledger  // may be nil
+	FirstBoot       uint64             // of the incarnation: every run since that one has proved its disk the latest
+	ItemCache       int                // bytes for the items read and written most lately
+	LogLimits       replica.LogLimits  // zero for the default
+	TombstoneReview time.Duration      // likewise
+	Minted          admission.Ledger   // may be nil
+	Background      *background.Budget // the node's; may be nil
 }
 
 // Of returns the shard that owns a table.

@@ -12,9 +12,8 @@ import (
 // A sweep takes a leader's partition through its steps of counting and expiry, one at a time.
 // Each is read by a job while writes go on, and then logged.
 type sweep struct {
-	job     Job
-	l       *leadership
-	sweeper partition.Sweeper
+	job Job
+	l   *leadership
 
 	step    *partition.Step // from its start until it has applied
 	logged  bool
@@ -32,9 +31,10 @@ func (s *sweep) start() (again time.Duration) {
 	if l.g.table.disowns(st.Settings) {
 		passed = 0 // the table may show time to live as off, so no item is due
 	}
-	s.step, again = s.sweeper.Next(st, l.g.replica.AsLeader().Clock(l.s.now), passed, host.wallClock(st.Desc))
+	s.step, again = partition.NextStep(st, l.g.replica.AsLeader().Clock(l.s.now), passed, host.wallClock(st.Desc))
 	if s.step != nil {
 		s.begin()
+		return maintenanceRetry
 	}
 	return again
 }
@@ -57,7 +57,7 @@ func (s *sweep) begin() {
 			s.step.Wrote(w)
 		}
 	}
-	s.job = Job{Terms{Flow: queue.Flow{ID: l.g.name.Table, Hot: true}, Long: true}, s} // no client waits for it
+	s.job = Job{Terms{Flow: queue.Flow{ID: l.g.name.Table, Hot: true}, Long: true, Background: partition.StepWork}, s}
 	l.s.jobs = append(l.s.jobs, &s.job)
 }
 
@@ -85,6 +85,14 @@ func (s *sweep) finish() {
 func (s *sweep) claim(place []byte) {
 	q := s.l.writes.queue(place)
 	q.claimed, q.overtaken, s.claimed = true, true, append(s.claimed, q)
+}
+
+// applied goes straight on with a census or a pass that has got further and isn't over.
+func (s *sweep) applied(cmd *wire.SweepCommand, took bool) {
+	s.end()
+	if took && len(cmd.Census.GetNext())+len(cmd.Pass.GetNext()) > 0 {
+		s.l.maintainAt(s.l.s.now)
+	}
 }
 
 func (s *sweep) end() {

@@ -124,6 +124,13 @@ func (g guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	create := func() (vfs.File, error) {
 		return g.guard(category, func() (vfs.File, error) { return g.FS.Create(name, category) })
 	}
+	if isBlob(name) && isAbandonable(category) {
+		file, err := create()
+		if err != nil {
+			return nil, err
+		}
+		return &abandonableBlob{File: file, remove: func() error { return g.FS.Remove(name) }}, nil
+	}
 	if !strings.HasPrefix(filepath.Base(name), "marker.") {
 		return create()
 	}
@@ -158,6 +165,9 @@ func (g guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error
 	if err != nil {
 		return nil, g.engine.noteRead(name, err)
 	}
+	if isBlob(name) {
+		return &blobReader{readFile: readFile{file, g.engine, name}}, nil
+	}
 	return readFile{file, g.engine, name}, nil
 }
 
@@ -190,13 +200,18 @@ func (g guardedFS) guard(category vfs.DiskWriteCategory, open func() (vfs.File, 
 // compactionCategory is how Pebble marks the output of compactions, but not of flushes.
 const compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
 
+// isAbandonable reports whether a file only replaces others, so that nothing is lost if it is never finished.
+func isAbandonable(category vfs.DiskWriteCategory) bool {
+	return category == compactionCategory || category == rewriteCategory
+}
+
 var errCramped = fmt.Errorf("what room is left is for the log: %w", syscall.ENOSPC)
 
 // write waits for room, unless it is for a compaction. That holds its output and its input
 // at once, so it may well be what took the room, and abandoning it gives the room back.
 func (e *Engine) write(category vfs.DiskWriteCategory, write func() error) error {
 	switch {
-	case category != compactionCategory:
+	case !isAbandonable(category):
 		return e.room.patiently(write)
 	case !e.room.mayCompact():
 		return errCramped

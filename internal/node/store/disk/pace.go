@@ -127,19 +127,21 @@ func (p pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, 
 	case flushCategory:
 		c.isBehind = func(m *pebble.Metrics) bool { return m.MemTable.Size > memTablesBehind*p.memTableSize }
 	case compactionCategory:
-		c.isBehind = func(m *pebble.Metrics) bool { return m.Levels[0].Sublevels >= layersBehind }
+		c.isBehind = func(m *pebble.Metrics) bool { return m.Levels[0].Sublevels >= layersBehind || rewritesAreBehind(m) }
+	case rewriteCategory:
+		c.isBehind = rewritesAreBehind
 	default:
 		return file, nil
 	}
 	return &slicedFile{File: file, rest: c.rest}, nil
 }
 
-// Remove shortens a large table or log by slices first. A file system that tells the disk
+// Remove shortens a large file by slices first. A file system that tells the disk
 // of each block it frees would otherwise keep it busy for about a millisecond a megabyte.
 // Pebble removes them on a goroutine of their own, which holds no lock.
 func (p pacedFS) Remove(name string) error {
 	size := p.sizeIfDead(name)
-	c := &chore{pacer: p.pacer, isBehind: func(m *pebble.Metrics) bool { return m.Table.ObsoleteSize > deadBehind }}
+	c := &chore{pacer: p.pacer, isBehind: func(m *pebble.Metrics) bool { return m.Table.ObsoleteSize+m.BlobFiles.ObsoleteSize > deadBehind }}
 	// It is moved away, so that no crash, and no copy of the folder, finds half a file under its name.
 	scrap := filepath.Join(p.scrap, filepath.Base(name))
 	if size <= deadSlice || !c.rest() || p.Rename(name, scrap) != nil {
@@ -151,10 +153,10 @@ func (p pacedFS) Remove(name string) error {
 	return p.FS.Remove(scrap)
 }
 
-// sizeIfDead returns the size of a table or log that has no other name, and zero for anything else.
+// sizeIfDead returns the size of a table, blob file or log that has no other name, and zero for anything else.
 // A staged file lives on under the name that it was ingested by, and so may a backup's.
 func (p pacedFS) sizeIfDead(name string) int64 {
-	if kind := filepath.Ext(name); kind != ".sst" && kind != ".log" {
+	if kind := filepath.Ext(name); kind != ".sst" && kind != ".log" && !isBlob(name) {
 		return 0
 	}
 	info, err := p.Stat(name)

@@ -17,7 +17,7 @@ import (
 
 const (
 	// maxLastRoom is enough to flush the largest memtables, and then for the compactions that a deletion sets off.
-	maxLastRoom = 512 << 20
+	maxLastRoom = 2 << 30
 	// lookEveryBytes is the most that is written to a full disk between two looks at it.
 	lookEveryBytes = 256 << 10
 	// maxRoomAhead is enough for some votes of each of thousands of partitions.
@@ -68,7 +68,7 @@ func newRoom(o Options) *room {
 // sizeMemTableAndBallast makes the ballast half as large again as a memtable. A deletion frees nothing until the memtable
 // has been flushed, and the log and a compaction need room meanwhile. The last room must hold the ballast and the margin.
 func sizeMemTableAndBallast(cache, last int64) (memTable, ballast int64) {
-	const minMemTable, maxMemTable = 1 << 20, 64 << 20
+	const minMemTable, maxMemTable = 1 << 20, 256 << 20
 	memTable = min(max(cache/8, minMemTable), maxMemTable)
 	if last/2 < minMemTable {
 		return memTable, 0

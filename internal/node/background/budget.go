@@ -1,0 +1,152 @@
+// Package background decides how fast a node does the work that no client waits for.
+//
+// Each kind of such work is harmless alone and in small doses, but a node may have hundreds of partitions that all
+// have some to do. So all of it is paid from one Budget, in bytes a second. No fixed rate suits both a laptop and a
+// server, or both night and a tournament, so the rate follows how long ordinary requests take. See journal/background-work.md.
+package background
+
+import (
+	"math"
+	"sync"
+	"time"
+)
+
+// A Kind of work gets an equal share of the budget, while it has any to do.
+type Kind int
+
+const (
+	// Jobs read a partition by steps: censuses and expiry.
+	Jobs Kind = iota
+	SendingSnapshots
+	ReceivingSnapshots
+	// Backups include restores.
+	Backups
+	// largeWrites are those of hot keys. They have clients, so they are refused instead of being slowed.
+	largeWrites
+	kinds
+)
+
+const (
+	// The rate stays between these, in bytes a second. The floor is what keeps the work from being starved.
+	floor, ceiling = 8 << 20, 512 << 20
+
+	// period is how often the rate is set.
+	period = 100 * time.Millisecond
+	// In one period the rate at most halves, and grows by at most a fifth. With no evidence either way it grows by a twentieth.
+	deepestCut, steepestRise, drift = -0.7, 0.2, 0.05
+
+	// Work that has been idle may begin with so much of its share in hand. Writes come unevenly, and can't wait their turn.
+	workCredit, writeCredit = 10 * time.Millisecond, 250 * time.Millisecond
+	// A write is made on three nodes, and only its leader is charged.
+	replicas = 3
+)
+
+// A Budget is one node's. It is safe for concurrent use. A nil Budget limits nothing.
+type Budget struct {
+	mu     sync.Mutex
+	limits [kinds]float64       // an operator's, or zero
+	paidAt [kinds]time.Duration // when each kind will have paid for what it has done
+	rate   float64
+
+	began         time.Duration // the period
+	spent         float64       // bytes, in it
+	used          float64       // bytes a second, in the last few
+	reads, writes latencies
+}
+
+// New returns a budget that also holds some kinds to so many bytes a second.
+func New(limits map[Kind]int) *Budget {
+	b := &Budget{rate: ceiling, reads: newLatencies(), writes: newLatencies()}
+	for kind := range kinds {
+		b.limits[kind], b.paidAt[kind] = float64(limits[kind]), -writeCredit
+	}
+	return b
+}
+
+// Spend charges for some work, and returns how long its worker must rest before doing more.
+func (b *Budget) Spend(now time.Duration, kind Kind, bytes int) (rest time.Duration) {
+	if b == nil {
+		return 0
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.adjust(now)
+	b.charge(now, kind, bytes, workCredit)
+	return max(0, b.paidAt[kind]-now)
+}
+
+// AdmitWrite reports whether a hot key may make a large write now, and charges for it if so.
+func (b *Budget) AdmitWrite(now time.Duration, bytes int) bool {
+	if b == nil {
+		return true
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.adjust(now)
+	if b.rate < ceiling && b.paidAt[largeWrites] > now { // at the ceiling nobody is being harmed
+		return false
+	}
+	b.charge(now, largeWrites, replicas*bytes, writeCredit)
+	b.paidAt[largeWrites] = min(b.paidAt[largeWrites], now+time.Second)
+	return true
+}
+
+func (b *Budget) charge(now time.Duration, kind Kind, bytes int, credit time.Duration) {
+	sharing := 1.0
+	for other, paidAt := range b.paidAt {
+		if Kind(other) != kind && paidAt > now-workCredit {
+			sharing++
+		}
+	}
+	rate := b.rate / sharing
+	if limit := b.limits[kind]; limit > 0 {
+		rate = min(rate, limit)
+	}
+	b.paidAt[kind] = max(b.paidAt[kind], now-credit) + time.Duration(float64(bytes)/rate*float64(time.Second))
+	b.spent += float64(bytes)
+}
+
+// Served takes the time that the node took over an ordinary request: a small one, for a key that isn't hot.
+func (b *Budget) Served(now, took time.Duration, write bool) {
+	if b == nil {
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if write {
+		b.writes.add(took)
+	} else {
+		b.reads.add(took)
+	}
+	b.adjust(now)
+}
+
+// Rate returns the bytes a second that are now allowed.
+func (b *Budget) Rate(now time.Duration) float64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.adjust(now)
+	return b.rate
+}
+
+// adjust ends a period, if one is over.
+func (b *Budget) adjust(now time.Duration) {
+	elapsed := now - b.began
+	if elapsed < period {
+		return
+	}
+	periods := float64(elapsed) / float64(period)
+	b.used += (b.spent/elapsed.Seconds() - b.used) * (1 - math.Pow(0.5, periods))
+	b.began, b.spent = now, 0
+
+	// Work that is at the floor or below can't give way. So what requests take then is what they take without it.
+	const lumpiness = 1.25
+	innocent := b.used < lumpiness*floor
+	late := b.reads.endPeriod(innocent) + b.writes.endPeriod(innocent)
+	switch change := min(max(drift*periods-late, deepestCut), steepestRise*periods); {
+	case change >= 0:
+		b.rate = min(b.rate*math.Exp(change), ceiling)
+	case b.used > floor/2: // a cut counts from what is used, which may be far less than is allowed
+		b.rate = max(min(b.rate, b.used)*math.Exp(change), floor)
+	}
+}

@@ -1,0 +1,168 @@
+package disk
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math/bits"
+	"path/filepath"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heatsink/internal/sys/level"
+)
+
+// Large values are kept in blob files, and the tables hold only their places. A compaction then moves keys and leaves
+// the values where they are, which is most of what it would write. See journal/separated-values.md.
+//
+// Pebble guards these files less well than its tables, and the rest of this file makes up for that.
+const (
+	// minSeparated is the size from which a value is worth the second read that finding it may take.
+	minSeparated = 512
+	// maxBlobDepth is how many blob files a table's values may be scattered over before a compaction gathers them.
+	maxBlobDepth = 100
+
+	// Blob files are rewritten while more than this share of their values is dead: on a roomy disk, one that is nearly full, and a full one.
+	roomyGarbage, nearlyFullGarbage, fullGarbage = 0.15, 0.05, 0.001
+)
+
+// rewriteCategory is how Pebble marks a blob file that it writes in place of one with much garbage.
+const rewriteCategory vfs.DiskWriteCategory = "pebble-blob-file-rewrite"
+
+func isBlob(name string) bool { return filepath.Ext(name) == ".blob" }
+
+// separationPolicy is asked before each flush and compaction. It has no effect until separateValues has raised the format.
+func (e *Engine) separationPolicy() pebble.ValueSeparationPolicy {
+	policy := pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: minSeparated, MaxBlobReferenceDepth: maxBlobDepth, TargetGarbageRatio: roomyGarbage}
+	if e.room.full.Load() {
+		policy.TargetGarbageRatio = fullGarbage
+	} else if e.room.nearlyFull() {
+		policy.TargetGarbageRatio = nearlyFullGarbage
+	}
+	return policy
+}
+
+// rewritesAreBehind reports whether there is half as much garbage again as there should be.
+// Pebble starts a rewrite only while no compaction is due, so compactions must then hurry too.
+func rewritesAreBehind(m *pebble.Metrics) bool {
+	return float64(m.BlobFiles.ValueSize-m.BlobFiles.ReferencedValueSize) > 1.5*roomyGarbage*float64(m.BlobFiles.ValueSize)
+}
+
+// separateValues moves the store to the format that has blob files, once the cluster can no longer go back to a release without it.
+// Nothing is rewritten: old tables stay as they are until compactions come to them.
+func (e *Engine) separateValues(ctx context.Context) {
+	raise := func() { e.check(e.db.RatchetFormatMajorVersion(pebble.FormatValueSeparation)) }
+	if e.options.Level.Allows(level.SeparatedValues) {
+		raise()
+		return
+	}
+	e.background.Go(func() {
+		select {
+		case <-e.options.Level.Reached(level.SeparatedValues):
+			raise()
+		case <-ctx.Done():
+		}
+	})
+}
+
+// checkBlobs does for blob files what Pebble does for tables as it opens: each must be there, at its recorded size.
+// Otherwise a store that had lost one would vote and serve, until somebody asked for a value in it.
+func (e *Engine) checkBlobs() error {
+	for blob := range e.db.DebugCurrentVersion().BlobFiles.All() {
+		name := e.path("data", blob.Physical.FileNum.String()+".blob")
+		info, err := e.fs.Stat(name)
+		if err != nil {
+			return e.blame(err)
+		}
+		if uint64(info.Size()) != blob.Physical.Size {
+			return fmt.Errorf("%w: %s has %d bytes, and should have %d", errDamaged, name, info.Size(), blob.Physical.Size)
+		}
+	}
+	return nil
+}
+
+// A blobReader checks what Pebble reads from a blob file, which is always one block or the footer.
+// Pebble checks it too, but on some paths it then panics instead of reporting the damage, so every start would meet it again.
+type blobReader struct {
+	readFile
+	ends  [4]atomic.Int64 // of some recent reads
+	reads atomic.Uint32
+}
+
+func (f *blobReader) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.readFile.ReadAt(p, offset)
+	if n == len(p) && !isSoundBlock(p) && !isSoundFooter(p) {
+		f.engine.fail(fmt.Errorf("%w: %s has a wrong checksum at %d", errDamaged, f.name, offset))
+	}
+	f.readAhead(offset, offset+int64(n))
+	return n, err
+}
+
+// readAhead serves scans. One takes turns among many blob files and reads each in order,
+// but Pebble follows only five at a time, so it would wait for the disk once for every value.
+func (f *blobReader) readAhead(start, end int64) {
+	const window = 64 << 10
+	for i := range f.ends {
+		// A gap is values that are dead, or were in the cache.
+		if last := f.ends[i].Load(); last > 0 && last <= start && start < last+window/2 {
+			f.ends[i].Store(end)
+			if last/window != end/window {
+				_ = f.Prefetch(end, 2*window) // it is only advice
+			}
+			return
+		}
+	}
+	f.ends[f.reads.Add(1)%uint32(len(f.ends))].Store(end)
+}
+
+const checksumSize, footerSize = 4, 38
+
+func isSoundBlock(p []byte) bool {
+	end := len(p) - checksumSize
+	return end > 0 && checksum(p[:end]) == binary.LittleEndian.Uint32(p[end:])
+}
+
+func isSoundFooter(p []byte) bool {
+	return len(p) == footerSize && checksum(p[checksumSize:]) == binary.LittleEndian.Uint32(p)
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// checksum is the masked CRC-32C of LevelDB's formats.
+func checksum(p []byte) uint32 {
+	const mask = 0xa282ead8
+	return bits.RotateLeft32(crc32.Checksum(p, castagnoli), -15) + mask
+}
+
+// An abandonableBlob removes itself if it could not be written to its end.
+// Pebble forgets such a file, so the room that a compaction ran out of would stay taken until the next start.
+type abandonableBlob struct {
+	vfs.File
+	remove func() error
+	failed bool
+}
+
+func (f *abandonableBlob) Write(p []byte) (int, error) {
+	n, err := f.File.Write(p)
+	f.failed = f.failed || err != nil
+	return n, err
+}
+
+func (f *abandonableBlob) Close() error {
+	err := f.File.Close()
+	if f.failed {
+		err = errors.Join(err, f.remove())
+	}
+	return err
+}
+
+// rewriteEnded passes on the failure of a rewrite, which Pebble tells only this listener before it tries again.
+func (e *Engine) rewriteEnded(info pebble.BlobFileRewriteInfo) {
+	if info.Err != nil && !errors.Is(info.Err, pebble.ErrCancelledCompaction) {
+		e.backgroundError(info.Err)
+	}
+}
