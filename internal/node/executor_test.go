@@ -89,3 +89,16 @@ func TestAJobThatNobodyWaitsForIsGivenBackUnrun(t *testing.T) {
 		t.Error("it ran")
 	}
 }
+
+// Each leader's census once had a pace of its own, so a node's had none.
+func TestTheBackgroundJobsOfManyPartitionsShareOnePaceAndHoldUpNoOtherJob(t *testing.T) {
+	const work, fastest = 128 << 10, 512 << 20
+	steps, long := jobsOf(1, 1000, true, 0), jobsOf(1, 1, true, time.Millisecond)[0]
+	for _, step := range steps {
+		step.Long, step.Background = true, work
+	}
+	execute(t, append(steps, long)...)
+	if last, least := steps[len(steps)-1].ended, 1000*work*time.Second/fastest*9/10; last < least || long.ended != time.Millisecond {
+		t.Errorf("the steps ended after %v, which should be %v or more, and the other job after %v", last, least, long.ended)
+	}
+}

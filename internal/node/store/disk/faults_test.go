@@ -19,10 +19,12 @@ import (
 	"heatsink/internal/node/store"
 )
 
-// soundStore returns a closed store whose items are in table files, with nothing unsynced.
+// soundStore returns a closed store whose items are in table files, and its entries in a blob file, with nothing unsynced.
 func soundStore(t *testing.T) (fs *vfs.MemFS, id uint64) {
 	fs = vfs.NewCrashableMem()
 	e := compacted(t, options(fs), 1000)
+	fill(e, store.Log, 20, make([]byte, minSeparated))
+	e.check(e.db.Flush())
 	e.put(stateKey, []byte("in the log"))
 	e.check(e.Close())
 	return fs, e.ID()
@@ -210,7 +212,7 @@ func isRead(op errorfs.Op) bool {
 
 // The next run sees pages that never reached the disk, and that no later sync will write.
 func TestAFailedSyncEndsTheProcessAndWhatIsReadBackIsMadeDurable(t *testing.T) {
-	for _, file := range []string{".log", "MANIFEST", ".sst"} {
+	for _, file := range []string{".log", "MANIFEST", ".sst", ".blob"} {
 		t.Run(file, func(t *testing.T) {
 			var broken atomic.Bool
 			fs, id := soundStore(t)
@@ -219,7 +221,7 @@ func TestAFailedSyncEndsTheProcessAndWhatIsReadBackIsMadeDurable(t *testing.T) {
 				return broken.Load() && strings.Contains(op.Path, file) && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData)
 			}), func(e *Engine) {
 				broken.Store(file == ".log")
-				e.put(key, nil)
+				e.put(key, make([]byte, minSeparated))
 				if broken.Swap(true) {
 					t.Error("a failed sync returned")
 				}
@@ -251,7 +253,7 @@ func TestNoSingleFailedReadOrSyncCostsTheStoreOrAWrite(t *testing.T) {
 		fs := whatAKillLeaves(sound)
 		attempt(failingIf(fs, func(op errorfs.Op) bool { return slices.Contains(kinds, op.Kind) && calls.Add(1) == nth }), func(e *Engine) {
 			readAll(e)
-			e.put(store.Items.Key(1), nil)
+			e.put(store.Items.Key(1), make([]byte, minSeparated))
 			e.check(e.db.Flush())
 		})
 		struck = calls.Load() >= nth
@@ -284,7 +286,7 @@ func TestAnOutageOfTheDiskThroughManyStartsDoesNotCostTheStore(t *testing.T) {
 }
 
 func TestABadSectorCostsTheStoreAndNotEveryStart(t *testing.T) {
-	for _, kind := range []string{".sst", ".log", "MANIFEST"} {
+	for _, kind := range []string{".sst", ".blob", ".log", "MANIFEST"} {
 		t.Run(kind, func(t *testing.T) {
 			fs, id := soundStore(t)
 			var mu sync.Mutex
@@ -329,7 +331,7 @@ func TestWhatIsSetAsideIsTheFolderAsItWas(t *testing.T) {
 
 func TestAStoreThatLostEveryFileOfSomeKindsStillStarts(t *testing.T) {
 	fs, _ := soundStore(t)
-	whole, kinds := copyFolder(t, fs), []string{".sst", ".log", "MANIFEST-", "marker.manifest", "marker.format", "OPTIONS"}
+	whole, kinds := copyFolder(t, fs), []string{".sst", ".blob", ".log", "MANIFEST-", "marker.manifest", "marker.format", "OPTIONS"}
 	for lost := range 1 << len(kinds) {
 		files := maps.Clone(whole)
 		for i, kind := range kinds {

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heatsink/internal/node/store"
+	"heatsink/internal/sys/level"
 )
 
 // A smallFS holds only so many bytes.
@@ -81,9 +82,13 @@ const itemsPerMiB = 16
 
 // openSmall returns an engine that is closed only if the test passes, since one that has no room can't be.
 func openSmall(t *testing.T, sizeMiB, reserveMiB int64) (*Engine, *smallFS) {
+	return openSmallAt(t, level.Newest, sizeMiB, reserveMiB)
+}
+
+func openSmallAt(t *testing.T, at level.Level, sizeMiB, reserveMiB int64) (*Engine, *smallFS) {
 	fs := &smallFS{FS: vfs.NewMem(), size: sizeMiB << 20}
 	o := options(fs)
-	o.Reserve = reserveMiB << 20
+	o.Reserve, o.Level = reserveMiB<<20, level.NewGate(at)
 	e := open(t, o)
 	t.Cleanup(func() {
 		if !t.Failed() {
@@ -164,7 +169,7 @@ func TestACompactionThatDoesNotFitLeavesRoomToDelete(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			e, fs := openSmall(t, 1000, 24)
+			e, fs := openSmallAt(t, level.SeparatedValues-1, 1000, 24) // or compactions would move only keys, and fit
 			hoard(t, e, items)
 			if fs.shrink(20 << 20); !isFull(e) {
 				t.Fatal("not full")

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"heatsink/internal/node/store"
+	"heatsink/internal/sys/level"
 )
 
 var stateKey = store.Replicas.Key(1)
@@ -42,6 +43,10 @@ func TestAnInstallLeavesTheMemtableAlone(t *testing.T) {
 
 // crashesDuring returns what a power cut would leave before each of f's operations on the disk, and after the last.
 func crashesDuring(t *testing.T, prepare func(*Engine) (f func())) (left []vfs.FS) {
+	return crashesDuringAt(t, nil, prepare)
+}
+
+func crashesDuringAt(t *testing.T, gate *level.Gate, prepare func(*Engine) (f func())) (left []vfs.FS) {
 	fs, watching := vfs.NewCrashableMem(), false
 	var mu sync.Mutex
 	crash := func(errorfs.Op) error {
@@ -52,7 +57,9 @@ func crashesDuring(t *testing.T, prepare func(*Engine) (f func())) (left []vfs.F
 		}
 		return nil
 	}
-	e := open(t, options(errorfs.Wrap(fs, errorfs.InjectorFunc(crash))))
+	o := options(errorfs.Wrap(fs, errorfs.InjectorFunc(crash)))
+	o.Level = gate
+	e := open(t, o)
 	f := prepare(e)
 	mu.Lock()
 	watching = true

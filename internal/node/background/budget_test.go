@@ -1,0 +1,121 @@
+package background
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+const (
+	mb     = 1e6
+	stride = 128 << 10
+)
+
+// A machine serves a request every millisecond. Each takes longer, the more of the disk that background work has lately used.
+type machine struct {
+	*Budget
+	capacity float64       // of the disk, in bytes a second
+	usual    time.Duration // the mean time of a request
+	workers  []Kind        // each works whenever it may
+	writes   int           // of 390 KB, that a hot key tries each second
+
+	now    time.Duration
+	using  float64
+	random *rand.Rand
+}
+
+func newMachine(capacity float64, limits map[Kind]int) *machine {
+	return &machine{Budget: New(limits), capacity: capacity, usual: 500 * time.Microsecond, random: rand.New(rand.NewPCG(1, 2))}
+}
+
+// run returns the requests' p99, and the bytes a second that each kind got.
+func (m *machine) run(length time.Duration) (p99 time.Duration, got [kinds]float64) {
+	const step, memory = time.Millisecond, 0.05 // the disk works off a burst in about so many seconds
+	var took []time.Duration
+	restsUntil := make([]time.Duration, len(m.workers))
+	do := func(kind Kind, bytes float64) {
+		got[kind] += bytes / length.Seconds()
+		m.using += bytes / memory
+	}
+	for end := m.now + length; m.now < end; m.now += step {
+		for i, kind := range m.workers {
+			if m.now >= restsUntil[i] {
+				do(kind, stride)
+				restsUntil[i] = m.now + m.Spend(m.now, kind, stride)
+			}
+		}
+		if m.random.IntN(1000) < m.writes && m.AdmitWrite(m.now, 390_000) {
+			do(largeWrites, replicas*390_000)
+		}
+		m.using *= 1 - step.Seconds()/memory
+		took = append(took, time.Duration(m.random.ExpFloat64()*float64(m.usual)/max(0.02, 1-m.using/m.capacity)))
+		m.Served(m.now, took[len(took)-1], false)
+	}
+	slices.Sort(took)
+	return took[len(took)*99/100], got
+}
+
+func TestWorkTakesWhatRequestsCanSpareOnAnyDisk(t *testing.T) {
+	for _, capacity := range []float64{50 * mb, 200 * mb, 1000 * mb} {
+		m := newMachine(capacity, nil)
+		m.run(10 * time.Second)
+		calm, _ := m.run(10 * time.Second)
+		m.workers = []Kind{Jobs, Jobs, Jobs, Jobs}
+		if p99, got := m.run(2 * time.Minute); p99 > 2*calm || got[Jobs] < capacity/8 {
+			t.Errorf("of %.0f MB/s it took %.0f, and the p99 went from %v to %v", capacity/mb, got[Jobs]/mb, calm, p99)
+		}
+	}
+}
+
+func TestNoKindIsStarvedHoweverLateRequestsAre(t *testing.T) {
+	m := newMachine(1*mb, nil)
+	m.run(10 * time.Second)
+	m.workers, m.writes = []Kind{Jobs, Jobs, Jobs, Jobs, SendingSnapshots, ReceivingSnapshots, Backups}, 100
+	m.run(2 * time.Second)
+	_, got := m.run(20 * time.Second)
+	for kind, rate := range got {
+		if share := floor / float64(kinds); rate < 0.8*share || rate > 2*share {
+			t.Errorf("kind %d got %.1f MB/s, and a share of the floor is %.1f", kind, rate/mb, share/mb)
+		}
+	}
+}
+
+func TestWorkIsNotBlamedForRequestsThatHaveSlowedByThemselves(t *testing.T) {
+	m := newMachine(400*mb, nil)
+	m.run(10 * time.Second)
+	m.workers = []Kind{Backups, Backups}
+	m.run(10 * time.Second)
+	m.usual *= 5
+	m.run(30 * time.Second)
+	if _, got := m.run(30 * time.Second); got[Backups] < 4*floor {
+		t.Errorf("it still gets only %.0f MB/s", got[Backups]/mb)
+	}
+}
+
+func TestLargeWritesAreRefusedOnlyWhileOthersSufferForThem(t *testing.T) {
+	const tried = 25 * replicas * 390_000
+	for capacity, allServed := range map[float64]bool{35 * mb: false, 2000 * mb: true} {
+		m := newMachine(capacity, nil)
+		m.run(10 * time.Second)
+		calm, _ := m.run(10 * time.Second)
+		m.writes = 25
+		if _, got := m.run(time.Minute); got[largeWrites] > 0.9*tried != allServed {
+			t.Errorf("on a disk of %.0f MB/s, whose calm p99 is %v, they got %.0f", capacity/mb, calm, got[largeWrites]/mb)
+		}
+	}
+	idle := New(nil)
+	for now := time.Duration(0); now < 5*time.Second; now += 100 * time.Microsecond {
+		if !idle.AdmitWrite(now, 390_000) {
+			t.Fatalf("with nobody else on the node, one was refused at %v", now)
+		}
+	}
+}
+
+func TestAnOperatorsLimitHoldsOnlyItsKind(t *testing.T) {
+	m := newMachine(1e6*mb, map[Kind]int{Backups: 1 * mb})
+	m.workers = []Kind{Backups, Backups, Jobs}
+	if _, got := m.run(time.Minute); got[Backups] < 0.95*mb || got[Backups] > 1.05*mb || got[Jobs] < 50*mb {
+		t.Errorf("backups got %.2f MB/s, and jobs %.0f", got[Backups]/mb, got[Jobs]/mb)
+	}
+}
