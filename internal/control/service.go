@@ -86,6 +86,7 @@ func (s *service) serveTerm(ctx context.Context, term *catalog.Term) {
 	s.leader.Store(l)
 	slog.Info("elected", "loaded_in", time.Since(began))
 	err = l.run()
+	s.level.StopIfUnknown(err)
 	s.leader.Store(nil)
 	end()
 	managing.Wait()
@@ -287,7 +288,7 @@ func (s *service) GetRoutes(ctx context.Context, request *wire.TableNames) (*wir
 		list := &wire.RoutesList{}
 		for i, routes := 0, 0; i < len(request.Names) && routes < routesInAnswer; i++ {
 			found := st.Routes(request.Names[i])
-			list.Tables, routes = append(list.Tables, found), routes+len(found.Routes)+len(found.Earlier.GetFingerprints())/fingerprintsPerRoute
+			list.Tables, routes = append(list.Tables, found), routes+len(found.Routes)+(len(found.Earlier.GetFingerprints())+found.Table.GetPreparation().SizeVT()/8)/fingerprintsPerRoute
 		}
 		s.metrics.fetched.Add(float64(len(list.Tables)))
 		return list, nil

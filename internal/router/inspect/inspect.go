@@ -1,5 +1,5 @@
-// Package inspect holds the operator calls that only look: at the cluster and its history, at its list
-// of tables, and at one table's heat. The console and the terminal show what they return.
+// Package inspect holds the operator calls that look at the cluster and its history, at its list of tables,
+// at one table's heat and at an upgrade, and the one that finishes that. The console and the terminal show what they return.
 package inspect
 
 import (
@@ -16,10 +16,11 @@ import (
 
 // The calls, as X-Amz-Target names them.
 const (
-	DescribeCluster = "Heatsink.DescribeCluster"
-	FindTables      = "Heatsink.FindTables"
-	DescribeHeat    = "Heatsink.DescribeHeat"
-	DescribeHistory = "Heatsink.DescribeHistory"
+	DescribeCluster     = "Heatsink.DescribeCluster"
+	FindTables          = "Heatsink.FindTables"
+	DescribeHeat        = "Heatsink.DescribeHeat"
+	DescribeHistory     = "Heatsink.DescribeHistory"
+	DescribePreparation = "Heatsink.DescribePreparation"
 )
 
 // MaxTables is the longest page of FindTables.
@@ -30,10 +31,12 @@ const defaultTables, defaultKeys = 100, 20
 // AddCalls adds the calls to a front door.
 func AddCalls(door *dynamo.Server, backend dynamo.Backend) {
 	c := calls{backend}
+	c.addUpgradeCalls(door)
 	dynamo.Handle(door, dynamo.Operation{Target: DescribeCluster, Needs: dynamo.Cluster}, c.describeCluster)
 	dynamo.Handle(door, dynamo.Operation{Target: FindTables, Needs: dynamo.Anyone}, c.findTables)
 	dynamo.Handle(door, dynamo.Operation{Target: DescribeHeat, Needs: dynamo.Admin}, c.describeHeat)
 	dynamo.Handle(door, dynamo.Operation{Target: DescribeHistory, Needs: dynamo.Cluster}, c.describeHistory)
+	dynamo.Handle(door, dynamo.Operation{Target: DescribePreparation, Needs: dynamo.Admin}, c.describePreparation)
 }
 
 type calls struct{ dynamo.Backend }
@@ -60,6 +63,8 @@ type Cluster struct {
 	Waiting   []string // some of what replicas are waiting for
 
 	BackupsHeldUp []string // each backup, restore or deletion of a backup that is failing, and why
+
+	Announcements []Announcement // the twenty that begin first
 }
 
 // A Process is a control process or a router.
@@ -92,6 +97,10 @@ func (c calls) describeCluster(ctx context.Context, scope dynamo.Scope, _ *struc
 		LeaderlessPartitions: s.LeaderlessPartitions, Moves: s.Moves, Nodes: []Node{}, Waiting: append([]string{}, s.Waiting...),
 		Traffic: showTraffic(s.Traffic, scope.Caller), UnavailableTables: s.UnavailableTables, RefusedTables: s.RefusedTables,
 		Zones: s.Zones, PartitionsInOneZone: s.PartitionsInOneZone, BackupsHeldUp: append([]string{}, s.BackupsHeldUp...),
+	}
+	cluster.Announcements = []Announcement{}
+	for _, a := range s.Announcements {
+		cluster.Announcements = append(cluster.Announcements, showAnnouncement(a))
 	}
 	for _, p := range s.Processes {
 		cluster.Processes = append(cluster.Processes, Process{
