@@ -146,7 +146,8 @@ func (b *Budget) adjust(now time.Duration) {
 	switch change := min(max(drift*periods-late, deepestCut), steepestRise*periods); {
 	case change >= 0:
 		b.rate = min(b.rate*math.Exp(change), ceiling)
-	case b.used > floor/2: // a cut counts from what is used, which may be far less than is allowed
-		b.rate = max(min(b.rate, b.used)*math.Exp(change), floor)
+	case b.used > floor/2:
+		// Far less may be used than is allowed. The cut counts from twice that, so one slow period by chance stops nothing.
+		b.rate = max(min(b.rate, 2*b.used)*math.Exp(change), floor)
 	}
 }

@@ -62,7 +62,8 @@ func TestWorkTakesWhatRequestsCanSpareOnAnyDisk(t *testing.T) {
 		m.run(10 * time.Second)
 		calm, _ := m.run(10 * time.Second)
 		m.workers = []Kind{Jobs, Jobs, Jobs, Jobs}
-		if p99, got := m.run(2 * time.Minute); p99 > 2*calm || got[Jobs] < capacity/8 {
+		p99, got := m.run(2 * time.Minute)
+		if p99 > 2*calm || got[Jobs] < capacity/8 {
 			t.Errorf("of %.0f MB/s it took %.0f, and the p99 went from %v to %v", capacity/mb, got[Jobs]/mb, calm, p99)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"heatsink/internal/data/item"
+	"heatsink/internal/node/background"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -94,4 +95,34 @@ func TestLargeWritesThatWaitForTokensHoldUpNoOtherPartition(t *testing.T) {
 	if st.run(10 * time.Millisecond); write.reply.GetStatus() != wire.Reply_DONE {
 		t.Errorf("a write to an idle partition got %v", write.reply)
 	}
+}
+
+func TestOnlyAHotKeysLargeWritesGiveWayToOrdinaryRequests(t *testing.T) {
+	st, budget := newStage(t, "a", "b", "c"), background.New(nil)
+	st.actors["a"].shard.server.host.cfg.Background = budget
+	write := func(hash uint64, units uint32) *ticket {
+		req := st.increment(hash)
+		req.Units = units
+		return st.send("a", req)
+	}
+	var served, refused int
+	for i := range uint64(200) {
+		for range 5 {
+			budget.Served(st.now, time.Second, false)
+		}
+		hot, small, cold := write(1, 100), write(1, 1), write(1000+i, 16)
+		st.run(10 * time.Millisecond)
+		if hot.reply.GetRefusal() == wire.Refusal_HOT_KEY {
+			refused++
+		} else if hot.reply.GetStatus() == wire.Reply_DONE {
+			served++
+		}
+		if small.reply.GetStatus() != wire.Reply_DONE || cold.reply.GetStatus() != wire.Reply_DONE {
+			t.Fatalf("a small write got %v, and an ordinary key's %v", small.reply, cold.reply)
+		}
+	}
+	if served < 50 || refused < 50 || served+refused != 200 {
+		t.Errorf("%d were served, and %d refused at once", served, refused)
+	}
+	st.wantCount(1, 200+served)
 }

@@ -205,10 +205,14 @@ func TestARewriteThatRunsOutOfRoomGivesItBackAndIsTriedAgainLater(t *testing.T) 
 		t.Errorf("it was tried %d times at once, and holds up the store: %v", tries.Load(), spent)
 	}
 	noRoom.Store(false)
-	until(func() bool { return !rewritesAreBehind(e.Metrics()) && e.Metrics().Compact.NumInProgress == 0 })
-	e.db.TestOnlyWaitForCleaning()
-	if blobs, live := blobsOf(copyFolder(t, fs)), e.Metrics().BlobFiles.LiveCount; len(blobs) != int(live) || !holds(e, items, secondIfEven) {
-		t.Errorf("%d blob files are in use, of %v; the items are whole: %v", live, blobs, holds(e, items, secondIfEven))
+	finish(t, &smallFS{FS: fs}, "rewriting, and removing every file that is not in use,", func() {
+		until(func() bool {
+			m := e.Metrics()
+			return !rewritesAreBehind(m) && len(blobsOf(copyFolder(t, fs))) == int(m.BlobFiles.LiveCount)
+		})
+	})
+	if !holds(e, items, secondIfEven) {
+		t.Error("an item was lost or garbled")
 	}
 }
 
