@@ -124,5 +124,5 @@ func TestOnlyAHotKeysLargeWritesGiveWayToOrdinaryRequests(t *testing.T) {
 	if served < 50 || refused < 50 || served+refused != 200 {
 		t.Errorf("%d were served, and %d refused at once", served, refused)
 	}
-	st.wantCount(1, 200+served)
+	st.wantCount(1, int64(200+served))
 }

@@ -208,7 +208,8 @@ func TestARewriteThatRunsOutOfRoomGivesItBackAndIsTriedAgainLater(t *testing.T) 
 	finish(t, &smallFS{FS: fs}, "rewriting, and removing every file that is not in use,", func() {
 		until(func() bool {
 			m := e.Metrics()
-			return !rewritesAreBehind(m) && len(blobsOf(copyFolder(t, fs))) == int(m.BlobFiles.LiveCount)
+			names, _ := fs.List(dataDir)
+			return !rewritesAreBehind(m) && len(slices.DeleteFunc(names, func(name string) bool { return !isBlob(name) })) == int(m.BlobFiles.LiveCount)
 		})
 	})
 	if !holds(e, items, secondIfEven) {
