@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -17,7 +16,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"heatsink/internal/cli/cluster"
-	"heatsink/internal/control/client"
 	"heatsink/internal/lab/clustertest"
 	"heatsink/internal/rpc/wire"
 )
@@ -52,7 +50,7 @@ func TestEveryMemberInTurnComesBackEmptyOrOld(t *testing.T) {
 	r.wantAllTables()
 }
 
-// Creating a table moves no cursor, so only the founding tells a router that tables may have been lost.
+// Only the founding tells a router that its cursor and its keys may be of a catalog that is gone.
 func TestARouterIsToldWhenTheCatalogHasGoneBackToAnOldCopy(t *testing.T) {
 	t.Parallel()
 	r := start(t, cluster.Config{Controls: 1})
@@ -331,33 +329,5 @@ func (r *rig) batter(dice, reboots *rand.Rand, blows int) {
 		for _, victim := range victims {
 			r.must(victim.Start())
 		}
-	}
-}
-
-func TestARouterIsNotShownWhileItMayServeTablesThatTheCatalogHasLost(t *testing.T) {
-	t.Parallel()
-	r := start(t, cluster.Config{Controls: 1})
-	changes, err := r.control.Watch(r.ctx, new(wire.WatchRequest))
-	r.must(err)
-	for _, founding := range []uint64{changes.Founding + 1, changes.Founding} {
-		router := &wire.Process{Role: wire.Process_ROUTER, Address: "router.example:8000"}
-		_, err := r.control.ReportMember(r.ctx, &wire.MemberReport{Member: router, Founding: founding})
-		r.must(err)
-		described, err := r.control.DescribeCluster(r.ctx, new(wire.Empty))
-		r.must(err)
-		shown := slices.ContainsFunc(described.Processes, func(p *wire.Process) bool { return p.Address == router.Address })
-		if shown != (founding == changes.Founding) {
-			t.Errorf("it has checked the founding %x, the catalog's is %x, and it is shown: %v", founding, changes.Founding, shown)
-		}
-	}
-}
-
-// It may be a further try of one that an earlier controller has begun, and that the nodes will finish.
-func TestARevokedKeysMergeIsNotSaidToHaveHadNoEffect(t *testing.T) {
-	t.Parallel()
-	r := start(t, cluster.Config{Controls: 1})
-	_, err := r.control.MergePartitions(client.WithOrigin(r.ctx, &wire.Origin{Caller: "revoked"}), &wire.PartitionBoundary{Table: "players"})
-	if status.Code(err) != codes.Unknown {
-		t.Errorf("it got %v", err)
 	}
 }

@@ -143,7 +143,16 @@ func call[T any](ctx context.Context, s *service, f func(*controller.Controller,
 	if err != nil {
 		return none, err
 	}
-	return decide(ctx, l, f)
+	answer, err := decide(ctx, l, f)
+	return answer, keepCaller(ctx, err)
+}
+
+// keepCaller has the caller try again here, and learn the reason, if it is the controller that can't answer yet.
+func keepCaller(ctx context.Context, err error) error {
+	if status.Code(err) == codes.Unavailable && err != errDeposed {
+		hint(ctx, client.Self)
+	}
+	return err
 }
 
 // changeCluster makes a change whose answer is empty.
@@ -173,14 +182,11 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 	ack, voters := &wire.NodeReportAck{Ops: l.sender.collect(report.Node.Address)}, 0
 	l.with(func(st *controller.Controller, now time.Duration) {
 		ack.WantFull, ack.LostStores = st.Report(now, report), l.lost
-		ack.Ops = append(ack.Ops, st.JudgeExpiry(now, report)...)
 		ack.Replicated = st.Replicated(now, report.Node.Address)
 		ack.RefillsToBegin = st.RefillsToBegin(now, report.Node.Address)
 		ack.SetAsideUnneeded = report.CrowdedBySetAside && st.EarlierStoresUnneeded(now, report.Node)
 		voters = st.NodesInService()
-		if addresses, digest := st.NodeAddresses(report.NodesDigest); addresses != nil {
-			ack.Nodes = &wire.NodeList{Addresses: addresses, Digest: digest}
-		}
+		ack.Nodes = st.NodeListFor(report)
 	})
 	ack.Level = uint32(s.level.Level())
 	s.time.hearNode(report, voters, ack)
@@ -203,10 +209,6 @@ func (s *service) ReportMember(ctx context.Context, report *wire.MemberReport) (
 	}
 	answer := &wire.ClusterLevel{Level: uint32(s.level.Level())}
 	if s.tooOld(report.Member.Address, report.Member.Levels) {
-		return answer, nil
-	}
-	// Such a router may still serve tables that the catalog has lost. Operators wait to see it before they use their names again.
-	if report.Founding != 0 && report.Founding != l.term.Founding() && !report.Stopping {
 		return answer, nil
 	}
 	l.with(func(st *controller.Controller, now time.Duration) { st.ReportMember(now, report) })
@@ -235,10 +237,8 @@ func (s *service) changeTable(ctx context.Context, name string, change func(st *
 	})
 	if err == nil && settled != nil {
 		l.await(ctx, settled, settleWait)
-	} else if status.Code(err) == codes.Unavailable && err != errDeposed {
-		hint(ctx, client.Self)
 	}
-	return table, err
+	return table, keepCaller(ctx, err)
 }
 
 func (s *service) CreateTable(ctx context.Context, table *wire.Table) (*wire.Table, error) {
@@ -264,7 +264,7 @@ func (s *service) DescribeTable(ctx context.Context, table *wire.TableName) (*wi
 	if err != nil {
 		return nil, err
 	}
-	return decide(ctx, l, func(st *controller.Controller, _ time.Duration) (*wire.Table, error) {
+	return call(ctx, s, func(st *controller.Controller, _ time.Duration) (*wire.Table, error) {
 		found, err := st.DescribeTable(table.Name)
 		if found.Restoring() {
 			found.Restore.Problem = cmp.Or(l.backups.Problem(found.Id), found.Restore.Problem)
@@ -279,7 +279,10 @@ func (s *service) ListTables(ctx context.Context, request *wire.ListTablesReques
 		if request.WithHealth {
 			st.AddHealth(now, list)
 		}
-		return list, nil
+		if request.WithHealth || request.Busiest { // an operator must see what there is, most of all in trouble
+			return list, nil
+		}
+		return list, st.CheckComplete(list)
 	})
 }
 
@@ -310,7 +313,7 @@ func (s *service) DescribePartitions(ctx context.Context, table *wire.TableName)
 		return st.Survey(table.Name)
 	})
 	if err != nil {
-		return nil, err
+		return nil, keepCaller(ctx, err)
 	}
 	l.await(ctx, survey.Done, surveyWait)
 	return decide(ctx, l, func(*controller.Controller, time.Duration) (*wire.PartitionList, error) { return survey.Result(), nil })
@@ -432,7 +435,7 @@ func (s *service) RebuildMap(ctx context.Context, table *wire.TableName) (*wire.
 		return st.BeginMapRebuild(now, table.Name)
 	})
 	if err != nil {
-		return nil, err
+		return nil, keepCaller(ctx, err)
 	}
 	l.await(ctx, rebuild.Done, surveyWait)
 	return decide(ctx, l, func(st *controller.Controller, now time.Duration) (*wire.Table, error) {
@@ -442,49 +445,40 @@ func (s *service) RebuildMap(ctx context.Context, table *wire.TableName) (*wire.
 
 func (s *service) ReserveSplit(ctx context.Context, at *wire.PartitionBoundary) (*wire.Empty, error) {
 	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.Empty, error) {
-		return &wire.Empty{}, st.ReserveSplit(now, at)
+		return &wire.Empty{}, st.ReserveSplit(now, client.OriginOf(ctx), at)
 	})
 }
 
-// MergePartitions takes many steps, and is decided only by the last. Until then an attempt that is signed anew may carry it on.
+func (s *service) RejectSplit(ctx context.Context, split *wire.SplitCall) (*wire.Empty, error) {
+	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.Empty, error) {
+		return &wire.Empty{}, st.RejectSplit(now, client.OriginOf(ctx), split)
+	})
+}
+
+// MergePartitions decides the call once, and then carries the merge on for as long as its caller waits.
+// It asks the table's nodes before each step, since their reports would be a second late.
 func (s *service) MergePartitions(ctx context.Context, at *wire.PartitionBoundary) (*wire.Empty, error) {
-	undecided := status.Error(codes.Unavailable, "the merge has yet to be made")
-	answer, err := s.changeCluster(ctx, func(st *controller.Controller, now time.Duration) error {
-		return cmp.Or(st.Begin(now, client.OriginOf(ctx)), undecided)
-	})
-	begun := err == undecided
-	if begun {
-		_, outcome := s.merge(ctx, at)
-		answer, err = s.changeCluster(ctx, func(*controller.Controller, time.Duration) error { return outcome })
-	}
-	// These would say that no step had been taken. A key may have been revoked since an earlier controller took one.
-	if code := status.Code(err); code == codes.Unauthenticated || begun && code == codes.Aborted {
-		err = status.Error(codes.Unknown, "the merge was cut short: its access key has been revoked, or it can't be told from another attempt")
-	}
-	return answer, err
-}
-
-// merge asks the table's nodes before each step, since their reports would be a second late.
-func (s *service) merge(ctx context.Context, at *wire.PartitionBoundary) (*wire.Empty, error) {
-	for {
-		list, err := s.DescribePartitions(ctx, &wire.TableName{Name: at.Table})
-		if err != nil {
-			return nil, err
-		}
-		if slices.ContainsFunc(list.Partitions, func(p *wire.PartitionStatus) bool {
-			return p.Leading && p.Route.Desc.First < at.Hash && at.Hash <= p.Route.Desc.Last
-		}) {
-			return &wire.Empty{}, nil
-		}
-		_, err = call(ctx, s, func(st *controller.Controller, now time.Duration) (any, error) {
-			if err := st.MayStep(now, client.OriginOf(ctx)); err != nil {
-				return nil, err
+	table := &wire.TableName{Name: at.Table}
+	list, _ := s.DescribePartitions(ctx, table) // if there is no such table, the decision will say so
+	heard := slices.ContainsFunc(list.GetPartitions(), func(p *wire.PartitionStatus) bool { return p.Leading && p.Route.Desc.Range().Contains(at.Hash) })
+	merge, err := call(ctx, s, func(st *controller.Controller, now time.Duration) (controller.Merge, error) {
+		return controller.Once(st, now, client.OriginOf(ctx), func() (controller.Merge, error) {
+			merge, err := st.AcceptMerge(at)
+			if err == nil && !heard {
+				err = status.Error(codes.Unavailable, "the partition at that hash has no leader")
 			}
-			return nil, st.MergePartitions(now, at)
-		})
-		if err != nil {
-			return nil, err
+			return merge, err
+		}, func(first *wire.Decision) (controller.Merge, error) { return controller.MergeDecided(first, at), nil })
+	})
+	if err != nil {
+		return nil, err
+	}
+	for {
+		done, err := call(ctx, s, func(st *controller.Controller, now time.Duration) (bool, error) { return st.StepMerge(now, merge) })
+		if done || err != nil {
+			return &wire.Empty{}, err
 		}
 		wait.For(ctx, controller.RetryEvery)
+		_, _ = s.DescribePartitions(ctx, table) // the map takes the answers
 	}
 }

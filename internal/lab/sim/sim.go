@@ -26,6 +26,7 @@ import (
 	"heatsink/internal/fairness/heat"
 	"heatsink/internal/lab/history"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 const (
@@ -53,6 +54,7 @@ const (
 	MintsOnce         history.Promise = "no token is minted twice"
 	FallsSilent       history.Promise = "idle groups send nothing"
 	Bounded           history.Promise = "a shard's jobs are bounded"
+	KeepsChanges      history.Promise = "an old catalog keeps later tables and changes"
 	DoesNotCrash      history.Promise = "no node panics or spins"
 )
 
@@ -81,6 +83,7 @@ type world struct {
 	sharesReads bool
 	atEnd       []func()                 // of the event in progress
 	readTimes   map[uint64]time.Duration // what the disk adds to each job, by table
+	level       *level.Gate              // of every node; nil for the newest
 	poolJitter  time.Duration            // see Scenario.PoolOnly
 	poolLoss    float64
 	workLimit   uint64
@@ -93,6 +96,7 @@ type world struct {
 	clients   *clients
 	troubles  troubles
 	faults    *faults
+	owner     *owner // nil unless the catalog goes back
 
 	lastKnown []*wire.Descriptor // when the machines that stay down went down
 	swapped   *machine           // the last to be given an old or empty disk
@@ -162,7 +166,11 @@ func (w *world) judge(play func()) Result {
 	for _, r := range w.routers {
 		stats := r.core.Stats(r.now())
 		w.counts["readers shared at routers"] += int(stats.Shared)
+		w.counts["request IDs inquired about"] += int(stats.Inquired)
 		w.counts["requests held at routers"] += int(stats.Held)
+	}
+	for _, s := range w.troubles.spans {
+		w.history.Outages = append(w.history.Outages, history.Outage{Of: s.machine.address, From: s.from, To: cmp.Or(s.to, w.now)})
 	}
 	report := history.Check(&w.history)
 	for _, b := range w.breaches {
@@ -181,12 +189,23 @@ func (w *world) survive(play func()) {
 }
 
 func (w *world) play() {
+	// A leader panics on a command that its level doesn't allow, so these runs find one that lacks its gate.
+	if seed := w.history.Seed; seed%2 == 0 && !among(seed, firstIndexSeed) {
+		w.level = level.NewGate(level.Oldest)
+	}
 	// The ceiling is low enough for the busiest keys to cause splits.
-	w.build(Cluster{Nodes: 5, Routers: 3, Ceiling: 120, Delay: pick(w, ms/10, ms, 4*ms)},
+	ceiling := 120.0
+	if among(w.history.Seed, firstIndexSeed) {
+		ceiling *= indexedMixPrice
+	}
+	w.build(Cluster{Nodes: 5, Routers: 3, Ceiling: ceiling, Delay: pick(w, ms/10, ms, 4*ms)},
 		controller.Policy{Grace: pick(w, 4*time.Second, usualPolicy.Grace), MergeAfter: pick(w, 2*time.Second, usualPolicy.MergeAfter), SplitBytes: usualPolicy.SplitBytes})
 	w.control.addTables()
 	if among(w.history.Seed, firstIndexSeed) {
 		w.control.addIndexes()
+	}
+	if among(w.history.Seed, firstOldCatalogSeed) {
+		w.goBackNowAndThen()
 	}
 	w.meddle()
 	w.clients.start()
@@ -205,6 +224,9 @@ func (w *world) play() {
 		w.awaitRebuilds()
 	}
 	w.clients.stop()
+	if w.owner != nil {
+		w.owner.finish()
+	}
 	w.checkEnding()
 }
 

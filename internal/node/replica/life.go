@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 	"time"
 
@@ -68,6 +69,8 @@ func Find(disk store.Reader, chosen func(table uint64) bool) []Stored {
 			found[len(found)-1].state = state
 		case kind == kindDescription: // likewise
 			loadDescription(found[len(found)-1].state, value)
+		case kind != kindTombstone:
+			panic(fmt.Errorf("%w: a replica has a record of kind %q", level.ErrUnknown, kind))
 		}
 		return true
 	})

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"time"
 
 	"heatsink/internal/fairness/admission"
@@ -24,6 +25,7 @@ const (
 //	route → admit → evaluate → propose → applied    (a write)
 //	route → admit → confirmed → read                (a strong read; an eventual one skips the round)
 //	route → confirmed → recall                      (a probe for a request ID)
+//	route → inquire                                 (many request IDs at once)
 //	route → evaluate → propose → applied            (one that asks for a bar)
 //
 // Whenever a step comes to nothing, as after a split, it goes back to route with what it has paid.
@@ -33,6 +35,7 @@ type call struct {
 	arrived     time.Duration
 	replicating time.Duration // when it last began to wait for followers, or zero
 	deadline    time.Duration
+	evaluateBy  time.Duration // when an admitted write is refused, since it might otherwise end as unknown; or zero
 	patience    time.Duration // when a hot key's call gives up on the queue that it is in, or zero
 	// The table that admitted it, while it holds a ticket that must be finished.
 	admitter *admission.Table
@@ -51,7 +54,7 @@ func (c *call) giveUp() time.Duration {
 	if c.req.TimeoutMs == 0 {
 		return c.patience
 	}
-	return earliest(c.deadline, c.patience)
+	return earliest(cmp.Or(c.evaluateBy, c.deadline), c.patience)
 }
 
 // flow is that of the call in a queue that tables share. Until admission has seen it, the router's word counts.
@@ -131,6 +134,8 @@ func (s *server) route(c *call) {
 	switch {
 	case g == nil && s.tables.dropped(c.req.Table), g != nil && g.replica.State().Settings.Deleted:
 		s.reply(c, &wire.Reply{Status: wire.Reply_NO_TABLE}, 0)
+	case c.req.Kind == wire.Request_INQUIRY:
+		inquire(s, c)
 	case !g.leads():
 		if g != nil && c.req.LeaderUnreachable {
 			g.replica.RequestTransfer(s.now, c.req.UnreachableReplica, c.req.OnlyBadLink)
@@ -186,6 +191,7 @@ func (s *server) admit(g *group, c *call) {
 }
 
 func (s *server) write(g *group, c *call) {
+	c.evaluateBy = cmp.Or(c.evaluateBy, c.deadline-(c.deadline-s.now)/4)
 	if !hasRoom(g.replica.AsLeader(), c.req) { // the disks have filled while it waited
 		s.refuseForRoom(g, c)
 	} else if c.ticket.Hot && g.replica.AsLeader().SlowsHotKeys(s.now) {
@@ -283,10 +289,10 @@ func (s *server) refuse(c *call, cause wire.Refusal, retryAfter time.Duration) {
 	s.reply(c, &wire.Reply{Status: wire.Reply_REFUSED, Refusal: cause, RetryAfterMs: uint32(retryAfter.Milliseconds())}, 0)
 }
 
-// leaveInDoubt ends a write that is in the log, and may yet apply. A cause tells its router not to look for another leader.
-func (s *server) leaveInDoubt(c *call, cause wire.Refusal) {
+// leaveInDoubt ends a write that is in the log, and may yet apply.
+func (s *server) leaveInDoubt(c *call) {
 	s.stats.Unknown++
-	s.reply(c, &wire.Reply{Status: wire.Reply_UNKNOWN, Refusal: cause}, c.ticket.Units)
+	s.reply(c, &wire.Reply{Status: wire.Reply_UNKNOWN}, c.ticket.Units)
 }
 
 // reply ends a call, which has cost the budget this many units.
@@ -302,7 +308,7 @@ func (s *server) reply(c *call, r *wire.Reply, used uint32) {
 	}
 	g := s.tables.holder(c.req.Table, c.req.Hash)
 	if g != nil && (lost || g.replica.State().Desc.Generation != c.req.Generation) {
-		r.Routes = []*wire.Route{g.route()}
+		r.Routes = append(r.Routes, g.route())
 	}
 	if g != nil && g.table.recorder != nil {
 		g.record(c, r, used)

@@ -9,7 +9,7 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// A Catalog returns control's copy of a table's routes, or ErrNoTable.
+// A Catalog returns control's copy of a table's routes, or ErrNoTable. With any other error, they are absent or may be far out of date.
 type Catalog func(ctx context.Context) ([]*wire.Route, error)
 
 // A Table takes requests to the leaders of one table's partitions.
@@ -63,6 +63,12 @@ func (t *Table) Do(req *wire.Request, deadline time.Time) *wire.Reply {
 	answer := make(chan *wire.Reply, 1)
 	t.Send(req, deadline, func(reply *wire.Reply) { answer <- reply })
 	return <-answer
+}
+
+// Starts is routing.Table.Starts.
+func (t *Table) Starts(first, last uint64, n int) []uint64 {
+	defer t.leave(t.enter())
+	return t.state.Starts(first, last, n)
 }
 
 // learn reports whether any of the routes was news.

@@ -47,10 +47,12 @@ type pageProgress struct {
 	began            time.Time // the call's first attempt, as far as this router knows
 	size             uint32    // at which it is full, as the latest read told; zero before the first
 	scanned, matched uint32
+	crossed          uint32 // partitions, since a read ahead was last in vain
 	bytes            uint32 // of the items that were scanned, as they are priced
 	stored           uint32 // and as DynamoDB counts them toward a page's size
 	effort           int    // of the filter
-	lastKey          item.Key
+	fetched          uint32 // the units of fetching items for an index's entries
+	lastKey          item.Item
 	latest           *wire.ReadResult // without its items
 	state            pageState
 }
@@ -76,7 +78,7 @@ func (c *call) readPage(kind wire.Request_Kind) error {
 	if err := c.opened(err); err != nil {
 		return err
 	}
-	if p.cursor, err = p.page.Start(p.table.schema, p.table.seed); err != nil {
+	if p.cursor, err = p.page.Start(p.table.schema, p.table.indexes(), p.table.seed); err != nil {
 		return c.misfit(&c.table, err)
 	}
 	if kind == wire.Request_QUERY && !c.screened {
@@ -128,7 +130,11 @@ func (p *pager) fill() error {
 		if reads > 0 && time.Until(p.deadline()) < lastRead {
 			return errPageLate
 		}
-		if err := p.readOn(); err != nil {
+		read := p.readOn
+		if p.partitionsWanted() > 1 {
+			read = p.readAhead
+		}
+		if err := read(); err != nil {
 			return err
 		}
 	}
@@ -152,12 +158,11 @@ func (p *pager) room() uint32 {
 	return 1 + uint32(uint64(p.size-p.stored)*uint64(p.bytes)/uint64(p.stored))
 }
 
+// itemsLeft is zero if there is no Limit.
+func (p *pager) itemsLeft() uint32 { return p.page.Limit - min(p.scanned, p.page.Limit) }
+
 func (p *pager) readOn() error {
-	var items uint32
-	if p.page.Limit > 0 {
-		items = p.page.Limit - p.scanned
-	}
-	compiled, err := p.cursor.Compile(p.bytes, items, p.room())
+	compiled, err := p.cursor.Compile(p.bytes, p.itemsLeft(), p.room())
 	if err != nil {
 		return err
 	}
@@ -172,27 +177,42 @@ func (p *pager) readOn() error {
 	if err := p.read(&p.table, reply, result); err != nil {
 		return err
 	}
-	work := len(reply.Body)
+	if !result.Unpaid {
+		p.table.Counter().CountReply(compiled, reply)
+	}
+	return p.accept(result, len(reply.Body))
+}
+
+// accept adds a read to the page. Its reply had so many bytes.
+func (p *pager) accept(result *wire.ReadResult, work int) error {
 	for _, it := range result.Items {
 		work += p.cost.Effort(it) // a step takes about as long as a byte
 	}
 	if err := p.enterLane(p.table.flow(), min(work, expr.MaxEffort)); err != nil {
 		return err
 	}
-	if !result.Unpaid {
-		p.table.Counter().CountReply(compiled, reply)
+	if result.Stop == wire.ReadResult_PARTITION {
+		p.crossed++
 	}
-	err = p.take(result)
+	err := p.take(result)
 	p.cursor.Advance(result)
 	p.latest, result.Items = result, nil
 	return err
 }
 
-// await sends a request for the page, and waits for the reply.
-func (p *pager) await(compiled *wire.Request, deadline time.Time) (*wire.Reply, error) {
+// prepareToWait gives up the call's lane, and counts what it has read against the router's memory.
+func (p *pager) prepareToWait() error {
 	p.leaveLane()
 	if p.http.Out = p.out; p.latest != nil && !p.http.HoldOut() {
-		return nil, errPageNoRoom
+		return errPageNoRoom
+	}
+	return nil
+}
+
+// await sends a request for the page, and waits for the reply.
+func (p *pager) await(compiled *wire.Request, deadline time.Time) (*wire.Reply, error) {
+	if err := p.prepareToWait(); err != nil {
+		return nil, err
 	}
 	for replies := make(chan *wire.Reply, 1); ; {
 		sent := compiled.CloneVT() // Send keeps what it is given
@@ -225,15 +245,16 @@ func (p *pager) take(result *wire.ReadResult) (err error) {
 		if p.effort += p.cost.Effort(it); p.full() {
 			break
 		}
-		p.stored += uint32(p.table.schema.StoredSize(it))
+		stored, fetched := p.page.Source.Weigh(it)
+		p.stored, p.fetched = p.stored+uint32(stored), p.fetched+fetched
 		if taken++; p.page.Filter.Holds(it) {
 			if p.matched++; !p.page.CountOnly {
-				p.putItem("", p.page.Projection.Apply(it))
+				p.putItem("", p.page.Projection.Apply(p.page.Source.Selected(it)))
 			}
 		}
 	}
 	for _, it := range result.Items[taken:] {
-		p.bytes -= uint32(item.Item(it).Size())
+		p.bytes -= uint32(p.page.Source.Priced(it))
 	}
 	// Like DynamoDB, a page that stops at its Limit or its size doesn't say whether more follows.
 	if p.full() || result.Stop == wire.ReadResult_FULL {
@@ -243,7 +264,7 @@ func (p *pager) take(result *wire.ReadResult) (err error) {
 	}
 	switch p.scanned += uint32(taken); {
 	case taken > 0:
-		p.lastKey, err = p.table.schema.KeyOfItem(result.Items[taken-1])
+		p.lastKey = p.page.Source.EvaluatedKey(result.Items[taken-1])
 	case p.scanned == 0 && len(result.Items) > 0:
 		err = expr.ErrEffort // no page could get past this item
 	}
@@ -258,18 +279,7 @@ func (p *pager) full() bool {
 func (p *pager) putSummary() {
 	p.put(`"Count":`, strconv.Itoa(int(p.matched)), `,"ScannedCount":`, strconv.Itoa(int(p.scanned)), ",")
 	if p.state == pageFull {
-		p.putItem(`"LastEvaluatedKey":`, p.table.schema.Attributes(p.lastKey))
+		p.putItem(`"LastEvaluatedKey":`, p.lastKey)
 	}
-	p.finish(p.page.Capacity, &p.table, price{units: p.units()})
-}
-
-// send is Shed and Send for a request that has already been decoded.
-func (t *table) send(compiled *wire.Request, deadline time.Time, answer func(*wire.Reply)) {
-	if compiled.Kind != wire.Request_SCAN {
-		if reply := t.Shed(compiled.Hash, compiled.Kind == wire.Request_WRITE); reply != nil {
-			answer(reply)
-			return
-		}
-	}
-	t.Send(compiled, deadline, answer)
+	p.finish(p.page.Capacity, &p.table, priceOf(p.units(), p.page.Source.IndexUnits(p.units(), p.fetched)))
 }

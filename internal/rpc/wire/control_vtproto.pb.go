@@ -93,7 +93,8 @@ func (m *Table) CloneVT() *Table {
 	r.Partitions = m.Partitions
 	r.Load = m.Load
 	r.TtlStopping = m.TtlStopping
-	r.TtlUnsure = m.TtlUnsure
+	r.Unsure = m.Unsure
+	r.EarlierWritesUntilMs = m.EarlierWritesUntilMs
 	r.Restore = m.Restore.CloneVT()
 	r.Spread = m.Spread.CloneVT()
 	r.MapVersion = m.MapVersion
@@ -362,6 +363,7 @@ func (m *TableRoutes) CloneVT() *TableRoutes {
 	r := new(TableRoutes)
 	r.Table = m.Table.CloneVT()
 	r.Earlier = m.Earlier.CloneVT()
+	r.Unsure = m.Unsure
 	if rhs := m.Routes; rhs != nil {
 		tmpContainer := make([]*Route, len(rhs))
 		for k, v := range rhs {
@@ -689,6 +691,7 @@ func (m *Restore) CloneVT() *Restore {
 	r.Problem = m.Problem
 	r.UnrecordedMs = m.UnrecordedMs
 	r.BarsSet = m.BarsSet
+	r.Source = m.Source.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -940,6 +943,24 @@ func (m *PartitionBoundary) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *SplitCall) CloneVT() *SplitCall {
+	if m == nil {
+		return (*SplitCall)(nil)
+	}
+	r := new(SplitCall)
+	r.Table = m.Table
+	r.Fingerprint = m.Fingerprint
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *SplitCall) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *RelayedCall) CloneVT() *RelayedCall {
 	if m == nil {
 		return (*RelayedCall)(nil)
@@ -1111,7 +1132,7 @@ func (this *Table) EqualVT(that *Table) bool {
 	if this.TtlStopping != that.TtlStopping {
 		return false
 	}
-	if this.TtlUnsure != that.TtlUnsure {
+	if this.Unsure != that.Unsure {
 		return false
 	}
 	if this.Load != that.Load {
@@ -1127,6 +1148,9 @@ func (this *Table) EqualVT(that *Table) bool {
 		return false
 	}
 	if this.UnhealthyPartitions != that.UnhealthyPartitions {
+		return false
+	}
+	if this.EarlierWritesUntilMs != that.EarlierWritesUntilMs {
 		return false
 	}
 	if !this.Preparation.EqualVT(that.Preparation) {
@@ -1513,6 +1537,9 @@ func (this *TableRoutes) EqualVT(that *TableRoutes) bool {
 		}
 	}
 	if !this.Earlier.EqualVT(that.Earlier) {
+		return false
+	}
+	if this.Unsure != that.Unsure {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2021,6 +2048,9 @@ func (this *Restore) EqualVT(that *Restore) bool {
 	if this.BarsSet != that.BarsSet {
 		return false
 	}
+	if !this.Source.EqualVT(that.Source) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2423,6 +2453,28 @@ func (this *PartitionBoundary) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
+func (this *SplitCall) EqualVT(that *SplitCall) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Table != that.Table {
+		return false
+	}
+	if this.Fingerprint != that.Fingerprint {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *SplitCall) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SplitCall)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *RelayedCall) EqualVT(that *RelayedCall) bool {
 	if this == that {
 		return true
@@ -2673,6 +2725,13 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.EarlierWritesUntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierWritesUntilMs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.UnhealthyPartitions != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnhealthyPartitions))
 		i--
@@ -2721,9 +2780,9 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf5
 	}
-	if m.TtlUnsure {
+	if m.Unsure {
 		i--
-		if m.TtlUnsure {
+		if m.Unsure {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -3506,6 +3565,15 @@ func (m *TableRoutes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Unsure) > 0 {
+		i -= len(m.Unsure)
+		copy(dAtA[i:], m.Unsure)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Unsure)))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.Earlier != nil {
 		size, err := m.Earlier.MarshalToSizedBufferVT(dAtA[:i])
@@ -4460,6 +4528,18 @@ func (m *Restore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Source != nil {
+		size, err := m.Source.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.BarsSet {
 		i--
 		if m.BarsSet {
@@ -5234,6 +5314,52 @@ func (m *PartitionBoundary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *SplitCall) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *SplitCall) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SplitCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Fingerprint != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Fingerprint))
+		i--
+		dAtA[i] = 0x11
+	}
+	if len(m.Table) > 0 {
+		i -= len(m.Table)
+		copy(dAtA[i:], m.Table)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Table)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *RelayedCall) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -5444,7 +5570,7 @@ func (m *Table) SizeVT() (n int) {
 	if m.TtlStopping {
 		n += 3
 	}
-	if m.TtlUnsure {
+	if m.Unsure {
 		n += 3
 	}
 	if m.Load != 0 {
@@ -5464,6 +5590,9 @@ func (m *Table) SizeVT() (n int) {
 	}
 	if m.UnhealthyPartitions != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnhealthyPartitions))
+	}
+	if m.EarlierWritesUntilMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarlierWritesUntilMs))
 	}
 	if m.Preparation != nil {
 		l = m.Preparation.SizeVT()
@@ -5740,6 +5869,10 @@ func (m *TableRoutes) SizeVT() (n int) {
 	if m.Earlier != nil {
 		l = m.Earlier.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Unsure)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6127,6 +6260,10 @@ func (m *Restore) SizeVT() (n int) {
 	if m.BarsSet {
 		n += 2
 	}
+	if m.Source != nil {
+		l = m.Source.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6424,6 +6561,23 @@ func (m *PartitionBoundary) SizeVT() (n int) {
 	l = len(m.By)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *SplitCall) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Table)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Fingerprint != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7361,7 +7515,7 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 			m.TtlStopping = bool(v != 0)
 		case 24:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TtlUnsure", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Unsure", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -7378,7 +7532,7 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.TtlUnsure = bool(v != 0)
+			m.Unsure = bool(v != 0)
 		case 30:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Load", wireType)
@@ -7509,6 +7663,25 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnhealthyPartitions |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierWritesUntilMs", wireType)
+			}
+			m.EarlierWritesUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierWritesUntilMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9331,6 +9504,38 @@ func (m *TableRoutes) UnmarshalVT(dAtA []byte) error {
 			if err := m.Earlier.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unsure", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Unsure = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -11759,6 +11964,42 @@ func (m *Restore) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.BarsSet = bool(v != 0)
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Source", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Source == nil {
+				m.Source = &Backup{}
+			}
+			if err := m.Source.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13596,6 +13837,99 @@ func (m *PartitionBoundary) UnmarshalVT(dAtA []byte) error {
 			}
 			m.By = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *SplitCall) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: SplitCall: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: SplitCall: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Table", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Table = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fingerprint", wireType)
+			}
+			m.Fingerprint = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Fingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
