@@ -4,6 +4,8 @@ One page for each decision that shaped Heatsink: what the problem was, what was 
 guesses. Pages say what was only reasoned and not run. They are a record, so they aren't rewritten when the code
 moves on; [docs/](../docs) says how things are now. Designs that lost are kept in [experiments/](../experiments).
 
+Heatsink is written and tested by language models. An *independent check*, or on older pages a *tester*, is a model that wrote none of the code in question.
+
 Many figures were taken on a machine that was busy with other work, and are marked as rough. Counts of refusals and
 wrong answers don't suffer from that. Latencies do.
 
@@ -15,6 +17,8 @@ wrong answers don't suffer from that. Latencies do.
 - [admission](admission.md): leaders spend the budget, against routers that lease it
 - [scheduler](scheduler.md): one classifier, one queue and one rule for waiting, in place of much of the above
 - [scorecard](scorecard.md): 35 shapes of surge in place of a test for each case, and how each fared at first
+- [announcements](announcements.md): an owner names a surge's keys, in place of a better classifier
+- [hot-items](hot-items.md): within a hot key, a flooded item pays before the others
 - [split-boundaries](split-boundaries.md): where to cut, against a midpoint and a median
 - [bolder-splits](bolder-splits.md): room within a second, and the four things besides the wait that stood in the way
 - [merges](merges.md): undoing a split, with a freeze that is never undone; a hundred openings
@@ -48,6 +52,7 @@ wrong answers don't suffer from that. Latencies do.
 - [rebuilding](rebuilding.md): why a large partition under writes was never rebuilt, and why no test saw it
 - [replica-parts](replica-parts.md): one type of 120 methods becomes a dozen
 - [request-ids](request-ids.md): remembering every write for ten minutes
+- [copying-tables](copying-tables.md): importing from a running service, and verifying a table whose items expire
 - [backups](backups.md): accounts kept by hash, a catalog that picks the attempt, and restores through the log
 - [items](items.md), [time-to-live](time-to-live.md)
 
@@ -58,6 +63,7 @@ wrong answers don't suffer from that. Latencies do.
 - [catching-up](catching-up.md): an old catalog takes from the nodes what it has missed, where it used to overrule them
 - [cluster-levels](cluster-levels.md): two releases side by side, and a process that stops on what it doesn't know
 - [catalog](catalog.md), [control-recovery](control-recovery.md), [placement](placement.md)
+- [cells](cells.md): pools that lend to each other, and tables kept to a part of a large cluster
 - [client-limits](client-limits.md): whom to evict when connections or memory run short
 - [access](access.md): a certificate for each role, rotation without an authority's key, and limits with no counter
 - [false-reports](false-reports.md): control calls back before a report changes the catalog
@@ -80,6 +86,7 @@ wrong answers don't suffer from that. Latencies do.
 - [promises-checked-a-third-time](promises-checked-a-third-time.md): 232 more, before and after the third set
 - [promises-checked-a-fourth-time](promises-checked-a-fourth-time.md): 155 more, before and after the fourth set
 - [promises-checked-a-fifth-time](promises-checked-a-fifth-time.md): before and after the closing fixes
+- [fixes-in-0.3](fixes-in-0.3.md): the long list behind the changelog
 - [what-the-fixes-cost](what-the-fixes-cost.md): the peak and the tournament, before and after the fixes of the bugs below
 
 **Finding bugs**
@@ -89,6 +96,7 @@ wrong answers don't suffer from that. Latencies do.
 - [admissions-parts](admissions-parts.md): each part switched off in turn, over many seeds with faults, and the one that was deleted
 - [failing-seeds](failing-seeds.md): the seeds that still failed, each traced, and how often new ones do
 - [tests-judged](tests-judged.md): guards that no test missed, verdicts that were thrown away, and checks that had been loosened after a failure
+- [ci-as-one-queue](ci-as-one-queue.md): each test on cores of its own, the longest first, and how many it needs
 - [tests-that-fail-by-chance](tests-that-fail-by-chance.md): how narrowly the tests on real time pass
 - [backlogs](backlogs.md): why bystanders were refused in the seconds after an outage, and the checks that changed
 - [simulating-what-ships](simulating-what-ships.md): the real routers and controller in the simulation, bystanders checked there, and what that found
@@ -96,7 +104,7 @@ wrong answers don't suffer from that. Latencies do.
 
 ## Bugs
 
-One page for each bug that was found after 0.2: how it showed, its cause, what was done and what that cost, and its tests. The [known issues](../README.md#known-issues) say how to avoid those that are open.
+One page for each bug that was found after 0.2: how it showed, its cause, what was done and what that cost, and its tests. The [known issues](../docs/known-issues.md) say how to avoid those that are open.
 
 **Lost data and wrong answers**
 
@@ -145,8 +153,8 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D40](bug-d40-splits-put-off-expiry.md) | items that were older than time to live didn't expire while their partition kept splitting | fixed |
 | [D41](bug-d41-late-copies-of-merges-and-rejections.md) | a retried merge undid a later split, and a copy of a rejected call took effect | fixed |
 | [D42, D46](catching-up.md) | two updates brought back a time to live after an old catalog, and control stripped settings that it didn't know | fixed |
-| [D41](bug-d41-late-copies-of-merges-and-rejections.md) | a retried merge undid a later split, and a copy of a rejected call can take effect | **partly open** |
 | [D43](bug-d43-throttled-but-stored.md) | a write that the application was told was throttled had been stored | fixed |
+| [D70, D71](bug-d70-d71-wrong-copies-verified.md) | `import --from` overwrote newer writes, left some items unchecked, and called the copy verified | fixed |
 | [time to live's status](bug-disabled-too-soon.md) | it was `DISABLED` while items could still be deleted | fixed |
 
 **Hangs, crashes, and majorities that don't serve**
@@ -232,6 +240,10 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [F18](bug-f18-a-backlog-before-its-leader-mints.md) | what a router had held was refused as hot if it came before its new leader could mint | **partly open** |
 | [F19](bug-f19-a-bar-that-is-refused.md) | a throttled batch gets a 500, because its bars are refused | fixed |
 | [F20](bug-f20-messages-of-a-slow-key.md) | borrowing for one slow key costs more messages than its tests allow | **open** |
+| [F23](bug-f23-demand-in-pulses.md) | a partition whose demand came in pulses never split | fixed |
+| [F24](bug-f24-pools-hide-an-overload.md) | a table over its budget served slowly, because its clients' pools hid the overload | fixed |
+| [F22](bug-f22-large-bystanders.md) | beside a surge, bystanders with items of middling size waited 3 s and were refused | **partly open** |
+| [F29](bug-f29-just-over-the-budget.md) | steady keys that stay just over a budget wait for seconds | **open** |
 
 **Tools**
 

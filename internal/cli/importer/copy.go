@@ -25,6 +25,7 @@ import (
 const (
 	tablesAtOnce = 4
 	segments     = 16 // of a table that has more than one page
+	putsAtOnce   = 32 // in each segment
 	// firstContact is how long a wrong endpoint is taken for one that is about to come back.
 	firstContact = 5 * time.Second
 )
@@ -133,9 +134,10 @@ type tableCopy struct {
 type copyProgress struct {
 	Source, Target string // their TableIds
 	// RequestID serves all the table's items, in every run: on another item an ID is another write.
-	// An ID for each batch wouldn't do, since a page that is read again may be cut differently.
+	// So an attempt that a router serves late can't bring back an item that the application has since deleted.
 	RequestID string
 	Billing   billing // the target's own, which it gets back once it is full
+	InForce   billing // the same, with the cluster's default where it has no limit
 	Budget    int64   // what a small table needs until then
 	Cursors   []cursor
 
@@ -186,7 +188,7 @@ func (t *tableCopy) open(ctx context.Context) error {
 
 func (t *tableCopy) begin(ctx context.Context, found description, made bool) error {
 	if !made {
-		errHasItems := errors.New("this cluster has a table of that name with items in it, which a copy would overwrite. " +
+		errHasItems := errors.New("this cluster has a table of that name with items in it, which a copy would be mixed with. " +
 			"If an earlier run began it, give that run's --checkpoint")
 		err := scan(ctx, t.target(), t.Name, make([]cursor, 1), func(_ context.Context, _ int, items []json.RawMessage, _ cursor) error {
 			if len(items) > 0 {
@@ -198,7 +200,7 @@ func (t *tableCopy) begin(ctx context.Context, found description, made bool) err
 			return err
 		}
 	}
-	t.saved = copyProgress{Source: t.description.TableID, Target: found.TableID, RequestID: rand.Text(), Billing: found.billing()}
+	t.saved = copyProgress{Source: t.description.TableID, Target: found.TableID, RequestID: rand.Text(), Billing: found.billing(), InForce: found.inForce()}
 	return t.save()
 }
 
@@ -237,22 +239,16 @@ func (t *tableCopy) measure(ctx context.Context) error {
 
 // raiseBudgets also allows for verifying, whose reads cost a quarter of the writes or less.
 func (t *tableCopy) raiseBudgets(ctx context.Context) error {
-	own, write, large := t.saved.Billing, min(t.saved.Budget, t.Budget), len(t.saved.Cursors) > 1
-	if large {
-		write = t.Budget // this run may have been given more than the last
+	own, write := t.saved.InForce, min(t.saved.Budget, t.Budget)
+	if len(t.saved.Cursors) > 1 {
+		write = t.Budget
 	}
-	atLeast := func(own, units int64) int64 {
-		if own == noLimit && !large {
-			return own // the cluster's default will do, and a limit might lower it
-		}
-		return max(own, units)
-	}
-	return t.setBilling(ctx, billing{own.OnDemand, atLeast(own.Read, write/2), atLeast(own.Write, write)})
+	return t.setBilling(ctx, billing{own.OnDemand, max(own.Read, write/2), max(own.Write, write)})
 }
 
 func (t *tableCopy) setBilling(ctx context.Context, b billing) error {
 	found, err := t.stillThere(ctx)
-	if err != nil || found.billing() == b {
+	if err != nil || found.billing() == b || found.inForce() == b {
 		return err
 	}
 	if err := call(ctx, t.target(), "UpdateTable", b.request(t.Name), nil); err != nil {
@@ -275,14 +271,12 @@ var errChanged = errors.New("stop whatever writes to it at either end, delete it
 
 func (t *tableCopy) fill(ctx context.Context) error {
 	err := scan(ctx, t.source(), t.Name, slices.Clone(t.saved.Cursors), func(ctx context.Context, segment int, items []json.RawMessage, next cursor) error {
-		writes := make([]writeRequest, len(items))
-		for i, text := range items {
-			writes[i].PutRequest.Item = text
+		puts, ctx := errgroup.WithContext(ctx)
+		puts.SetLimit(putsAtOnce)
+		for _, text := range items {
+			puts.Go(func() error { return t.add(ctx, text) })
 		}
-		err := inBatches(ctx, writes, func(ctx context.Context, _ int, batch []writeRequest) error {
-			return t.writeBatch(ctx, t.To, t.Name, t.saved.RequestID, batch)
-		})
-		if err != nil {
+		if err := puts.Wait(); err != nil {
 			return fmt.Errorf("writing: %w", err)
 		}
 		t.mu.Lock()
@@ -295,6 +289,21 @@ func (t *tableCopy) fill(ctx context.Context) error {
 		return fmt.Errorf("an item has changed since it was first copied: %w", errChanged)
 	}
 	return err
+}
+
+// add writes an item only where there is none, which a batch can't do. One that is there already is an earlier run's,
+// or else somebody's newer write, and verifying tells those apart.
+func (t *tableCopy) add(ctx context.Context, text json.RawMessage) error {
+	in := object{
+		"TableName": t.Name, "Item": text,
+		"ConditionExpression": "attribute_not_exists(#key)", "ExpressionAttributeNames": object{"#key": t.description.KeySchema[0].AttributeName},
+	}
+	err := t.target().CallAs(ctx, t.saved.RequestID, client.Dynamo+"PutItem", in, nil)
+	if err != nil && !client.IsType(err, "ConditionalCheckFailedException") {
+		return err
+	}
+	t.Written.Add(1)
+	return nil
 }
 
 // verify reads both tables afresh, and so also notices a source that has changed during the copy.
@@ -319,8 +328,10 @@ func (t *tableCopy) verify(ctx context.Context) error {
 
 // finish turns expiry on last, so that nothing was deleted here before it had been verified.
 func (t *tableCopy) finish(ctx context.Context) error {
-	if err := t.setBilling(ctx, t.saved.Billing); err != nil {
-		return err
+	for _, b := range []billing{t.saved.InForce, t.saved.Billing} { // merely removing a limit would lower no budget
+		if err := t.setBilling(ctx, b); err != nil {
+			return err
+		}
 	}
 	if t.expiresBy != "" {
 		attribute, err := timeToLive(ctx, t.target(), t.Name)

@@ -36,7 +36,7 @@ func (m *merger) consider(t *table) { m.surplus[t] = struct{}{} }
 func (m *merger) review(now time.Duration) {
 	for _, t := range inOrder(maps.Keys(m.surplus)) {
 		open := t.Table.Status == wire.Table_ACTIVE && !t.Table.Restoring() // partitions that wait to be filled only look small
-		if m.tables.deleted(t.Table.Id) || t.Settings.ReshapeOff || t.Table.Preparation != nil || open && !m.tidy(now, t) {
+		if !m.tables.holds(t) || t.Settings.ReshapeOff || t.Table.Preparation != nil || open && !m.tidy(now, t) {
 			delete(m.surplus, t)
 		}
 	}
@@ -103,6 +103,9 @@ func (m *merger) gather(now time.Duration, p, host *partition) (arrived bool) {
 func (t *table) checkMerge(hash uint64) error {
 	if hash == 0 {
 		return invalid("the first partition has no neighbour before it to merge with")
+	}
+	if t.Table.Preparation != nil {
+		return invalid("table %s has been prepared for an event, and merges nothing until that is over or cancelled", t.Table.Name)
 	}
 	left, _ := t.partitions.Get(hash - 1)
 	right, _ := t.partitions.Get(hash)

@@ -38,6 +38,9 @@ const (
 	// searchRest, for each of its replicas, follows a search of a node that found nothing.
 	// It bounds the work spent on an imbalance that can't be mended.
 	searchRest = 10 * time.Millisecond
+	// Each cell has its turn in one of mostTurns plans, which is about as long as a full node rests.
+	// A rest is cut short by up to turnSlack, sooner than have the node miss a turn.
+	mostTurns, turnSlack = 10, time.Second
 )
 
 // Weights say nothing of how much a disk can hold, so one that had to be relieved would be filled again at once, and so on.
@@ -94,6 +97,16 @@ func (b *imbalance) persists(found bool, n *node, now, patience time.Duration) b
 	return found && now-b.since >= patience
 }
 
+// maySearch reports whether to look for a step of the node's. Cells take turns at that, or all nodes' rests would end together,
+// and one plan would walk every partition while routers wait for their maps. A node that has found a step goes on.
+func (pl *plan) maySearch(n *node, b imbalance) bool {
+	turns := min(pl.cells.count, mostTurns)
+	if turns == 0 || b.seen {
+		return pl.now >= b.restUntil
+	}
+	return n.cell%turns == pl.cells.plans%turns && pl.now+turnSlack >= b.restUntil
+}
+
 // A choice is the best step that a search has found so far.
 type choice struct {
 	p      *partition
@@ -112,21 +125,23 @@ func (pl *plan) balance() {
 	nodes := slices.DeleteFunc(slices.Clone(pl.nodes), func(n *node) bool { return !n.condition.running() })
 	slices.SortStableFunc(nodes, func(a, b *node) int { return cmp.Compare(a.held.total(), b.held.total()) })
 	pl.reviewRelapses(nodes)
-	var targets []*node
-	inZone := map[string]int{}
+	pl.cells.plans++
+	targets := make([][]*node, pl.cells.count+1) // by cell
+	inZone := map[cellZone]int{}
 	for _, n := range nodes {
 		if n.condition == Full {
 			n.overfilledUntil = pl.now + overfilledRest
 		}
-		if n.condition == Up && inZone[n.zone] < targetsPerZone {
-			inZone[n.zone]++
-			targets = append(targets, n)
+		if place := (cellZone{n.cell, n.zone}); n.condition == Up && inZone[place] < targetsPerZone {
+			inZone[place]++
+			targets[n.cell] = append(targets[n.cell], n)
 		}
 	}
+	all := slices.Concat(targets...)
 	for _, n := range slices.Backward(nodes) {
 		pl.relieve(n)
 		pl.shedLeaders(n)
-		pl.shedReplicas(n, targets)
+		pl.shedReplicas(n, targets[n.cell], all)
 	}
 }
 
@@ -146,7 +161,7 @@ func (pl *plan) search(n *node, visit func(*partition)) {
 func (p *partition) degraded() bool { return running(p.seats) < len(p.seats) }
 
 func (pl *plan) shedLeaders(n *node) {
-	if pl.now < n.leaderImbalance.restUntil {
+	if !pl.maySearch(n, n.leaderImbalance) {
 		return
 	}
 	for shed := 0.0; shed < transfersPerPlan; {
@@ -194,12 +209,12 @@ func (pl *plan) bestTransfer(n *node) (best choice) {
 	return best
 }
 
-func (pl *plan) shedReplicas(n *node, targets []*node) {
-	if pl.now < n.replicaImbalance.restUntil {
+func (pl *plan) shedReplicas(n *node, targets, anywhere []*node) {
+	if !pl.maySearch(n, n.replicaImbalance) {
 		return
 	}
 	for shed := 0; shed < balanceTraffic && pl.moves < maxMoves/2; {
-		c, blocked := pl.bestMove(n, targets)
+		c, blocked := pl.bestMove(n, targets, anywhere)
 		if !n.replicaImbalance.persists(c.p != nil || blocked, n, pl.now, replicaPatience) || c.p == nil {
 			return
 		}
@@ -211,12 +226,15 @@ func (pl *plan) shedReplicas(n *node, targets []*node) {
 
 // bestMove also reports whether a step was passed over only because others are under way.
 // It leaves leaders' replicas alone, since moving one would cost a transfer as well.
-func (pl *plan) bestMove(n *node, targets []*node) (best choice, blocked bool) {
+// The targets are in n's cell, and only the need for another zone takes a replica anywhere else.
+func (pl *plan) bestMove(n *node, targets, anywhere []*node) (best choice, blocked bool) {
 	lighter := slices.DeleteFunc(slices.Clone(targets), func(to *node) bool { return to.mayFillAgain(pl.now) || !mayGain(n.held, to.held) })
 	pl.search(n, func(p *partition) {
 		crowded, candidates := n.sharesZone(p.seats), lighter
 		if crowded > 0 {
-			candidates = targets
+			candidates = anywhere
+		} else if n.cell != p.cell() {
+			return // it is to leave the cell
 		}
 		if p.leader == n || !p.Healthy || p.leader.congestion.late() || len(candidates) == 0 {
 			return
@@ -228,7 +246,10 @@ func (pl *plan) bestMove(n *node, targets []*node) (best choice, blocked bool) {
 				continue
 			} else if shared < crowded {
 				c.gain, c.reason = zoneGain-to.held.total(), "another replica is in the same zone"
-			} else if c.gain <= best.gain || to.extraPeers(others, maxPeers) > 0 {
+				if to.cell != p.cell() {
+					c.gain /= 2
+				}
+			} else if c.gain <= best.gain || to.cell != p.cell() || to.extraPeers(others, maxPeers) > 0 {
 				continue
 			}
 			if to.hasRoom(p, balanceTraffic) && p.leader.hasRoom(p, balanceTraffic) {

@@ -12,6 +12,7 @@ import (
 	"heatsink/internal/lab/history"
 	"heatsink/internal/rpc/liveness"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // As in packages control and node.
@@ -81,10 +82,14 @@ func newControl(w *world, policy controller.Policy) *control {
 // failOver replaces the controller with one that knows only what was committed.
 func (c *control) failOver() {
 	successor, err := controller.Open(controller.Config{
-		Policy: c.policy, Founding: c.founding, FirstKey: &wire.AccessKey{Id: "first"},
-		Rand: rand.New(rand.NewPCG(c.w.id(), 0)), Log: slog.New(slog.DiscardHandler), Date: c.w.wallMs,
+		Policy: c.policy, Founding: c.founding, CellSize: c.w.CellSize, Level: cmp.Or(c.w.level, level.NewGate(level.Newest)),
+		FirstKey: &wire.AccessKey{Id: "first"},
+		Rand:     rand.New(rand.NewPCG(c.w.id(), 0)), Log: slog.New(slog.DiscardHandler), Date: c.w.wallMs,
 	}, maps.Clone(c.catalog))
 	must(err)
+	if c.w.owner != nil {
+		clear(c.w.owner.accepted)
+	}
 	c.Controller, c.elected, c.directories = successor, c.w.now, map[string][]*wire.AdminOp{}
 }
 
@@ -123,6 +128,9 @@ func (c *control) flush() {
 		if value == nil {
 			delete(c.catalog, key)
 		}
+	}
+	if c.w.owner != nil {
+		c.w.owner.committed()
 	}
 	for _, id := range out.Settled {
 		if c.w.owner != nil {
@@ -233,8 +241,9 @@ func (p *process) order(op *wire.AdminOp, done func(*wire.AdminResult)) {
 
 // report tells control how things stand, now and from then on.
 func (p *process) report(full bool) {
-	report := &wire.NodeReport{Node: p.self, Full: full, Stopping: p.stopping, DiskFull: p.machine.fullness >= wire.Fullness_FULL}
+	report := &wire.NodeReport{Node: p.self, Zone: p.machine.zone, Full: full, Stopping: p.stopping, DiskFull: p.machine.fullness >= wire.Fullness_FULL}
 	report.PaceNs, report.Slow = int64(liveness.Pace(p.tracker.Lateness())), p.tracker.Slow()
+	report.Membership = p.machine.membership
 	if full {
 		report.Nodes = p.machine.allNodes
 	}
@@ -269,7 +278,7 @@ func (p *process) sendReport(report *wire.NodeReport) {
 			pause = 0
 		}
 		if ok && list != nil {
-			p.machine.allNodes = list.Addresses
+			p.machine.allNodes, p.machine.membership = list.Addresses, list.Membership
 		}
 		if ok {
 			for _, op := range ack.Ops {
