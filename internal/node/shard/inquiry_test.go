@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -56,6 +57,57 @@ func TestFreeReplaysAreBounded(t *testing.T) {
 	}
 	if replayed == 0 || replayed > ceiling*11/10 {
 		t.Errorf("%d were replayed, at a ceiling of %d", replayed, ceiling)
+	}
+	st.wantCount(1, 1)
+}
+
+// D51: its client has timed out, or lost its router, and a retry must not be throttled while this attempt can still be admitted.
+func TestAnInquiryFindsAWriteThatWaitsForTokens(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.shareReads(false, 200) // and a write budget of as much
+	var writes []*wire.Request
+	var tickets flow
+	for hash := range uint64(300) {
+		writes = append(writes, st.increment(100+hash))
+		tickets = append(tickets, st.send("a", writes[hash]))
+	}
+	st.run(50 * time.Millisecond)
+	last := len(writes) - 1
+	if tickets[last].reply != nil {
+		t.Fatalf("the last of the burst didn't wait: %v", tickets[last].reply)
+	}
+	st.wantFinding("a", writes[last], wire.Seen)
+	st.wantFinding("a", st.increment(writes[last].Hash), wire.Unseen)
+	st.run(3 * time.Second)
+	st.wantCount(writes[last].Hash, 1)
+	if left := len(st.actors["a"].shard.server.unanswered); left != 0 {
+		t.Errorf("%d keys' writes are still listed", left)
+	}
+}
+
+// The client gave up on an attempt that its router was holding, and sent a retry through another.
+func TestAnAttemptThatWasHeldUpIsNotStoredAfterItsRetryWasThrottled(t *testing.T) {
+	if knownbug.Fails(t, "D52") {
+		return
+	}
+	st := newStage(t, "a", "b", "c")
+	st.do(st.increment(1))
+	held := st.increment(1)
+	st.wantFinding("a", held, wire.Unseen)
+	st.run(10 * time.Millisecond)
+	held.WaitedMs = 500
+	st.ask("a", held)
+	st.wantCount(1, 1)
+}
+
+// D55: its router has called it unknown, and a retry may have been throttled since.
+func TestAWriteThatArrivesAfterItsDeadlineIsNotLogged(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.do(st.increment(1))
+	late := st.increment(1)
+	late.TimeoutMs = wire.TimedOut
+	if reply := st.ask("a", late); reply.Status != wire.Reply_REFUSED {
+		t.Errorf("got %v", reply)
 	}
 	st.wantCount(1, 1)
 }
