@@ -33,14 +33,17 @@ const (
 // rewriteCategory is how Pebble marks a blob file that it writes in place of one with much garbage.
 const rewriteCategory vfs.DiskWriteCategory = "pebble-blob-file-rewrite"
 
+// blobs is an engine as the keeper of its blob files.
+type blobs struct{ *Engine }
+
 func isBlob(name string) bool { return filepath.Ext(name) == ".blob" }
 
 // separationPolicy is asked before each flush and compaction. It has no effect until separateValues has raised the format.
-func (e *Engine) separationPolicy() pebble.ValueSeparationPolicy {
+func (r *room) separationPolicy() pebble.ValueSeparationPolicy {
 	policy := pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: minSeparated, MaxBlobReferenceDepth: maxBlobDepth, TargetGarbageRatio: roomyGarbage}
-	if e.room.full.Load() {
+	if r.full.Load() {
 		policy.TargetGarbageRatio = fullGarbage
-	} else if e.room.nearlyFull() {
+	} else if r.nearlyFull() {
 		policy.TargetGarbageRatio = nearlyFullGarbage
 	}
 	return policy
@@ -54,7 +57,7 @@ func rewritesAreBehind(m *pebble.Metrics) bool {
 
 // separateValues moves the store to the format that has blob files, once the cluster can no longer go back to a release without it.
 // Nothing is rewritten: old tables stay as they are until compactions come to them.
-func (e *Engine) separateValues(ctx context.Context) {
+func (e blobs) separateValues(ctx context.Context) {
 	raise := func() { e.check(e.db.RatchetFormatMajorVersion(pebble.FormatValueSeparation)) }
 	if e.options.Level.Allows(level.SeparatedValues) {
 		raise()
@@ -69,9 +72,9 @@ func (e *Engine) separateValues(ctx context.Context) {
 	})
 }
 
-// checkBlobs does for blob files what Pebble does for tables as it opens: each must be there, at its recorded size.
+// checkSizes does for blob files what Pebble does for tables as it opens: each must be there, at its recorded size.
 // Otherwise a store that had lost one would vote and serve, until somebody asked for a value in it.
-func (e *Engine) checkBlobs() error {
+func (e blobs) checkSizes() error {
 	for blob := range e.db.DebugCurrentVersion().BlobFiles.All() {
 		name := e.path("data", blob.Physical.FileNum.String()+".blob")
 		info, err := e.fs.Stat(name)
@@ -161,7 +164,7 @@ func (f *abandonableBlob) Close() error {
 }
 
 // rewriteEnded passes on the failure of a rewrite, which Pebble tells only this listener before it tries again.
-func (e *Engine) rewriteEnded(info pebble.BlobFileRewriteInfo) {
+func (e blobs) rewriteEnded(info pebble.BlobFileRewriteInfo) {
 	if info.Err != nil && !errors.Is(info.Err, pebble.ErrCancelledCompaction) {
 		e.backgroundError(info.Err)
 	}

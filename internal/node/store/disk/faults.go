@@ -162,6 +162,9 @@ func (g guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error
 	reads := &g.engine.reads
 	defer reads.End(reads.Begin())
 	file, err := g.FS.Open(name, options...)
+	if isBlob(name) && errors.Is(err, fs.ErrNotExist) { // Pebble would panic
+		g.engine.fail(fmt.Errorf("%w: %w", errDamaged, err))
+	}
 	if err != nil {
 		return nil, g.engine.noteRead(name, err)
 	}
