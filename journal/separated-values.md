@@ -45,6 +45,9 @@ Real clusters on a 32-core virtual machine, old and new in turn, three runs each
 | With `--cache 256`: a plain build, and a release | 590 to 621, and 591 to 651 | 559 to 576, and 593 to 610 |
 | With `--cache 64`, a plain build | 383 to 434 | 248 to 260 |
 
+One run each on a busy machine, with 200 MB on a node and `--cache 32`, overwrote at 12.6 bytes for each before and 6.5 after. Space once quiet was 2.07 and 2.16.
+The old build's runs at 0.94 GB outlasted the time that we allowed them, and so did one of the new build's three, so there is no comparison at that size.
+
 We did not find why the calm p99 rose. The routers' CPU also rose in the two slow peaks, so part of that is noise. Memtables count against the cache, which the 2048 runs did not fill.
 A plain build's memory fell because glibc is now held to one arena ([`malloc_linux.go`](../cmd/heatsink/malloc_linux.go)); that was not measured by itself.
 Scans read ahead in each blob file, which was not measured by itself either.
