@@ -160,8 +160,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D53, D54](retries-and-pages-checked.md#what-broke) | a page that was kept for its retry went to a later call, or could never be paid for | fixed |
 | [D55](retries-and-pages-checked.md#what-broke) | a write that a cut had held up was stored after its retry was throttled | fixed |
 | [D70, D71](bug-d70-d71-wrong-copies-verified.md) | `import --from` overwrote newer writes, left some items unchecked, and called the copy verified | fixed |
-| [D60, D61, D63](old-catalogs-and-upgrades-checked.md) | an old catalog took a moved partition for a lost one, an empty one said that live tables didn't exist, and a deposed leader vouched for old settings | fixed |
-| [D62](bug-d62-late-copies-after-an-old-catalog.md) | late copies reach the next table of a name, if an old catalog has missed the first one's whole life | **open** |
+| [D60 to D63](old-catalogs-and-upgrades-checked.md) | after an old or empty catalog, a moved partition passed for lost, live tables for missing, old settings for the latest, and late copies reached the next table of a name | fixed |
 | [time to live's status](bug-disabled-too-soon.md) | it was `DISABLED` while items could still be deleted | fixed |
 
 **Hangs, crashes, and majorities that don't serve**

@@ -10,15 +10,12 @@ import (
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 	. "heatsink/internal/lab/e2etest"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/lab/workload"
 )
 
-// A table's whole life falls between the copy and the going back, so the nodes have nothing to show of it.
+// A table's whole life falls between the copy and the going back, so the nodes hold nothing of it.
 func TestLateCopiesSpareTheNextTableThoughTheCatalogNeverKnewTheFirst(t *testing.T) {
-	if knownbug.FailsSlowly(t, "D62") {
-		return
-	}
+	t.Parallel()
 	c, router, operator := lateCopyCluster(t)
 	ctx, copies := Patiently(t), t.TempDir()
 	whileControlIsDown := func(do func(m *cluster.Member, copy string) error) {
@@ -44,6 +41,9 @@ func TestLateCopiesSpareTheNextTableThoughTheCatalogNeverKnewTheFirst(t *testing
 		}
 	}
 	time.Sleep(2 * time.Second) // for the nodes to drop it
+	for _, m := range c.Members(cluster.Node) {
+		Check(t, errors.Join(m.Restart(), m.WaitReady(ctx))) // they must remember that
+	}
 	whileControlIsDown((*cluster.Member).RestoreDisk)
 
 	create()

@@ -116,11 +116,14 @@ func (d *decisions) checkRefused(origin *wire.Origin) error {
 // call that was signed before this controller began may be a late copy, which would undo a later change.
 func (d *decisions) noteMissed(now time.Duration) {
 	began := &wire.Origin{Id: []byte(missedCalls), SignedMs: (d.date() - now.Milliseconds()) / 1000 * 1000} // as signatures are dated
-	if began.SignedMs > max(d.byName[missedCalls].GetSignedMs(), 0) {
+	if began.SignedMs > max(d.missedUntil(), 0) {
 		why := status.Error(codes.Unknown, "control has gone back to an old catalog since the call was signed, so it may be a late copy; sign it anew, and check the client's clock")
 		d.remember(now, began, decisionOf(began, nil, why))
 	}
 }
+
+// missedUntil returns the latest date at which a request may have been signed that the catalog has missed, or zero.
+func (d *decisions) missedUntil() int64 { return d.byName[missedCalls].GetSignedMs() }
 
 // decides reports whether the outcome is one that a client takes as final. It retries after any other, and must then get a new attempt.
 func decides(err error) bool {

@@ -117,6 +117,17 @@ func (e *earlierWrites) assume(now time.Duration, meta *wire.Table) {
 	e.out.put(earlierWritesPrefix+meta.Name, writes)
 }
 
+// barUntil is for a name whose earlier tables the catalog may have missed. The next table refuses every write that was signed by that date.
+func (e *earlierWrites) barUntil(now time.Duration, name string, dateMs int64) {
+	if dateMs <= e.byName[name].GetAllUntilMs() {
+		return
+	}
+	writes := cmp.Or(e.byName[name].CloneVT(), new(wire.EarlierWrites))
+	writes.StampMs, writes.AllUntilMs = e.uptime.stamp(now), dateMs
+	e.byName[name] = writes
+	e.out.put(earlierWritesPrefix+name, writes)
+}
+
 // barRetries is for a table that is restored with the effects of writes up to a date, and without their request IDs.
 // Unless those are all listed, nothing tells their retries from other writes' until the IDs have run out.
 // If not even the writes of fast clocks are, any may have been dated as far ahead as routers allow.

@@ -31,6 +31,7 @@ func (s *Controller) Report(now time.Duration, report *wire.NodeReport) (wantFul
 	}
 	if report.Full {
 		s.roll.hearOfOthers(now, n, report.Nodes)
+		s.strays.hearOfDropped(now, n, report.LastDropped)
 		s.strays.hear(n, s.reconcile(now, report))
 		s.roll.count(now)
 	}

@@ -64,3 +64,34 @@ func TestAnOldCatalogFindsAMovedPartitionThroughItsFollowers(t *testing.T) {
 	w.update(budgets(2))
 	w.wantSettings("", 2)
 }
+
+func TestLateCopiesAreRefusedIfTheCatalogHasMissedATablesWholeLife(t *testing.T) {
+	w := newWorld(t, 3)
+	began := int64(someDateMs)
+	w.cfg.Date = func() int64 { return began + w.clock.Milliseconds() }
+	liveAndDie := func() {
+		w.activeTable("players", 1)
+		w.must(w.DeleteTable(w.clock, w.call(), "players"))
+		w.run(time.Second)
+	}
+	wantBarred := func(when, name string, barred bool) {
+		t.Helper()
+		signed := began - someDateMs - 1000
+		w.failOver()
+		w.run(time.Second)
+		w.wantAttempt(when, signedAt(when, time.Duration(signed)*time.Millisecond), !barred, map[bool]codes.Code{true: codes.Unknown}[barred])
+		w.must(w.CreateTable(w.clock, w.call(), 0, spec(name, 1)))
+		w.run(5 * time.Second)
+		earlier := w.Routes(name).Earlier
+		if earlier.BarsCopy(&wire.Request{SignedMs: someDateMs + signed}) != barred || earlier.BarsCopy(&wire.Request{SignedMs: began + 1000}) {
+			t.Errorf("%s, the next table refuses %v", when, earlier)
+		}
+	}
+	liveAndDie()
+	w.losing(func() { began += 60_000 })
+	wantBarred("after a power cut", "first", false)
+	w.losing(func() { liveAndDie(); began += 60_000 })
+	wantBarred("after going back", "players", true)
+	w.losing(func() { began += 60_000 })
+	wantBarred("after the next power cut", "third", false)
+}

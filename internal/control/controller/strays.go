@@ -97,6 +97,24 @@ func (ss *strays) hear(n *node, unknown []uint64) {
 	ss.described(n, nil)
 }
 
+// hearOfDropped takes the tables that a node dropped last. If the catalog has missed the whole life of any table on that node,
+// it has missed the end of one of these too, and nothing else would show that it has forgotten calls and writes.
+func (ss *strays) hearOfDropped(now time.Duration, n *node, dropped []uint64) {
+	if !ss.roll.awaits(n) {
+		return
+	}
+	for _, id := range dropped[:min(len(dropped), maxUnexpected)] {
+		if ss.tables.deleted(id) {
+			continue
+		}
+		ss.catchUp.decisions.noteMissed(now)
+		if ss.tables.byID[id] == nil && ss.byID[id] == nil { // those end when their nodes are asked
+			ss.log.Warn("the catalog had missed that a table was made and deleted", "id", keyspace.Format(id))
+			ss.tables.entomb(&wire.TableTombstone{Id: id}) // so that the next founding doesn't take it for news
+		}
+	}
+}
+
 // described counts a node as having answered the roll call once the names of all its strays are on record.
 func (ss *strays) described(n *node, s *stray) {
 	if awaited := ss.awaited[n]; awaited != nil {

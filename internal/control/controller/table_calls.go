@@ -45,7 +45,7 @@ func (s *Controller) CreateTable(now time.Duration, call uint64, wallMs int64, r
 	}
 	meta := request.CloneVT()
 	meta.Id, meta.CreatedMs, meta.Status, meta.Bytes, meta.Items = id, wallMs, wire.Table_CREATING, 0, 0
-	meta.EarlierWritesUntilMs = s.earlier.until(meta.Name)
+	meta.EarlierWritesUntilMs = max(s.earlier.until(meta.Name), s.decisions.missedUntil())
 	if meta.Restore == nil {
 		meta.Seed = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.cfg.Rand.Uint64()), s.cfg.Rand.Uint64())
 	}
@@ -61,6 +61,7 @@ func (s *Controller) CreateTable(now time.Duration, call uint64, wallMs int64, r
 	}
 	t.Directory = s.directories.build(t, 1)
 	s.tables.add(t)
+	s.earlier.barUntil(now, meta.Name, s.decisions.missedUntil())
 	s.out.weighCopies(t)
 	s.lifecycle.adopt(t)
 	return t.describe(), nil

@@ -42,6 +42,7 @@ type host struct {
 	directories map[uint64]*wire.Directory
 	collected   []uint64
 	dropped     map[uint64]bool
+	lastDropped []uint64
 	nodes       []string // as control last listed them
 	membership  *wire.Membership
 }
@@ -144,7 +145,7 @@ func (w *world) report() {
 				report.Directories[id] = directory.Version
 			}
 			if h.full {
-				report.Nodes = h.nodes
+				report.Nodes, report.LastDropped = h.nodes, h.lastDropped
 			}
 			report.Membership = h.membership
 			h.full = w.Report(w.clock, report)
@@ -205,7 +206,7 @@ func (w *world) perform(h *host, op *wire.AdminOp) *wire.AdminResult {
 		}
 	case *wire.AdminOp_DropTable:
 		delete(h.directories, op.Table)
-		h.dropped[op.Table] = true
+		h.dropped[op.Table], h.lastDropped = true, []uint64{op.Table}
 		for _, g := range w.groups {
 			if g.desc.Table == op.Table {
 				delete(g.created, address)

@@ -117,6 +117,9 @@ func (r *reports) startOver(now time.Duration, tables *tableSet, report *wire.No
 	if report.Directories == nil {
 		report.Directories, report.SettingsVersions = map[uint64]uint64{}, map[uint64]uint64{}
 	}
+	if tables.lastDropped != 0 {
+		report.LastDropped = append(report.LastDropped, tables.lastDropped)
+	}
 	for id, t := range tables.byID {
 		report.Directories[id] = t.directory.GetVersion()
 	}

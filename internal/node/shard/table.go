@@ -22,7 +22,7 @@ const (
 	kindRangeTombstones = 'r'
 	kindSplits          = 's'
 	kindVacated         = 'v'
-	kindDropped         = 'x' // for good, so that no late message brings a deleted table back
+	kindDropped         = 'x' // for good, so that no late message brings a deleted table back. Its value is its number in the shard's order of drops
 )
 
 func tableKey(table uint64, kind byte) []byte { return append(store.Tables.Key(table), kind) }
@@ -50,6 +50,8 @@ type tableSet struct {
 	host *host
 	gate *admission.Gate
 	byID map[uint64]*table
+
+	lastDropped, drops uint64 // a table, or zero, and its record's number
 }
 
 // open returns the table, and starts a record of it if there is none.
@@ -114,7 +116,13 @@ func (ts *tableSet) dropped(table uint64) bool {
 
 func (ts *tableSet) loadRecords(mine func(table uint64) bool) {
 	ts.host.Reader().Scan(store.Under(store.Tables.Key()), false, func(key, value []byte) bool {
-		if id := binary.BigEndian.Uint64(key[1:]); key[len(key)-1] == kindDirectory && mine(id) {
+		switch id, kind := binary.BigEndian.Uint64(key[1:]), key[len(key)-1]; {
+		case !mine(id):
+		case kind == kindDropped:
+			if number, _ := binary.Uvarint(value); number > ts.drops { // release 0.2 numbered none
+				ts.lastDropped, ts.drops = id, number
+			}
+		case kind == kindDirectory:
 			t := ts.open(id)
 			t.directory = new(wire.Directory)
 			must(level.Unmarshal(value, t.directory))
@@ -139,7 +147,8 @@ func (ts *tableSet) setDirectory(table uint64, d *wire.Directory) {
 
 func (ts *tableSet) drop(now time.Duration, id uint64) {
 	batch := ts.host.Batch()
-	batch.Set(tableKey(id, kindDropped), nil)
+	ts.lastDropped, ts.drops = id, ts.drops+1
+	batch.Set(tableKey(id, kindDropped), binary.AppendUvarint(nil, ts.drops))
 	t := ts.byID[id]
 	if t == nil {
 		return

@@ -2133,6 +2133,7 @@ type NodeReport struct {
 	Directories       map[uint64]uint64      `protobuf:"bytes,6,rep,name=directories,proto3" json:"directories,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`                                     // in a full report: every table held, and its directory's version
 	Tombstones        []*Descriptor          `protobuf:"bytes,50,rep,name=tombstones,proto3" json:"tombstones,omitempty"`                                                                                                                   // some of those that it keeps, in case their partitions have been merged away
 	SettingsVersions  map[uint64]uint64      `protobuf:"bytes,101,rep,name=settings_versions,json=settingsVersions,proto3" json:"settings_versions,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // in a full report: for each table, the latest that any of its replicas has applied
+	LastDropped       []uint64               `protobuf:"fixed64,102,rep,packed,name=last_dropped,json=lastDropped,proto3" json:"last_dropped,omitempty"`                                                                                    // in a full report: the table that each shard dropped last, which an old catalog may never have heard of
 	Nodes             []string               `protobuf:"bytes,100,rep,name=nodes,proto3" json:"nodes,omitempty"`                                                                                                                            // in a full report: its NodeList, which may name nodes that an old catalog lacks
 	Stopping          bool                   `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	DiskFull          bool                   `protobuf:"varint,8,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
@@ -2246,6 +2247,13 @@ func (x *NodeReport) GetTombstones() []*Descriptor {
 func (x *NodeReport) GetSettingsVersions() map[uint64]uint64 {
 	if x != nil {
 		return x.SettingsVersions
+	}
+	return nil
+}
+
+func (x *NodeReport) GetLastDropped() []uint64 {
+	if x != nil {
+		return x.LastDropped
 	}
 	return nil
 }
@@ -2779,7 +2787,7 @@ const file_node_proto_rawDesc = "" +
 	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\x12\x1f\n" +
 	"\vcatching_up\x18d \x01(\bR\n" +
 	"catchingUp\x12\x18\n" +
-	"\adeleted\x18e \x01(\bR\adeletedJ\x04\b\x16\x10\x19\"\xb5\b\n" +
+	"\adeleted\x18e \x01(\bR\adeletedJ\x04\b\x16\x10\x19\"\xd8\b\n" +
 	"\n" +
 	"NodeReport\x128\n" +
 	"\n" +
@@ -2797,7 +2805,8 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"tombstones\x182 \x03(\v2\x17.heatsink.v1.DescriptorR\n" +
 	"tombstones\x12Z\n" +
-	"\x11settings_versions\x18e \x03(\v2-.heatsink.v1.NodeReport.SettingsVersionsEntryR\x10settingsVersions\x12\x14\n" +
+	"\x11settings_versions\x18e \x03(\v2-.heatsink.v1.NodeReport.SettingsVersionsEntryR\x10settingsVersions\x12!\n" +
+	"\flast_dropped\x18f \x03(\x06R\vlastDropped\x12\x14\n" +
 	"\x05nodes\x18d \x03(\tR\x05nodes\x12\x1a\n" +
 	"\bstopping\x18\a \x01(\bR\bstopping\x12\x1b\n" +
 	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12/\n" +

@@ -803,6 +803,11 @@ func (m *NodeReport) CloneVT() *NodeReport {
 		}
 		r.SettingsVersions = tmpContainer
 	}
+	if rhs := m.LastDropped; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LastDropped = tmpContainer
+	}
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2378,6 +2383,15 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 		if !ok {
 			return false
 		}
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.LastDropped) != len(that.LastDropped) {
+		return false
+	}
+	for i, vx := range this.LastDropped {
+		vy := that.LastDropped[i]
 		if vx != vy {
 			return false
 		}
@@ -4601,6 +4615,17 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if len(m.LastDropped) > 0 {
+		for iNdEx := len(m.LastDropped) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastDropped[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LastDropped)*8))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb2
+	}
 	if len(m.SettingsVersions) > 0 {
 		for k := range m.SettingsVersions {
 			v := m.SettingsVersions[k]
@@ -6015,6 +6040,9 @@ func (m *NodeReport) SizeVT() (n int) {
 			mapEntrySize := 1 + 8 + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if len(m.LastDropped) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.LastDropped)*8)) + len(m.LastDropped)*8
 	}
 	if m.Levels != nil {
 		l = m.Levels.SizeVT()
@@ -11278,6 +11306,58 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SettingsVersions[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 102:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.LastDropped = append(m.LastDropped, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.LastDropped) == 0 {
+					m.LastDropped = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.LastDropped = append(m.LastDropped, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastDropped", wireType)
+			}
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Levels", wireType)
