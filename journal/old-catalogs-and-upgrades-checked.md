@@ -31,15 +31,22 @@ Seed 21000001081 refused three bystanders while the catalog went back every seco
 An outside program ran 12 processes, each in a network namespace, on ext4 images that lose unsynced writes in a power cut. One table was under load, and was split, merged and moved all the time, and a backup was restored over and over.
 Twelve owners each created, changed, prepared and deleted a table under one name, half of them with a local index, and compared every answer with what they had been told before.
 
-RUNS
+| run | times that the catalog went back | operations on items | answers about tables |
+|---|--:|--:|--:|
+| To any earlier copy or to none, often twice running, amid kills, pauses, cuts, power cuts and a node's old disk | 20 | 23,634 | 9,017 |
+| The same, after the cure for D62 | 18 | 16,739 | 6,506 |
+| 0.2 loses power under load, 0.3 starts on its folders, and then goes back | 3 | 12,044 | 8,049 |
+| 0.2 is killed under load, and 0.3 goes back to 0.2's catalog | 2 | 4,825 | 2,915 |
+| Level 1 to 2, back in a power cut, forward again, `--finish`, and back to level 1's catalog | 1 | 19,460 | 5,421 |
 
-**No run lost or doubled an item, gave a stale read, or expired an item while time to live was off.** The only changes that were undone are the three of the first limit above.
+**No run lost or doubled an item, gave a stale read, or expired an item while time to live was off.** The only changes that were undone were three of the kind in the first limit above, judged by their timing.
+One restore was cut short as in the third, and one backup that had only just been asked for never became `AVAILABLE`, which is expected after going back.
 An upgrade from 0.2 also held with 100 tables under load, a node behind and a power cut (181,932 operations).
 
 `upgrade --finish` was refused with a node, a control process or a router dead, and with a node paused. It passed when a node had been killed a moment before; the older build then exited on that node's folder as soon as it reached control.
-Three requests got no answer as their routers were restarted, in 27 restarts of one process or one zone.
+Three requests got no answer as their routers were restarted, in two rolling restarts.
 
-With an election, one or two dead nodes, or a dead zone and the elected process, a table was created in at most 4.2 s, changed at once, and deleted in at most 2.1 s.
+With an election, one or two dead nodes, or a dead zone and the elected process, a table was created in at most 4.3 s, changed at once, and deleted in at most 2.1 s.
 
 ## The tests that were changed
 
