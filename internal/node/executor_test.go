@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"heatsink/internal/fairness/queue"
+	"heatsink/internal/node/background"
 	"heatsink/internal/node/intake"
 	"heatsink/internal/node/shard"
 	"heatsink/internal/node/store"
@@ -37,7 +38,7 @@ func (j *sleepyJob) Run(store.Reader) bool {
 func execute(t *testing.T, jobs ...*sleepyJob) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
-		e := newExecutor(nil, func() time.Duration { return time.Since(began) }, 4)
+		e := newExecutor(nil, func() time.Duration { return time.Since(began) }, background.New(nil), 4)
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		go e.run(ctx)
@@ -86,5 +87,18 @@ func TestAJobThatNobodyWaitsForIsGivenBackUnrun(t *testing.T) {
 	late.Deadline = time.Millisecond
 	if execute(t, append(jobsOf(1, 2, true, time.Second), late)...); late.ran {
 		t.Error("it ran")
+	}
+}
+
+// Each leader's census once had a pace of its own, so a node's had none.
+func TestTheBackgroundJobsOfManyPartitionsShareOnePaceAndHoldUpNoOtherJob(t *testing.T) {
+	const work, fastest = 128 << 10, 512 << 20
+	steps, long := jobsOf(1, 1000, true, 0), jobsOf(1, 1, true, time.Millisecond)[0]
+	for _, step := range steps {
+		step.Long, step.Background = true, work
+	}
+	execute(t, append(steps, long)...)
+	if last, least := steps[len(steps)-1].ended, 1000*work*time.Second/fastest*9/10; last < least || long.ended != time.Millisecond {
+		t.Errorf("the steps ended after %v, which should be %v or more, and the other job after %v", last, least, long.ended)
 	}
 }
