@@ -169,7 +169,7 @@ For the first 6 s of a surge, a window on a paced link now takes 65% to 100% of 
 | Only while suspects wait | Returning players were refused in twice as many runs |
 | Never under 80% of the window's peak | The late network's keys still lost 37%, and 5 of 24 seeds under Zipf's law had a long wait |
 
-`TestFewBystandersWaitAsASurgeOn300KeysFillsTheLinks` shows the fix.
+`TestNoSeedKeepsABystanderWaitingAsASurgeOn300KeysFillsTheLinks` now passes, and has lost its mark. One seed in 88 had such a wait, so a change that reshuffles its 32 can still fail it.
 
 ## What a tester tried
 

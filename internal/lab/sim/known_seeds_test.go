@@ -21,8 +21,7 @@ type knownFailure struct {
 // knownSeeds are those that fail for a bug in docs/known-issues.md. Nearly any change to the store
 // reshuffles what a seed does, and a mark that no longer holds fails the run.
 var knownSeeds = map[uint64]knownFailure{
-	13:         {"F9", StaysUp},        // the election is on time, and a key's write then waits 1.1 s behind the backlog at the ceiling
-	5000000019: {"F9", NotKeptWaiting}, // behind a backlog, a write waits 1.6 s for tokens
+	13: {"F9", StaysUp}, // the election is on time, and a key's write then waits 1.1 s behind the backlog at the ceiling
 }
 
 // markable are the promises of prompt service. No mark covers lost data or a wrong answer.
