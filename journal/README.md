@@ -162,7 +162,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D53, D54](retries-and-pages-checked.md#what-broke) | a page that was kept for its retry went to a later call, or could never be paid for | fixed |
 | [D55](retries-and-pages-checked.md#what-broke) | a write that a cut had held up was stored after its retry was throttled | fixed |
 | [D70, D71](bug-d70-d71-wrong-copies-verified.md) | `import --from` overwrote newer writes, left some items unchecked, and called the copy verified | fixed |
-| [D60 to D63](old-catalogs-and-upgrades-checked.md) | after an old or empty catalog, a moved partition passed for lost, live tables for missing, old settings for the latest, and late copies reached the next table of a name | fixed |
+| [D60 to D64](old-catalogs-and-upgrades-checked.md) | after an old or empty catalog, a moved partition passed for lost, live tables for missing, old settings for the latest, a deleted table for live, and late copies reached the next table of a name | fixed |
 | [time to live's status](bug-disabled-too-soon.md) | it was `DISABLED` while items could still be deleted | fixed |
 
 **Hangs, crashes, and majorities that don't serve**

@@ -10,8 +10,9 @@ A tester who wrote neither tried to break [the catch-up](catching-up.md) and [up
 | D61 | With control's folders emptied and the nodes out of reach, routers said `ResourceNotFoundException` of a live table after 3 s. In the controller's tests, two new nodes that reported first ended the roll call | Silence counted as an answer, and so did the word of nodes that knew of no others | The roll call needs two nodes that are accounted for, and stays open to newcomers for its first 3 s |
 | D62 | A table was created, written to and deleted after the copy was made. Control went back, and the name was used again. A late copy of the write was applied to the new table, and one of the `DeleteTable` deleted it | Control refuses old dates only once it finds that it has missed something, and nodes listed only the tables that they held | Each shard reports the last table that it dropped. If the catalog didn't know that, it refuses the calls that were signed before it began, and new tables refuse such writes |
 | D63 | A paused leader woke after the going back, and `DescribeTable` showed the settings from before a change that had been completed. 4 of 200 fresh seeds of the simulation showed it too | Changes waited for a majority of the partition's nodes, but descriptions took any leader's word | Both wait for the majority |
+| D64 | A leader that had missed its table's deletion made an old catalog sure of the table, which was `ACTIVE` again. It showed in one of 200 seeds, and then in the controller's tests | The nodes that had dropped the table said nothing of it, and still counted toward the majority | A node counts only if it lists the table, or has been asked about it |
 
-Before changes waited for that majority, the same paused leader turned a time to live back on, and an item was deleted. `e2e/old_catalog_witnesses_test.go` has these cases on real processes.
+Before changes waited for that majority, the same paused leader turned a time to live back on, and an item was deleted. `e2e/old_catalog_witnesses_test.go` has that case, D60, D61 and D63 on real processes.
 
 For D62, refusing old dates after every founding would have been simpler. But every power cut is a founding. Clients with slow clocks would then be refused for as long as they are slow, and everyone would be if control had started with its clock ahead (reasoned).
 The price of the narrower rule is that a catalog which has missed nothing but rejected calls, or calls that changed nothing, doesn't notice, and lets their late copies through (reasoned).

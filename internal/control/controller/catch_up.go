@@ -37,6 +37,7 @@ type catchUp struct {
 // An inquiry is what the nodes have been asked about one table.
 type inquiry struct {
 	asked     map[string]bool // by address, whether it has answered. One that failed to is deleted, and so asked again
+	listed    map[string]bool // the nodes that have said that they hold it
 	later     map[string]bool // the nodes that have reported a later record or an unknown replica, and whether each is being asked
 	fetching  bool            // the later record
 	tries     int
@@ -92,14 +93,15 @@ func (c *catchUp) hearVersion(t *table, address string, version uint64) {
 		return
 	}
 	news := version > t.Settings.Version || version > 0 && !slices.Contains(t.Directory.Hosts, address)
-	if c.watch(t); news && !c.behind[t].later[address] {
+	c.watch(t)
+	if c.behind[t].listed[address] = true; news && !c.behind[t].later[address] {
 		c.behind[t].later[address] = false
 	}
 }
 
 func (c *catchUp) watch(t *table) {
 	if c.due[t] = struct{}{}; c.behind[t] == nil {
-		c.behind[t] = &inquiry{asked: map[string]bool{}, later: map[string]bool{}}
+		c.behind[t] = &inquiry{asked: map[string]bool{}, listed: map[string]bool{}, later: map[string]bool{}}
 	}
 }
 
@@ -151,11 +153,11 @@ func (c *catchUp) heardAll(t *table, warm bool) bool {
 func (c *catchUp) heard(p *partition) bool { return p.leaderHeard && c.majorityReported(p) }
 
 // majorityReported guards against a leader that has been paused, and doesn't know that the others have gone on without it.
-// One of them is in any majority, and its node has reported the later record.
+// One of them is in any majority, and its node has reported the later record. One that doesn't list the table may have dropped it, and must be asked.
 func (c *catchUp) majorityReported(p *partition) bool {
-	voters, reported := 0, 0
+	q, voters, reported := c.behind[p.table], 0, 0
 	for _, m := range p.route.Desc.Members {
-		if n := c.nodes.byAddress[m.Address]; m.Votes() && n != nil && n.synced && n.identity().Store == m.Store {
+		if n := c.nodes.byAddress[m.Address]; m.Votes() && (q.listed[m.Address] || q.asked[m.Address]) && n.identity().GetStore() == m.Store {
 			reported++
 		}
 		if m.Votes() {

@@ -95,3 +95,28 @@ func TestLateCopiesAreRefusedIfTheCatalogHasMissedATablesWholeLife(t *testing.T)
 	w.losing(func() { began += 60_000 })
 	wantBarred("after the next power cut", "third", false)
 }
+
+// It was paused before the deletion, and wakes as the catalog goes back. The others have dropped the table, and so say nothing of it.
+func TestADeposedLeaderBringsNoDeletedTableBack(t *testing.T) {
+	w := newWorld(t, 3)
+	id := w.activeTable("players", 1).Id
+	g := w.groups[0]
+	paused := w.host(w.leader(g).Address)
+	stale := w.status(g, paused.id.Address)
+	w.missing(func() {
+		paused.down = true
+		w.run(silence + time.Second)
+		w.must(w.DeleteTable(w.clock, w.call(), "players"))
+		w.run(5 * time.Second)
+	})
+	for _, h := range w.hosts {
+		report := &wire.NodeReport{Node: h.id, Full: true}
+		if h == paused {
+			report.Led, report.Directories = []*wire.PartitionStatus{stale}, map[uint64]uint64{id: 1}
+		}
+		w.Report(w.clock, report)
+	}
+	w.round()
+	_, err := w.DescribeTable("players")
+	wantCode(t, "describing it", err, codes.NotFound)
+}
