@@ -158,6 +158,7 @@ The [changelog](../CHANGELOG.md) says what a user gains and must do. This is the
 - A late network, or a lost majority in another partition, no longer gets a table refused as `table-budget`. If the keeper of its pool of tokens is lost, another leader stands in.
 - A node that is short of CPU no longer takes a slow read for a stalled disk, and falls silent.
 - A hot key that is alone in its partition returns as soon as any other after its leader pauses. It took 5 s.
+- As a surge on hundreds of keys fills the links, far fewer bystanders wait over a second. Routers now share a node by their backlogs.
 - A node or control process whose folder has lost a file, or has had an earlier copy unpacked over it, is [found damaged and refilled](../docs/operations.md#when-a-disk-fails). A node could pass for the latest, and lose acknowledged writes.
 - A `--mark-dir` inside `--dir`, or on the same disk, is refused. One that is missing is made.
 - Access keys [share the places for backups](../docs/backups.md), and take turns at each node. One key could take them all.
