@@ -1,6 +1,6 @@
 # Old catalogs and upgrades, checked from outside
 
-A tester who wrote neither tried to break [the catch-up](catching-up.md) and [upgrades](../docs/upgrading.md). The machine was overloaded, so the times are rough.
+A model that wrote neither tried to break [the catch-up](catching-up.md) and [upgrades](../docs/upgrading.md). The machine was overloaded, so the times are rough.
 
 ## What was found
 
