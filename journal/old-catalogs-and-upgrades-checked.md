@@ -36,6 +36,7 @@ Twelve owners each created, changed, prepared and deleted a table under one name
 |---|--:|--:|--:|
 | To any earlier copy or to none, often twice running, amid kills, pauses, cuts, power cuts and a node's old disk | 20 | 23,634 | 9,017 |
 | The same, after the cure for D62 | 18 | 16,739 | 6,506 |
+| The same, after the cure for D64 | 13 | 13,496 | 7,541 |
 | 0.2 loses power under load, 0.3 starts on its folders, and then goes back | 3 | 12,044 | 8,049 |
 | 0.2 is killed under load, and 0.3 goes back to 0.2's catalog | 2 | 4,825 | 2,915 |
 | Level 1 to 2, back in a power cut, forward again, `--finish`, and back to level 1's catalog | 1 | 19,460 | 5,421 |
