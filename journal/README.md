@@ -90,6 +90,7 @@ wrong answers don't suffer from that. Latencies do.
 - [promises-checked-a-fifth-time](promises-checked-a-fifth-time.md): before and after the closing fixes
 - [retries-and-pages-checked](retries-and-pages-checked.md): the new rules for throttled writes and for pages, on real processes
 - [old-catalogs-and-upgrades-checked](old-catalogs-and-upgrades-checked.md): the catch-up and cluster levels, tried from outside
+- [indexes-events-and-blobs-checked](indexes-events-and-blobs-checked.md): local indexes, announcements, copies and blob files, likewise (H47)
 - [fixes-in-0.3](fixes-in-0.3.md): the long list behind the changelog
 - [what-the-fixes-cost](what-the-fixes-cost.md): the peak and the tournament, before and after the fixes of the bugs below
 

@@ -18,6 +18,7 @@ The same command put the source's items over all of those acknowledged writes, a
 | Conditions only in a run that resumes | A first run can last hours too |
 
 **Cost.** A batch takes no condition, so there is now a request for each item instead of one for 25, with 32 under way in each of 16 segments. The units are the same.
+Where CPU is the limit, that is slower. With both clusters and the command on two cores, 40,000 small items took 8.2, 8.7 and 9.5 s, and in batches 2.8, 5.9 and 5.7 s. The runs alternated on a busy machine, so they are rough.
 
 **What is left.** Deleting a key that the copy has yet to reach leaves no trace, so the copy then brings its item.
 
