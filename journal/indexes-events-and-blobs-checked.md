@@ -1,6 +1,6 @@
 # Indexes, announcements, copies and blob files, tried from outside
 
-A tester who wrote none of these read the code for holes, and then ran real processes under faults. The clients shared no code with Heatsink. They recorded every attempt, and the record was checked against the promises.
+A model that wrote none of these read the code for holes, and then ran real processes under faults. The clients shared no code with Heatsink. They recorded every attempt, and the record was checked against the promises.
 There were 21 runs, with about 506,000 operations. Most had only two busy cores, so they say little about latency.
 
 **No acknowledged write was lost in them, no read was wrong, and no index differed from its table.** Four bugs were found beside them:
@@ -31,7 +31,7 @@ There were 21 runs, with about 506,000 operations. Most had only two busy cores,
 Hot keys were refused late in two runs: after 4 s while their partitions had no majority, which looks like [F10](bug-f10-hot-keys-wait.md), and 11 times after 0.5 s on a stalling machine. Neither was traced.
 The checker doesn't know what indexes cost, so the budget and the ceiling were not really checked on indexed tables. Nor was a store of more than a few hundred megabytes, or the import of an export into an indexed table.
 
-**Two false alarms were the tester's.** It expected an upgrade from a build without levels to wait for `--finish`. And it left the ballast out of a disk's free room, and so took a disk for full that wasn't.
+**Two false alarms were the check's own.** It expected an upgrade from a build without levels to wait for `--finish`. And it left the ballast out of a disk's free room, and so took a disk for full that wasn't.
 
 ## H47: blob files took every descriptor
 
