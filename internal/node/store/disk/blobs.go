@@ -144,13 +144,18 @@ func checksum(p []byte) uint32 {
 // An abandonableBlob removes itself if it could not be written to its end.
 // Pebble forgets such a file, so the room that a compaction ran out of would stay taken until the next start.
 type abandonableBlob struct {
-	vfs.File
+	guardedFile
 	remove func() error
 	failed bool
 }
 
+// Write lets a blob file's last few kilobytes wait for room, as a flush would. Pebble panics if that write fails.
 func (f *abandonableBlob) Write(p []byte) (int, error) {
-	n, err := f.File.Write(p)
+	const buffer = 4096 // Pebble writes less at a time only at the end
+	if len(p) < buffer || isSoundFooter(p[len(p)-footerSize:]) {
+		f.category = flushCategory
+	}
+	n, err := f.guardedFile.Write(p)
 	f.failed = f.failed || err != nil
 	return n, err
 }

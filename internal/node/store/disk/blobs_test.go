@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -317,4 +318,45 @@ func changeSome(e *Engine, rng *rand.Rand, model map[string][]byte, items, versi
 		}
 	}
 	b.Commit()
+}
+
+// A lateFS has no room for the write that ends a rewrite, the first time that it is tried.
+type lateFS struct {
+	vfs.FS
+	met *atomic.Bool
+}
+
+func (l lateFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := l.FS.Create(name, category)
+	if category != rewriteCategory || err != nil {
+		return file, err
+	}
+	return lateFile{file, l.met}, nil
+}
+
+type lateFile struct {
+	vfs.File
+	met *atomic.Bool
+}
+
+func (f lateFile) Write(p []byte) (int, error) {
+	if isSoundFooter(p[max(0, len(p)-footerSize):]) && f.met.CompareAndSwap(false, true) {
+		return 0, syscall.ENOSPC
+	}
+	return f.File.Write(p)
+}
+
+// Pebble by itself panics there.
+func TestARewriteThatRunsOutOfRoomAtItsLastWriteEnds(t *testing.T) {
+	const items = 300
+	var met atomic.Bool
+	files, _ := separatedStore(t, items)
+	e := open(t, options(lateFS{files.disk(t), &met}))
+	defer e.Close()
+	writeEvery(e, 2, items, 1)
+	compactItems(t, e)
+	until(func() bool { return met.Load() && !rewritesAreBehind(e.Metrics()) })
+	if !holds(e, items, secondIfEven) {
+		t.Error("an item was lost or garbled")
+	}
 }

@@ -129,7 +129,7 @@ func (g guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 		if err != nil {
 			return nil, err
 		}
-		return &abandonableBlob{File: file, remove: func() error { return g.FS.Remove(name) }}, nil
+		return &abandonableBlob{guardedFile: file.(guardedFile), remove: func() error { return g.FS.Remove(name) }}, nil
 	}
 	if !strings.HasPrefix(filepath.Base(name), "marker.") {
 		return create()
