@@ -57,7 +57,7 @@ It is real under a flood: a node of 0.94 GB took 4.4 times that as the flood end
 
 ## What Pebble 2.1.7 leaves to us
 
-These were found by reading it. [`blobs.go`](../internal/node/store/disk/blobs.go) mends each.
+All but the last were found by reading it. [`blobs.go`](../internal/node/store/disk/blobs.go) mends each.
 
 | what | would have meant |
 |---|---|
@@ -65,6 +65,10 @@ These were found by reading it. [`blobs.go`](../internal/node/store/disk/blobs.g
 | It panics at a damaged footer, a missing file, or a damaged block in a rewrite | No note for the next start, so a crash at every start |
 | It tells only one listener that a rewrite failed | Retries without a pause, on a full disk |
 | It forgets a blob file whose writing failed | The room stays taken until a restart |
+| It panics if a blob file's last write fails. Reading missed this one, and a full-size test of full disks met it | A crash as a disk fills. That write, of at most 4 KiB, now waits for room |
+
+**Raising the format stops the store for about ten syncs**, since Pebble holds its lock through them. A new cluster got its level at control's next review, up to a second after its first table.
+In one run of `TestSlowDisksCauseNoElection` that fell among syncs of 200 ms, and the node lost its leader. A cluster now has its level by its first table. `upgrade --finish` can still cause an election on so slow a disk.
 
 Also, deleting a span read its values, which would now be a read of the disk for each entry of a log, on a shard's thread. It reads only keys.
 

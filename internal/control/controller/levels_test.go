@@ -71,6 +71,22 @@ func TestAClusterWithNoLevelTakesTheNewestThatAllSupport(t *testing.T) {
 	}
 }
 
+func TestANewClusterHasItsLevelByItsFirstTable(t *testing.T) {
+	w := newWorld(t, 3)
+	w.cfg.Level, w.catalog = level.NewGate(0), map[string][]byte{}
+	w.failOver()
+	w.run(silence)
+	for _, h := range w.hosts { // between two of the controller's reviews
+		w.Report(w.clock, &wire.NodeReport{Node: h.id, Levels: levels(0, level.Newest)})
+	}
+	w.must(w.CreateTable(w.clock, w.call(), 0, &wire.Table{
+		Name: "players", PartitionKey: &wire.KeyAttribute{Name: "pk", Type: "S"}, Billing: &wire.Billing{ReadUnits: 1, WriteUnits: 1},
+	}))
+	if got := w.Levels.current; got != level.Newest {
+		t.Errorf("its partitions are made at level %d", got)
+	}
+}
+
 func TestOnlyAnOperatorFinishesAnUpgradeAndOnlyOnceAllCan(t *testing.T) {
 	u, before, after := newUpgrade(t), levels(older, older), levels(older, level.Newest)
 	wantObstacle := func(reason string) {

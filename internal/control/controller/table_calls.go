@@ -59,6 +59,9 @@ func (s *Controller) CreateTable(now time.Duration, call uint64, wallMs int64, r
 	if err := s.partitions.place(t, request.Bytes, s.nodes, s.cfg.Rand); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
+	if s.Levels.current == 0 { // or a new cluster's stores would change their format under this table's first requests
+		s.Levels.review(now)
+	}
 	t.Directory = s.directories.build(t, 1)
 	s.tables.add(t)
 	s.earlier.barUntil(now, meta.Name, s.decisions.missedUntil())
