@@ -28,9 +28,6 @@ func cellsOf(nodes []inspect.Node) map[uint32]cell {
 }
 
 func showCells(p *page, cells map[uint32]cell) {
-	if len(cells) < 2 {
-		return
-	}
 	p.line("\nCELL\tNODES\tDOWN\tREPLICAS\tDATA\tUNITS/S")
 	for _, number := range slices.Sorted(maps.Keys(cells)) {
 		c := cells[number]

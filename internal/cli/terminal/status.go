@@ -138,9 +138,18 @@ func showMembers(p *page, s inspect.Cluster) {
 	for _, m := range s.Processes {
 		p.row(m.Address, m.Role, state(m.State, m.SilentSeconds), m.Version)
 	}
-	showCells(p, cellsOf(s.Nodes))
-	p.line("\nNODE\tZONE\tSTATE\tREPLICAS\tLEADERS\tDATA\tUNITS/S\tVERSION\tCELL")
+	cells, heading := cellsOf(s.Nodes), "\nNODE\tZONE\tSTATE\tREPLICAS\tLEADERS\tDATA\tUNITS/S\tVERSION"
+	divided := len(cells) > 1
+	if divided {
+		showCells(p, cells)
+		heading += "\tCELL"
+	}
+	p.line("%s", heading)
 	for _, n := range s.Nodes {
-		p.row(n.Address, n.Zone, state(n.State, n.SilentSeconds), n.Replicas, n.Leaders, size(n.Bytes), n.Load, n.Version, n.Cell)
+		row := []any{n.Address, n.Zone, state(n.State, n.SilentSeconds), n.Replicas, n.Leaders, size(n.Bytes), n.Load, n.Version}
+		if divided {
+			row = append(row, n.Cell)
+		}
+		p.row(row...)
 	}
 }
