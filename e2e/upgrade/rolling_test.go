@@ -98,18 +98,7 @@ func wantAllServed(t *testing.T, h *history.History) {
 }
 
 // features are calls that need the newest level.
-var features = map[string]Fields{
-	client.Operator + "PrepareTable": {"TableName": Table, "KeyPrefixes": []string{"cup#"}, "Until": time.Now().Add(time.Hour).Unix()},
-	client.Dynamo + "CreateTable": {
-		"TableName": "indexed", "BillingMode": "PAY_PER_REQUEST", "KeySchema": keySchema("sk"),
-		"AttributeDefinitions":  []Fields{{"AttributeName": "pk", "AttributeType": "S"}, {"AttributeName": "sk", "AttributeType": "S"}, {"AttributeName": "score", "AttributeType": "N"}},
-		"LocalSecondaryIndexes": []Fields{{"IndexName": "by-score", "KeySchema": keySchema("score"), "Projection": Fields{"ProjectionType": "ALL"}}},
-	},
-}
-
-func keySchema(sortKey string) []Fields {
-	return []Fields{{"AttributeName": "pk", "KeyType": "HASH"}, {"AttributeName": sortKey, "KeyType": "RANGE"}}
-}
+var features = map[string]Fields{}
 
 // wantFeatures makes each of those calls, which must work, or else say what the operator has to do.
 func (s site) wantFeatures(ctx context.Context, on bool) error {

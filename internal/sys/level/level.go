@@ -31,7 +31,12 @@ const (
 	SeparatedValues Level = 2 // Pebble keeps large values in files of their own
 	Cells           Level = 2
 
-	latest Level = 2
+	Ring           Level = 3 // a node keeps a log of its own, and Pebble none
+	GlobalIndexes  Level = 3
+	CombinedWrites Level = 3
+	SharedQueries  Level = 3
+
+	latest Level = 3
 )
 
 // introduced lists the fields and enum values of package wire that came with each level after the oldest, as "Message.field" or
@@ -46,6 +51,19 @@ var introduced = map[Level][]string{
 		"WriteResult.COLLECTION_FULL", "WriteResult.index_units", "WriteResult.collection_least_gb", "WriteResult.collection_most_gb",
 		"Settings.preparation", "Table.preparation", "Table.spread", "TableUpdate.preparation", "TableUpdate.prepared_table",
 		"TableChange.preparation", "ClusterStatus.announcements", "Request.announced",
+	},
+	3: {
+		// Feeding a global index.
+
+		// Making, describing and reading one.
+
+		// Combined writes and shared queries.
+
+		// Inquiries.
+
+		// Admission.
+
+		// Transport and placement.
 	},
 }
 
