@@ -55,9 +55,6 @@ func TestAPlayerWhoCatchesUpAfterAnOutageIsNotRefused(t *testing.T) {
 
 // Cold keys keep a queue of a second. A player's request and two retries are suspects at first, and then take their places by age.
 func TestAPlayersRetriesWaitNoLongerThanOthersBehindABacklog(t *testing.T) {
-	if knownbug.Fails(t, "F9") {
-		return
-	}
 	n := newLone(1e6, 100)
 	served, refused, longest := n.outcomes(5*time.Second, func(ms int) (player, others []*wire.Request) {
 		switch {

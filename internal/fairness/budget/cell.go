@@ -170,7 +170,8 @@ func (c *CellPool) answer(now time.Duration) {
 	}
 	spill := Decline(call.m)
 	spill.BetweenPools, spill.Slice, spill.Stock = true, census.slice, census.stock
-	spill.Demand = float32(p.demand.handOver(now))
+	p.demand.handOver(now, spill)
+	spill.Waiting = census.waiting
 	if now < p.mild.until {
 		spill.Mild, spill.RefusedKeys = float32(p.mild.Asked), uint32(p.mild.Refused)
 	}

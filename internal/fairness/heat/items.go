@@ -13,7 +13,7 @@ const (
 	// An item is hot within its key if it has had a part in itemSlots of the key's requests, and at least hotItemRequests lately.
 	itemSlots       = 16
 	hotItemRequests = 4
-	// Routers spare a key's other items only while those take at most this part of what is let through.
+	// Routers spare a key's other items only while those take at most this part of what is let through, or no more than a steady key might.
 	// Beyond that the key's flood is spread over them, and has to be shed too.
 	sparedShare = 0.75
 )
@@ -110,23 +110,20 @@ func (k *Key) countItem(o Offer) {
 // ForCoolItem reports whether the key's latest request was for none of its hot items, and it has some. The key may be nil.
 func (k *Key) ForCoolItem() bool { return k != nil && k.items != nil && k.items.latestCool }
 
-// ForCoolItem returns the class for a hot key's request that is for a cool item. While the cool items ask for clearly less than the key is served,
-// they have the lowest of hot keys' watermarks. What they take counts against the key, so it gets no more in all.
-func (c Class) ForCoolItem(k *Key, kind Kind) Class {
-	lower := func(mark, asked, served float64) float64 {
-		if !c.Hot || asked >= clearlyLess*served {
-			return mark
-		}
-		return HotWatermark
+// ForCoolItem returns the class for a request that is for a cool item, given its key's. While the cool items together ask for clearly less than the key's share,
+// they rank as the mildest of keys. What they take counts against the key, so it gets no more in all.
+func (t *Tracker) ForCoolItem(c Class, k *Key) Class {
+	if cool := k.items.cool; cool[Read]+cool[Write] >= clearlyLess*max(k.attained(), t.share) {
+		return c
 	}
-	cool := k.items.cool
-	c.Ceiling, c.Budget = lower(c.Ceiling, cool[Read]+cool[Write], k.attained()), lower(c.Budget, cool[kind], k.flows[kind].attained)
-	return c
+	const mark = HotWatermark * leastMild
+	return Class{Busy: c.Busy, Rank: min(c.Rank, mark), Ceiling: min(c.Ceiling, mark), Budget: min(c.Budget, mark)}
 }
 
 // aim turns the shares of a key's requests that are to be shed into shares of its hot items' requests, and names those items.
 // It changes nothing if they can't bear all the shedding.
-func (s *items) aim(shares [Kinds]float64) (aimed [Kinds]float64, hot []uint64) {
+func (k *Key) aim(shares [Kinds]float64) (aimed [Kinds]float64, hot []uint64) {
+	s := k.items
 	if s == nil || shares == [Kinds]float64{} {
 		return shares, nil
 	}
@@ -134,11 +131,11 @@ func (s *items) aim(shares [Kinds]float64) (aimed [Kinds]float64, hot []uint64) 
 		if share == 0 {
 			continue
 		}
-		cool := s.cool[kind] / s.asked[kind]
-		if s.asked[kind] == 0 || cool > sparedShare*(1-share) {
+		cool, demand := s.cool[kind]/counted(k.at-k.born)/memory.Seconds(), k.flows[kind].demand
+		if cool > max(sparedShare*(1-share)*demand, min(maxBaseline, demand/2)) {
 			return shares, nil
 		}
-		aimed[kind] = share / (1 - cool)
+		aimed[kind] = min(share*demand/(demand-cool), max(share, 1-trickle/demand))
 	}
 	for _, slot := range s.slots {
 		if slot.requests >= s.bar() {

@@ -38,6 +38,7 @@ const (
 // without which a key that has always sent 5 a second would look hotter than those that have just begun to flood.
 type visits struct {
 	asCold, asUsual float64       // as of the latest visit, which they don't include
+	surplus         float64       // likewise; see countSurplus
 	visited, seen   time.Duration // its latest visit, and its latest request
 	calm            bool          // at that visit
 	run             int           // requests in that visit
@@ -83,6 +84,7 @@ func (v *visits) add(now time.Duration, o Offer) {
 		return
 	}
 	since := now - v.visited
+	v.countSurplus(n, since)
 	v.asCold, v.asUsual = cusum(v.asCold, n, since, coldRate), cusum(v.asUsual, n, since, v.expected())
 	if v.asCold == 0 {
 		v.beyondChance = false

@@ -91,9 +91,6 @@ func TestAHotKeyWaitsForFollowersThatAreOnlySlow(t *testing.T) {
 
 // Of 300 keys that are each asked for about three times a second, some begin so slowly by chance that they are suspects for seconds.
 func TestTheSlowKeysOfACrowdAreNotKeptWaitingForARefusal(t *testing.T) {
-	if knownbug.Fails(t, "F10") {
-		return
-	}
 	t.Parallel()
 	const known, limit = 3 * time.Second, 500 * ms
 	s := Scenario{

@@ -4,8 +4,6 @@ package sim
 
 import (
 	"testing"
-
-	"heatsink/internal/lab/knownbug"
 )
 
 // Promise 6, with no fault. 250 keys send two writes a second each, and bystanders use a third of the budget.
@@ -21,9 +19,6 @@ func TestAnOpeningOnASmallBudgetRefusesNoNewPlayerOrSteadyKey(t *testing.T) {
 
 // The tournament's reads go to the few players that it has written so far. So each comes every few seconds, as the coolest hot keys do.
 func TestAnOpeningOnASmallBudgetRefusesNoReturningPlayer(t *testing.T) {
-	if knownbug.Fails(t, "F6") {
-		return
-	}
 	t.Parallel()
 	s := smallOpening()
 	s.Traffic.Returning = 0.7
@@ -32,9 +27,6 @@ func TestAnOpeningOnASmallBudgetRefusesNoReturningPlayer(t *testing.T) {
 
 // Players come back every 10 s or more on average, and so now and then twice in a second, as the crowd's keys do.
 func TestACrowdOfSlowKeysGetsNoReturningPlayerRefused(t *testing.T) {
-	if knownbug.Fails(t, "F17") {
-		return
-	}
 	t.Parallel()
 	s := slowCrowd(250)
 	s.Traffic.Players = 300
@@ -43,9 +35,6 @@ func TestACrowdOfSlowKeysGetsNoReturningPlayerRefused(t *testing.T) {
 
 // At one request a second, the crowd's keys often have no evidence against them.
 func TestACrowdOfKeysThatComeOnceASecondGetsNoPlayerRefused(t *testing.T) {
-	if knownbug.Fails(t, "F17") {
-		return
-	}
 	t.Parallel()
 	wantNoBystanderRefused(t, slowCrowd(500), OpenBug("F17", NotKeptWaiting))
 }

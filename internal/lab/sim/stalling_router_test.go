@@ -7,14 +7,10 @@ import (
 	"time"
 
 	"heatsink/internal/lab/history"
-	"heatsink/internal/lab/knownbug"
 )
 
 // Promise 6. One router of three is paused for 0.7 s in every 1.7 s. Those who use the other two should notice nothing of that.
 func TestARouterThatKeepsStallingKeepsNoOtherRoutersBystandersWaiting(t *testing.T) {
-	if knownbug.Fails(t, "F17") {
-		return
-	}
 	t.Parallel()
 	var stalls []Fault
 	for at := time.Second; at < 17*time.Second; at += 1700 * ms {

@@ -204,9 +204,6 @@ func TestSmallTicksBesideLargeOnesRefuseNoBystander(t *testing.T) {
 
 // Promise 6. In their first ticks, keys that get three writes in each have asked for no more than players do.
 func TestKeysThatAreHotInSmallTicksRefuseNoPlayer(t *testing.T) {
-	if knownbug.Fails(t, "F3") {
-		return
-	}
 	t.Parallel()
 	s := scriptedTable(300, 4, 14*time.Second)
 	s.Traffic = Traffic{

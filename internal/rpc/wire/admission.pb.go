@@ -473,7 +473,8 @@ type AdmissionMessage struct {
 	DelayNs      int64   `protobuf:"varint,19,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"`                 // CALL, SURVEY, DRAW: how much longer than usual the answer may take, which its tokens must outlast
 	Fresh        bool    `protobuf:"varint,30,opt,name=fresh,proto3" json:"fresh,omitempty"`                                    // CALL: lend the newest tokens, if there are plenty
 	ExcessNs     int64   `protobuf:"varint,40,opt,name=excess_ns,json=excessNs,proto3" json:"excess_ns,omitempty"`              // LOAN, CALL: for how long the table's demand will be over its budget, if nothing more is asked
-	ExcessLasts  bool    `protobuf:"varint,41,opt,name=excess_lasts,json=excessLasts,proto3" json:"excess_lasts,omitempty"`     // LOAN, CALL: it has been for longer than a request may wait
+	Cutoff       uint32  `protobuf:"varint,232,opt,name=cutoff,proto3" json:"cutoff,omitempty"`                                 // LOAN, CALL: the coolest band of rank whose requests may not wait
+	CutoffNs     int64   `protobuf:"varint,231,opt,name=cutoff_ns,json=cutoffNs,proto3" json:"cutoff_ns,omitempty"`             // LOAN, CALL: for how long that holds, if nothing more is asked
 	Withhold     float64 `protobuf:"fixed64,20,opt,name=withhold,proto3" json:"withhold,omitempty"`                             // SURVEY, DRAW: the largest share of a slice that may be withheld for an advance
 	Saving       bool    `protobuf:"varint,21,opt,name=saving,proto3" json:"saving,omitempty"`                                  // SURVEY: hot keys are to yield, since an ordinary key's item is short of tokens
 	PageAgeNs    int64   `protobuf:"varint,120,opt,name=page_age_ns,json=pageAgeNs,proto3" json:"page_age_ns,omitempty"`        // SURVEY, DRAW: if not zero, the item is a page of a Query or a Scan, and this is its age
@@ -482,10 +483,12 @@ type AdmissionMessage struct {
 	Tokens []float64 `protobuf:"fixed64,11,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
 	LifeNs int64     `protobuf:"varint,12,opt,name=life_ns,json=lifeNs,proto3" json:"life_ns,omitempty"`
 	// SPILL, OFFER: the lender's position when it was called.
-	Slice  float64 `protobuf:"fixed64,13,opt,name=slice,proto3" json:"slice,omitempty"`   // tokens minted a second. LOAN, CALL: by all that the pool can reach
-	Stock  float64 `protobuf:"fixed64,14,opt,name=stock,proto3" json:"stock,omitempty"`   // tokens held, less those owed or waited for
-	Spare  float64 `protobuf:"fixed64,15,opt,name=spare,proto3" json:"spare,omitempty"`   // tokens that it would have lent
-	Demand float32 `protobuf:"fixed32,42,opt,name=demand,proto3" json:"demand,omitempty"` // units asked of it since its last SPILL
+	Slice      float64   `protobuf:"fixed64,13,opt,name=slice,proto3" json:"slice,omitempty"`                                       // tokens minted a second. LOAN, CALL: by all that the pool can reach
+	Stock      float64   `protobuf:"fixed64,14,opt,name=stock,proto3" json:"stock,omitempty"`                                       // tokens held, less those owed or waited for
+	Spare      float64   `protobuf:"fixed64,15,opt,name=spare,proto3" json:"spare,omitempty"`                                       // tokens that it would have lent
+	Demand     float32   `protobuf:"fixed32,42,opt,name=demand,proto3" json:"demand,omitempty"`                                     // units that ordinary keys have asked of it since its last SPILL
+	DemandUpTo []float32 `protobuf:"fixed32,230,rep,packed,name=demand_up_to,json=demandUpTo,proto3" json:"demand_up_to,omitempty"` // the same, with each further band of rank added in turn, until no more would be
+	Waiting    uint32    `protobuf:"varint,233,opt,name=waiting,proto3" json:"waiting,omitempty"`                                   // requests that wait there, and may be hiding an excess of demand
 	// SPILL: its hot keys are mild if they have lately asked for fewer units, judging by so many refused ones.
 	// LOAN, CALL: mild is that of the lender which refuses most.
 	Mild          float32     `protobuf:"fixed32,43,opt,name=mild,proto3" json:"mild,omitempty"`
@@ -631,11 +634,18 @@ func (x *AdmissionMessage) GetExcessNs() int64 {
 	return 0
 }
 
-func (x *AdmissionMessage) GetExcessLasts() bool {
+func (x *AdmissionMessage) GetCutoff() uint32 {
 	if x != nil {
-		return x.ExcessLasts
+		return x.Cutoff
 	}
-	return false
+	return 0
+}
+
+func (x *AdmissionMessage) GetCutoffNs() int64 {
+	if x != nil {
+		return x.CutoffNs
+	}
+	return 0
 }
 
 func (x *AdmissionMessage) GetWithhold() float64 {
@@ -708,6 +718,20 @@ func (x *AdmissionMessage) GetDemand() float32 {
 	return 0
 }
 
+func (x *AdmissionMessage) GetDemandUpTo() []float32 {
+	if x != nil {
+		return x.DemandUpTo
+	}
+	return nil
+}
+
+func (x *AdmissionMessage) GetWaiting() uint32 {
+	if x != nil {
+		return x.Waiting
+	}
+	return 0
+}
+
 func (x *AdmissionMessage) GetMild() float32 {
 	if x != nil {
 		return x.Mild
@@ -764,7 +788,7 @@ const file_admission_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsettings\x18\x04 \x01(\x04R\bsettings\x12\x14\n" +
 	"\x05reads\x18\x05 \x03(\x02R\x05reads\x12\x16\n" +
-	"\x06writes\x18\x06 \x03(\x02R\x06writes\"\xeb\a\n" +
+	"\x06writes\x18\x06 \x03(\x02R\x06writes\"\xc3\b\n" +
 	"\x10AdmissionMessage\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".heatsink.v1.AdmissionMessage.KindR\x04kind\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\bR\x05write\x12\x12\n" +
@@ -780,8 +804,9 @@ const file_admission_proto_rawDesc = "" +
 	"\apartial\x18\x12 \x01(\bR\apartial\x12\x19\n" +
 	"\bdelay_ns\x18\x13 \x01(\x03R\adelayNs\x12\x14\n" +
 	"\x05fresh\x18\x1e \x01(\bR\x05fresh\x12\x1b\n" +
-	"\texcess_ns\x18( \x01(\x03R\bexcessNs\x12!\n" +
-	"\fexcess_lasts\x18) \x01(\bR\vexcessLasts\x12\x1a\n" +
+	"\texcess_ns\x18( \x01(\x03R\bexcessNs\x12\x17\n" +
+	"\x06cutoff\x18\xe8\x01 \x01(\rR\x06cutoff\x12\x1c\n" +
+	"\tcutoff_ns\x18\xe7\x01 \x01(\x03R\bcutoffNs\x12\x1a\n" +
 	"\bwithhold\x18\x14 \x01(\x01R\bwithhold\x12\x16\n" +
 	"\x06saving\x18\x15 \x01(\bR\x06saving\x12\x1e\n" +
 	"\vpage_age_ns\x18x \x01(\x03R\tpageAgeNs\x12\x14\n" +
@@ -791,7 +816,10 @@ const file_admission_proto_rawDesc = "" +
 	"\x05slice\x18\r \x01(\x01R\x05slice\x12\x14\n" +
 	"\x05stock\x18\x0e \x01(\x01R\x05stock\x12\x14\n" +
 	"\x05spare\x18\x0f \x01(\x01R\x05spare\x12\x16\n" +
-	"\x06demand\x18* \x01(\x02R\x06demand\x12\x12\n" +
+	"\x06demand\x18* \x01(\x02R\x06demand\x12!\n" +
+	"\fdemand_up_to\x18\xe6\x01 \x03(\x02R\n" +
+	"demandUpTo\x12\x19\n" +
+	"\awaiting\x18\xe9\x01 \x01(\rR\awaiting\x12\x12\n" +
 	"\x04mild\x18+ \x01(\x02R\x04mild\x12!\n" +
 	"\frefused_keys\x18, \x01(\rR\vrefusedKeys\x123\n" +
 	"\tbaselines\x18\x1f \x03(\v2\x15.heatsink.v1.BaselineR\tbaselines\x12.\n" +
@@ -809,7 +837,7 @@ const file_admission_proto_rawDesc = "" +
 	"\x05OFFER\x10\b\x12\v\n" +
 	"\aSAVINGS\x10\tJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\vJ\x04\b\x10\x10\x11*k\n" +
+	"\x10\vJ\x04\b\x10\x10\x11J\x04\b)\x10**k\n" +
 	"\aRefusal\x12\x0f\n" +
 	"\vNOT_REFUSED\x10\x00\x12\v\n" +
 	"\aHOT_KEY\x10\x01\x12\x15\n" +

@@ -118,7 +118,8 @@ func (m *AdmissionMessage) CloneVT() *AdmissionMessage {
 	r.DelayNs = m.DelayNs
 	r.Fresh = m.Fresh
 	r.ExcessNs = m.ExcessNs
-	r.ExcessLasts = m.ExcessLasts
+	r.Cutoff = m.Cutoff
+	r.CutoffNs = m.CutoffNs
 	r.Withhold = m.Withhold
 	r.Saving = m.Saving
 	r.PageAgeNs = m.PageAgeNs
@@ -128,6 +129,7 @@ func (m *AdmissionMessage) CloneVT() *AdmissionMessage {
 	r.Stock = m.Stock
 	r.Spare = m.Spare
 	r.Demand = m.Demand
+	r.Waiting = m.Waiting
 	r.Mild = m.Mild
 	r.RefusedKeys = m.RefusedKeys
 	r.Savings = m.Savings.CloneVT()
@@ -135,6 +137,11 @@ func (m *AdmissionMessage) CloneVT() *AdmissionMessage {
 		tmpContainer := make([]float64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Tokens = tmpContainer
+	}
+	if rhs := m.DemandUpTo; rhs != nil {
+		tmpContainer := make([]float32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DemandUpTo = tmpContainer
 	}
 	if rhs := m.Baselines; rhs != nil {
 		tmpContainer := make([]*Baseline, len(rhs))
@@ -363,9 +370,6 @@ func (this *AdmissionMessage) EqualVT(that *AdmissionMessage) bool {
 	if this.ExcessNs != that.ExcessNs {
 		return false
 	}
-	if this.ExcessLasts != that.ExcessLasts {
-		return false
-	}
 	if this.Demand != that.Demand {
 		return false
 	}
@@ -385,6 +389,24 @@ func (this *AdmissionMessage) EqualVT(that *AdmissionMessage) bool {
 		return false
 	}
 	if this.Appointed != that.Appointed {
+		return false
+	}
+	if len(this.DemandUpTo) != len(that.DemandUpTo) {
+		return false
+	}
+	for i, vx := range this.DemandUpTo {
+		vy := that.DemandUpTo[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.CutoffNs != that.CutoffNs {
+		return false
+	}
+	if this.Cutoff != that.Cutoff {
+		return false
+	}
+	if this.Waiting != that.Waiting {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -637,6 +659,39 @@ func (m *AdmissionMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Waiting != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Waiting))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.Cutoff != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cutoff))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.CutoffNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CutoffNs))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb8
+	}
+	if len(m.DemandUpTo) > 0 {
+		for iNdEx := len(m.DemandUpTo) - 1; iNdEx >= 0; iNdEx-- {
+			f1 := math.Float32bits(float32(m.DemandUpTo[iNdEx]))
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f1))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DemandUpTo)*4))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.Appointed {
 		i--
 		if m.Appointed {
@@ -702,18 +757,6 @@ func (m *AdmissionMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xd5
-	}
-	if m.ExcessLasts {
-		i--
-		if m.ExcessLasts {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc8
 	}
 	if m.ExcessNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExcessNs))
@@ -836,9 +879,9 @@ func (m *AdmissionMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Tokens) > 0 {
 		for iNdEx := len(m.Tokens) - 1; iNdEx >= 0; iNdEx-- {
-			f1 := math.Float64bits(float64(m.Tokens[iNdEx]))
+			f2 := math.Float64bits(float64(m.Tokens[iNdEx]))
 			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(f1))
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(f2))
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Tokens)*8))
 		i--
@@ -1053,9 +1096,6 @@ func (m *AdmissionMessage) SizeVT() (n int) {
 	if m.ExcessNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExcessNs))
 	}
-	if m.ExcessLasts {
-		n += 3
-	}
 	if m.Demand != 0 {
 		n += 6
 	}
@@ -1077,6 +1117,18 @@ func (m *AdmissionMessage) SizeVT() (n int) {
 	}
 	if m.Appointed {
 		n += 3
+	}
+	if len(m.DemandUpTo) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.DemandUpTo)*4)) + len(m.DemandUpTo)*4
+	}
+	if m.CutoffNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CutoffNs))
+	}
+	if m.Cutoff != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Cutoff))
+	}
+	if m.Waiting != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Waiting))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2007,26 +2059,6 @@ func (m *AdmissionMessage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 41:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExcessLasts", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ExcessLasts = bool(v != 0)
 		case 42:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Demand", wireType)
@@ -2163,6 +2195,117 @@ func (m *AdmissionMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Appointed = bool(v != 0)
+		case 230:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				v2 := float32(math.Float32frombits(v))
+				m.DemandUpTo = append(m.DemandUpTo, v2)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.DemandUpTo) == 0 {
+					m.DemandUpTo = make([]float32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					v2 := float32(math.Float32frombits(v))
+					m.DemandUpTo = append(m.DemandUpTo, v2)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field DemandUpTo", wireType)
+			}
+		case 231:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CutoffNs", wireType)
+			}
+			m.CutoffNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CutoffNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 232:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cutoff", wireType)
+			}
+			m.Cutoff = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Cutoff |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 233:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Waiting", wireType)
+			}
+			m.Waiting = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Waiting |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

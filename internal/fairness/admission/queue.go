@@ -1,0 +1,80 @@
+package admission
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"heatsink/internal/fairness/heat"
+)
+
+const (
+	// One key's requests queue as if they had come at least heat.SteadyGap apart. After a failover the retries of a few
+	// busy keys arrive together, at a leader that has no evidence against them, and other keys would wait behind them all.
+	// None is put back by more than maxSpread, so that its wait stays far below its patience.
+	maxSpread = patience / 6
+	// maxWaiting bounds the queue of one table on one node.
+	maxWaiting = 4096
+)
+
+// waiting holds the requests for which some limit has no room: the lowest watermark first, and then the oldest.
+// Watermarks change as keys come again or stay quiet, and every ticket is tried at each pass anyway. So it is a slice that is sorted afresh.
+type waiting struct {
+	tickets   []*Ticket
+	latest    map[uint64]time.Duration // the last place of each flow
+	retryAt   time.Duration
+	backlogAt time.Duration // when it last held a request that had piled up at a router
+	crowded   bool          // somebody waits for work in flight to finish
+}
+
+func inTurn(a, b *Ticket) int {
+	return cmp.Or(cmp.Compare(a.class.Budget, b.class.Budget), cmp.Compare(a.place, b.place))
+}
+
+// flow names its key's requests of its kind. So a key's reads don't delay its first write.
+func (tk *Ticket) flow() uint64 { return tk.hash + uint64(tk.kind) }
+
+func (w *waiting) Len() int { return len(w.tickets) }
+
+// push adds a ticket. If the queue is then too long, it removes and returns the last, which may be the new one.
+func (w *waiting) push(now time.Duration, tk *Ticket) (evicted *Ticket) {
+	tk.place = tk.arrived - tk.waited
+	switch latest, follows := w.latest[tk.flow()]; {
+	case tk.spared:
+		tk.place = 0
+	case follows && tk.piledUp(): // a backlog is older than everything else, and only one request of each key gets the place that this earns
+		tk.place = now + maxSpread
+	case follows:
+		tk.place = min(max(tk.place, latest+heat.SteadyGap), tk.place+maxSpread)
+	}
+	w.note(tk)
+	at := sort.Search(len(w.tickets), func(i int) bool { return inTurn(w.tickets[i], tk) > 0 })
+	w.tickets = slices.Insert(w.tickets, at, tk)
+	if len(w.tickets) > maxWaiting {
+		evicted = w.tickets[maxWaiting]
+		w.tickets = slices.Delete(w.tickets, maxWaiting, maxWaiting+1)
+	}
+	return evicted
+}
+
+func (w *waiting) note(tk *Ticket) {
+	if w.latest == nil {
+		w.latest = map[uint64]time.Duration{}
+	}
+	w.latest[tk.flow()] = max(w.latest[tk.flow()], tk.place)
+}
+
+// sweep visits the tickets in turn, by the classes that they have now, and removes those that leave.
+func (w *waiting) sweep(leaves func(*Ticket) bool) {
+	slices.SortStableFunc(w.tickets, inTurn)
+	before := len(w.tickets)
+	w.tickets = slices.DeleteFunc(w.tickets, leaves)
+	if len(w.tickets) == before {
+		return
+	}
+	clear(w.latest)
+	for _, tk := range w.tickets {
+		w.note(tk)
+	}
+}

@@ -1,0 +1,85 @@
+package heat
+
+import (
+	"math"
+	"time"
+)
+
+// Evidence drains by a visit a second, so it has nothing against a crowd of keys that come that seldom. Such a crowd can still overload a limit.
+// What sets its keys apart from players is how many visits they have made since the limit came near. That count is a key's surplus.
+// It ranks a key, and never makes it hot.
+
+const (
+	// A surplus fades over surplusMemory while a limit is near. In calm it fades as recent rates do, so a surge finds all keys about equal.
+	surplusMemory = 10 * time.Second
+	// A key's watermark rises by surplusMark each time that its surplus grows e times. One of under leastSurplus is none.
+	surplusMark, leastSurplus = 0.2, 0.025
+	// It counts for less the longer the key stays quiet, and for nothing after acquittal.
+	acquittal = 3 * time.Second
+	// burstSample is over how many requests it is judged whether most come in bursts.
+	burstSample = 64
+)
+
+// countSurplus takes n visits that came so long after the last. Each is counted as of the one before, so a key's first is free.
+func (v *visits) countSurplus(n float64, since time.Duration) {
+	span := v.surplusSpan().Seconds()
+	kept := math.Exp(-since.Seconds() / span)
+	v.surplus = (v.surplus+n)*kept - v.usual()*span*(1-kept)
+}
+
+func (v *visits) surplusSpan() time.Duration {
+	if v.calm {
+		return recent
+	}
+	return surplusMemory
+}
+
+// usual is the visits a second that add nothing to the surplus. A surge's first visits may find calm, so a moment's past excuses none.
+func (v *visits) usual() float64 {
+	if v.past.visits > 2 || v.past.seconds > 3 {
+		return v.expected()
+	}
+	return 0
+}
+
+// unusual is the surplus, in about the standard deviations by which that of a steady key moves by chance.
+func (v *visits) unusual() float64 {
+	if usual := v.usual(); usual > 0 {
+		return max(0, v.surplus/math.Sqrt(1+usual*surplusMemory.Seconds()/4)-0.25)
+	}
+	return max(0, v.surplus)
+}
+
+// rank is the watermark that its visits earn a key which isn't hot. The surge's keys soon come again and a player doesn't,
+// so it falls to nothing as the key stays quiet. That is what a suspect's request waits for.
+func (v *visits) rank(now time.Duration, bursts burstiness) float64 {
+	rank, surplus := HotWatermark*min(1, v.evidence(now)/suspicion), v.unusual()
+	if surplus == 0 { // it keeps to its past, and all that speaks against it is how short that is
+		rank = min(rank, HotWatermark*leastMild)
+	}
+	if bursts.most() && v.run > 1 && v.usual() < 1 { // a steady key's requests fall together by chance
+		surplus++
+	}
+	quiet := float64(now - v.visited)
+	left := max(0, 1-quiet/float64(acquittal))
+	surplus *= left * left * math.Exp(-quiet/float64(v.surplusSpan()))
+	if surplus < leastSurplus {
+		return rank
+	}
+	return max(rank, min(surplusMark*math.Log1p(surplus), HotWatermark*MaxWatermark))
+}
+
+// burstiness is the part of the latest requests that closely followed another of their key's, though that isn't hot.
+//
+// A burst is one visit, since players send them. But so does a game's loop, and in its first tick only that tells its keys from a player who comes alone.
+// So while bursts are most of the demand, each counts as a visit more.
+type burstiness float64
+
+func (b burstiness) most() bool { return b > 0.5 }
+
+func (b *burstiness) observe(follows bool) {
+	*b -= *b / burstSample
+	if follows {
+		*b += 1.0 / burstSample
+	}
+}
