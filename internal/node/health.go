@@ -155,6 +155,8 @@ func (n *node) stats(ctx context.Context) (sum shard.Stats) {
 		sum.Unknown += s.Unknown
 		sum.Shared.Reads += s.Shared.Reads
 		sum.Shared.Readers += s.Shared.Readers
+		sum.Combined.Entries += s.Combined.Entries
+		sum.Combined.Writes += s.Combined.Writes
 		sum.Elections += s.Elections
 		sum.Handovers += s.Handovers
 		sum.Splits += s.Splits

@@ -76,6 +76,8 @@ func (c collector) shards(e emitter) {
 	e.counter("borrowed_units", "Units borrowed from tables' pools.", s.Admission.Borrowed)
 	e.counter("shared_reads", "Reads that each answered more than one client.", float64(s.Shared.Reads))
 	e.counter("shared_readers", "Clients answered by those reads.", float64(s.Shared.Readers))
+	e.counter("combined_entries", "Log entries that each held more than one write.", float64(s.Combined.Entries))
+	e.counter("combined_writes", "Writes in those entries.", float64(s.Combined.Writes))
 	e.counter("requests_waited", "Requests that had to wait for a loan.", float64(s.Admission.Waited))
 
 	const help = "Requests answered, by outcome."

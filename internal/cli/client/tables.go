@@ -20,11 +20,11 @@ type object = map[string]any
 
 // A Table is what to create. Its key is the string attribute "pk".
 type Table struct {
-	Name                    string
-	ReadBudget, WriteBudget int
-	Partitions              int  // to start with; zero follows from the budgets
-	Fixed                   bool // no automatic splits or merges
-	ShareReads              bool
+	Name                      string
+	ReadBudget, WriteBudget   int
+	Partitions                int  // to start with; zero follows from the budgets
+	Fixed                     bool // no automatic splits or merges
+	ShareReads, CombineWrites bool
 }
 
 // CreateTable creates the table and waits until it is active. One that already exists counts as created.
@@ -38,6 +38,9 @@ func (c *Client) CreateTable(ctx context.Context, t Table) error {
 	}
 	if t.ShareReads {
 		tags = append(tags, object{"Key": "heatsink:share-reads", "Value": "on"})
+	}
+	if t.CombineWrites {
+		tags = append(tags, object{"Key": "heatsink:combine-writes", "Value": "on"})
 	}
 	in := object{
 		"TableName":             t.Name,

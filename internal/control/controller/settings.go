@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"google.golang.org/grpc/codes"
@@ -13,6 +14,7 @@ import (
 
 	"heatsink/internal/fairness/split"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // Tags that mean something to Heatsink.
@@ -25,6 +27,11 @@ const (
 	// can use up the read budget, and 200 routers have not been measured on machines of their own. Turn it on for a table in which
 	// crowds read the same few items, and budget for every reader. See journal/shared-reads.md.
 	shareReadsTag = ownTagPrefix + "share-reads"
+	// combineWritesTag lets the writes that wait for a hot key share a log entry. At a ceiling of 500, one item then takes 10,000 small
+	// writes a second, where it takes 500 without. It is off by default because the ceiling then no longer bounds how many writes a
+	// leader evaluates, and a hot key can use up the write budget. Turn it on for a table in which crowds write the same few keys,
+	// and budget for every write. See journal/combined-writes.md.
+	combineWritesTag = ownTagPrefix + "combine-writes"
 )
 
 const (
@@ -46,17 +53,18 @@ func invalid(format string, args ...any) error {
 // settings returns what the table's nodes must act on.
 func (p Policy) settings(t *wire.Table) *wire.Settings {
 	return &wire.Settings{
-		ReadBudget:   cmp.Or(t.Billing.ReadUnits, p.DefaultBudget),
-		WriteBudget:  cmp.Or(t.Billing.WriteUnits, p.DefaultBudget),
-		Ceiling:      p.Ceiling,
-		ReshapeOff:   t.Tags[reshapeTag] == "off",
-		ShareReads:   t.Tags[shareReadsTag] == "on",
-		Indexed:      t.Indexed(),
-		Preparation:  t.Preparation,
-		SplitBytes:   p.SplitBytes,
-		TtlAttribute: t.TtlAttribute,
-		Deleted:      t.Status == wire.Table_DELETING,
-		Restoring:    t.Restore != nil && t.Restore.Stage == wire.Restore_LOADING,
+		ReadBudget:    cmp.Or(t.Billing.ReadUnits, p.DefaultBudget),
+		WriteBudget:   cmp.Or(t.Billing.WriteUnits, p.DefaultBudget),
+		Ceiling:       p.Ceiling,
+		ReshapeOff:    t.Tags[reshapeTag] == "off",
+		ShareReads:    t.Tags[shareReadsTag] == "on",
+		CombineWrites: t.Tags[combineWritesTag] == "on",
+		Indexed:       t.Indexed(),
+		Preparation:   t.Preparation,
+		SplitBytes:    p.SplitBytes,
+		TtlAttribute:  t.TtlAttribute,
+		Deleted:       t.Status == wire.Table_DELETING,
+		Restoring:     t.Restore != nil && t.Restore.Stage == wire.Restore_LOADING,
 	}
 }
 
@@ -104,12 +112,20 @@ func checkTag(key, value string) error {
 		if n, err := strconv.Atoi(value); err != nil || n < 1 || n > MaxPartitions {
 			return invalid("the tag %s must be a number from 1 to %d, not %q", key, MaxPartitions, value)
 		}
-	case key == reshapeTag || key == shareReadsTag:
+	case key == reshapeTag || key == shareReadsTag || key == combineWritesTag:
 		if value != "on" && value != "off" {
 			return invalid("the tag %s must be on or off, not %q", key, value)
 		}
 	case strings.HasPrefix(key, ownTagPrefix):
-		return invalid("unknown tag %s: Heatsink's own are %s, %s and %s", key, partitionsTag, reshapeTag, shareReadsTag)
+		return invalid("unknown tag %s: Heatsink's own are %s, %s, %s and %s", key, partitionsTag, reshapeTag, shareReadsTag, combineWritesTag)
+	}
+	return nil
+}
+
+// requireForTags fails if the table has a tag that an earlier release would reject, and that release may still be running.
+func requireForTags(now time.Duration, levels *Levels, t *wire.Table) error {
+	if _, tagged := t.Tags[combineWritesTag]; tagged {
+		return levels.Require(now, level.CombinedWrites)
 	}
 	return nil
 }

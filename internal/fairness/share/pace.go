@@ -19,7 +19,7 @@ const (
 	pacePeriod = 100 * time.Millisecond
 )
 
-// A Pace spaces the shared reads of one partition, so that they take what its other requests leave.
+// A Pace spaces the shared reads and the combined writes of one partition, so that they take what its other requests leave.
 //
 // Each item may be read at the same rate. After every period, that rate is scaled by how far the partition
 // was over or under its mark. The ceiling's own level would be a quicker signal, but every bystander's
@@ -37,7 +37,7 @@ type Pace struct {
 //
 // It returns the units that were withheld from a shared item for the sake of other keys. Those count as demand, since a
 // split would give them to its readers as a shorter wait. Its readers themselves don't, or one key would always be split.
-func (p *Pace) Count(now time.Duration, req *wire.Request, units uint32, r keyspace.Range, ceiling uint64) (withheld float64) {
+func (p *Pace) Count(now time.Duration, req *wire.Request, units float64, r keyspace.Range, ceiling uint64) (withheld float64) {
 	if period := now - p.since; period >= pacePeriod {
 		full, used := fullShare, max(p.units, 1)/period.Seconds()/float64(ceiling)
 		if r.First == r.Last {
@@ -47,18 +47,18 @@ func (p *Pace) Count(now time.Duration, req *wire.Request, units uint32, r keysp
 		p.share = min(max(p.itemShare()*full/used, least), full)
 		p.units, p.since = 0, now
 	}
-	p.units += float64(units)
+	p.units += units
 	if req.Hash != p.latest {
-		p.foreign += float64(units)
+		p.foreign += units
 	}
 	if req.Readers > 1 {
-		withheld = min(p.foreign, float64(req.Readers-1)*float64(units), longestGap.Seconds()*float64(ceiling))
+		withheld = min(p.foreign, float64(req.Readers-1)*units, longestGap.Seconds()*float64(ceiling))
 		p.latest, p.foreign = req.Hash, 0
 	}
 	return withheld
 }
 
-// Gap returns how long to leave between the reads of an item of this price.
+// Gap returns how long to leave between the reads, or the entries, of an item of this price.
 func (p *Pace) Gap(units uint32, ceiling uint64) time.Duration {
 	seconds := float64(units) / (p.itemShare() * float64(ceiling))
 	return time.Duration(min(seconds, longestGap.Seconds()) * float64(time.Second))

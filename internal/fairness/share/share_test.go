@@ -152,7 +152,7 @@ func TestSharedReadsTakeWhatOthersLeave(t *testing.T) {
 				p.Count(now, &wire.Request{}, 1, keyspace.All, ceiling)
 			}
 			if now >= due {
-				p.Count(now, get("k", 9), uint32(c.items*c.units), keyspace.All, ceiling)
+				p.Count(now, get("k", 9), float64(c.items*c.units), keyspace.All, ceiling)
 				due = now + p.Gap(uint32(c.units), ceiling)
 				if now >= time.Second {
 					taken += c.items * c.units / 2

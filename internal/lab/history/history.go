@@ -30,6 +30,8 @@ type Budget struct {
 	// SharedReads says that one read may answer many clients. No client can tell how many were made,
 	// so only the table's writes are held to the ceiling. Every reader is still held to the budget.
 	SharedReads bool `json:",omitempty"`
+	// CombinedWrites says that many writes may share a log entry, whose size no client can tell. They are then held only to the budget.
+	CombinedWrites bool `json:",omitempty"`
 }
 
 // A Fault is something done to the cluster, from its start until it was undone.

@@ -103,9 +103,10 @@ func checkCeilings(h *History, items []*item, breach reporter) {
 		return
 	}
 	for partition, ops := range admitted(items, func(o *operation) [2]string { return [2]string{o.Table, o.result.Partition} }) {
-		if h.Budgets[partition[0]].SharedReads {
-			ops = slices.DeleteFunc(ops, func(o *operation) bool { return !o.Kind.Writes() })
-		}
+		b := h.Budgets[partition[0]]
+		ops = slices.DeleteFunc(ops, func(o *operation) bool {
+			return b.SharedReads && !o.Kind.Writes() || b.CombinedWrites && o.Kind.Writes()
+		})
 		for _, window := range []time.Duration{time.Second, budgetWindow} {
 			limit := float64(h.Ceiling) * (window + ceilingBurst).Seconds()
 			units, from := busiest(ops, window)

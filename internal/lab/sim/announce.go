@@ -65,7 +65,7 @@ func (p *performance) announce(arrivals []Request) bool {
 		}
 	}
 	budget := p.history.Budgets[t.name]
-	budget.SharedReads = true
+	budget.SharedReads, budget.CombinedWrites = true, true
 	p.history.Budgets[t.name] = budget
 	event := wire.NewPreparation([][]byte{[]byte(eventPrefix)}, hashes, 0, p.wallMs()+time.Hour.Milliseconds())
 	const patience = 90 * time.Second // on the narrowest links, a thousand keys take a minute

@@ -27,14 +27,15 @@ const (
 // clients send the load, and record each try as an attempt. Half of the tries go through a router. The others go straight
 // to any node that believes it leads, whatever is cut, so they find a deposed leader that routers would know better than to ask.
 type clients struct {
-	w       *world
-	lastOp  uint64
-	stopped bool
-	cutOff  bool          // every node is, on purpose, so there is no failover to time
-	hints   *heat.Shedder // what leaders have said of keys, which direct tries pass on as routers do
-	pending map[*try]bool
-	inDoubt []*operation  // once for each try that ended unknown
-	probed  time.Duration // when the latest probe to get through was sent
+	w        *world
+	lastOp   uint64
+	stopped  bool
+	cutOff   bool          // every node is, on purpose, so there is no failover to time
+	hints    *heat.Shedder // what leaders have said of keys, which direct tries pass on as routers do
+	pending  map[*try]bool
+	lastSeen map[string][]uint64 // of each item of the crowded table
+	inDoubt  []*operation        // once for each try that ended unknown
+	probed   time.Duration       // when the latest probe to get through was sent
 }
 
 // An operation is a request and its tries.
@@ -59,7 +60,10 @@ func (c *clients) start() {
 	c.crowd(tight, keysPerTable, 5, slices.Concat(writes, reads))
 	c.bystanders(roomy, 6)
 	c.bystanders(tight, 3)
-	if w.sharesReads {
+	if among(w.history.Seed, firstCrowdSeed) {
+		c.lastSeen = map[string][]uint64{}
+		c.throng(w.control.tables[2], writes, reads)
+	} else if w.sharesReads {
 		c.watch(w.control.tables[2], writes, reads)
 	}
 }
@@ -85,7 +89,7 @@ func (c *clients) crowd(t *table, keys int, perSecond float64, kinds []history.K
 }
 
 func (c *clients) newOperation(t *table, key int, kind history.Kind) *operation {
-	return c.operationOn(t, keyOf(key), hashOf(t, keyOf(key)), kind, 1)
+	return c.operationOn(t, t.itemName(key), hashOf(t, t.itemName(key)), kind, 1)
 }
 
 // operationOn makes an operation whose item, if it puts one, costs so many units.
@@ -104,6 +108,7 @@ func (c *clients) operationOn(t *table, key string, hash uint64, kind history.Ki
 		o.wire.Kind, o.wire.Body, o.wire.RequestId = wire.Request_WRITE, body, fmt.Append(nil, "op", o.Op)
 	}
 	c.readThroughIndex(o)
+	c.readByQuery(o)
 	return o
 }
 
@@ -320,12 +325,15 @@ func (t *try) conclude(reply *wire.Reply) {
 func (t *try) read(body []byte) history.Outcome {
 	if t.attempt.Kind.Writes() {
 		var result wire.WriteResult
-		if result.UnmarshalVT(body) != nil || result.Status != wire.WriteResult_OK {
+		outcome := history.Done
+		if err := result.UnmarshalVT(body); err == nil && result.Status == wire.WriteResult_CONDITION_FAILED && t.attempt.IfLast != 0 {
+			outcome = history.ConditionFailed
+		} else if err != nil || result.Status != wire.WriteResult_OK {
 			t.attempt.Detail = result.String()
 			return history.Malformed
 		}
 		t.attempt.Saw = valueOf(result.Item)
-		return history.Done
+		return outcome
 	}
 	var result wire.ReadResult
 	must(result.UnmarshalVT(body))
@@ -334,6 +342,9 @@ func (t *try) read(body []byte) history.Outcome {
 	}
 	if len(result.Items) > 0 {
 		t.attempt.Saw = valueOf(result.Items[0])
+	}
+	if t.attempt.Table == crowdedTable {
+		t.clients.lastSeen[t.attempt.Key] = t.attempt.Saw.List
 	}
 	return history.Done
 }

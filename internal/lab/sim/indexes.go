@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"strings"
 
 	"heatsink/internal/data/index"
 	"heatsink/internal/data/item"
@@ -15,6 +16,10 @@ import (
 // In the seeds from firstIndexSeed on, every table has local indexes. Most reads go through one, and so must be
 // linearizable with the writes. And all the time, each disk's entries are compared with its items.
 const firstIndexSeed = 20_000_000_000
+
+func hasIndexes(seed uint64) bool {
+	return among(seed, firstIndexSeed) || among(seed, firstCrowdSeed) && seed%2 == 0
+}
 
 // simulatedIndexes are all on the counter, which most writes change and some don't.
 var simulatedIndexes = []*wire.Index{
@@ -39,9 +44,9 @@ func (c *control) addIndexes() {
 	})
 }
 
-// readThroughIndex turns two reads in three into a Query of an index. A key has one item, so that finds the same.
+// readThroughIndex turns two reads in three into a Query of an index, if their key has only the one item.
 func (c *clients) readThroughIndex(o *operation) {
-	if len(o.table.spec.Indexes) == 0 || o.Kind.Writes() || c.w.oneIn(3) {
+	if len(o.table.spec.Indexes) == 0 || o.Kind.Writes() || strings.Contains(o.Key, "/") || c.w.oneIn(3) {
 		return
 	}
 	keys, which := index.Entries(item.Key(o.wire.Key).Prefixed()), c.w.rng.IntN(len(simulatedIndexes))

@@ -81,6 +81,7 @@ func (p *process) countStats() {
 		p.w.counts["replicas that yielded"] += int(s.Yields)
 		p.w.counts["snapshots"] += int(s.Snapshots)
 		p.w.counts["readers shared at leaders"] += int(s.Shared.Readers)
+		p.w.counts["writes combined"] += int(s.Combined.Writes)
 		p.w.counts["units borrowed"] += int(s.Admission.Borrowed)
 	}
 }

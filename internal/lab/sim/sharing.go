@@ -12,7 +12,6 @@ import (
 const firstSharingSeed = 1_000_000_000
 
 // addWatchedTable adds that table. Its budget has room for all its readers, or for half of them.
-// Now and then its tag is taken off and put back, which reaches each partition in its own time.
 func (c *control) addWatchedTable() {
 	w := c.w
 	t := c.addTable("watched", pick(w, 600.0, 200), 0)
@@ -20,9 +19,14 @@ func (c *control) addWatchedTable() {
 	budget := w.history.Budgets[t.name]
 	budget.SharedReads = true
 	w.history.Budgets[t.name] = budget
+	c.flickTag(t, shareReadsTag)
+}
 
+// flickTag takes a tag off now and then and puts it back, which reaches each partition in its own time.
+func (c *control) flickTag(t *table, tag string) {
+	w := c.w
 	w.every(w.around(time.Second), func() bool {
-		tags := map[string]string{shareReadsTag: pick(w, "on", "on", "on", "on", "on", "off")}
+		tags := map[string]string{tag: pick(w, "on", "on", "on", "on", "on", "off")}
 		_, _ = c.UpdateTable(c.now(), &wire.TableUpdate{Name: t.name, SetTags: tags}) // it is refused until the table is active
 		return w.now < faultsEnd
 	})

@@ -192,12 +192,12 @@ func (w *world) survive(play func()) {
 
 func (w *world) play() {
 	// A leader panics on a command that its level doesn't allow, so these runs find one that lacks its gate.
-	if seed := w.history.Seed; seed%2 == 0 && !among(seed, firstIndexSeed) {
+	if seed := w.history.Seed; seed%2 == 0 && !hasIndexes(seed) {
 		w.level = level.NewGate(level.Oldest)
 	}
 	// The ceiling is low enough for the busiest keys to cause splits.
 	ceiling := 120.0
-	if among(w.history.Seed, firstIndexSeed) {
+	if hasIndexes(w.history.Seed) {
 		ceiling *= indexedMixPrice
 	}
 	cluster := Cluster{Nodes: 5, Routers: 3, Ceiling: ceiling, Delay: pick(w, ms/10, ms, 4*ms)}
@@ -207,7 +207,7 @@ func (w *world) play() {
 	w.build(cluster,
 		controller.Policy{Grace: pick(w, 4*time.Second, usualPolicy.Grace), MergeAfter: pick(w, 2*time.Second, usualPolicy.MergeAfter), SplitBytes: usualPolicy.SplitBytes})
 	w.control.addTables()
-	if among(w.history.Seed, firstIndexSeed) {
+	if hasIndexes(w.history.Seed) {
 		w.control.addIndexes()
 	}
 	if among(w.history.Seed, firstOldCatalogSeed) || among(w.history.Seed, firstCellSeed) && w.history.Seed%3 == 0 {

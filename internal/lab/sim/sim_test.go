@@ -41,6 +41,10 @@ func TestSeedsThatShareReads(t *testing.T) {
 	runSeeds(t, firstSharingSeed+*first, *seeds/4, "readers shared at routers", "readers shared at leaders")
 }
 
+func TestSeedsThatCombineWrites(t *testing.T) {
+	runSeeds(t, firstCrowdSeed+*first, (*seeds+7)/8, "writes combined", "attempts condition-failed", "request IDs inquired about")
+}
+
 func TestSeedsWithLargePartitions(t *testing.T) { runSeeds(t, firstLargeSeed+*first, *seeds/10) }
 
 func TestSeedsWithALongOutage(t *testing.T) {

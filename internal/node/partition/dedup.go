@@ -123,38 +123,51 @@ func marked(record []byte, mark uint64) bool {
 	return units&mark != 0
 }
 
-// record stores a result. That holds an item only if the client asked for one,
+// A record is what is kept of a write. Its result holds an item only if the client asked for one,
 // and the write was then priced by its size, so budgets bound the records too.
-func record(w store.Writer, st *wire.PartitionState, cmd *wire.WriteCommand) {
-	if len(cmd.RequestId) == 0 {
-		return
+type record struct {
+	request
+	markedUnits   uint64
+	signedMs      int64
+	signedAheadMs uint32
+	uuidMs        uint64 // the date of its ID, if that has one
+	result        []byte
+}
+
+// recordOf returns that of a lone write.
+func recordOf(cmd *wire.WriteCommand) record {
+	r := record{
+		request: identify(cmd.Hash, cmd.Key, cmd.RequestId, cmd.Digest), markedUnits: uint64(cmd.Units),
+		signedMs: cmd.SignedMs, signedAheadMs: cmd.SignedAheadMs, result: cmd.Result,
 	}
-	q, open := identify(cmd.Hash, cmd.Key, cmd.RequestId, cmd.Digest), openVolume(st)
-	value := make([]byte, 0, 8+binary.MaxVarintLen32+len(cmd.Result))
-	units, fast := uint64(cmd.Units), cmd.SignedAheadMs > wire.FastMs
-	if fast {
-		units |= fastMark
+	r.uuidMs, _ = uuidDate(cmd.RequestId, cmd.RandomId)
+	if cmd.SignedAheadMs > wire.FastMs {
+		r.markedUnits |= fastMark
 	}
 	if cmd.Bar {
-		units |= barMark
+		r.markedUnits |= barMark
 	}
-	value = binary.AppendUvarint(binary.BigEndian.AppendUint64(value, q.digest), units)
-	w.Set(q.keyIn(st.Desc.Table, open), append(value, cmd.Result...))
+	return r
+}
+
+func (r record) store(w store.Writer, st *wire.PartitionState) {
+	open := openVolume(st)
+	value := make([]byte, 0, 8+binary.MaxVarintLen32+len(r.result))
+	value = binary.AppendUvarint(binary.BigEndian.AppendUint64(value, r.digest), r.markedUnits)
+	w.Set(r.keyIn(st.Desc.Table, open), append(value, r.result...))
 
 	volume, keepUntil := st.Dedup.Volumes[open], st.ClockMs+keepMs
-	if cmd.SignedMs != 0 {
-		keepUntil += maxSkewMs + uint64(cmd.SignedAheadMs)
+	if r.signedMs != 0 {
+		keepUntil += maxSkewMs + uint64(r.signedAheadMs)
 		volume.LatestOtherMs = latestOther(volume)
-		if !fast {
-			volume.LatestOtherMs = max(volume.LatestOtherMs, cmd.SignedMs)
+		if r.markedUnits&fastMark == 0 {
+			volume.LatestOtherMs = max(volume.LatestOtherMs, r.signedMs)
 		}
-		volume.Signed = wire.AddDates(volume.Signed, cmd.SignedMs, cmd.SignedMs)
-		volume.SignedAheadMs = max(volume.SignedAheadMs, cmd.SignedAheadMs)
+		volume.Signed = wire.AddDates(volume.Signed, r.signedMs, r.signedMs)
+		volume.SignedAheadMs = max(volume.SignedAheadMs, r.signedAheadMs)
 	}
 	volume.KeepUntilMs = max(volume.KeepUntilMs, keepUntil)
-	if date, ok := uuidDate(cmd.RequestId, cmd.RandomId); ok {
-		volume.NewestUuidMs = max(volume.NewestUuidMs, date)
-	}
+	volume.NewestUuidMs = max(volume.NewestUuidMs, r.uuidMs)
 }
 
 // openVolume returns the volume for a new record. It moves on to the other one

@@ -138,10 +138,14 @@ func applyWrite(w store.Writer, st *wire.PartitionState, cmd *wire.WriteCommand)
 	if cmd.Fence != st.Fence {
 		return false
 	}
-	if cmd.Change != nil {
-		replace(w, st, placeOf(st.Desc.Table, cmd.Hash, cmd.Key), cmd.Change)
+	for it := range cmd.Items {
+		if it.Change != nil {
+			replace(w, st, placeOf(st.Desc.Table, it.Hash, it.Key), it.Change)
+		}
+		for r := range recordsIn(it) {
+			r.store(w, st)
+		}
 	}
-	record(w, st, cmd)
 	return true
 }
 

@@ -255,7 +255,7 @@ func TestWritesThatAJobDidNotReachAreAnsweredThoughTheirItemStaysClaimed(t *test
 	both := a.jobs[0]
 	a.holdsJob = nil
 	a.runJob(both)
-	j := both.task.(*writeJob)
+	j := &both.task.(*writeJob).items[0]
 	j.evaluations = j.evaluations[:1] // as when the first write is costly
 
 	st.sever("a", "b", "c")

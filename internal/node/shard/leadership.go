@@ -43,7 +43,7 @@ type leadership struct {
 	writes     writeQueues
 	proposed   []proposal // in log order
 	reads      []pendingRead
-	pace       share.Pace // of shared reads
+	pace       share.Pace // of shared reads and combined writes
 	impatience impatience
 	bars       bars
 	replays    replays
@@ -152,15 +152,14 @@ func (l *leadership) applied(cmd *wire.Command, took bool) {
 	} else if cmd.GetSweep() != nil {
 		l.sweep.applied(cmd.GetSweep(), took)
 	}
-	if len(l.proposed) == 0 || l.proposed[0].id != cmd.Proposal {
-		return // nobody waits for it
-	}
-	p := l.proposed[0]
-	l.proposed[0] = proposal{}
-	if l.proposed = l.proposed[1:]; p.call == nil {
-		p.done(took)
-	} else {
-		l.s.written(p.call, took, result{l.g.name.Partition, p.outcome})
+	for len(l.proposed) > 0 && l.proposed[0].id == cmd.Proposal { // a crowd may wait for it, or nobody
+		p := l.proposed[0]
+		l.proposed[0] = proposal{}
+		if l.proposed = l.proposed[1:]; p.call == nil {
+			p.done(took)
+		} else {
+			l.s.written(p.call, took, result{l.g.name.Partition, p.outcome})
+		}
 	}
 }
 

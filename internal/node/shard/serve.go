@@ -38,14 +38,16 @@ type call struct {
 	evaluateBy  time.Duration // when an admitted write is refused, since it might otherwise end as unknown; or zero
 	patience    time.Duration // when a hot key's call gives up on the queue that it is in, or zero
 	// The table that admitted it, while it holds a ticket that must be finished.
-	admitter *admission.Table
-	ticket   admission.Ticket
-	result   *result    // of a read that is waiting to pay its true price
-	bulk     uint32     // the units that it has of the shard's
-	among    *bars      // that count it, if any
-	recalled bool       // its request ID has been looked for in vain
-	fellows  fellows    // of a write
-	watch    *stopwatch // nil unless the request is timed
+	admitter  *admission.Table
+	ticket    admission.Ticket
+	result    *result    // of a read that is waiting to pay its true price
+	bulk      uint32     // the units that it has of the shard's
+	among     *bars      // that count it, if any
+	combines  bool       // it is a write that joins its key's crowd
+	leftCrowd bool       // it joins none, since the ceiling had no room for the last one's entry
+	recalled  bool       // its request ID has been looked for in vain
+	fellows   fellows    // of a write
+	watch     *stopwatch // nil unless the request is timed
 }
 
 // expired reports whether the call may wait no longer.
@@ -92,9 +94,9 @@ type server struct {
 	bulk         bulk
 	catchUps     catchUps
 	unanswered   unanswered
-	jobs         []*Job       // to be handed out at the end of this Flush
-	runnable     []*itemQueue // likewise, once they have been given one
-	recalls      int          // jobs for calls that admission has yet to see
+	jobs         []*Job                    // to be handed out at the end of this Flush
+	runnable     []interface{ evaluate() } // queues and crowds, whose jobs are made then
+	recalls      int                       // jobs for calls that admission has yet to see
 	lastProposal uint64
 	stats        RequestStats
 }
@@ -105,6 +107,7 @@ type RequestStats struct {
 	Served, Misaddressed, Unknown uint64
 	Refused                       [wire.Refusal_BUSY + 1]uint64
 	Shared                        SharedStats
+	Combined                      CombinedStats
 }
 
 func (s *server) newCall(from Client, req *wire.Request) *call {
@@ -191,8 +194,12 @@ func (s *server) admit(g *group, c *call) {
 		return
 	}
 	c.admitter = g.table.admission
+	c.combines = !c.leftCrowd && combines(g, c.req)
+	g.lead.writes.crowds.price(c)
 	d := c.admitter.Admit(s.now, &c.ticket, c.req)
-	s.sharing.offered(g, c)
+	if !c.combines { // or else its entry will count
+		s.sharing.offered(g, c.req, float64(c.ticket.Units))
+	}
 	s.decided(c, d)
 }
 

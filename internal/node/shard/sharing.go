@@ -28,8 +28,7 @@ type sharing struct {
 	groups share.Leader[*call]
 }
 
-// shares reports whether the owner of a table wants this request's key served in groups while it is hot.
-// Only reads are. Writes that could share a log entry would be chosen here too.
+// shares reports whether the owner of a table wants this request's key read in groups while it is hot.
 func shares(settings *wire.Settings, req *wire.Request) bool {
 	return settings.ShareReads || req.Announced
 }
@@ -47,10 +46,10 @@ func (h *sharing) gathers(g *group, c *call) bool {
 	return h.groups.Join(h.s.now, c.req, c)
 }
 
-// offered takes each call that admission has been shown.
-func (h *sharing) offered(g *group, c *call) {
-	if st := g.replica.State(); st.Settings.ShareReads || st.Settings.Preparation != nil {
-		g.table.admission.Withheld(c.req.Hash, g.lead.pace.Count(h.s.now, c.req, c.ticket.Units, st.Desc.Range(), st.Settings.Ceiling))
+// offered takes all that is asked of a partition's ceiling.
+func (h *sharing) offered(g *group, req *wire.Request, units float64) {
+	if st := g.replica.State(); st.Settings.ShareReads || st.Settings.CombineWrites || st.Settings.Preparation != nil {
+		g.table.admission.Withheld(req.Hash, g.lead.pace.Count(h.s.now, req, units, st.Desc.Range(), st.Settings.Ceiling))
 	}
 }
 

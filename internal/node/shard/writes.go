@@ -6,13 +6,8 @@ import (
 	"slices"
 
 	"heatsink/internal/node/partition"
-	"heatsink/internal/node/store"
-	"heatsink/internal/node/store/cached"
 	"heatsink/internal/rpc/wire"
 )
-
-// maxWritesPerJob is about as many small writes as a short job gets through.
-const maxWritesPerJob = 16
 
 // writeQueues takes a leader's writes from admission to the log.
 //
@@ -23,6 +18,7 @@ type writeQueues struct {
 	l         *leadership
 	byPlace   map[string]*itemQueue // only those with something under way
 	evaluated []*writeJob           // to be proposed in the group's next turn
+	crowds    crowds
 }
 
 // An itemQueue is the writes under way to one item.
@@ -35,7 +31,7 @@ type itemQueue struct {
 	busy      bool                 // with an evaluation that has yet to be logged
 	claimed   bool                 // by a sweep, which has yet to delete the item
 	overtaken bool                 // a sweep has claimed the item since the latest evaluation began
-	unapplied []*wire.WriteCommand // in log order, including those that nobody waits for any more
+	unapplied []*wire.WriteCommand // in log order, and each as it would be logged alone. Nobody may wait for them any more
 }
 
 func (w *writeQueues) queue(place []byte) *itemQueue {
@@ -58,6 +54,9 @@ func (w *writeQueues) sorted() []*itemQueue {
 func (w *writeQueues) add(c *call) {
 	q := w.queue(partition.Place(c.req.Table, c.req.Hash, c.req.Key))
 	c.watch.enter(w.l.s.now, phaseExecute)
+	if c.combines {
+		w.crowds.of(c.req.Hash).excuse(w.l.s.now, c)
+	}
 	q.waiting = append(q.waiting, c)
 	q.advance()
 	if c.patience != 0 { // a hot key's writes are spared the rest of a slow job, and of those that are ahead of them
@@ -83,10 +82,16 @@ func (q *itemQueue) turnAway(leaves func(*call) bool) {
 
 // advance follows any change to a queue. It has the next writes evaluated if they can be, and drops a queue that is idle.
 func (q *itemQueue) advance() {
-	switch s := q.w.l.s; {
-	case q.busy || q.claimed:
-	case len(q.waiting) > 0 && !q.repeats(q.waiting[0], nil):
-		q.busy, s.runnable = true, append(s.runnable, q)
+	if q.busy || q.claimed {
+		return
+	}
+	switch l, next := q.w.l, q.next(); {
+	case next >= 0 && q.waiting[next].combines:
+		k := q.w.crowds.of(q.waiting[next].req.Hash)
+		q.busy, k.queues = true, append(k.queues, q)
+		l.s.runQueue.add(l.g)
+	case next >= 0:
+		q.busy, l.s.runnable = true, append(l.s.runnable, q)
 	case len(q.waiting) == 0 && len(q.unapplied) == 0:
 		delete(q.w.byPlace, string(q.place))
 	}
@@ -102,6 +107,19 @@ func (q *itemQueue) repeats(c *call, ahead []*call) bool {
 	id := c.req.RequestId
 	return len(id) > 0 && (slices.ContainsFunc(q.unapplied, func(w *wire.WriteCommand) bool { return bytes.Equal(w.RequestId, id) }) ||
 		slices.ContainsFunc(ahead, func(c *call) bool { return bytes.Equal(c.req.RequestId, id) }))
+}
+
+// next returns the place of the waiting call that is to be evaluated next, or -1.
+// A crowd passes over its retries, or each of them would hold it up for a round trip.
+func (q *itemQueue) next() int {
+	for i, c := range q.waiting {
+		if !q.repeats(c, q.taken) {
+			return i
+		} else if !c.combines {
+			break
+		}
+	}
+	return -1
 }
 
 // awaitsRecord reports whether a write with the call's ID is queued for its item, or logged and not yet applied.
@@ -130,31 +148,28 @@ func (w *writeQueues) mayLog(c *call) bool {
 
 // evaluate makes a job of the first writes.
 func (q *itemQueue) evaluate() {
-	l := q.w.l
-	j := &writeJob{queue: q}
+	j := newWriteJob(q.w.l, false)
+	j.take(q)
+	j.handOut()
+}
+
+// take removes up to so many waiting writes for a job, which is a crowd's or not.
+func (q *itemQueue) take(most int, combined bool) []*call {
 	q.overtaken = false
-	for !q.claimed && len(q.waiting) > 0 && len(j.calls) < maxWritesPerJob && !q.repeats(q.waiting[0], j.calls) {
-		c := q.waiting[0]
+	for !q.claimed && len(q.taken) < most {
+		next := q.next()
+		if next < 0 || q.waiting[next].combines != combined {
+			break
+		}
+		c := q.waiting[next]
+		copy(q.waiting[1:], q.waiting[:next])
 		if q.waiting[0], q.waiting = nil, q.waiting[1:]; q.w.mayLog(c) {
-			j.calls, j.paid = append(j.calls, c), append(j.paid, c.ticket.Units)
+			q.taken = append(q.taken, c)
 		} else {
-			l.s.route(c)
+			q.w.l.s.route(c)
 		}
 	}
-	if len(j.calls) == 0 {
-		q.release()
-		return
-	}
-	st := l.g.replica.State()
-	q.taken = j.calls
-	j.Job, j.holding, j.basis = jobFor(j.calls[0], j), holdingOf(l.g), partition.BasisOf(st, l.s.host.wallClock(st.Desc))
-	j.basis.LatestWallMs = l.s.host.latestWallClock(st.Desc)
-	j.basis.DisksFull = !l.g.replica.AsLeader().HasRoom(wire.Fullness_FULL)
-	j.item.Key = q.place
-	if j.item.Value, j.item.Known = q.logged(st.Fence); !j.item.Known {
-		l.s.host.disk.Begin(&j.item)
-	}
-	l.s.jobs = append(l.s.jobs, &j.Job)
+	return q.taken
 }
 
 // logged returns the item's row as the unapplied writes leave it, if they change it. Those of an earlier fence won't.
@@ -167,134 +182,30 @@ func (q *itemQueue) logged(fence uint64) (row []byte, changed bool) {
 	return nil, false
 }
 
-// A writeJob evaluates writes to one item, each on the result of the last.
-type writeJob struct {
-	Job
-	queue *itemQueue
-	holding
-
-	basis partition.Basis
-	item  cached.Lookup
-	calls []*call
-	paid  []uint32
-
-	evaluations []partition.Evaluation // of the first so many calls
-}
-
-// run goes on for as long as the job stays short. Only the first write may make it long.
-func (j *writeJob) run(disk store.Reader, effort int) bool {
-	row, left := j.item.From(disk), shortEffort
-	for i, c := range j.calls {
-		e := j.basis.Evaluate(disk, c.req, row, j.paid[i], effort)
-		if e.Effort > effort {
-			return i > 0
-		}
-		if change := e.Command.GetChange(); change != nil {
-			row = change.Row
-		}
-		j.evaluations = append(j.evaluations, e)
-		if left -= e.Effort; left <= 0 {
-			break
-		}
-		effort = left
-	}
-	return true
-}
-
-func (j *writeJob) finish() {
-	q, n := j.queue, len(j.evaluations)
-	l := q.w.l
-	l.s.host.disk.End(&j.item)
-	if j.holds() {
-		j.calls, q.waiting = j.calls[:n], slices.Insert(q.waiting, 0, j.calls[n:]...)
-		q.w.evaluated = append(q.w.evaluated, j)
-		l.s.runQueue.add(l.g)
-	} else {
-		j.discard()
-	}
-}
-
-// holds reports whether the job's results may be used. A change of fence after this is caught when they apply.
-func (j *writeJob) holds() bool {
-	l := j.queue.w.l
-	return l.g.lead == l && !l.stranded && l.open() && j.lasts() && j.basis.Fence == l.g.replica.State().Fence
-}
-
-// discard sends the job's calls back to the start.
-func (j *writeJob) discard() {
-	j.queue.release()
-	j.queue.w.l.reroute(j.calls)
-}
-
-// redo puts the job's calls back at the head of their queue, and reports true, if a sweep may have deleted the item that it started from.
-func (j *writeJob) redo() bool {
-	q := j.queue
-	if !q.overtaken {
-		return false
-	}
-	q.waiting = slices.Insert(q.waiting, 0, j.calls...)
-	q.release()
-	return true
-}
-
-// propose logs together all that has been evaluated since the group's last turn.
-func (w *writeQueues) propose() {
-	l, jobs := w.l, slices.DeleteFunc(w.evaluated, (*writeJob).redo)
-	w.evaluated = nil
-	var commands []*wire.Command
-	for _, j := range jobs {
-		for _, e := range j.evaluations {
-			if e.Command != nil {
-				commands = append(commands, &wire.Command{Proposal: l.s.nextProposal(), Kind: &wire.Command_Write{Write: e.Command}})
-			}
-		}
-	}
-	proposed := len(commands) == 0 || l.g.replica.AsLeader().Propose(l.s.now, commands...)
-	for _, j := range jobs {
-		if proposed {
-			commands = j.logged(commands)
-		} else {
-			j.discard()
-		}
-	}
-}
-
-// logged takes the job's commands from the front of those that have been proposed, and returns the rest.
-func (j *writeJob) logged(commands []*wire.Command) []*wire.Command {
-	q, l := j.queue, j.queue.w.l
-	for i, e := range j.evaluations {
-		c := j.calls[i]
-		if e.NoRoom {
-			l.s.refuseForRoom(l.g, c)
-			continue
-		}
-		if e.Command == nil {
-			l.s.written(c, true, result{l.g.name.Partition, e.Outcome})
-			continue
-		}
-		l.impatience.begin(c)
-		c.watch.enterWrite(l.s)
-		q.unapplied = append(q.unapplied, e.Command)
-		l.sweep.wrote(e.Command)
-		l.proposed, commands = append(l.proposed, proposal{id: commands[0].Proposal, call: c, outcome: e.Outcome}), commands[1:]
-	}
-	q.release()
-	return commands
-}
-
-// applied takes one of this leader's writes, whether or not it had an effect.
+// applied takes one of this leader's entries, whether or not it had an effect.
 func (w *writeQueues) applied(cmd *wire.WriteCommand) {
-	q := w.byPlace[string(partition.Place(w.l.g.name.Table, cmd.Hash, cmd.Key))]
-	q.unapplied[0], q.unapplied = nil, q.unapplied[1:]
-	q.advance()
+	for it := range cmd.Items {
+		q, writes := w.byPlace[string(partition.Place(w.l.g.name.Table, it.Hash, it.Key))], max(1, it.Combined)
+		clear(q.unapplied[:writes])
+		q.unapplied = q.unapplied[writes:]
+		q.advance()
+	}
 }
 
 // takeWaiting removes the calls that are neither in the log nor with a job that is running.
 func (w *writeQueues) takeWaiting() (calls []*call) {
 	for _, j := range w.evaluated {
-		calls, j.queue.busy, j.queue.taken = append(calls, j.calls...), false, nil
+		for _, it := range j.items {
+			calls, it.queue.busy, it.queue.taken = append(calls, it.calls...), false, nil
+		}
 	}
-	w.evaluated = nil
+	for _, k := range w.crowds {
+		for _, q := range k.queues {
+			q.busy = false
+		}
+		k.queues = nil
+	}
+	w.evaluated, w.crowds = nil, nil
 	for _, q := range w.sorted() {
 		calls, q.waiting = append(calls, q.waiting...), nil
 		q.advance()

@@ -573,6 +573,7 @@ type Settings struct {
 	Deleted       bool                   `protobuf:"varint,8,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	Restoring     bool                   `protobuf:"varint,70,opt,name=restoring,proto3" json:"restoring,omitempty"` // it takes LoadCommands, and no client can reach it
 	ShareReads    bool                   `protobuf:"varint,20,opt,name=share_reads,json=shareReads,proto3" json:"share_reads,omitempty"`
+	CombineWrites bool                   `protobuf:"varint,270,opt,name=combine_writes,json=combineWrites,proto3" json:"combine_writes,omitempty"`
 	Indexed       *IndexedTable          `protobuf:"bytes,150,opt,name=indexed,proto3" json:"indexed,omitempty"` // absent if it has no index
 	Preparation   *Preparation           `protobuf:"bytes,140,opt,name=preparation,proto3" json:"preparation,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -682,6 +683,13 @@ func (x *Settings) GetRestoring() bool {
 func (x *Settings) GetShareReads() bool {
 	if x != nil {
 		return x.ShareReads
+	}
+	return false
+}
+
+func (x *Settings) GetCombineWrites() bool {
+	if x != nil {
+		return x.CombineWrites
 	}
 	return false
 }
@@ -1726,6 +1734,10 @@ type WriteCommand struct {
 	SignedAheadMs uint32 `protobuf:"varint,15,opt,name=signed_ahead_ms,json=signedAheadMs,proto3" json:"signed_ahead_ms,omitempty"` // how far that was ahead of the group's clocks; the record is kept so much longer
 	Bar           bool   `protobuf:"varint,16,opt,name=bar,proto3" json:"bar,omitempty"`                                            // the record is a bar, and has no digest: see package partition
 	RandomId      bool   `protobuf:"varint,17,opt,name=random_id,json=randomId,proto3" json:"random_id,omitempty"`                  // as in Request
+	// Of writes that share a log entry (partition.Combine):
+	Combined      uint32          `protobuf:"varint,270,opt,name=combined,proto3" json:"combined,omitempty"`                      // how many writes to the item the change stands for
+	Records       []byte          `protobuf:"bytes,271,opt,name=records,proto3" json:"records,omitempty"`                         // of their IDs, in place of the fields above
+	OtherItems    []*WriteCommand `protobuf:"bytes,272,rep,name=other_items,json=otherItems,proto3" json:"other_items,omitempty"` // of the same hash and fence, which take effect with this one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1842,6 +1854,27 @@ func (x *WriteCommand) GetRandomId() bool {
 		return x.RandomId
 	}
 	return false
+}
+
+func (x *WriteCommand) GetCombined() uint32 {
+	if x != nil {
+		return x.Combined
+	}
+	return 0
+}
+
+func (x *WriteCommand) GetRecords() []byte {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *WriteCommand) GetOtherItems() []*WriteCommand {
+	if x != nil {
+		return x.OtherItems
+	}
+	return nil
 }
 
 // A Change replaces an item, and all that is derived from it. It follows from the item before and after alone, whatever writes led
@@ -2636,7 +2669,7 @@ const file_partition_proto_rawDesc = "" +
 	"\x05VOTER\x10\x00\x12\v\n" +
 	"\aLEARNER\x10\x01\x12\f\n" +
 	"\bINCOMING\x10\x02\x12\f\n" +
-	"\bOUTGOING\x10\x03\"\xd7\x03\n" +
+	"\bOUTGOING\x10\x03\"\xff\x03\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12 \n" +
 	"\vdescription\x18d \x01(\fR\vdescription\x12\x1f\n" +
@@ -2652,7 +2685,8 @@ const file_partition_proto_rawDesc = "" +
 	"\adeleted\x18\b \x01(\bR\adeleted\x12\x1c\n" +
 	"\trestoring\x18F \x01(\bR\trestoring\x12\x1f\n" +
 	"\vshare_reads\x18\x14 \x01(\bR\n" +
-	"shareReads\x124\n" +
+	"shareReads\x12&\n" +
+	"\x0ecombine_writes\x18\x8e\x02 \x01(\bR\rcombineWrites\x124\n" +
 	"\aindexed\x18\x96\x01 \x01(\v2\x19.heatsink.v1.IndexedTableR\aindexed\x12;\n" +
 	"\vpreparation\x18\x8c\x01 \x01(\v2\x18.heatsink.v1.PreparationR\vpreparation\"\xa8\x01\n" +
 	"\vPreparation\x12\x1a\n" +
@@ -2741,7 +2775,7 @@ const file_partition_proto_rawDesc = "" +
 	"\x06pledge\x18\x1e \x01(\v2\x1a.heatsink.v1.PledgeCommandH\x00R\x06pledge\x121\n" +
 	"\x05merge\x182 \x01(\v2\x19.heatsink.v1.MergeCommandH\x00R\x05merge\x12.\n" +
 	"\x04load\x18F \x01(\v2\x18.heatsink.v1.LoadCommandH\x00R\x04loadB\x06\n" +
-	"\x04kind\"\xd6\x02\n" +
+	"\x04kind\"\xcb\x03\n" +
 	"\fWriteCommand\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -2756,7 +2790,11 @@ const file_partition_proto_rawDesc = "" +
 	"\tsigned_ms\x18\x0e \x01(\x03R\bsignedMs\x12&\n" +
 	"\x0fsigned_ahead_ms\x18\x0f \x01(\rR\rsignedAheadMs\x12\x10\n" +
 	"\x03bar\x18\x10 \x01(\bR\x03bar\x12\x1b\n" +
-	"\trandom_id\x18\x11 \x01(\bR\brandomIdJ\x04\b\x04\x10\t\"\xa0\x01\n" +
+	"\trandom_id\x18\x11 \x01(\bR\brandomId\x12\x1b\n" +
+	"\bcombined\x18\x8e\x02 \x01(\rR\bcombined\x12\x19\n" +
+	"\arecords\x18\x8f\x02 \x01(\fR\arecords\x12;\n" +
+	"\vother_items\x18\x90\x02 \x03(\v2\x19.heatsink.v1.WriteCommandR\n" +
+	"otherItemsJ\x04\b\x04\x10\t\"\xa0\x01\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12\x19\n" +
 	"\bold_size\x18\x02 \x01(\rR\aoldSize\x12\x1d\n" +
@@ -2896,24 +2934,25 @@ var file_partition_proto_depIdxs = []int32{
 	22, // 25: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
 	23, // 26: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
 	20, // 27: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
-	33, // 28: heatsink.v1.Change.entries:type_name -> heatsink.v1.EntryChange
-	2,  // 29: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
-	1,  // 30: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
-	3,  // 31: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
-	4,  // 32: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
-	14, // 33: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
-	27, // 34: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
-	28, // 35: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
-	33, // 36: heatsink.v1.SweptItem.entries:type_name -> heatsink.v1.EntryChange
-	26, // 37: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
-	32, // 38: heatsink.v1.CensusStep.indexes:type_name -> heatsink.v1.IndexCount
-	26, // 39: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
-	15, // 40: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	19, // 28: heatsink.v1.WriteCommand.other_items:type_name -> heatsink.v1.WriteCommand
+	33, // 29: heatsink.v1.Change.entries:type_name -> heatsink.v1.EntryChange
+	2,  // 30: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
+	1,  // 31: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
+	3,  // 32: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
+	4,  // 33: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
+	14, // 34: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
+	27, // 35: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
+	28, // 36: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
+	33, // 37: heatsink.v1.SweptItem.entries:type_name -> heatsink.v1.EntryChange
+	26, // 38: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
+	32, // 39: heatsink.v1.CensusStep.indexes:type_name -> heatsink.v1.IndexCount
+	26, // 40: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
+	15, // 41: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }

@@ -58,6 +58,7 @@ var introduced = map[Level][]string{
 		// Making, describing and reading one.
 
 		// Combined writes and shared queries.
+		"Settings.combine_writes", "WriteCommand.combined", "WriteCommand.records", "WriteCommand.other_items",
 
 		// Inquiries.
 

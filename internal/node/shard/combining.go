@@ -1,0 +1,100 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
+)
+
+// deferredShare is how much of its price a write that joins a crowd leaves to be settled for the entry.
+// What it does pay the ceiling on admission is 32 bytes' worth, about the size of its record.
+const deferredShare = 31.0 / 32
+
+// CombinedStats count the log entries that each held more than one write, and those writes.
+type CombinedStats struct{ Entries, Writes uint64 }
+
+// A crowd is the writes to one hot key that will share its next log entry.
+//
+// They are admitted one by one, and wait in their items' queues like any others. So retries, inquiries, splits and failovers
+// need no care here. A crowd says only which of those queues are evaluated by one job, and when. See journal/combined-writes.md.
+type crowd struct {
+	hash   uint64
+	due    time.Duration // when its next job may begin
+	queues []*itemQueue  // that wait for it
+}
+
+// crowds are those of one leader. Each is forgotten as soon as it is due and nobody waits.
+// Every entry costs the ceiling a unit, so they are few.
+type crowds []*crowd
+
+// combines reports whether a request that is about to be admitted is a write that is to share a log entry.
+func combines(g *group, req *wire.Request) bool {
+	wanted := req.Kind == wire.Request_WRITE && (g.replica.State().Settings.CombineWrites || req.Announced)
+	return wanted && g.s.cfg.Level.Allows(level.CombinedWrites) && (req.PaysFirst() || g.table.admission.Hot(g.s.now, req.Hash))
+}
+
+// price says how much of the ceiling's part a call defers. The write that starts a crowd may stay alone, and defers nothing.
+func (cs crowds) price(c *call) {
+	c.ticket.Deferred = 0
+	if c.combines && cs.find(c.req.Hash) != nil {
+		c.ticket.Deferred = deferredShare
+	}
+}
+
+func (cs crowds) find(hash uint64) *crowd {
+	for _, k := range cs {
+		if k.hash == hash {
+			return k
+		}
+	}
+	return nil
+}
+
+// of returns the key's crowd. A new one is due at once.
+func (cs *crowds) of(hash uint64) *crowd {
+	k := cs.find(hash)
+	if k == nil {
+		k = &crowd{hash: hash}
+		*cs = append(*cs, k)
+	}
+	return k
+}
+
+// excuse keeps the wait for the crowd from using up a call's patience.
+func (k *crowd) excuse(now time.Duration, c *call) {
+	if c.patience != 0 {
+		c.patience += max(0, k.due-now)
+	}
+}
+
+// review has the crowds that are due evaluated, and returns when it must be called again, or zero.
+func (cs *crowds) review(s *server) (next time.Duration) {
+	*cs = slices.DeleteFunc(*cs, func(k *crowd) bool { return k.due <= s.now && len(k.queues) == 0 })
+	for _, k := range *cs {
+		switch {
+		case len(k.queues) == 0:
+		case k.due > s.now:
+			next = earliest(next, k.due)
+		default:
+			s.runnable = append(s.runnable, k)
+		}
+	}
+	return next
+}
+
+// evaluate makes a job of all who wait. Each entry repeats its items in full, so the larger they are, the longer the next one waits.
+func (k *crowd) evaluate() {
+	if len(k.queues) == 0 {
+		return
+	}
+	queues, l := k.queues, k.queues[0].w.l
+	k.queues = nil
+	j := newWriteJob(l, true)
+	for _, q := range queues {
+		j.take(q)
+	}
+	k.due = l.s.now + l.pace.Gap(max(1, j.dearest), l.g.replica.State().GetSettings().GetCeiling())
+	j.handOut()
+}

@@ -1,0 +1,195 @@
+package shard
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"heatsink/internal/data/expr"
+	"heatsink/internal/data/item"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
+)
+
+const crowdCeiling = 500
+
+func combining(t *testing.T, adjust ...func(*wire.Settings)) *stage {
+	st := newStage(t, "a", "b", "c")
+	settings := st.holder("a", 1).replica.State().Settings.CloneVT()
+	settings.Version++
+	settings.CombineWrites, settings.Ceiling, settings.WriteBudget = true, crowdCeiling, 60_000
+	for _, f := range adjust {
+		f(settings)
+	}
+	st.admin(1, &wire.AdminOp{Kind: &wire.AdminOp_Configure{Configure: settings}})
+	st.run(4 * time.Second)
+	return st
+}
+
+func (st *stage) writeWith(change func(*wire.Write)) *wire.Request {
+	req, write := st.increment(1), new(wire.Write)
+	must(write.UnmarshalVT(req.Body))
+	change(write)
+	req.Body, _ = write.MarshalVT()
+	return req
+}
+
+// takeSeat returns a write that takes the next of so many numbers.
+func (st *stage) takeSeat(seats int) *wire.Request {
+	return st.writeWith(func(w *wire.Write) {
+		n := expr.Attr("n")
+		w.Condition = expr.New(expr.Or, expr.New(expr.NotExists, n), expr.New(expr.Lt, n, expr.Const(item.Int(int64(seats))))).Compile()
+		w.Returns = wire.Write_UPDATED_NEW
+	})
+}
+
+// putOwn returns a write of a new item under the same key.
+func (st *stage) putOwn(bytes int) *wire.Request {
+	req := st.writeWith(func(w *wire.Write) {
+		w.Kind, w.Update, w.Item = wire.Write_PUT, nil, item.Item(w.Item).With(item.Attribute{Name: "x", Value: item.String(strings.Repeat("x", bytes))})
+	})
+	req.Key, req.Units = item.NewKey(item.String("k"), item.String(fmt.Sprint(st.ids))), item.WriteUnits(bytes)
+	return req
+}
+
+// seat is zero if the write got none.
+func (k *ticket) seat() int64 {
+	var result wire.WriteResult
+	must(result.UnmarshalVT(k.reply.GetBody()))
+	n, _ := item.Item(result.Item).Get("n").Whole()
+	return n
+}
+
+// flood sends so many requests in each millisecond.
+func (st *stage) flood(d time.Duration, each int, request func() *wire.Request) (sent flow) {
+	for range d / time.Millisecond {
+		for range each {
+			sent = append(sent, st.send("a", request()))
+		}
+		st.run(time.Millisecond)
+	}
+	return sent
+}
+
+func TestEachOfACrowdGetsItsOwnSeatFromTheFirstRequest(t *testing.T) {
+	t.Parallel()
+	const seats = 15_000
+	st := combining(t)
+	var requests []*wire.Request
+	writes := st.flood(2*time.Second, 10, func() *wire.Request {
+		requests = append(requests, st.takeSeat(seats))
+		return requests[len(requests)-1]
+	})
+	st.run(time.Second)
+	for i, k := range writes {
+		if want := int64(i + 1); k.reply.Status != wire.Reply_DONE || want <= seats && k.seat() != want || want > seats && k.seat() != 0 {
+			t.Fatalf("write %d got seat %d: %v", want, k.seat(), k.reply)
+		}
+	}
+	if stats := st.actors["a"].shard.Stats(); stats.Combined.Entries > 2*crowdCeiling || stats.InFlight != 0 || len(st.holder("a", 1).lead.writes.byPlace) > 0 {
+		t.Errorf("counted %+v", stats.RequestStats)
+	}
+
+	st.kill("a")
+	for i := 0; i < len(requests); i += 97 {
+		if again := st.do(requests[i]); string(again.Body) != string(writes[i].reply.Body) {
+			t.Fatalf("write %d got %v, and its retry %v", i+1, writes[i].reply, again)
+		}
+	}
+	st.wantCount(1, seats)
+}
+
+func TestTheCeilingBoundsWhatACrowdLogs(t *testing.T) {
+	t.Parallel()
+	for _, bytes := range []int{20, 900, 30_000} {
+		const seconds = 4
+		st := combining(t, func(s *wire.Settings) { s.WriteBudget = 1e6 })
+		logged := 0
+		st.drop = func(from, to string, m *wire.PeerMessage) bool {
+			if from == "a" && to == "b" {
+				logged += m.SizeVT()
+			}
+			return false
+		}
+		writes := st.flood(seconds*time.Second, 10, func() *wire.Request { return st.putOwn(bytes) })
+		st.run(100 * time.Millisecond)
+		const framing = 1.05 // messages have headers that entries lack
+		if units := float64(logged) / item.WriteUnitBytes; units > framing*(seconds+0.5)*crowdCeiling || units < 0.8*seconds*crowdCeiling {
+			t.Errorf("%d writes of %d bytes logged %.0f KiB in %d s", writes.served(), bytes, units, seconds)
+		}
+		if items := st.holder("a", 1).replica.State().Items; items != int64(writes.served()) {
+			t.Errorf("%d writes of %d bytes were served, and %d stored", writes.served(), bytes, items)
+		}
+	}
+}
+
+func TestCombinedWritesKeepToTheBudget(t *testing.T) {
+	t.Parallel()
+	st := combining(t, func(s *wire.Settings) { s.WriteBudget = 1000 })
+	writes := st.flood(10*time.Second, 3, func() *wire.Request { return st.increment(1) })
+	st.run(time.Second)
+	if n := writes.served(); n < 9_500 || n > 11_000 {
+		t.Errorf("served %d", n)
+	}
+	st.wantCount(1, int64(writes.served()))
+}
+
+func TestAKeyThatIsNotHotNeverWaitsForACrowd(t *testing.T) {
+	st := combining(t)
+	for range 10 { // a player's burst
+		st.flood(10*time.Millisecond, 5, func() *wire.Request { return st.increment(1) })
+		began := st.now
+		if reply := st.ask("a", st.increment(2)); reply.GetStatus() != wire.Reply_DONE || st.now-began > 20*time.Microsecond {
+			t.Fatalf("%v took %v", reply, st.now-began)
+		}
+	}
+}
+
+func TestAnAnnouncedKeysWritesAreCombinedOnceTheLevelAllows(t *testing.T) {
+	t.Parallel()
+	for _, at := range []level.Level{level.PrepareTable, level.CombinedWrites} {
+		st := combining(t, func(s *wire.Settings) {
+			s.CombineWrites, s.Preparation = false, &wire.Preparation{Hashes: []uint64{1}, UntilMs: 1e6}
+		})
+		st.actors["a"].shard.cfg.Level = level.NewGate(at)
+		writes := st.flood(time.Second, 5, func() *wire.Request { return st.increment(1) })
+		st.run(time.Second)
+		if all := writes.served() == len(writes); all != (at == level.CombinedWrites) {
+			t.Errorf("at level %d, %d of %d were served", at, writes.served(), len(writes))
+		}
+	}
+}
+
+func TestAnInquiryFindsACombinedWriteWhereverItIs(t *testing.T) {
+	st := combining(t)
+	st.flood(20*time.Millisecond, 5, func() *wire.Request { return st.increment(1) })
+	st.run(50 * time.Millisecond)
+	st.drop = func(_, to string, _ *wire.PeerMessage) bool { return to == "a" }
+	st.send("a", st.increment(1))
+	st.run(time.Microsecond)
+	writes := []*wire.Request{st.increment(1), st.increment(1), st.putOwn(10)}
+	var sent flow
+	for _, write := range writes {
+		sent = append(sent, st.send("a", write))
+	}
+	wantSeen := func(leader string) {
+		t.Helper()
+		for _, write := range writes {
+			st.wantFinding(leader, write, wire.Seen)
+		}
+		st.wantFinding(leader, st.increment(1), wire.Unseen)
+	}
+	before := st.actors["a"].shard.Stats().Combined
+	wantSeen("a") // in their crowd
+	st.run(10 * time.Millisecond)
+	if after := st.actors["a"].shard.Stats().Combined; after != (CombinedStats{before.Entries + 1, before.Writes + 3}) || sent.served() > 0 {
+		t.Fatalf("the story needs them to be in one entry: %+v, and then %+v", before, after)
+	}
+	wantSeen("a")
+
+	st.drop = nil
+	st.kill("a")
+	st.wantCount(1, 103, "a")
+	wantSeen(st.leader(1))
+}

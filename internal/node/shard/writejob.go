@@ -1,0 +1,303 @@
+package shard
+
+import (
+	"slices"
+
+	"heatsink/internal/data/item"
+	"heatsink/internal/fairness/admission"
+	"heatsink/internal/node/partition"
+	"heatsink/internal/node/store"
+	"heatsink/internal/node/store/cached"
+	"heatsink/internal/rpc/wire"
+)
+
+const (
+	// maxWritesPerJob is about as many small writes as a short job gets through.
+	maxWritesPerJob = 16
+	// A crowd's job may do crowdFactor times as much, which takes a few milliseconds.
+	crowdFactor = 64
+)
+
+// A writeJob evaluates the first writes to one item, or a crowd's writes to the items of one key.
+type writeJob struct {
+	Job
+	l *leadership
+	holding
+
+	combined bool // its writes share one log entry, and otherwise each has its own
+	basis    partition.Basis
+	items    []itemWrites
+	first    [1]itemWrites // spares most jobs an allocation
+	writes   int
+	dearest  uint32 // price among them
+
+	ran   bool
+	entry *wire.WriteCommand // that they share; nil if there is nothing to log
+}
+
+// itemWrites is a job's writes to one item. Each is evaluated on the result of the last.
+type itemWrites struct {
+	queue *itemQueue
+	item  cached.Lookup
+	calls []*call
+	paid  []uint32
+
+	before      []byte                 // the row that they start from
+	evaluations []partition.Evaluation // of the first so many calls
+}
+
+func newWriteJob(l *leadership, combined bool) *writeJob {
+	j := &writeJob{l: l, combined: combined}
+	j.items = j.first[:0]
+	return j
+}
+
+// scale is how many short jobs' work it may do.
+func (j *writeJob) scale() int {
+	if j.combined {
+		return crowdFactor
+	}
+	return 1
+}
+
+// take adds as many of a queue's writes as there is room for.
+func (j *writeJob) take(q *itemQueue) {
+	it := itemWrites{queue: q, calls: q.take(j.scale()*maxWritesPerJob-j.writes, j.combined)}
+	if len(it.calls) == 0 {
+		q.release()
+		return
+	}
+	for _, c := range it.calls {
+		it.paid, j.dearest = append(it.paid, c.ticket.Units), max(j.dearest, c.ticket.Units)
+	}
+	j.items, j.writes = append(j.items, it), j.writes+len(it.calls)
+}
+
+// handOut has the job run, if it has taken any writes.
+func (j *writeJob) handOut() {
+	if j.writes == 0 {
+		return
+	}
+	l := j.l
+	st := l.g.replica.State()
+	j.Job, j.holding, j.basis = jobFor(j.items[0].calls[0], j), holdingOf(l.g), partition.BasisOf(st, l.s.host.wallClock(st.Desc))
+	j.Long = j.writes > maxWritesPerJob
+	j.basis.LatestWallMs = l.s.host.latestWallClock(st.Desc)
+	j.basis.DisksFull = !l.g.replica.AsLeader().HasRoom(wire.Fullness_FULL)
+	for i := range j.items {
+		it := &j.items[i]
+		it.item.Key = it.queue.place
+		if it.item.Value, it.item.Known = it.queue.logged(st.Fence); !it.item.Known {
+			l.s.host.disk.Begin(&it.item)
+		}
+	}
+	l.s.jobs = append(l.s.jobs, &j.Job)
+}
+
+// run goes on until the job has done its share of work. Only the first write may take it beyond that.
+func (j *writeJob) run(disk store.Reader, effort int) bool {
+	share := j.scale() * shortEffort
+	work := allowance{next: effort, left: min(effort, share)}
+	whole := true
+	for i := range j.items {
+		whole = j.items[i].evaluate(disk, &j.basis, &work) && whole
+	}
+	if len(j.items[0].evaluations) == 0 || !whole && effort < share {
+		return false
+	}
+	if j.combined {
+		j.combine()
+	}
+	j.ran = true
+	return true
+}
+
+// An allowance is the effort that a job may yet spend: on its next write, and on all of them.
+type allowance struct{ next, left int }
+
+// evaluate reports whether the allowance covered all the writes.
+func (it *itemWrites) evaluate(disk store.Reader, basis *partition.Basis, work *allowance) bool {
+	if it.evaluations = it.evaluations[:0]; work.left <= 0 {
+		return false
+	}
+	it.before = it.item.From(disk)
+	row := it.before
+	for i, c := range it.calls {
+		e := basis.Evaluate(disk, c.req, row, it.paid[i], work.next)
+		if e.Effort > work.next {
+			break
+		}
+		if change := e.Command.GetChange(); change != nil {
+			row = change.Row
+		}
+		it.evaluations = append(it.evaluations, e)
+		if work.left -= e.Effort; work.left <= 0 {
+			break
+		}
+		work.next = work.left
+	}
+	return len(it.evaluations) == len(it.calls)
+}
+
+// commands yields what each write would log by itself.
+func (it *itemWrites) commands(yield func(*wire.WriteCommand) bool) {
+	for _, e := range it.evaluations {
+		if e.Command != nil && !yield(e.Command) {
+			return
+		}
+	}
+}
+
+func (j *writeJob) combine() {
+	for i := range j.items {
+		it := &j.items[i]
+		writes := slices.Collect(it.commands)
+		if len(writes) == 0 {
+			continue
+		}
+		if cmd := j.basis.Combine(it.before, writes); j.entry == nil {
+			j.entry = cmd
+		} else {
+			j.entry.OtherItems = append(j.entry.OtherItems, cmd)
+		}
+	}
+}
+
+func (j *writeJob) finish() {
+	l := j.l
+	for i := range j.items {
+		l.s.host.disk.End(&j.items[i].item)
+	}
+	if !j.holds() {
+		j.discard()
+		return
+	}
+	for i := range j.items {
+		it := &j.items[i]
+		if !j.ran { // it may have made a start as a short job
+			it.evaluations = nil
+		}
+		q, n := it.queue, len(it.evaluations)
+		it.calls, q.waiting = it.calls[:n], slices.Insert(q.waiting, 0, it.calls[n:]...)
+	}
+	l.writes.evaluated = append(l.writes.evaluated, j)
+	l.s.runQueue.add(l.g)
+}
+
+// holds reports whether the job's results may be used. A change of fence after this is caught when they apply.
+func (j *writeJob) holds() bool {
+	l := j.l
+	return l.g.lead == l && !l.stranded && l.open() && j.lasts() && j.basis.Fence == l.g.replica.State().Fence
+}
+
+// discard sends the job's calls back to the start.
+func (j *writeJob) discard() {
+	for _, it := range j.items {
+		it.queue.release()
+		j.l.reroute(it.calls)
+	}
+}
+
+// redo puts the job's calls back at the head of their queues, and reports true, if a sweep may have deleted an item that it started from.
+func (j *writeJob) redo() bool {
+	if !slices.ContainsFunc(j.items, func(it itemWrites) bool { return it.queue.overtaken }) {
+		return false
+	}
+	for _, it := range j.items {
+		it.queue.waiting = slices.Insert(it.queue.waiting, 0, it.calls...)
+		it.queue.release()
+	}
+	return true
+}
+
+// payForEntry charges the ceiling for a crowd's entry: a unit for each KiB, and at least one. Results that are replayed count as read.
+// If there is no room for that, it reports false, and the writes start again as lone ones, of which admission refuses most.
+func (j *writeJob) payForEntry() bool {
+	l, units := j.l, float64(j.entry.SizeVT())/item.WriteUnitBytes
+	tickets := make([]*admission.Ticket, 0, j.writes)
+	for _, it := range j.items {
+		for i, e := range it.evaluations {
+			if !e.Underpaid {
+				tickets = append(tickets, &it.calls[i].ticket)
+			}
+			if e.Replayed {
+				units += float64(len(e.Body)) / item.ReadUnitBytes
+			}
+		}
+	}
+	if len(tickets) == 0 {
+		return true
+	}
+	req, units := tickets[0].Handle.(*call).req, max(1, units)
+	if admission.PayForEntry(l.s.now, l.g.table.admission, req.Hash, tickets, units) {
+		l.s.sharing.offered(l.g, req, units)
+		return true
+	}
+	for _, tk := range tickets {
+		c := tk.Handle.(*call)
+		if c.combines, c.leftCrowd = false, true; tk.Deferred > 0 {
+			c.admitter.Finish(l.s.now, tk, 0)
+			c.admitter = nil
+		}
+	}
+	j.discard()
+	return false
+}
+
+// propose logs together all that has been evaluated since the group's last turn.
+func (w *writeQueues) propose() {
+	l, jobs := w.l, slices.DeleteFunc(w.evaluated, func(j *writeJob) bool { return j.redo() || j.combined && !j.payForEntry() })
+	w.evaluated = nil
+	var commands []*wire.Command
+	add := func(cmd *wire.WriteCommand) bool {
+		commands = append(commands, &wire.Command{Proposal: l.s.nextProposal(), Kind: &wire.Command_Write{Write: cmd}})
+		return true
+	}
+	for _, j := range jobs {
+		if j.entry != nil {
+			add(j.entry)
+		} else {
+			j.items[0].commands(add)
+		}
+	}
+	proposed := len(commands) == 0 || l.g.replica.AsLeader().Propose(l.s.now, commands...)
+	for _, j := range jobs {
+		if proposed {
+			commands = j.logged(commands)
+		} else {
+			j.discard()
+		}
+	}
+}
+
+// logged takes the job's commands from the front of those that have been proposed, and returns the rest.
+func (j *writeJob) logged(commands []*wire.Command) []*wire.Command {
+	l, own, before := j.l, 0, len(j.l.proposed)
+	for _, it := range j.items {
+		for i, e := range it.evaluations {
+			c := it.calls[i]
+			if e.NoRoom {
+				l.s.refuseForRoom(l.g, c)
+				continue
+			}
+			if e.Command == nil {
+				l.s.written(c, true, result{l.g.name.Partition, e.Outcome})
+				continue
+			}
+			if own == 0 || !j.combined {
+				own++
+			}
+			l.impatience.begin(c)
+			c.watch.enterWrite(l.s)
+			it.queue.unapplied = append(it.queue.unapplied, e.Command)
+			l.sweep.wrote(e.Command)
+			l.proposed = append(l.proposed, proposal{id: commands[own-1].Proposal, call: c, outcome: e.Outcome})
+		}
+		it.queue.release()
+	}
+	if writes := len(l.proposed) - before; writes > own {
+		l.s.stats.Combined.Entries++
+		l.s.stats.Combined.Writes += uint64(writes)
+	}
+	return commands[own:]
+}
