@@ -3,7 +3,8 @@
 // An item has one entry in each index whose key attributes it has. The entry is the item's projection, under a key
 // that sorts by the index's key and then by the table's, since many items may share the first:
 //
-//	key = partition key, escape(the index's sort key), 0 1, the table's sort key
+//	local:   the partition key,          escape(the index's sort key),          0 1,  the table's sort key
+//	global:  the index's partition key,  escape(the index's sort key, if any),  0 1,  the table's whole key
 //
 // Each part is as in an item.Key. Escaping turns each 0 into 0 255, so a sort key comes before those that it is a prefix of.
 package index
@@ -33,6 +34,8 @@ type Index struct {
 	Name  string
 	Key   item.Schema
 	Table item.Schema // its table's primary key
+	// Global says that the entries are in a table of their own, and not beside their items.
+	Global bool
 
 	projected []string // in order; nil for all attributes
 }
@@ -71,20 +74,39 @@ func (x Index) Project(it item.Item) item.Item {
 	return it.Only(x.projected)
 }
 
-// EntryKey returns the key of an item's entry, or nil if it has none. The item must have passed Check.
+// EntryKey returns the key of an item's entry, or nil if it has none.
+// An item that is older than a global index may have values that can't be its keys, and is then left out.
 func (x Index) EntryKey(key item.Key, it item.Item) item.Key {
-	sort := it.Get(x.Key.Sort.Name)
-	if !sort.Exists() {
+	var order []byte
+	if x.Key.HasSort() {
+		sort := it.Get(x.Key.Sort.Name)
+		if !sort.Exists() || x.checkValue(x.Key.Sort, sort, item.MaxSortKeyBytes) != nil {
+			return nil
+		}
+		order = append([]byte{byte(sort.Type)}, escape(sort.Bytes())...)
+	}
+	if !x.Global {
+		partition := key.Partition()
+		return slices.Concat(partition, order, separator, key[len(partition):])
+	}
+	partition := it.Get(x.Key.Partition.Name)
+	if !partition.Exists() || x.checkValue(x.Key.Partition, partition, item.MaxPartitionKeyBytes) != nil {
 		return nil
 	}
-	partition := key.Partition()
-	return slices.Concat(partition, []byte{byte(sort.Type)}, escape(sort.Bytes()), separator, key[len(partition):])
+	return slices.Concat(item.NewKey(partition, item.Value{}), order, separator, key)
 }
 
-// ItemKey returns the key of the item that an entry is for.
+// Cut returns the three parts that make up an entry's key. The order ends with the separator, so it is never empty.
+// In a global index, the rest is the item's key.
+func Cut(entry item.Key) (partition item.Key, order, rest []byte) {
+	partition = entry.Partition()
+	end := len(partition) + bytes.Index(entry[len(partition):], separator) + len(separator)
+	return partition, entry[len(partition):end:end], entry[end:]
+}
+
+// ItemKey returns the key of the item that a local index's entry is for.
 func ItemKey(entry item.Key) item.Key {
-	partition := entry.Partition()
-	_, sort, _ := bytes.Cut(entry[len(partition):], separator)
+	partition, _, sort := Cut(entry)
 	return append(partition, sort...)
 }
 
@@ -113,7 +135,7 @@ func (x Index) Position(it item.Item) item.Item { return it.Only(x.keyNames()) }
 // KeyAt returns the key of the entry at a Position, which must hold no other attributes.
 func (x Index) KeyAt(position item.Item) (item.Key, error) {
 	key, err := x.Table.KeyOfItem(position)
-	if err != nil || position.Len() != len(x.keyNames()) || x.checkKey(position) != nil {
+	if err != nil || position.Len() != len(x.keyNames()) {
 		return nil, item.ErrKeyMismatch
 	}
 	if key = x.EntryKey(key, position); key == nil {

@@ -8,7 +8,7 @@ import (
 
 // DynamoDB's limits on a key's attributes.
 const (
-	maxPartitionKeyBytes = 2048
+	MaxPartitionKeyBytes = 2048
 	MaxSortKeyBytes      = 1024
 )
 
@@ -92,9 +92,9 @@ func (s Schema) KeyOf(partition, sort Value) (Key, error) {
 		return nil, s.Partition.errEmpty()
 	case sort.Exists() && len(sort.payload) == 0:
 		return nil, s.Sort.errEmpty()
-	case len(partition.payload) > maxPartitionKeyBytes:
+	case len(partition.payload) > MaxPartitionKeyBytes:
 		// The missing space is DynamoDB's.
-		return nil, BadParameter("Size of hashkey has exceeded the maximum size limit of%d bytes", maxPartitionKeyBytes)
+		return nil, BadParameter("Size of hashkey has exceeded the maximum size limit of%d bytes", MaxPartitionKeyBytes)
 	case len(sort.payload) > MaxSortKeyBytes:
 		return nil, BadParameter("Aggregated size of all range keys has exceeded the size limit of %d bytes", MaxSortKeyBytes)
 	}

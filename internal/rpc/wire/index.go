@@ -14,10 +14,11 @@ type keyed interface {
 
 // SchemaOf returns a table's primary key.
 func SchemaOf(table keyed) item.Schema {
-	attribute := func(a *KeyAttribute) item.KeyAttribute {
-		return item.KeyAttribute{Name: a.GetName(), Type: item.TypeNamed(a.GetType())}
-	}
-	return item.Schema{Partition: attribute(table.GetPartitionKey()), Sort: attribute(table.GetSortKey())}
+	return item.Schema{Partition: table.GetPartitionKey().decoded(), Sort: table.GetSortKey().decoded()}
+}
+
+func (a *KeyAttribute) decoded() item.KeyAttribute {
+	return item.KeyAttribute{Name: a.GetName(), Type: item.TypeNamed(a.GetType())}
 }
 
 // IndexesOf returns a table's local indexes, in their order.
@@ -27,14 +28,26 @@ func IndexesOf(table keyed) []index.Index {
 	}
 	schema, indexes := SchemaOf(table), make([]index.Index, len(table.GetIndexes()))
 	for i, x := range table.GetIndexes() {
-		key := item.Schema{Partition: schema.Partition, Sort: item.KeyAttribute{Name: x.SortKey, Type: item.TypeNamed(x.SortType)}}
-		if x.Projection == Index_ALL {
-			indexes[i] = index.Whole(x.Name, key, schema)
-		} else {
-			indexes[i] = index.Partial(x.Name, key, schema, x.Included...)
-		}
+		indexes[i] = x.On(schema)
 	}
 	return indexes
+}
+
+// On returns the index, local or global, of a table that has this primary key.
+func (x *Index) On(table item.Schema) index.Index {
+	key, global := item.Schema{Partition: table.Partition}, x.PartitionKey != nil
+	if global {
+		key.Partition = x.PartitionKey.decoded()
+	}
+	if x.SortKey != "" {
+		key.Sort = item.KeyAttribute{Name: x.SortKey, Type: item.TypeNamed(x.SortType)}
+	}
+	decoded := index.Whole(x.Name, key, table)
+	if x.Projection != Index_ALL {
+		decoded = index.Partial(x.Name, key, table, x.Included...)
+	}
+	decoded.Global = global
+	return decoded
 }
 
 // Indexed returns what the table's partitions must know of its indexes, or nil if it has none.

@@ -330,9 +330,10 @@ type WriteResult struct {
 	Item    []byte                 `protobuf:"bytes,2,opt,name=item,proto3" json:"item,omitempty"`       // the attributes asked for; empty if there are none
 	Message string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"` // why it is INVALID
 	// Only for a table with indexes:
-	IndexUnits        []uint32 `protobuf:"varint,4,rep,packed,name=index_units,json=indexUnits,proto3" json:"index_units,omitempty"`                 // each one's part of the price; those at the end may be missing if they are zero
-	CollectionLeastGb uint32   `protobuf:"varint,5,opt,name=collection_least_gb,json=collectionLeastGb,proto3" json:"collection_least_gb,omitempty"` // bounds on the size of the item's collection, rounded down
-	CollectionMostGb  uint32   `protobuf:"varint,6,opt,name=collection_most_gb,json=collectionMostGb,proto3" json:"collection_most_gb,omitempty"`
+	IndexUnits        []uint32     `protobuf:"varint,4,rep,packed,name=index_units,json=indexUnits,proto3" json:"index_units,omitempty"`                 // each one's part of the price; those at the end may be missing if they are zero
+	CollectionLeastGb uint32       `protobuf:"varint,5,opt,name=collection_least_gb,json=collectionLeastGb,proto3" json:"collection_least_gb,omitempty"` // bounds on the size of the item's collection, rounded down
+	CollectionMostGb  uint32       `protobuf:"varint,6,opt,name=collection_most_gb,json=collectionMostGb,proto3" json:"collection_most_gb,omitempty"`
+	FeedUnits         []*FeedUnits `protobuf:"bytes,240,rep,name=feed_units,json=feedUnits,proto3" json:"feed_units,omitempty"` // for each global index that it changes. They are no part of the reply's units
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -407,6 +408,13 @@ func (x *WriteResult) GetCollectionMostGb() uint32 {
 		return x.CollectionMostGb
 	}
 	return 0
+}
+
+func (x *WriteResult) GetFeedUnits() []*FeedUnits {
+	if x != nil {
+		return x.FeedUnits
+	}
+	return nil
 }
 
 // A RangeRead asks for the next items of a page of a Query or a Scan.
@@ -639,7 +647,7 @@ const file_item_proto_rawDesc = "" +
 	"\aALL_OLD\x10\x01\x12\x0f\n" +
 	"\vUPDATED_OLD\x10\x02\x12\v\n" +
 	"\aALL_NEW\x10\x03\x12\x0f\n" +
-	"\vUPDATED_NEW\x10\x04\"\xd8\x02\n" +
+	"\vUPDATED_NEW\x10\x04\"\x90\x03\n" +
 	"\vWriteResult\x127\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1f.heatsink.v1.WriteResult.StatusR\x06status\x12\x12\n" +
 	"\x04item\x18\x02 \x01(\fR\x04item\x12\x18\n" +
@@ -647,7 +655,9 @@ const file_item_proto_rawDesc = "" +
 	"\vindex_units\x18\x04 \x03(\rR\n" +
 	"indexUnits\x12.\n" +
 	"\x13collection_least_gb\x18\x05 \x01(\rR\x11collectionLeastGb\x12,\n" +
-	"\x12collection_most_gb\x18\x06 \x01(\rR\x10collectionMostGb\"c\n" +
+	"\x12collection_most_gb\x18\x06 \x01(\rR\x10collectionMostGb\x126\n" +
+	"\n" +
+	"feed_units\x18\xf0\x01 \x03(\v2\x16.heatsink.v1.FeedUnitsR\tfeedUnits\"c\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x14\n" +
 	"\x10CONDITION_FAILED\x10\x01\x12\v\n" +
@@ -704,19 +714,21 @@ var file_item_proto_goTypes = []any{
 	(*WriteResult)(nil),     // 5: heatsink.v1.WriteResult
 	(*RangeRead)(nil),       // 6: heatsink.v1.RangeRead
 	(*ReadResult)(nil),      // 7: heatsink.v1.ReadResult
-	(*IndexRead)(nil),       // 8: heatsink.v1.IndexRead
+	(*FeedUnits)(nil),       // 8: heatsink.v1.FeedUnits
+	(*IndexRead)(nil),       // 9: heatsink.v1.IndexRead
 }
 var file_item_proto_depIdxs = []int32{
 	0, // 0: heatsink.v1.Write.kind:type_name -> heatsink.v1.Write.Kind
 	1, // 1: heatsink.v1.Write.returns:type_name -> heatsink.v1.Write.Returns
 	2, // 2: heatsink.v1.WriteResult.status:type_name -> heatsink.v1.WriteResult.Status
-	8, // 3: heatsink.v1.RangeRead.index:type_name -> heatsink.v1.IndexRead
-	3, // 4: heatsink.v1.ReadResult.stop:type_name -> heatsink.v1.ReadResult.Stop
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	8, // 3: heatsink.v1.WriteResult.feed_units:type_name -> heatsink.v1.FeedUnits
+	9, // 4: heatsink.v1.RangeRead.index:type_name -> heatsink.v1.IndexRead
+	3, // 5: heatsink.v1.ReadResult.stop:type_name -> heatsink.v1.ReadResult.Stop
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_item_proto_init() }

@@ -73,6 +73,13 @@ func (m *WriteResult) CloneVT() *WriteResult {
 		copy(tmpContainer, rhs)
 		r.IndexUnits = tmpContainer
 	}
+	if rhs := m.FeedUnits; rhs != nil {
+		tmpContainer := make([]*FeedUnits, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.FeedUnits = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -215,6 +222,23 @@ func (this *WriteResult) EqualVT(that *WriteResult) bool {
 	}
 	if this.CollectionMostGb != that.CollectionMostGb {
 		return false
+	}
+	if len(this.FeedUnits) != len(that.FeedUnits) {
+		return false
+	}
+	for i, vx := range this.FeedUnits {
+		vy := that.FeedUnits[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &FeedUnits{}
+			}
+			if q == nil {
+				q = &FeedUnits{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -415,6 +439,20 @@ func (m *WriteResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FeedUnits) > 0 {
+		for iNdEx := len(m.FeedUnits) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.FeedUnits[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xf
+			i--
+			dAtA[i] = 0x82
+		}
 	}
 	if m.CollectionMostGb != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CollectionMostGb))
@@ -711,6 +749,12 @@ func (m *WriteResult) SizeVT() (n int) {
 	}
 	if m.CollectionMostGb != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CollectionMostGb))
+	}
+	if len(m.FeedUnits) > 0 {
+		for _, e := range m.FeedUnits {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1231,6 +1275,40 @@ func (m *WriteResult) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 240:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeedUnits", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FeedUnits = append(m.FeedUnits, &FeedUnits{})
+			if err := m.FeedUnits[len(m.FeedUnits)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -453,6 +453,8 @@ type PeerMessage struct {
 	//	*PeerMessage_CannotLog
 	//	*PeerMessage_WhoHolds
 	//	*PeerMessage_Holder
+	//	*PeerMessage_FeedBatch
+	//	*PeerMessage_FeedReceipt
 	Kind          isPeerMessage_Kind `protobuf_oneof:"kind"`
 	ToStore       uint64             `protobuf:"fixed64,9,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"` // a new store at the same address must not take its predecessor's messages
 	unknownFields protoimpl.UnknownFields
@@ -596,6 +598,24 @@ func (x *PeerMessage) GetHolder() *Descriptor {
 	return nil
 }
 
+func (x *PeerMessage) GetFeedBatch() *FeedBatch {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_FeedBatch); ok {
+			return x.FeedBatch
+		}
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetFeedReceipt() *FeedReceipt {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_FeedReceipt); ok {
+			return x.FeedReceipt
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetToStore() uint64 {
 	if x != nil {
 		return x.ToStore
@@ -639,6 +659,14 @@ type PeerMessage_Holder struct {
 	Holder *Descriptor `protobuf:"bytes,62,opt,name=holder,proto3,oneof"` // the answer, if one has
 }
 
+type PeerMessage_FeedBatch struct {
+	FeedBatch *FeedBatch `protobuf:"bytes,240,opt,name=feed_batch,json=feedBatch,proto3,oneof"` // for the table, which is a global index's; the other addresses are zero
+}
+
+type PeerMessage_FeedReceipt struct {
+	FeedReceipt *FeedReceipt `protobuf:"bytes,241,opt,name=feed_receipt,json=feedReceipt,proto3,oneof"` // likewise, for the table that feeds it
+}
+
 func (*PeerMessage_Raft) isPeerMessage_Kind() {}
 
 func (*PeerMessage_RecoveryRequest) isPeerMessage_Kind() {}
@@ -654,6 +682,10 @@ func (*PeerMessage_CannotLog) isPeerMessage_Kind() {}
 func (*PeerMessage_WhoHolds) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Holder) isPeerMessage_Kind() {}
+
+func (*PeerMessage_FeedBatch) isPeerMessage_Kind() {}
+
+func (*PeerMessage_FeedReceipt) isPeerMessage_Kind() {}
 
 // A RecoveryRequest asks another replica what it knows of the group.
 type RecoveryRequest struct {
@@ -1972,6 +2004,7 @@ type PartitionStatus struct {
 	Bytes           int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Items           int64                  `protobuf:"varint,6,opt,name=items,proto3" json:"items,omitempty"`
 	Indexes         []*IndexCount          `protobuf:"bytes,150,rep,name=indexes,proto3" json:"indexes,omitempty"`                               // as in PartitionState
+	Feeds           []*FeedStatus          `protobuf:"bytes,240,rep,name=feeds,proto3" json:"feeds,omitempty"`                                   // one for each global index in the settings
 	Load            float32                `protobuf:"fixed32,7,opt,name=load,proto3" json:"load,omitempty"`                                     // units admitted a second
 	WaitingFor      string                 `protobuf:"bytes,8,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`         // why this replica can't take part yet
 	WantsCredit     bool                   `protobuf:"varint,9,opt,name=wants_credit,json=wantsCredit,proto3" json:"wants_credit,omitempty"`     // it would split for heat, but has no credit left
@@ -2059,6 +2092,13 @@ func (x *PartitionStatus) GetItems() int64 {
 func (x *PartitionStatus) GetIndexes() []*IndexCount {
 	if x != nil {
 		return x.Indexes
+	}
+	return nil
+}
+
+func (x *PartitionStatus) GetFeeds() []*FeedStatus {
+	if x != nil {
+		return x.Feeds
 	}
 	return nil
 }
@@ -2600,7 +2640,8 @@ var File_node_proto protoreflect.FileDescriptor
 const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"node.proto\x12\vheatsink.v1\x1a\vindex.proto\x1a\x0fpartition.proto\x1a\rrequest.proto\x1a\x0fadmission.proto\x1a\rreplica.proto\x1a\rheatmap.proto\x1a\vlevel.proto\"N\n" +
+	"node.proto\x12\vheatsink.v1\x1a\n" +
+	"feed.proto\x1a\vindex.proto\x1a\x0fpartition.proto\x1a\rrequest.proto\x1a\x0fadmission.proto\x1a\rreplica.proto\x1a\rheatmap.proto\x1a\vlevel.proto\"N\n" +
 	"\bIdentity\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x06R\x05store\x12\x12\n" +
@@ -2634,7 +2675,7 @@ const file_node_proto_rawDesc = "" +
 	"\x04ping\x18\x04 \x01(\v2\x11.heatsink.v1.PingR\x04ping\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.heatsink.v1.PeerMessageR\bmessages\x12\x15\n" +
 	"\x06gap_ns\x18\x05 \x01(\x03R\x05gapNs\x12\x12\n" +
-	"\x04last\x18\x06 \x01(\bR\x04last\"\xc3\x04\n" +
+	"\x04last\x18\x06 \x01(\bR\x04last\"\xbd\x05\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x12\n" +
@@ -2648,7 +2689,10 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"cannot_log\x182 \x01(\x04H\x00R\tcannotLog\x12\x1d\n" +
 	"\twho_holds\x18= \x01(\x06H\x00R\bwhoHolds\x121\n" +
-	"\x06holder\x18> \x01(\v2\x17.heatsink.v1.DescriptorH\x00R\x06holder\x12\x19\n" +
+	"\x06holder\x18> \x01(\v2\x17.heatsink.v1.DescriptorH\x00R\x06holder\x128\n" +
+	"\n" +
+	"feed_batch\x18\xf0\x01 \x01(\v2\x16.heatsink.v1.FeedBatchH\x00R\tfeedBatch\x12>\n" +
+	"\ffeed_receipt\x18\xf1\x01 \x01(\v2\x18.heatsink.v1.FeedReceiptH\x00R\vfeedReceipt\x12\x19\n" +
 	"\bto_store\x18\t \x01(\x06R\atoStoreB\x06\n" +
 	"\x04kindJ\x04\b\x18\x10\x19\"\xa7\x01\n" +
 	"\x0fRecoveryRequest\x12\x14\n" +
@@ -2766,7 +2810,7 @@ const file_node_proto_rawDesc = "" +
 	"\x06signed\x18\n" +
 	" \x03(\v2\x16.heatsink.v1.DateRangeR\x06signed\x124\n" +
 	"\tforgotten\x18\v \x03(\v2\x16.heatsink.v1.DateRangeR\tforgotten\x12$\n" +
-	"\x0enewest_uuid_ms\x18\f \x01(\x04R\fnewestUuidMs\"\xfb\x03\n" +
+	"\x0enewest_uuid_ms\x18\f \x01(\x04R\fnewestUuidMs\"\xab\x04\n" +
 	"\x0fPartitionStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.heatsink.v1.RouteR\x05route\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -2774,7 +2818,8 @@ const file_node_proto_rawDesc = "" +
 	"\x10settings_version\x18\x04 \x01(\x04R\x0fsettingsVersion\x12\x14\n" +
 	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\x12\x14\n" +
 	"\x05items\x18\x06 \x01(\x03R\x05items\x122\n" +
-	"\aindexes\x18\x96\x01 \x03(\v2\x17.heatsink.v1.IndexCountR\aindexes\x12\x12\n" +
+	"\aindexes\x18\x96\x01 \x03(\v2\x17.heatsink.v1.IndexCountR\aindexes\x12.\n" +
+	"\x05feeds\x18\xf0\x01 \x03(\v2\x17.heatsink.v1.FeedStatusR\x05feeds\x12\x12\n" +
 	"\x04load\x18\a \x01(\x02R\x04load\x12\x1f\n" +
 	"\vwaiting_for\x18\b \x01(\tR\n" +
 	"waitingFor\x12!\n" +
@@ -2905,15 +2950,18 @@ var file_node_proto_goTypes = []any{
 	(*AdmissionMessage)(nil), // 29: heatsink.v1.AdmissionMessage
 	(*LogPosition)(nil),      // 30: heatsink.v1.LogPosition
 	(*Descriptor)(nil),       // 31: heatsink.v1.Descriptor
-	(*PartitionState)(nil),   // 32: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 33: heatsink.v1.Directory
-	(*Levels)(nil),           // 34: heatsink.v1.Levels
-	(*Settings)(nil),         // 35: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 36: heatsink.v1.HeatQuestion
-	(*HeatReport)(nil),       // 37: heatsink.v1.HeatReport
-	(*DateRange)(nil),        // 38: heatsink.v1.DateRange
-	(*Route)(nil),            // 39: heatsink.v1.Route
-	(*IndexCount)(nil),       // 40: heatsink.v1.IndexCount
+	(*FeedBatch)(nil),        // 32: heatsink.v1.FeedBatch
+	(*FeedReceipt)(nil),      // 33: heatsink.v1.FeedReceipt
+	(*PartitionState)(nil),   // 34: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 35: heatsink.v1.Directory
+	(*Levels)(nil),           // 36: heatsink.v1.Levels
+	(*Settings)(nil),         // 37: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 38: heatsink.v1.HeatQuestion
+	(*HeatReport)(nil),       // 39: heatsink.v1.HeatReport
+	(*DateRange)(nil),        // 40: heatsink.v1.DateRange
+	(*Route)(nil),            // 41: heatsink.v1.Route
+	(*IndexCount)(nil),       // 42: heatsink.v1.IndexCount
+	(*FeedStatus)(nil),       // 43: heatsink.v1.FeedStatus
 }
 var file_node_proto_depIdxs = []int32{
 	1,  // 0: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
@@ -2926,61 +2974,64 @@ var file_node_proto_depIdxs = []int32{
 	29, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
 	30, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
 	31, // 9: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
-	30, // 10: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	31, // 11: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	31, // 12: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	30, // 13: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
-	1,  // 14: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	32, // 15: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	33, // 16: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
-	8,  // 17: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
-	13, // 18: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	34, // 19: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
-	19, // 20: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
-	16, // 21: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	35, // 22: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
-	14, // 23: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	18, // 24: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
-	14, // 25: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
-	14, // 26: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	33, // 27: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
-	14, // 28: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	31, // 29: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	15, // 30: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
-	36, // 31: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	17, // 32: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	31, // 33: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	35, // 34: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	33, // 35: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 36: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 37: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	21, // 38: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	37, // 39: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	20, // 40: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	35, // 41: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
-	33, // 42: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
-	38, // 43: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	38, // 44: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	39, // 45: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	40, // 46: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
-	25, // 47: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
-	1,  // 48: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	34, // 49: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
-	21, // 50: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	21, // 51: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	26, // 52: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	31, // 53: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	27, // 54: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
-	13, // 55: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	24, // 56: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	25, // 57: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
-	11, // 58: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	12, // 59: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	59, // [59:60] is the sub-list for method output_type
-	58, // [58:59] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	32, // 10: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
+	33, // 11: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
+	30, // 12: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	31, // 13: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	31, // 14: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	30, // 15: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	1,  // 16: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
+	34, // 17: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	35, // 18: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	8,  // 19: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
+	13, // 20: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
+	36, // 21: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
+	19, // 22: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	16, // 23: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
+	37, // 24: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	14, // 25: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
+	18, // 26: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	14, // 27: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
+	14, // 28: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
+	35, // 29: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	14, // 30: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
+	31, // 31: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	15, // 32: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
+	38, // 33: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	17, // 34: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	31, // 35: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	37, // 36: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	35, // 37: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	1,  // 38: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 39: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	21, // 40: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	39, // 41: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	20, // 42: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	37, // 43: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
+	35, // 44: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
+	40, // 45: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	40, // 46: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	41, // 47: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	42, // 48: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
+	43, // 49: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
+	25, // 50: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
+	1,  // 51: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	36, // 52: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
+	21, // 53: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	21, // 54: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	26, // 55: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	31, // 56: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	27, // 57: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
+	13, // 58: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	24, // 59: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	25, // 60: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
+	11, // 61: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	12, // 62: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	62, // [62:63] is the sub-list for method output_type
+	61, // [61:62] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -2988,6 +3039,7 @@ func file_node_proto_init() {
 	if File_node_proto != nil {
 		return
 	}
+	file_feed_proto_init()
 	file_index_proto_init()
 	file_partition_proto_init()
 	file_request_proto_init()
@@ -3004,6 +3056,8 @@ func file_node_proto_init() {
 		(*PeerMessage_CannotLog)(nil),
 		(*PeerMessage_WhoHolds)(nil),
 		(*PeerMessage_Holder)(nil),
+		(*PeerMessage_FeedBatch)(nil),
+		(*PeerMessage_FeedReceipt)(nil),
 	}
 	file_node_proto_msgTypes[12].OneofWrappers = []any{
 		(*AdminOp_Create)(nil),

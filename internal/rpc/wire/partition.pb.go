@@ -124,7 +124,7 @@ func (x MergeCommand_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MergeCommand_Step.Descriptor instead.
 func (MergeCommand_Step) EnumDescriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{20, 0}
+	return file_partition_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // A Descriptor says which hashes a partition holds and who replicates it.
@@ -575,6 +575,7 @@ type Settings struct {
 	ShareReads    bool                   `protobuf:"varint,20,opt,name=share_reads,json=shareReads,proto3" json:"share_reads,omitempty"`
 	Indexed       *IndexedTable          `protobuf:"bytes,150,opt,name=indexed,proto3" json:"indexed,omitempty"` // absent if it has no index
 	Preparation   *Preparation           `protobuf:"bytes,140,opt,name=preparation,proto3" json:"preparation,omitempty"`
+	IndexOf       uint64                 `protobuf:"fixed64,240,opt,name=index_of,json=indexOf,proto3" json:"index_of,omitempty"` // if not zero, this is the hidden table of a global index of that one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -700,6 +701,13 @@ func (x *Settings) GetPreparation() *Preparation {
 	return nil
 }
 
+func (x *Settings) GetIndexOf() uint64 {
+	if x != nil {
+		return x.IndexOf
+	}
+	return 0
+}
+
 // A Preparation is an event that a table's owner has announced. Control removes it once it is over.
 type Preparation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -797,6 +805,7 @@ type Directory struct {
 	Hosts         []string               `protobuf:"bytes,3,rep,name=hosts,proto3" json:"hosts,omitempty"`                          // every node that holds, or is about to hold, a replica
 	PoolHomes     []string               `protobuf:"bytes,4,rep,name=pool_homes,json=poolHomes,proto3" json:"pool_homes,omitempty"` // those that hold the lowest range
 	Cells         []*Cell                `protobuf:"bytes,190,rep,name=cells,proto3" json:"cells,omitempty"`                        // if there are any, each host is in one
+	Feeds         []*FeedHosts           `protobuf:"bytes,240,rep,name=feeds,proto3" json:"feeds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -866,6 +875,66 @@ func (x *Directory) GetCells() []*Cell {
 	return nil
 }
 
+func (x *Directory) GetFeeds() []*FeedHosts {
+	if x != nil {
+		return x.Feeds
+	}
+	return nil
+}
+
+// FeedHosts are the nodes that a table's leaders ask where the partitions of one of its global indexes are.
+type FeedHosts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"fixed64,1,opt,name=index,proto3" json:"index,omitempty"`
+	Hosts         []string               `protobuf:"bytes,2,rep,name=hosts,proto3" json:"hosts,omitempty"` // as in the hidden table's Directory
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedHosts) Reset() {
+	*x = FeedHosts{}
+	mi := &file_partition_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedHosts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedHosts) ProtoMessage() {}
+
+func (x *FeedHosts) ProtoReflect() protoreflect.Message {
+	mi := &file_partition_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedHosts.ProtoReflect.Descriptor instead.
+func (*FeedHosts) Descriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FeedHosts) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *FeedHosts) GetHosts() []string {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
 // A Cell is those of a table's hosts that share a pool. Neighbours in the list are in different zones, if they can be.
 type Cell struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -876,7 +945,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_partition_proto_msgTypes[8]
+	mi := &file_partition_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +957,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[8]
+	mi := &file_partition_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +970,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{8}
+	return file_partition_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Cell) GetHosts() []string {
@@ -928,6 +997,8 @@ type PartitionState struct {
 	Census        *Census                `protobuf:"bytes,22,opt,name=census,proto3" json:"census,omitempty"`                               // absent when none is under way
 	Expiry        *Expiry                `protobuf:"bytes,23,opt,name=expiry,proto3" json:"expiry,omitempty"`                               // absent when items never expire
 	Fence         uint64                 `protobuf:"varint,24,opt,name=fence,proto3" json:"fence,omitempty"`                                // raised by whatever voids the evaluations under way
+	Feed          *FeedState             `protobuf:"bytes,240,opt,name=feed,proto3" json:"feed,omitempty"`                                  // absent unless the table has had a global index
+	FedEpoch      uint64                 `protobuf:"varint,241,opt,name=fed_epoch,json=fedEpoch,proto3" json:"fed_epoch,omitempty"`         // of a global index's partition: the latest epoch of a batch that it has taken
 	UnsettledAt   uint64                 `protobuf:"varint,28,opt,name=unsettled_at,json=unsettledAt,proto3" json:"unsettled_at,omitempty"` // the generation that its own last split began, until the entry that settles it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -935,7 +1006,7 @@ type PartitionState struct {
 
 func (x *PartitionState) Reset() {
 	*x = PartitionState{}
-	mi := &file_partition_proto_msgTypes[9]
+	mi := &file_partition_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1018,7 @@ func (x *PartitionState) String() string {
 func (*PartitionState) ProtoMessage() {}
 
 func (x *PartitionState) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[9]
+	mi := &file_partition_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1031,7 @@ func (x *PartitionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionState.ProtoReflect.Descriptor instead.
 func (*PartitionState) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{9}
+	return file_partition_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PartitionState) GetDesc() *Descriptor {
@@ -1061,6 +1132,20 @@ func (x *PartitionState) GetFence() uint64 {
 	return 0
 }
 
+func (x *PartitionState) GetFeed() *FeedState {
+	if x != nil {
+		return x.Feed
+	}
+	return nil
+}
+
+func (x *PartitionState) GetFedEpoch() uint64 {
+	if x != nil {
+		return x.FedEpoch
+	}
+	return 0
+}
+
 func (x *PartitionState) GetUnsettledAt() uint64 {
 	if x != nil {
 		return x.UnsettledAt
@@ -1082,7 +1167,7 @@ type Pledge struct {
 
 func (x *Pledge) Reset() {
 	*x = Pledge{}
-	mi := &file_partition_proto_msgTypes[10]
+	mi := &file_partition_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1179,7 @@ func (x *Pledge) String() string {
 func (*Pledge) ProtoMessage() {}
 
 func (x *Pledge) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[10]
+	mi := &file_partition_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1192,7 @@ func (x *Pledge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pledge.ProtoReflect.Descriptor instead.
 func (*Pledge) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{10}
+	return file_partition_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Pledge) GetReads() float64 {
@@ -1156,7 +1241,7 @@ type PledgeCommand struct {
 
 func (x *PledgeCommand) Reset() {
 	*x = PledgeCommand{}
-	mi := &file_partition_proto_msgTypes[11]
+	mi := &file_partition_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1253,7 @@ func (x *PledgeCommand) String() string {
 func (*PledgeCommand) ProtoMessage() {}
 
 func (x *PledgeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[11]
+	mi := &file_partition_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1266,7 @@ func (x *PledgeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PledgeCommand.ProtoReflect.Descriptor instead.
 func (*PledgeCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{11}
+	return file_partition_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PledgeCommand) GetGeneration() uint64 {
@@ -1212,7 +1297,7 @@ type Dedup struct {
 
 func (x *Dedup) Reset() {
 	*x = Dedup{}
-	mi := &file_partition_proto_msgTypes[12]
+	mi := &file_partition_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1309,7 @@ func (x *Dedup) String() string {
 func (*Dedup) ProtoMessage() {}
 
 func (x *Dedup) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[12]
+	mi := &file_partition_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1322,7 @@ func (x *Dedup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dedup.ProtoReflect.Descriptor instead.
 func (*Dedup) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{12}
+	return file_partition_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Dedup) GetVolumes() []*Dedup_Volume {
@@ -1286,7 +1371,7 @@ type DateRange struct {
 
 func (x *DateRange) Reset() {
 	*x = DateRange{}
-	mi := &file_partition_proto_msgTypes[13]
+	mi := &file_partition_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1383,7 @@ func (x *DateRange) String() string {
 func (*DateRange) ProtoMessage() {}
 
 func (x *DateRange) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[13]
+	mi := &file_partition_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1396,7 @@ func (x *DateRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DateRange.ProtoReflect.Descriptor instead.
 func (*DateRange) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{13}
+	return file_partition_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DateRange) GetFirstMs() int64 {
@@ -1342,7 +1427,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_partition_proto_msgTypes[14]
+	mi := &file_partition_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1439,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[14]
+	mi := &file_partition_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1452,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{14}
+	return file_partition_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Census) GetNext() []byte {
@@ -1421,7 +1506,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_partition_proto_msgTypes[15]
+	mi := &file_partition_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1518,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[15]
+	mi := &file_partition_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1531,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{15}
+	return file_partition_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Expiry) GetAttribute() string {
@@ -1508,6 +1593,8 @@ type Command struct {
 	//	*Command_Pledge
 	//	*Command_Merge
 	//	*Command_Load
+	//	*Command_Feed
+	//	*Command_Entries
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1515,7 +1602,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_partition_proto_msgTypes[16]
+	mi := &file_partition_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1614,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[16]
+	mi := &file_partition_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1627,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{16}
+	return file_partition_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Command) GetProposal() uint64 {
@@ -1652,6 +1739,24 @@ func (x *Command) GetLoad() *LoadCommand {
 	return nil
 }
 
+func (x *Command) GetFeed() *FeedCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Feed); ok {
+			return x.Feed
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetEntries() *EntriesCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Entries); ok {
+			return x.Entries
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -1692,6 +1797,14 @@ type Command_Load struct {
 	Load *LoadCommand `protobuf:"bytes,70,opt,name=load,proto3,oneof"`
 }
 
+type Command_Feed struct {
+	Feed *FeedCommand `protobuf:"bytes,240,opt,name=feed,proto3,oneof"`
+}
+
+type Command_Entries struct {
+	Entries *EntriesCommand `protobuf:"bytes,241,opt,name=entries,proto3,oneof"`
+}
+
 func (*Command_Write) isCommand_Kind() {}
 
 func (*Command_Split) isCommand_Kind() {}
@@ -1709,6 +1822,10 @@ func (*Command_Pledge) isCommand_Kind() {}
 func (*Command_Merge) isCommand_Kind() {}
 
 func (*Command_Load) isCommand_Kind() {}
+
+func (*Command_Feed) isCommand_Kind() {}
+
+func (*Command_Entries) isCommand_Kind() {}
 
 // A WriteCommand is what the leader found that a write does. Applying it reads nothing.
 type WriteCommand struct {
@@ -1732,7 +1849,7 @@ type WriteCommand struct {
 
 func (x *WriteCommand) Reset() {
 	*x = WriteCommand{}
-	mi := &file_partition_proto_msgTypes[17]
+	mi := &file_partition_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +1861,7 @@ func (x *WriteCommand) String() string {
 func (*WriteCommand) ProtoMessage() {}
 
 func (x *WriteCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[17]
+	mi := &file_partition_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +1874,7 @@ func (x *WriteCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteCommand.ProtoReflect.Descriptor instead.
 func (*WriteCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{17}
+	return file_partition_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WriteCommand) GetHash() uint64 {
@@ -1852,14 +1969,15 @@ type Change struct {
 	OldSize       uint32                 `protobuf:"varint,2,opt,name=old_size,json=oldSize,proto3" json:"old_size,omitempty"`
 	OldExpiry     int64                  `protobuf:"varint,3,opt,name=old_expiry,json=oldExpiry,proto3" json:"old_expiry,omitempty"`
 	Expiry        int64                  `protobuf:"varint,4,opt,name=expiry,proto3" json:"expiry,omitempty"`
-	Entries       []*EntryChange         `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"` // in order, and only of the indexes that change
+	Entries       []*EntryChange         `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`                                    // in order, and only of the local indexes that change
+	GlobalEntries []*EntryChange         `protobuf:"bytes,240,rep,name=global_entries,json=globalEntries,proto3" json:"global_entries,omitempty"` // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_partition_proto_msgTypes[18]
+	mi := &file_partition_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +1989,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[18]
+	mi := &file_partition_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +2002,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{18}
+	return file_partition_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Change) GetRow() []byte {
@@ -1922,6 +2040,13 @@ func (x *Change) GetEntries() []*EntryChange {
 	return nil
 }
 
+func (x *Change) GetGlobalEntries() []*EntryChange {
+	if x != nil {
+		return x.GlobalEntries
+	}
+	return nil
+}
+
 type SplitCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"` // of the parent; any other and nothing happens
@@ -1933,7 +2058,7 @@ type SplitCommand struct {
 
 func (x *SplitCommand) Reset() {
 	*x = SplitCommand{}
-	mi := &file_partition_proto_msgTypes[19]
+	mi := &file_partition_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +2070,7 @@ func (x *SplitCommand) String() string {
 func (*SplitCommand) ProtoMessage() {}
 
 func (x *SplitCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[19]
+	mi := &file_partition_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1958,7 +2083,7 @@ func (x *SplitCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCommand.ProtoReflect.Descriptor instead.
 func (*SplitCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{19}
+	return file_partition_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SplitCommand) GetGeneration() uint64 {
@@ -1993,7 +2118,7 @@ type MergeCommand struct {
 
 func (x *MergeCommand) Reset() {
 	*x = MergeCommand{}
-	mi := &file_partition_proto_msgTypes[20]
+	mi := &file_partition_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2130,7 @@ func (x *MergeCommand) String() string {
 func (*MergeCommand) ProtoMessage() {}
 
 func (x *MergeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[20]
+	mi := &file_partition_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2143,7 @@ func (x *MergeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeCommand.ProtoReflect.Descriptor instead.
 func (*MergeCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{20}
+	return file_partition_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MergeCommand) GetStep() MergeCommand_Step {
@@ -2056,7 +2181,7 @@ type LoadCommand struct {
 
 func (x *LoadCommand) Reset() {
 	*x = LoadCommand{}
-	mi := &file_partition_proto_msgTypes[21]
+	mi := &file_partition_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2193,7 @@ func (x *LoadCommand) String() string {
 func (*LoadCommand) ProtoMessage() {}
 
 func (x *LoadCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[21]
+	mi := &file_partition_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2206,7 @@ func (x *LoadCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadCommand.ProtoReflect.Descriptor instead.
 func (*LoadCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{21}
+	return file_partition_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LoadCommand) GetFirst() uint64 {
@@ -2129,7 +2254,7 @@ type CreditCommand struct {
 
 func (x *CreditCommand) Reset() {
 	*x = CreditCommand{}
-	mi := &file_partition_proto_msgTypes[22]
+	mi := &file_partition_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2266,7 @@ func (x *CreditCommand) String() string {
 func (*CreditCommand) ProtoMessage() {}
 
 func (x *CreditCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[22]
+	mi := &file_partition_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2279,7 @@ func (x *CreditCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditCommand.ProtoReflect.Descriptor instead.
 func (*CreditCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{22}
+	return file_partition_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CreditCommand) GetGeneration() uint64 {
@@ -2186,7 +2311,7 @@ type SweepCommand struct {
 
 func (x *SweepCommand) Reset() {
 	*x = SweepCommand{}
-	mi := &file_partition_proto_msgTypes[23]
+	mi := &file_partition_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2323,7 @@ func (x *SweepCommand) String() string {
 func (*SweepCommand) ProtoMessage() {}
 
 func (x *SweepCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[23]
+	mi := &file_partition_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2336,7 @@ func (x *SweepCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepCommand.ProtoReflect.Descriptor instead.
 func (*SweepCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{23}
+	return file_partition_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SweepCommand) GetFence() uint64 {
@@ -2249,13 +2374,14 @@ type SweptItem struct {
 	Size          uint32                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	Expiry        int64                  `protobuf:"varint,3,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	Entries       []*EntryChange         `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"` // if it is to be deleted: those that go with it
+	GlobalEntries []*EntryChange         `protobuf:"bytes,240,rep,name=global_entries,json=globalEntries,proto3" json:"global_entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SweptItem) Reset() {
 	*x = SweptItem{}
-	mi := &file_partition_proto_msgTypes[24]
+	mi := &file_partition_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2267,7 +2393,7 @@ func (x *SweptItem) String() string {
 func (*SweptItem) ProtoMessage() {}
 
 func (x *SweptItem) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[24]
+	mi := &file_partition_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2280,7 +2406,7 @@ func (x *SweptItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweptItem.ProtoReflect.Descriptor instead.
 func (*SweptItem) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{24}
+	return file_partition_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SweptItem) GetPlace() []byte {
@@ -2311,6 +2437,13 @@ func (x *SweptItem) GetEntries() []*EntryChange {
 	return nil
 }
 
+func (x *SweptItem) GetGlobalEntries() []*EntryChange {
+	if x != nil {
+		return x.GlobalEntries
+	}
+	return nil
+}
+
 type CensusStep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Next          []byte                 `protobuf:"bytes,1,opt,name=next,proto3" json:"next,omitempty"` // empty after the last step
@@ -2324,7 +2457,7 @@ type CensusStep struct {
 
 func (x *CensusStep) Reset() {
 	*x = CensusStep{}
-	mi := &file_partition_proto_msgTypes[25]
+	mi := &file_partition_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2469,7 @@ func (x *CensusStep) String() string {
 func (*CensusStep) ProtoMessage() {}
 
 func (x *CensusStep) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[25]
+	mi := &file_partition_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2482,7 @@ func (x *CensusStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusStep.ProtoReflect.Descriptor instead.
 func (*CensusStep) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{25}
+	return file_partition_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CensusStep) GetNext() []byte {
@@ -2399,7 +2532,7 @@ type PassStep struct {
 
 func (x *PassStep) Reset() {
 	*x = PassStep{}
-	mi := &file_partition_proto_msgTypes[26]
+	mi := &file_partition_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +2544,7 @@ func (x *PassStep) String() string {
 func (*PassStep) ProtoMessage() {}
 
 func (x *PassStep) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[26]
+	mi := &file_partition_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2557,7 @@ func (x *PassStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassStep.ProtoReflect.Descriptor instead.
 func (*PassStep) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{26}
+	return file_partition_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PassStep) GetNext() []byte {
@@ -2465,7 +2598,7 @@ type Reshaping_Piece struct {
 
 func (x *Reshaping_Piece) Reset() {
 	*x = Reshaping_Piece{}
-	mi := &file_partition_proto_msgTypes[27]
+	mi := &file_partition_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2477,7 +2610,7 @@ func (x *Reshaping_Piece) String() string {
 func (*Reshaping_Piece) ProtoMessage() {}
 
 func (x *Reshaping_Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[27]
+	mi := &file_partition_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2653,7 @@ type Dedup_Volume struct {
 
 func (x *Dedup_Volume) Reset() {
 	*x = Dedup_Volume{}
-	mi := &file_partition_proto_msgTypes[28]
+	mi := &file_partition_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2532,7 +2665,7 @@ func (x *Dedup_Volume) String() string {
 func (*Dedup_Volume) ProtoMessage() {}
 
 func (x *Dedup_Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[28]
+	mi := &file_partition_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2545,7 +2678,7 @@ func (x *Dedup_Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dedup_Volume.ProtoReflect.Descriptor instead.
 func (*Dedup_Volume) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{12, 0}
+	return file_partition_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *Dedup_Volume) GetKeepUntilMs() uint64 {
@@ -2636,7 +2769,7 @@ const file_partition_proto_rawDesc = "" +
 	"\x05VOTER\x10\x00\x12\v\n" +
 	"\aLEARNER\x10\x01\x12\f\n" +
 	"\bINCOMING\x10\x02\x12\f\n" +
-	"\bOUTGOING\x10\x03\"\xd7\x03\n" +
+	"\bOUTGOING\x10\x03\"\xf3\x03\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12 \n" +
 	"\vdescription\x18d \x01(\fR\vdescription\x12\x1f\n" +
@@ -2654,23 +2787,28 @@ const file_partition_proto_rawDesc = "" +
 	"\vshare_reads\x18\x14 \x01(\bR\n" +
 	"shareReads\x124\n" +
 	"\aindexed\x18\x96\x01 \x01(\v2\x19.heatsink.v1.IndexedTableR\aindexed\x12;\n" +
-	"\vpreparation\x18\x8c\x01 \x01(\v2\x18.heatsink.v1.PreparationR\vpreparation\"\xa8\x01\n" +
+	"\vpreparation\x18\x8c\x01 \x01(\v2\x18.heatsink.v1.PreparationR\vpreparation\x12\x1a\n" +
+	"\bindex_of\x18\xf0\x01 \x01(\x06R\aindexOf\"\xa8\x01\n" +
 	"\vPreparation\x12\x1a\n" +
 	"\bprefixes\x18\x01 \x03(\fR\bprefixes\x12\x16\n" +
 	"\x06hashes\x18\x02 \x03(\x06R\x06hashes\x12\x17\n" +
 	"\afrom_ms\x18\x03 \x01(\x03R\x06fromMs\x12\x19\n" +
 	"\buntil_ms\x18\x04 \x01(\x03R\auntilMs\x12!\n" +
 	"\fannounced_ms\x18\x05 \x01(\x03R\vannouncedMs\x12\x0e\n" +
-	"\x02by\x18\x06 \x01(\tR\x02by\"\x9a\x01\n" +
+	"\x02by\x18\x06 \x01(\tR\x02by\"\xc9\x01\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05hosts\x18\x03 \x03(\tR\x05hosts\x12\x1d\n" +
 	"\n" +
 	"pool_homes\x18\x04 \x03(\tR\tpoolHomes\x12(\n" +
-	"\x05cells\x18\xbe\x01 \x03(\v2\x11.heatsink.v1.CellR\x05cells\"\x1c\n" +
+	"\x05cells\x18\xbe\x01 \x03(\v2\x11.heatsink.v1.CellR\x05cells\x12-\n" +
+	"\x05feeds\x18\xf0\x01 \x03(\v2\x16.heatsink.v1.FeedHostsR\x05feeds\"7\n" +
+	"\tFeedHosts\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x06R\x05index\x12\x14\n" +
+	"\x05hosts\x18\x02 \x03(\tR\x05hosts\"\x1c\n" +
 	"\x04Cell\x12\x14\n" +
-	"\x05hosts\x18\x01 \x03(\tR\x05hosts\"\xbb\x04\n" +
+	"\x05hosts\x18\x01 \x03(\tR\x05hosts\"\x86\x05\n" +
 	"\x0ePartitionState\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x12\x15\n" +
@@ -2685,7 +2823,9 @@ const file_partition_proto_rawDesc = "" +
 	"\x05dedup\x18\x15 \x01(\v2\x12.heatsink.v1.DedupR\x05dedup\x12+\n" +
 	"\x06census\x18\x16 \x01(\v2\x13.heatsink.v1.CensusR\x06census\x12+\n" +
 	"\x06expiry\x18\x17 \x01(\v2\x13.heatsink.v1.ExpiryR\x06expiry\x12\x14\n" +
-	"\x05fence\x18\x18 \x01(\x04R\x05fence\x12!\n" +
+	"\x05fence\x18\x18 \x01(\x04R\x05fence\x12+\n" +
+	"\x04feed\x18\xf0\x01 \x01(\v2\x16.heatsink.v1.FeedStateR\x04feed\x12\x1c\n" +
+	"\tfed_epoch\x18\xf1\x01 \x01(\x04R\bfedEpoch\x12!\n" +
 	"\funsettled_at\x18\x1c \x01(\x04R\vunsettledAtJ\x04\b\b\x10\tJ\x04\b\x14\x10\x15J\x04\b\x19\x10\x1a\"\x90\x01\n" +
 	"\x06Pledge\x12\x14\n" +
 	"\x05reads\x18\x01 \x01(\x01R\x05reads\x12\x16\n" +
@@ -2727,7 +2867,7 @@ const file_partition_proto_rawDesc = "" +
 	"\rrest_until_ms\x18\x03 \x01(\x04R\vrestUntilMs\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\fR\x04next\x12'\n" +
 	"\x0fearliest_passed\x18\x05 \x01(\x03R\x0eearliestPassed\x12\x16\n" +
-	"\x06passed\x18\x06 \x01(\x04R\x06passed\"\x96\x04\n" +
+	"\x06passed\x18\x06 \x01(\x04R\x06passed\"\x81\x05\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\x04R\bproposal\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12\x15\n" +
@@ -2740,7 +2880,9 @@ const file_partition_proto_rawDesc = "" +
 	"\x06settle\x18\x1c \x01(\x04H\x00R\x06settle\x124\n" +
 	"\x06pledge\x18\x1e \x01(\v2\x1a.heatsink.v1.PledgeCommandH\x00R\x06pledge\x121\n" +
 	"\x05merge\x182 \x01(\v2\x19.heatsink.v1.MergeCommandH\x00R\x05merge\x12.\n" +
-	"\x04load\x18F \x01(\v2\x18.heatsink.v1.LoadCommandH\x00R\x04loadB\x06\n" +
+	"\x04load\x18F \x01(\v2\x18.heatsink.v1.LoadCommandH\x00R\x04load\x12/\n" +
+	"\x04feed\x18\xf0\x01 \x01(\v2\x18.heatsink.v1.FeedCommandH\x00R\x04feed\x128\n" +
+	"\aentries\x18\xf1\x01 \x01(\v2\x1b.heatsink.v1.EntriesCommandH\x00R\aentriesB\x06\n" +
 	"\x04kind\"\xd6\x02\n" +
 	"\fWriteCommand\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x10\n" +
@@ -2756,14 +2898,15 @@ const file_partition_proto_rawDesc = "" +
 	"\tsigned_ms\x18\x0e \x01(\x03R\bsignedMs\x12&\n" +
 	"\x0fsigned_ahead_ms\x18\x0f \x01(\rR\rsignedAheadMs\x12\x10\n" +
 	"\x03bar\x18\x10 \x01(\bR\x03bar\x12\x1b\n" +
-	"\trandom_id\x18\x11 \x01(\bR\brandomIdJ\x04\b\x04\x10\t\"\xa0\x01\n" +
+	"\trandom_id\x18\x11 \x01(\bR\brandomIdJ\x04\b\x04\x10\t\"\xe2\x01\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12\x19\n" +
 	"\bold_size\x18\x02 \x01(\rR\aoldSize\x12\x1d\n" +
 	"\n" +
 	"old_expiry\x18\x03 \x01(\x03R\toldExpiry\x12\x16\n" +
 	"\x06expiry\x18\x04 \x01(\x03R\x06expiry\x122\n" +
-	"\aentries\x18\x05 \x03(\v2\x18.heatsink.v1.EntryChangeR\aentries\"w\n" +
+	"\aentries\x18\x05 \x03(\v2\x18.heatsink.v1.EntryChangeR\aentries\x12@\n" +
+	"\x0eglobal_entries\x18\xf0\x01 \x03(\v2\x18.heatsink.v1.EntryChangeR\rglobalEntries\"w\n" +
 	"\fSplitCommand\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2798,12 +2941,13 @@ const file_partition_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12/\n" +
 	"\x06census\x18\x04 \x01(\v2\x17.heatsink.v1.CensusStepR\x06census\x12)\n" +
-	"\x04pass\x18\x05 \x01(\v2\x15.heatsink.v1.PassStepR\x04passJ\x04\b\x01\x10\x02\"\x81\x01\n" +
+	"\x04pass\x18\x05 \x01(\v2\x15.heatsink.v1.PassStepR\x04passJ\x04\b\x01\x10\x02\"\xc3\x01\n" +
 	"\tSweptItem\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\fR\x05place\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x16\n" +
 	"\x06expiry\x18\x03 \x01(\x03R\x06expiry\x122\n" +
-	"\aentries\x18\x04 \x03(\v2\x18.heatsink.v1.EntryChangeR\aentries\"\xb3\x01\n" +
+	"\aentries\x18\x04 \x03(\v2\x18.heatsink.v1.EntryChangeR\aentries\x12@\n" +
+	"\x0eglobal_entries\x18\xf0\x01 \x03(\v2\x18.heatsink.v1.EntryChangeR\rglobalEntries\"\xb3\x01\n" +
 	"\n" +
 	"CensusStep\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\fR\x04next\x12\x14\n" +
@@ -2830,7 +2974,7 @@ func file_partition_proto_rawDescGZIP() []byte {
 }
 
 var file_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_partition_proto_goTypes = []any{
 	(Member_Role)(0),        // 0: heatsink.v1.Member.Role
 	(MergeCommand_Step)(0),  // 1: heatsink.v1.MergeCommand.Step
@@ -2842,78 +2986,88 @@ var file_partition_proto_goTypes = []any{
 	(*Settings)(nil),        // 7: heatsink.v1.Settings
 	(*Preparation)(nil),     // 8: heatsink.v1.Preparation
 	(*Directory)(nil),       // 9: heatsink.v1.Directory
-	(*Cell)(nil),            // 10: heatsink.v1.Cell
-	(*PartitionState)(nil),  // 11: heatsink.v1.PartitionState
-	(*Pledge)(nil),          // 12: heatsink.v1.Pledge
-	(*PledgeCommand)(nil),   // 13: heatsink.v1.PledgeCommand
-	(*Dedup)(nil),           // 14: heatsink.v1.Dedup
-	(*DateRange)(nil),       // 15: heatsink.v1.DateRange
-	(*Census)(nil),          // 16: heatsink.v1.Census
-	(*Expiry)(nil),          // 17: heatsink.v1.Expiry
-	(*Command)(nil),         // 18: heatsink.v1.Command
-	(*WriteCommand)(nil),    // 19: heatsink.v1.WriteCommand
-	(*Change)(nil),          // 20: heatsink.v1.Change
-	(*SplitCommand)(nil),    // 21: heatsink.v1.SplitCommand
-	(*MergeCommand)(nil),    // 22: heatsink.v1.MergeCommand
-	(*LoadCommand)(nil),     // 23: heatsink.v1.LoadCommand
-	(*CreditCommand)(nil),   // 24: heatsink.v1.CreditCommand
-	(*SweepCommand)(nil),    // 25: heatsink.v1.SweepCommand
-	(*SweptItem)(nil),       // 26: heatsink.v1.SweptItem
-	(*CensusStep)(nil),      // 27: heatsink.v1.CensusStep
-	(*PassStep)(nil),        // 28: heatsink.v1.PassStep
-	(*Reshaping_Piece)(nil), // 29: heatsink.v1.Reshaping.Piece
-	(*Dedup_Volume)(nil),    // 30: heatsink.v1.Dedup.Volume
-	(*IndexedTable)(nil),    // 31: heatsink.v1.IndexedTable
-	(*IndexCount)(nil),      // 32: heatsink.v1.IndexCount
-	(*EntryChange)(nil),     // 33: heatsink.v1.EntryChange
+	(*FeedHosts)(nil),       // 10: heatsink.v1.FeedHosts
+	(*Cell)(nil),            // 11: heatsink.v1.Cell
+	(*PartitionState)(nil),  // 12: heatsink.v1.PartitionState
+	(*Pledge)(nil),          // 13: heatsink.v1.Pledge
+	(*PledgeCommand)(nil),   // 14: heatsink.v1.PledgeCommand
+	(*Dedup)(nil),           // 15: heatsink.v1.Dedup
+	(*DateRange)(nil),       // 16: heatsink.v1.DateRange
+	(*Census)(nil),          // 17: heatsink.v1.Census
+	(*Expiry)(nil),          // 18: heatsink.v1.Expiry
+	(*Command)(nil),         // 19: heatsink.v1.Command
+	(*WriteCommand)(nil),    // 20: heatsink.v1.WriteCommand
+	(*Change)(nil),          // 21: heatsink.v1.Change
+	(*SplitCommand)(nil),    // 22: heatsink.v1.SplitCommand
+	(*MergeCommand)(nil),    // 23: heatsink.v1.MergeCommand
+	(*LoadCommand)(nil),     // 24: heatsink.v1.LoadCommand
+	(*CreditCommand)(nil),   // 25: heatsink.v1.CreditCommand
+	(*SweepCommand)(nil),    // 26: heatsink.v1.SweepCommand
+	(*SweptItem)(nil),       // 27: heatsink.v1.SweptItem
+	(*CensusStep)(nil),      // 28: heatsink.v1.CensusStep
+	(*PassStep)(nil),        // 29: heatsink.v1.PassStep
+	(*Reshaping_Piece)(nil), // 30: heatsink.v1.Reshaping.Piece
+	(*Dedup_Volume)(nil),    // 31: heatsink.v1.Dedup.Volume
+	(*IndexedTable)(nil),    // 32: heatsink.v1.IndexedTable
+	(*IndexCount)(nil),      // 33: heatsink.v1.IndexCount
+	(*FeedState)(nil),       // 34: heatsink.v1.FeedState
+	(*FeedCommand)(nil),     // 35: heatsink.v1.FeedCommand
+	(*EntriesCommand)(nil),  // 36: heatsink.v1.EntriesCommand
+	(*EntryChange)(nil),     // 37: heatsink.v1.EntryChange
 }
 var file_partition_proto_depIdxs = []int32{
 	6,  // 0: heatsink.v1.Descriptor.members:type_name -> heatsink.v1.Member
 	4,  // 1: heatsink.v1.Descriptor.lineage:type_name -> heatsink.v1.Reshaping
 	3,  // 2: heatsink.v1.Descriptor.merge:type_name -> heatsink.v1.Merge
-	29, // 3: heatsink.v1.Reshaping.unsettled:type_name -> heatsink.v1.Reshaping.Piece
+	30, // 3: heatsink.v1.Reshaping.unsettled:type_name -> heatsink.v1.Reshaping.Piece
 	0,  // 4: heatsink.v1.Member.role:type_name -> heatsink.v1.Member.Role
-	31, // 5: heatsink.v1.Settings.indexed:type_name -> heatsink.v1.IndexedTable
+	32, // 5: heatsink.v1.Settings.indexed:type_name -> heatsink.v1.IndexedTable
 	8,  // 6: heatsink.v1.Settings.preparation:type_name -> heatsink.v1.Preparation
-	10, // 7: heatsink.v1.Directory.cells:type_name -> heatsink.v1.Cell
-	2,  // 8: heatsink.v1.PartitionState.desc:type_name -> heatsink.v1.Descriptor
-	7,  // 9: heatsink.v1.PartitionState.settings:type_name -> heatsink.v1.Settings
-	32, // 10: heatsink.v1.PartitionState.indexes:type_name -> heatsink.v1.IndexCount
-	12, // 11: heatsink.v1.PartitionState.pledge:type_name -> heatsink.v1.Pledge
-	14, // 12: heatsink.v1.PartitionState.dedup:type_name -> heatsink.v1.Dedup
-	16, // 13: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
-	17, // 14: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
-	12, // 15: heatsink.v1.PledgeCommand.pledge:type_name -> heatsink.v1.Pledge
-	30, // 16: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
-	15, // 17: heatsink.v1.Dedup.forgotten_signed:type_name -> heatsink.v1.DateRange
-	32, // 18: heatsink.v1.Census.indexes:type_name -> heatsink.v1.IndexCount
-	19, // 19: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
-	21, // 20: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
-	7,  // 21: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
-	24, // 22: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
-	25, // 23: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
-	13, // 24: heatsink.v1.Command.pledge:type_name -> heatsink.v1.PledgeCommand
-	22, // 25: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
-	23, // 26: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
-	20, // 27: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
-	33, // 28: heatsink.v1.Change.entries:type_name -> heatsink.v1.EntryChange
-	2,  // 29: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
-	1,  // 30: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
-	3,  // 31: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
-	4,  // 32: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
-	14, // 33: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
-	27, // 34: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
-	28, // 35: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
-	33, // 36: heatsink.v1.SweptItem.entries:type_name -> heatsink.v1.EntryChange
-	26, // 37: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
-	32, // 38: heatsink.v1.CensusStep.indexes:type_name -> heatsink.v1.IndexCount
-	26, // 39: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
-	15, // 40: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	11, // 7: heatsink.v1.Directory.cells:type_name -> heatsink.v1.Cell
+	10, // 8: heatsink.v1.Directory.feeds:type_name -> heatsink.v1.FeedHosts
+	2,  // 9: heatsink.v1.PartitionState.desc:type_name -> heatsink.v1.Descriptor
+	7,  // 10: heatsink.v1.PartitionState.settings:type_name -> heatsink.v1.Settings
+	33, // 11: heatsink.v1.PartitionState.indexes:type_name -> heatsink.v1.IndexCount
+	13, // 12: heatsink.v1.PartitionState.pledge:type_name -> heatsink.v1.Pledge
+	15, // 13: heatsink.v1.PartitionState.dedup:type_name -> heatsink.v1.Dedup
+	17, // 14: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
+	18, // 15: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
+	34, // 16: heatsink.v1.PartitionState.feed:type_name -> heatsink.v1.FeedState
+	13, // 17: heatsink.v1.PledgeCommand.pledge:type_name -> heatsink.v1.Pledge
+	31, // 18: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
+	16, // 19: heatsink.v1.Dedup.forgotten_signed:type_name -> heatsink.v1.DateRange
+	33, // 20: heatsink.v1.Census.indexes:type_name -> heatsink.v1.IndexCount
+	20, // 21: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
+	22, // 22: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
+	7,  // 23: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
+	25, // 24: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
+	26, // 25: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
+	14, // 26: heatsink.v1.Command.pledge:type_name -> heatsink.v1.PledgeCommand
+	23, // 27: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
+	24, // 28: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
+	35, // 29: heatsink.v1.Command.feed:type_name -> heatsink.v1.FeedCommand
+	36, // 30: heatsink.v1.Command.entries:type_name -> heatsink.v1.EntriesCommand
+	21, // 31: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
+	37, // 32: heatsink.v1.Change.entries:type_name -> heatsink.v1.EntryChange
+	37, // 33: heatsink.v1.Change.global_entries:type_name -> heatsink.v1.EntryChange
+	2,  // 34: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
+	1,  // 35: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
+	3,  // 36: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
+	4,  // 37: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
+	15, // 38: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
+	28, // 39: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
+	29, // 40: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
+	37, // 41: heatsink.v1.SweptItem.entries:type_name -> heatsink.v1.EntryChange
+	37, // 42: heatsink.v1.SweptItem.global_entries:type_name -> heatsink.v1.EntryChange
+	27, // 43: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
+	33, // 44: heatsink.v1.CensusStep.indexes:type_name -> heatsink.v1.IndexCount
+	27, // 45: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
+	16, // 46: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }
@@ -2922,7 +3076,7 @@ func file_partition_proto_init() {
 		return
 	}
 	file_index_proto_init()
-	file_partition_proto_msgTypes[16].OneofWrappers = []any{
+	file_partition_proto_msgTypes[17].OneofWrappers = []any{
 		(*Command_Write)(nil),
 		(*Command_Split)(nil),
 		(*Command_Settings)(nil),
@@ -2932,6 +3086,8 @@ func file_partition_proto_init() {
 		(*Command_Pledge)(nil),
 		(*Command_Merge)(nil),
 		(*Command_Load)(nil),
+		(*Command_Feed)(nil),
+		(*Command_Entries)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2939,7 +3095,7 @@ func file_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_partition_proto_rawDesc), len(file_partition_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -759,6 +759,7 @@ type Reply struct {
 	RetryAfterMs uint32                 `protobuf:"varint,7,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	Routes       []*Route               `protobuf:"bytes,8,rep,name=routes,proto3" json:"routes,omitempty"`                       // may come with any status
 	DiskFull     bool                   `protobuf:"varint,15,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"` // is why it was refused as BUSY
+	Index        string                 `protobuf:"bytes,240,opt,name=index,proto3" json:"index,omitempty"`                       // the name of the global index for whose sake a write was refused
 	Least        uint32                 `protobuf:"varint,16,opt,name=least,proto3" json:"least,omitempty"`                       // if not zero, it was refused since no smaller budget, or ceiling, could ever hold it
 	Readers      uint32                 `protobuf:"varint,30,opt,name=readers,proto3" json:"readers,omitempty"`                   // how many of the request's readers were paid for and may have the body; zero means one
 	GatherNs     int64                  `protobuf:"varint,31,opt,name=gather_ns,json=gatherNs,proto3" json:"gather_ns,omitempty"` // if not zero, reads of this item are shared: send one for all, at most this often
@@ -860,6 +861,13 @@ func (x *Reply) GetDiskFull() bool {
 		return x.DiskFull
 	}
 	return false
+}
+
+func (x *Reply) GetIndex() string {
+	if x != nil {
+		return x.Index
+	}
+	return ""
 }
 
 func (x *Reply) GetLeast() uint32 {
@@ -1119,7 +1127,7 @@ const file_request_proto_rawDesc = "" +
 	"\x05QUERY\x10\x02\x12\b\n" +
 	"\x04SCAN\x10\x03\x12\t\n" +
 	"\x05PROBE\x10\x04\x12\v\n" +
-	"\aINQUIRY\x10\x05J\x04\b\x14\x10\x15\"\x90\x04\n" +
+	"\aINQUIRY\x10\x05J\x04\b\x14\x10\x15\"\xa7\x04\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x19.heatsink.v1.Reply.StatusR\x06status\x12\x12\n" +
@@ -1129,7 +1137,8 @@ const file_request_proto_rawDesc = "" +
 	"\arefusal\x18\x06 \x01(\x0e2\x14.heatsink.v1.RefusalR\arefusal\x12$\n" +
 	"\x0eretry_after_ms\x18\a \x01(\rR\fretryAfterMs\x12*\n" +
 	"\x06routes\x18\b \x03(\v2\x12.heatsink.v1.RouteR\x06routes\x12\x1b\n" +
-	"\tdisk_full\x18\x0f \x01(\bR\bdiskFull\x12\x14\n" +
+	"\tdisk_full\x18\x0f \x01(\bR\bdiskFull\x12\x15\n" +
+	"\x05index\x18\xf0\x01 \x01(\tR\x05index\x12\x14\n" +
 	"\x05least\x18\x10 \x01(\rR\x05least\x12\x18\n" +
 	"\areaders\x18\x1e \x01(\rR\areaders\x12\x1b\n" +
 	"\tgather_ns\x18\x1f \x01(\x03R\bgatherNs\x12+\n" +

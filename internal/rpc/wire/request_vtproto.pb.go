@@ -184,6 +184,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Refusal = m.Refusal
 	r.RetryAfterMs = m.RetryAfterMs
 	r.DiskFull = m.DiskFull
+	r.Index = m.Index
 	r.Least = m.Least
 	r.Readers = m.Readers
 	r.GatherNs = m.GatherNs
@@ -586,6 +587,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.OwnNs != that.OwnNs {
+		return false
+	}
+	if this.Index != that.Index {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1218,6 +1222,15 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Index) > 0 {
+		i -= len(m.Index)
+		copy(dAtA[i:], m.Index)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Index)))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.OwnNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwnNs))
 		i--
@@ -1697,6 +1710,10 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.OwnNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OwnNs))
+	}
+	l = len(m.Index)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3314,6 +3331,38 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 240:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Index", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Index = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -54,6 +54,9 @@ var introduced = map[Level][]string{
 	},
 	3: {
 		// Feeding a global index.
+		"Index.partition_key", "IndexedTable.feeds", "Settings.index_of", "Directory.feeds", "PartitionState.feed", "PartitionState.fed_epoch",
+		"Change.global_entries", "SweptItem.global_entries", "EntryChange.global_index", "Command.feed", "Command.entries",
+		"PeerMessage.feed_batch", "PeerMessage.feed_receipt", "PartitionStatus.feeds", "WriteResult.feed_units", "Reply.index",
 
 		// Making, describing and reading one.
 
