@@ -98,7 +98,9 @@ func wantAllServed(t *testing.T, h *history.History) {
 }
 
 // features are calls that need the newest level.
-var features = map[string]Fields{}
+var features = map[string]Fields{
+	client.Dynamo + "TagResource": {"ResourceArn": "arn:aws:dynamodb:local:000000000000:table/" + Table, "Tags": []Fields{{"Key": "heatsink:combine-writes", "Value": "on"}}},
+}
 
 // wantFeatures makes each of those calls, which must work, or else say what the operator has to do.
 func (s site) wantFeatures(ctx context.Context, on bool) error {

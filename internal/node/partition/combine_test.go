@@ -30,7 +30,7 @@ func TestCombinedWritesLeaveWhatTheyWouldOneByOne(t *testing.T) {
 				PartitionKey: &wire.KeyAttribute{Name: "p", Type: "N"}, SortKey: &wire.KeyAttribute{Name: "s", Type: "N"},
 				Indexes: []*wire.Index{{Name: "by-n", SortKey: "n", SortType: "N"}},
 			}).Indexed()
-			tb.do(put(keyOf(2, 2))) // which puts those settings in force
+			tb.do(put(keyOf(2, 2), number("n", 1))) // which puts those settings in force
 		}
 		for round := range 3 {
 			p := together.parts[0]

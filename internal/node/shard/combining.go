@@ -8,9 +8,9 @@ import (
 	"heatsink/internal/sys/level"
 )
 
-// deferredShare is how much of its price a write that joins a crowd leaves to be settled for the entry.
-// What it does pay the ceiling on admission is 32 bytes' worth, about the size of its record.
-const deferredShare = 31.0 / 32
+// leastShare is the part of its price that a write which joins a crowd pays the ceiling on admission, as a rule.
+// That is 32 bytes' worth, about the size of its record. The rest is settled once the entry's size is known.
+const leastShare = 1.0 / 32
 
 // CombinedStats count the log entries that each held more than one write, and those writes.
 type CombinedStats struct{ Entries, Writes uint64 }
@@ -23,6 +23,9 @@ type crowd struct {
 	hash   uint64
 	due    time.Duration // when its next job may begin
 	queues []*itemQueue  // that wait for it
+	// share is what its last entry cost beyond the first unit, as a part of its writes' prices. The next writes pay as much
+	// on admission, so that those for which there is no room are refused before they are evaluated.
+	share float64
 }
 
 // crowds are those of one leader. Each is forgotten as soon as it is due and nobody waits.
@@ -38,8 +41,8 @@ func combines(g *group, req *wire.Request) bool {
 // price says how much of the ceiling's part a call defers. The write that starts a crowd may stay alone, and defers nothing.
 func (cs crowds) price(c *call) {
 	c.ticket.Deferred = 0
-	if c.combines && cs.find(c.req.Hash) != nil {
-		c.ticket.Deferred = deferredShare
+	if k := cs.find(c.req.Hash); k != nil && c.combines {
+		c.ticket.Deferred = 1 - min(max(k.share, leastShare), 1)
 	}
 }
 

@@ -103,7 +103,7 @@ func TestEachOfACrowdGetsItsOwnSeatFromTheFirstRequest(t *testing.T) {
 func TestTheCeilingBoundsWhatACrowdLogs(t *testing.T) {
 	t.Parallel()
 	for _, bytes := range []int{20, 900, 30_000} {
-		const seconds = 4
+		const seconds = 2
 		st := combining(t, func(s *wire.Settings) { s.WriteBudget = 1e6 })
 		logged := 0
 		st.drop = func(from, to string, m *wire.PeerMessage) bool {

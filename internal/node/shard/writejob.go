@@ -215,10 +215,11 @@ func (j *writeJob) redo() bool {
 func (j *writeJob) payForEntry() bool {
 	l, units := j.l, float64(j.entry.SizeVT())/item.WriteUnitBytes
 	tickets := make([]*admission.Ticket, 0, j.writes)
+	var prices float64
 	for _, it := range j.items {
 		for i, e := range it.evaluations {
 			if !e.Underpaid {
-				tickets = append(tickets, &it.calls[i].ticket)
+				tickets, prices = append(tickets, &it.calls[i].ticket), prices+float64(it.paid[i])
 			}
 			if e.Replayed {
 				units += float64(len(e.Body)) / item.ReadUnitBytes
@@ -229,6 +230,7 @@ func (j *writeJob) payForEntry() bool {
 		return true
 	}
 	req, units := tickets[0].Handle.(*call).req, max(1, units)
+	l.writes.crowds.of(req.Hash).share = (units - 1) / prices
 	if admission.PayForEntry(l.s.now, l.g.table.admission, req.Hash, tickets, units) {
 		l.s.sharing.offered(l.g, req, units)
 		return true
