@@ -16,6 +16,7 @@ import (
 	. "heatsink/internal/lab/e2etest"
 	"heatsink/internal/lab/workload"
 	"heatsink/internal/rpc/sigv4"
+	"heatsink/internal/sys/level"
 )
 
 // A caller makes calls in plain JSON, by a clock that may be set back as the cluster's is.
@@ -113,9 +114,25 @@ func (c caller) restore(backup, table string) {
 	c.awaitActive(table)
 }
 
-func (c caller) scan(table string) (items []any) {
+// finishUpgrade insists, since a process that has just started may have yet to report.
+func (c caller) finishUpgrade() {
 	c.t.Helper()
-	for in := (Fields{"TableName": table, "ConsistentRead": true}); ; {
+	Check(c.t, workload.Until(Patiently(c.t), func() error {
+		if out, failure := c.call("Heatsink.FinishUpgrade", Fields{"Level": level.Newest}); failure != "" {
+			return fmt.Errorf("finishing the upgrade: %v", out)
+		}
+		return nil
+	}))
+}
+
+func (c caller) scan(table string) []any {
+	c.t.Helper()
+	return c.pages(Fields{"TableName": table, "ConsistentRead": true})
+}
+
+func (c caller) pages(in Fields) (items []any) {
+	c.t.Helper()
+	for {
 		page := c.must("Scan", in)
 		items = append(items, dig(page, "Items").([]any)...)
 		if in["ExclusiveStartKey"] = dig(page, "LastEvaluatedKey"); in["ExclusiveStartKey"] == nil {
@@ -139,6 +156,11 @@ func (c caller) survey() Fields {
 		}
 		said["tags of "+table] = c.must("ListTagsOfResource", Fields{"ResourceArn": dig(said["DescribeTable "+table], "Table", "TableArn")})
 		said["items of "+table] = c.scan(table)
+		indexes, _ := dig(said["DescribeTable "+table], "Table", "LocalSecondaryIndexes").([]any)
+		for _, index := range indexes {
+			name := dig(index, "IndexName")
+			said[fmt.Sprint("items of ", table, " in ", name)] = c.pages(Fields{"TableName": table, "IndexName": name, "ConsistentRead": true})
+		}
 	}
 	return said
 }

@@ -16,6 +16,7 @@ import (
 	"heatsink/internal/lab/clustertest"
 	. "heatsink/internal/lab/e2etest"
 	"heatsink/internal/lab/trap"
+	"heatsink/internal/sys/level"
 )
 
 var recordWith = flag.String("record", "", "an earlier build's program, with which to record its fixture first: see testdata/record.sh")
@@ -44,7 +45,7 @@ func (r release) record(t *testing.T) {
 	}
 	c := clustertest.Start(t, cfg)
 	if r.opens {
-		writeJSON(t, filepath.Join(dir, answersFile), populate(t, c, callerOf(t, c, behind)))
+		writeJSON(t, filepath.Join(dir, answersFile), r.populate(t, c, callerOf(t, c, behind)))
 	}
 	c.Kill()
 	Check(t, os.RemoveAll(filepath.Join(dir, "logs")))
@@ -89,7 +90,7 @@ var addOnce = Fields{
 }
 
 // populate leaves something in every kind of record, and items both in Pebble's tables and in its log.
-func populate(t *testing.T, c *cluster.Cluster, db caller) (a answers) {
+func (r release) populate(t *testing.T, c *cluster.Cluster, db caller) (a answers) {
 	put := func(from, to int) {
 		for i := from; i < to; i++ {
 			item := saveKey(i)
@@ -101,13 +102,18 @@ func populate(t *testing.T, c *cluster.Cluster, db caller) (a answers) {
 			db.must("PutItem", Fields{"TableName": "saves", "Item": item})
 		}
 	}
-	db.create("saves", Fields{
+	saves := Fields{
 		"AttributeDefinitions":      []Fields{{"AttributeName": "pk", "AttributeType": "S"}, {"AttributeName": "sk", "AttributeType": "N"}},
 		"KeySchema":                 []Fields{{"AttributeName": "pk", "KeyType": "HASH"}, {"AttributeName": "sk", "KeyType": "RANGE"}},
 		"ProvisionedThroughput":     Fields{"ReadCapacityUnits": 3000, "WriteCapacityUnits": 2000},
 		"DeletionProtectionEnabled": true,
 		"Tags":                      []Fields{{"Key": "heatsink:partitions", "Value": "4"}, {"Key": "heatsink:reshape", "Value": "off"}, {"Key": "team", "Value": "blue"}},
-	})
+	}
+	if r.level >= level.LocalIndexes {
+		saves["AttributeDefinitions"] = append(saves["AttributeDefinitions"].([]Fields), Fields{"AttributeName": "expires", "AttributeType": "N"})
+		saves["LocalSecondaryIndexes"] = []Fields{{"IndexName": "by-expiry", "KeySchema": sortedBy("expires"), "Projection": Fields{"ProjectionType": "ALL"}}}
+	}
+	db.create("saves", saves)
 	for _, name := range []string{"sessions", "dropped"} {
 		db.create(name, Fields{
 			"AttributeDefinitions": []Fields{{"AttributeName": "id", "AttributeType": "B"}},
@@ -142,4 +148,8 @@ func populate(t *testing.T, c *cluster.Cluster, db caller) (a answers) {
 	db.must("Heatsink.RevokeAccessKey", Fields{"AccessKeyId": a.Revoked[0]})
 	a.Said = db.survey()
 	return a
+}
+
+func sortedBy(attribute string) []Fields {
+	return []Fields{{"AttributeName": "pk", "KeyType": "HASH"}, {"AttributeName": attribute, "KeyType": "RANGE"}}
 }

@@ -29,13 +29,15 @@ type release struct {
 	port     int // members are known by their addresses, so each fixture has ports of its own, from here up
 	controls int
 	opens    bool
+	level    level.Level // zero before there were any
 }
 
 var releases = []release{
-	{"d4b09e7", 7400, 1, false}, // 0.1
-	{"c80e2ca", 7450, 1, true},  // 0.2
-	{"8412c88", 7500, 1, true},  // 0.2, with wire version 3
-	{"2ebfe65", 7550, 3, true},  // the last build without levels
+	{"d4b09e7", 7400, 1, false, 0}, // 0.1
+	{"c80e2ca", 7450, 1, true, 0},  // 0.2
+	{"8412c88", 7500, 1, true, 0},  // 0.2, with wire version 3
+	{"2ebfe65", 7550, 3, true, 0},  // the last build without levels
+	{"6f839f66", 7600, 1, true, 2},
 }
 
 func (r release) fixture() string { return filepath.Join("testdata", r.commit+".zip") }
@@ -80,7 +82,7 @@ func eachRelease(t *testing.T, opens bool, test func(t *testing.T, r release, di
 }
 
 // passing are the parts of an answer that a restart may change.
-var passing = []string{"ItemCount", "TableSizeBytes", "Leader", "Healthy", "Items", "Bytes", "Load", "SplitReason", "WaitingFor"}
+var passing = []string{"ItemCount", "TableSizeBytes", "IndexSizeBytes", "Leader", "Healthy", "Items", "Bytes", "Load", "SplitReason", "WaitingFor"}
 
 // lost says what is missing from a later answer, or has changed. It may have more fields.
 func lost(was, is any, path string) (losses []string) {
@@ -129,6 +131,10 @@ func TestTheFoldersSecretsAndBackupsOfEarlierReleasesOpenWhole(t *testing.T) {
 		}
 		db.restore(was.Backup, "restored-later")
 		want("items of the backup", was.BackedUp, db.scan("restored-later"))
+		if r.level != 0 { // a cluster that has a level keeps it until an operator finishes the upgrade
+			db.await("Heatsink.DescribeUpgrade", Fields{}, float64(r.level), "Level")
+			db.finishUpgrade()
+		}
 		db.await("Heatsink.DescribeUpgrade", Fields{}, float64(level.Newest), "Level")
 
 		// What this release has made of the folders opens too, and every partition takes writes.
