@@ -316,3 +316,17 @@ func TestNoWriteIsLostThroughARouterThatAnOldCatalogNeverKnew(t *testing.T) {
 		c.wantItem(1, "later", "pk", value)
 	}
 }
+
+// A change of protection leaves the table ACTIVE, so its answer is all that a client has to go by.
+func TestAChangeThatLooksCompleteOutlivesAnOldCatalog(t *testing.T) {
+	t.Parallel()
+	c := startOldCatalog(t, 3)
+	c.takeCopy()
+	c.call("UpdateTable", Fields{"TableName": Table, "DeletionProtectionEnabled": false}) // waits until control has heard from the nodes
+	c.cutFromControl(c.Machines.Members(cluster.Node)...)
+	outcome := c.heldUp("UpdateTable", fmt.Sprintf(`{"TableName":%q,"DeletionProtectionEnabled":true}`, Table))
+	c.Machines.Heal()
+	Check(t, outcome())
+	c.goBack()
+	c.want(0, "DescribeTable", named(Table), `"DeletionProtectionEnabled":true`)
+}

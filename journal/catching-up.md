@@ -77,7 +77,20 @@ These are rough figures from a busy machine: four cores, six real nodes and 2,00
 
 ## What stays lost
 
-Only tables are logged by partitions. Access keys, drains, declarations of lost nodes and backups that were being written go back with the catalog. So does a change that had reached no partition.
+Only tables are logged by partitions. Access keys, drains, declarations of lost nodes and backups that were being written go back with the catalog.
+
+## A change that has reached no partition
+
+At first control answered every change after 2 s, whether or not a partition had it. With the table's nodes cut off, a test on real processes had a change acknowledged, went back to an old catalog, and lost it.
+
+| option | verdict |
+|---|---|
+| Answer no change until a partition has it | `UpdateTable` and `DeleteTable` would fail on a table with no majority. They are documented to succeed, and to leave it `UPDATING` or `DELETING` |
+| Leave the record with any two nodes | The catch-up would then have to wait for all nodes but one before it changed any table, and it still fails when control reaches no node. Only reasoned |
+| **Never let a change look complete until a partition has it** | Built |
+
+Most changes already showed as under way, in the table's status, until every partition had them. Tags and deletion protection don't, so those calls now wait for one partition, and fail if there is none.
+What can still be lost is a change whose table never became `ACTIVE` again. With no node in reach, the catalog is the only place where it could have been kept.
 
 ## Tests
 

@@ -222,6 +222,7 @@ func (s *service) changeTable(ctx context.Context, name string, change func(st *
 		return nil, err
 	}
 	var settled chan struct{}
+	var receipt func() error
 	origin := client.OriginOf(ctx)
 	table, err := decide(ctx, l, func(st *controller.Controller, now time.Duration) (*wire.Table, error) {
 		table, err := controller.Once(st, now, origin,
@@ -231,12 +232,13 @@ func (s *service) changeTable(ctx context.Context, name string, change func(st *
 			if l.settling[table.Id] == nil {
 				l.settling[table.Id] = make(chan struct{})
 			}
-			settled = l.settling[table.Id]
+			settled, receipt = l.settling[table.Id], st.Receipt(table.Id)
 		}
 		return table, err
 	})
 	if err == nil && settled != nil {
 		l.await(ctx, settled, settleWait)
+		l.with(func(*controller.Controller, time.Duration) { err = receipt() })
 	}
 	return table, keepCaller(ctx, err)
 }

@@ -24,6 +24,28 @@ func (s *Controller) Settled(id uint64) bool {
 	return !unsettled
 }
 
+// Receipt returns a check of whether the table's latest change may be reported as made. A client takes it as complete once the
+// table is ACTIVE, and a change of tags or protection leaves it so. By then a partition must have it, or an old catalog would lose it.
+func (s *Controller) Receipt(id uint64) (check func() error) {
+	t := s.tables.byID[id]
+	version := t.Settings.Version
+	return func() error {
+		if t.Table.Status != wire.Table_ACTIVE || !s.tables.holds(t) {
+			return nil
+		}
+		var err error
+		for p := range t.all() {
+			switch {
+			case p.settings >= version:
+				return nil
+			case !s.nodes.neverLed(p): // a table that is lost for good must be able to shed its protection
+				err = status.Errorf(codes.Unavailable, "the change to %s is recorded, but none of the table's partitions has logged it yet", t.Table.Name)
+			}
+		}
+		return err
+	}
+}
+
 // Deleted reports whether the catalog knows that there was such a table, and that it is gone.
 func (s *Controller) Deleted(id uint64) bool { return s.tables.deleted(id) }
 
