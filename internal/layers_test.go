@@ -34,7 +34,7 @@ var mayImport = map[string][]string{
 var pure = [][]string{
 	{"sys/level", "data/keyspace", "data/item", "data/index", "data/expr", "node/store", "node/store/cached", "rpc/wire"},
 	{"fairness/queue", "rpc/liveness", "rpc/outbox", "fairness/admission", "fairness/budget", "fairness/heat", "fairness/share", "fairness/split", "fairness/heatmap", "fairness/traffic", "control/placement"},
-	{"node/lineage", "node/merge", "node/replica", "node/incarnation", "node/peers", "node/background", "node/partition"},
+	{"node/lineage", "node/merge", "node/replica", "node/incarnation", "node/peers", "node/background", "node/partition", "node/feed"},
 	{"node/shard", "node/intake", "router/routing", "control/controller"},
 }
 

@@ -12,11 +12,22 @@ import (
 // A layout is what a table derives from each of its items. It is all that a change depends on, besides the item before and after.
 type layout struct {
 	ttlAttribute string
-	indexes      []index.Index
+	indexes      []index.Index // the local ones
+	globals      []index.Index
+	globalIDs    []uint64
 }
 
 func layoutOf(st *wire.PartitionState) layout {
-	return layout{st.Expiry.GetAttribute(), wire.IndexesOf(st.Settings.GetIndexed())}
+	indexed := st.Settings.GetIndexed()
+	l := layout{ttlAttribute: st.Expiry.GetAttribute(), indexes: wire.IndexesOf(indexed)}
+	for _, f := range indexed.GetFeeds() {
+		l.addGlobal(indexed, f)
+	}
+	return l
+}
+
+func (l *layout) addGlobal(table *wire.IndexedTable, f *wire.Feed) {
+	l.globals, l.globalIDs = append(l.globals, f.Index.On(wire.SchemaOf(table))), append(l.globalIDs, f.Table)
 }
 
 // change returns what turns one state of an item into another, or nil if there is no item in either. Every Change is made here.
@@ -27,13 +38,21 @@ func (l layout) change(key item.Key, old, next row) *wire.Change {
 	return &wire.Change{
 		Row: next.encode(), OldSize: uint32(old.size),
 		OldExpiry: expiryOf(l.ttlAttribute, old.item), Expiry: expiryOf(l.ttlAttribute, next.item),
-		Entries: l.entryChanges(key, old, next),
+		Entries: entryChanges(l.indexes, key, old, next), GlobalEntries: l.globalChanges(key, old, next),
 	}
 }
 
+func (l layout) globalChanges(key item.Key, old, next row) []*wire.EntryChange {
+	changes := entryChanges(l.globals, key, old, next)
+	for _, c := range changes {
+		c.Index, c.GlobalIndex = 0, l.globalIDs[c.Index]
+	}
+	return changes
+}
+
 // entryChanges leaves out the indexes whose entry stays as it is.
-func (l layout) entryChanges(key item.Key, old, next row) (changes []*wire.EntryChange) {
-	for i, x := range l.indexes {
+func entryChanges(indexes []index.Index, key item.Key, old, next row) (changes []*wire.EntryChange) {
+	for i, x := range indexes {
 		oldKey, oldEntry := entryOf(x, key, old)
 		newKey, newEntry := entryOf(x, key, next)
 		if bytes.Equal(oldEntry.item, newEntry.item) { // an entry holds the attributes of its key
@@ -70,15 +89,27 @@ func entryRow(c *wire.Change, e *wire.EntryChange) []byte {
 	return c.Row
 }
 
-// indexUnits returns what a change costs for each index up to the last that it touches, and their sum.
-// As in DynamoDB, an entry that moves is a delete and a put.
+// entryUnits returns the price of one of a change's entries. As in DynamoDB, an entry that moves is a delete and a put.
+func entryUnits(c *wire.Change, e *wire.EntryChange) uint32 {
+	oldSize, size := int(e.OldSize), decodeRow(entryRow(c, e)).size
+	if len(e.OldKey) > 0 && len(e.Key) > 0 {
+		return item.WriteUnits(oldSize) + item.WriteUnits(size)
+	}
+	return item.WriteUnits(max(oldSize, size))
+}
+
+// feedUnits returns what a change costs each global index that it touches.
+func feedUnits(c *wire.Change) (each []*wire.FeedUnits) {
+	for _, e := range c.GetGlobalEntries() {
+		each = append(each, &wire.FeedUnits{Index: e.GlobalIndex, Units: entryUnits(c, e)})
+	}
+	return each
+}
+
+// indexUnits returns what a change costs for each local index up to the last that it touches, and their sum.
 func indexUnits(c *wire.Change) (each []uint32, sum uint32) {
 	for _, e := range c.GetEntries() {
-		oldSize, size := int(e.OldSize), decodeRow(entryRow(c, e)).size
-		units := item.WriteUnits(max(oldSize, size))
-		if len(e.OldKey) > 0 && len(e.Key) > 0 {
-			units = item.WriteUnits(oldSize) + item.WriteUnits(size)
-		}
+		units := entryUnits(c, e)
 		each = append(each, make([]uint32, int(e.Index)-len(each))...)
 		each, sum = append(each, units), sum+units
 	}
@@ -94,7 +125,7 @@ func growth(c *wire.Change) int {
 	return bytes
 }
 
-// replace is the only way in which an item changes. It keeps the counts, the expiry entries and the indexes true.
+// replace is the only way in which an item changes. It keeps the counts, the expiry entries, the local indexes and the log of changes true.
 func replace(w store.Writer, st *wire.PartitionState, at place, c *wire.Change) {
 	if len(c.Row) > 0 {
 		w.Set(at, c.Row)
@@ -109,6 +140,7 @@ func replace(w store.Writer, st *wire.PartitionState, at place, c *wire.Change) 
 			w.Set(entryPlace(st.Desc.Table, e.Index, at.hash(), e.Key), entryRow(c, e))
 		}
 	}
+	fileRecords(w, st, at.hash(), c)
 	adjustCounts(st, at, c)
 	refileExpiry(w, st, at, c.OldExpiry, c.Expiry)
 }

@@ -136,9 +136,10 @@ func (p *passStep) read(disk store.Reader, st *wire.PartitionState, derived layo
 		// If the item itself doesn't agree that it is due, only its entry goes.
 		old := load(disk, it.Place)
 		if p.deletes(expiryOf(st.Expiry.Attribute, old.item)) {
-			it.Size, it.Entries = uint32(old.size), derived.entryChanges(place(it.Place).key(), old, row{})
+			it = derived.swept(it.Place, old, it.Expiry)
+			p.Due[i] = it
 		}
-		work += old.size + len(it.Entries)*writeWork
+		work += old.size + (len(it.Entries)+len(it.GlobalEntries))*writeWork
 	}
 }
 
@@ -168,7 +169,7 @@ func applyPass(w store.Writer, st *wire.PartitionState, step *wire.PassStep) {
 	x.Next, x.Passed, x.EarliestPassed = step.Next, x.Passed+step.Passed, earlier(x.EarliestPassed, step.EarliestPassed)
 	for _, it := range step.Due {
 		if it.Size > 0 {
-			replace(w, st, it.Place, &wire.Change{OldSize: it.Size, OldExpiry: it.Expiry, Entries: it.Entries})
+			replace(w, st, it.Place, deletionOf(it))
 		} else {
 			w.Delete(refiled(it.Place, store.Expiries))
 		}

@@ -18,6 +18,8 @@
 //
 //	Items     table hash key           → size, item
 //	Expiries  table hash key           → date                    (expiry.go)
+//	Changes   table hash sequence      → an index's change       (changelog.go)
+//	Locators  table hash key item      → size, order             (entries.go)
 //	Indexes   table index hash key     → size, projected item    (indexes.go)
 //	Requests  table volume hash name   → digest, units, result   (dedup.go)
 //
@@ -40,13 +42,14 @@ type Outcome struct {
 	Unpaid    bool   // it is a read of a page that pays the budget later, so its units are only the ceiling's
 	Units     uint32
 	Replayed  bool         // the request ID was known, so nothing happened; Units is what it cost the first time
-	Refusal   wire.Refusal // if not zero, a bar has stopped it: no effect and no Body
+	Refusal   wire.Refusal // if not zero, a bar or an index has stopped it: no effect and no Body
+	Index     string       // the name of that index
 	Underpaid bool         // no effect and no Body; it costs at least Units
 	NoRoom    bool         // no effect and no Body; see Basis.DisksFull
 }
 
 // Apply runs a command, changes the state in place, and reports whether the command took effect.
-// Every command must pass through it to advance the clock and the level, but it acts only on writes, sweeps, loads and pledges.
+// Every command must pass through it to advance the clock and the level, but it acts only on those that concern items, indexes and pledges.
 // The caller has checked that a write's hash lies in the partition.
 func Apply(w store.Writer, st *wire.PartitionState, cmd *wire.Command) (took bool) {
 	if cmd.Kind == nil && len(cmd.ProtoReflect().GetUnknown()) > 0 { // a later release's, on which the replica stops
@@ -60,6 +63,11 @@ func Apply(w store.Writer, st *wire.PartitionState, cmd *wire.Command) (took boo
 	case *wire.Command_Sweep:
 		catchUp(w, st)
 		return applySweep(w, st, kind.Sweep)
+	case *wire.Command_Feed:
+		catchUp(w, st)
+		return applyFeed(w, st, kind.Feed)
+	case *wire.Command_Entries:
+		return applyEntries(w, st, kind.Entries)
 	case *wire.Command_Load:
 		return applyLoad(w, st, kind.Load)
 	case *wire.Command_Pledge:
@@ -83,12 +91,19 @@ func Skipped(st *wire.PartitionState, cmd *wire.Command) {
 func catchUp(w store.Writer, st *wire.PartitionState) {
 	forgetOldRecords(w, st)
 	followTTLSetting(w, st)
+	followFeeds(st)
 }
 
 // Spans returns, in order, where all the data of the partition lies.
-// They depend only on its table, its range and the number of its indexes.
+// They depend only on its table, its range, and what kinds of index it has had. A later state never has fewer.
 func Spans(st *wire.PartitionState) []store.Span {
 	spans := []store.Span{familySpan(store.Items, st.Desc), familySpan(store.Expiries, st.Desc)}
+	if st.Feed != nil {
+		spans = append(spans, familySpan(store.Changes, st.Desc))
+	}
+	if st.Settings.GetIndexOf() != 0 {
+		spans = append(spans, familySpan(store.Locators, st.Desc))
+	}
 	for i := range st.Settings.GetIndexed().GetIndexes() {
 		spans = append(spans, indexSpan(st.Desc, uint32(i)))
 	}

@@ -143,7 +143,15 @@ func applySweep(w store.Writer, st *wire.PartitionState, cmd *wire.SweepCommand)
 
 // swept returns what a step needs to know of an item, whether to count it or to delete it.
 func (l layout) swept(at place, r row, expiry int64) *wire.SweptItem {
-	return &wire.SweptItem{Place: at, Size: uint32(r.size), Expiry: expiry, Entries: l.entryChanges(at.key(), r, row{})}
+	return &wire.SweptItem{
+		Place: at, Size: uint32(r.size), Expiry: expiry,
+		Entries: entryChanges(l.indexes, at.key(), r, row{}), GlobalEntries: l.globalChanges(at.key(), r, row{}),
+	}
+}
+
+// deletionOf returns the change that deletes an item which a step has met.
+func deletionOf(it *wire.SweptItem) *wire.Change {
+	return &wire.Change{OldSize: it.Size, OldExpiry: it.Expiry, Entries: it.Entries, GlobalEntries: it.GlobalEntries}
 }
 
 // writtenItems holds items by their places, as the log will leave them. A deleted one has no size.

@@ -19,6 +19,8 @@ type Basis struct {
 	// DisksFull turns away a write that fails its condition and returns a large item. It would free
 	// nothing, and its record would keep a copy of the item in the room that is meant for deleting.
 	DisksFull bool
+	// Backlog is nil unless a global index is too far behind.
+	Backlog Backlog
 
 	table           uint64
 	inUse           [volumes]bool
@@ -86,7 +88,7 @@ func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, pai
 	if units > paid {
 		return Evaluation{Outcome: Outcome{Underpaid: true, Units: units}, Effort: lookupEffort}
 	}
-	effort := lookupEffort + (len(stored)+len(req.Body))*(1+len(b.layout.indexes))/bytesPerEffort
+	effort := lookupEffort + (len(stored)+len(req.Body))*(1+len(b.layout.indexes)+len(b.layout.globals))/bytesPerEffort
 	if effort > maxEffort {
 		return Evaluation{Effort: effort}
 	}
@@ -94,7 +96,7 @@ func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, pai
 	if effort += w.effort(old, maxEffort-effort); effort > maxEffort {
 		return Evaluation{Effort: effort}
 	}
-	result, next := w.decide(old, b.layout.indexes, err)
+	result, next := w.decide(old, b.layout, err)
 	var change *wire.Change
 	if result.Status == wire.WriteResult_OK {
 		change = b.layout.change(req.Key, old, next)
@@ -102,6 +104,10 @@ func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, pai
 	if !b.collection.admits(change) {
 		result, change = &wire.WriteResult{Status: wire.WriteResult_COLLECTION_FULL}, nil
 	}
+	if refusal, refused := b.layout.refusal(b.Backlog, change); refused {
+		return Evaluation{Outcome: refusal, Effort: effort}
+	}
+	result.FeedUnits = feedUnits(change)
 	each, forIndexes := indexUnits(change)
 	result.IndexUnits, result.CollectionLeastGb, result.CollectionMostGb = each, b.collection.leastGB, b.collection.mostGB
 	if units = max(units, item.WriteUnits(next.size)) + forIndexes; units > paid {
@@ -172,7 +178,10 @@ func (w *loadedWrite) effort(old row, limit int) int {
 }
 
 // decide returns the write's result and, if that is OK, the item that it leaves. Err is that of loadWrite.
-func (w *loadedWrite) decide(old row, indexes []index.Index, err error) (*wire.WriteResult, row) {
+func (w *loadedWrite) decide(old row, l layout, err error) (*wire.WriteResult, row) {
+	if err == nil && w.Kind == wire.Write_PUT { // routers check the local indexes, but may not know of a global one yet
+		err = index.CheckPut(l.globals, w.Item)
+	}
 	if err := cmp.Or(err, expr.CheckEffort(old.item, w.condition, w.update)); err != nil {
 		return invalid(err), row{}
 	}
@@ -188,7 +197,7 @@ func (w *loadedWrite) decide(old row, indexes []index.Index, err error) (*wire.W
 	if w.Kind == wire.Write_UPDATE {
 		check = index.CheckUpdated
 	}
-	if err := cmp.Or(err, check(indexes, next.item)); err != nil {
+	if err := cmp.Or(err, check(l.indexes, next.item), check(l.globals, next.item)); err != nil {
 		return invalid(err), row{}
 	}
 	return &wire.WriteResult{Item: returned(w.Returns, w.update, old.item, next.item)}, next

@@ -44,12 +44,16 @@ func (u *Undecided) add(e *raftpb.Entry) {
 		return
 	}
 	switch kind := decodeCommand(e.Data).Kind.(type) {
-	case nil, *wire.Command_Settle, *wire.Command_Credit: // nil is a leader's first entry
+	case nil, *wire.Command_Settle, *wire.Command_Credit, *wire.Command_Feed: // nil is a leader's first entry
 	case *wire.Command_Pledge:
 		u.pledge = wire.JoinPledges(u.pledge, kind.Pledge.Pledge)
 	case *wire.Command_Write:
 		if kind.Write.Change != nil {
 			u.hashes = append(u.hashes, kind.Write.Hash)
+		}
+	case *wire.Command_Entries:
+		for _, g := range kind.Entries.Groups {
+			u.hashes = append(u.hashes, g.Hash)
 		}
 	case *wire.Command_Sweep:
 		u.hashes = append(u.hashes, partition.SweptHashes(kind.Sweep)...)

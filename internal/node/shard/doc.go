@@ -28,6 +28,8 @@
 //	earlyMessages  those for replicas yet to exist   early.go
 //	reports        what control has yet to hear      report.go
 //	merger         one group's part in a merge       merge.go
+//	feeding        a leader's changes for indexes    feeding.go
+//	entries        an index's leader takes them      entries.go
 //	collector      tombstones that can go            tombstones.go
 //
 // Begin with serve.go, which is the path of a request.

@@ -48,6 +48,9 @@ type leadership struct {
 	bars       bars
 	replays    replays
 
+	feeding feeding // if the table has global indexes
+	entries entries // if it is one
+
 	sweep          sweep
 	maintenanceDue time.Duration
 	splitReason    string // of the split that last shaped the partition under this leader
@@ -69,6 +72,7 @@ type pendingRead struct {
 func newLeadership(g *group, term uint64) *leadership {
 	l := &leadership{g: g, s: g.s.server, term: term, since: g.s.now}
 	l.writes.l, l.sweep.l, l.impatience.l, l.room.l = l, l, l, l
+	l.feeding.l, l.entries.l = l, l
 	return l
 }
 
@@ -143,6 +147,7 @@ func (l *leadership) await(id uint64, done func(took bool)) {
 }
 
 func (l *leadership) applied(cmd *wire.Command, took bool) {
+	l.feeding.applied(cmd, took)
 	if cmd.GetSettings() != nil {
 		l.g.table.admission.Configure(l.s.now, l.g.replica.State().Settings)
 		l.maintainAt(l.s.now)
@@ -151,6 +156,8 @@ func (l *leadership) applied(cmd *wire.Command, took bool) {
 		l.maintainAt(l.s.now + maintenanceDelay)
 	} else if cmd.GetSweep() != nil {
 		l.sweep.applied(cmd.GetSweep(), took)
+	} else if cmd.GetEntries() != nil {
+		l.entries.applied(took)
 	}
 	if len(l.proposed) == 0 || l.proposed[0].id != cmd.Proposal {
 		return // nobody waits for it
@@ -236,6 +243,8 @@ func (l *leadership) review() {
 	}
 	l.impatience.review()
 	l.room.review()
+	l.feeding.review()
+	l.entries.review()
 	if l.held.Len() > 0 && (l.open() || l.admitting && !wasAdmitting) {
 		l.reroute(l.held.Drain())
 	}
@@ -250,6 +259,8 @@ func (l *leadership) reroute(calls []*call) {
 
 // abandon answers everyone who waits, so that they can try elsewhere. The group must no longer lead.
 func (l *leadership) abandon() {
+	l.feeding.end()
+	l.entries.abandon()
 	for _, p := range l.proposed {
 		if p.call == nil {
 			p.done(false)

@@ -38,6 +38,14 @@ func (s *Shard) Deliver(now time.Duration, from *wire.Identity, m *wire.PeerMess
 	case *wire.PeerMessage_WhoHolds:
 		s.tellHolder(from, m.Table, kind.WhoHolds)
 		return
+	case *wire.PeerMessage_FeedBatch:
+		takeBatch(s.server, from.Address, m.Table, kind.FeedBatch)
+		return
+	case *wire.PeerMessage_FeedReceipt:
+		if t := s.tables.byID[m.Table]; t != nil && t.feeder != nil {
+			t.feeder.Receive(now, from.Address, kind.FeedReceipt)
+		}
+		return
 	case *wire.PeerMessage_Holder:
 		s.hearOf(kind.Holder)
 		return

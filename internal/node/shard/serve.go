@@ -8,6 +8,7 @@ import (
 	"heatsink/internal/fairness/heat"
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/fairness/split"
+	"heatsink/internal/node/feed"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/replica"
 	"heatsink/internal/rpc/wire"
@@ -92,6 +93,7 @@ type server struct {
 	bulk         bulk
 	catchUps     catchUps
 	unanswered   unanswered
+	feeders      feeders
 	jobs         []*Job       // to be handed out at the end of this Flush
 	runnable     []*itemQueue // likewise, once they have been given one
 	recalls      int          // jobs for calls that admission has yet to see
@@ -139,6 +141,8 @@ func (s *server) route(c *call) {
 	g := s.tables.holder(c.req.Table, c.req.Hash)
 	switch {
 	case g == nil && s.tables.dropped(c.req.Table), g != nil && g.replica.State().Settings.Deleted:
+		s.reply(c, &wire.Reply{Status: wire.Reply_NO_TABLE}, 0)
+	case g != nil && c.req.Kind == wire.Request_WRITE && g.replica.State().Settings.IndexOf != 0: // only its table's leaders write to an index
 		s.reply(c, &wire.Reply{Status: wire.Reply_NO_TABLE}, 0)
 	case c.req.Kind == wire.Request_INQUIRY:
 		inquire(s, c)
@@ -257,6 +261,9 @@ func (s *server) written(c *call, took bool, r result) {
 	switch {
 	case !took:
 		s.route(c)
+	case r.outcome.Index != "":
+		s.stats.Refused[r.outcome.Refusal]++
+		s.reply(c, &wire.Reply{Status: wire.Reply_REFUSED, Refusal: r.outcome.Refusal, RetryAfterMs: uint32(heat.RetryAfter.Milliseconds()), Index: r.outcome.Index}, 0)
 	case r.outcome.Refusal != 0:
 		s.refuse(c, r.outcome.Refusal, barRetry)
 	case r.outcome.Underpaid:
@@ -353,7 +360,11 @@ func (k gatekeeper) Send(address string, table uint64, m *wire.AdmissionMessage)
 }
 
 func (k gatekeeper) Resolve(t *admission.Ticket, d admission.Decision) {
-	k.s.decided(t.Handle.(*call), d)
+	if p, ok := t.Handle.(*feed.Payment); ok {
+		p.Decided(k.s.now, d)
+	} else {
+		k.s.decided(t.Handle.(*call), d)
+	}
 }
 
 func (k gatekeeper) pledge(table, partition uint64, pledge *wire.Pledge, logged func()) {

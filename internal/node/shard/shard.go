@@ -228,6 +228,7 @@ func (s *Shard) Flush(now time.Duration) (next time.Duration) {
 	s.now = now
 	s.server.gate.Tick(now)
 	s.server.sharing.begin()
+	s.server.feeders.takeTurns(now)
 	s.early.expire(now, s.startUninitialized)
 	s.runQueue.takeTurns(now, func(g *group) {
 		g.flush()
@@ -243,6 +244,7 @@ func (s *Shard) Flush(now time.Duration) (next time.Duration) {
 
 	next = earliest(earliest(s.runQueue.next(now), s.early.next()), s.server.sharing.next())
 	next = earliest(next, s.server.catchUps.next(&s.footprint))
+	next = earliest(next, s.server.feeders.next(now))
 	if at, ok := s.server.gate.NextTick(); ok {
 		next = earliest(next, max(at, 1))
 	}

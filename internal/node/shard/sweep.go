@@ -27,7 +27,11 @@ func (s *sweep) start() (again time.Duration) {
 	}
 	l, host := s.l, s.l.s.host
 	st := l.g.replica.State()
-	s.step, again = partition.NextStep(st, l.g.replica.AsLeader().Clock(l.s.now), host.passedDate(st.Desc), host.wallClock(st.Desc))
+	passed := host.passedDate(st.Desc)
+	if l.g.table.feeder.Crowded() { // expiry would add to what waits for an index, so it goes on as if it didn't know the date
+		passed = 0
+	}
+	s.step, again = partition.NextStep(st, l.g.replica.AsLeader().Clock(l.s.now), passed, host.wallClock(st.Desc))
 	if s.step != nil {
 		s.begin()
 		return maintenanceRetry
@@ -53,6 +57,7 @@ func (s *sweep) begin() {
 			s.step.Wrote(w)
 		}
 	}
+	s.step.WroteEntries(l.entries.logged())
 	s.job = Job{Terms{Flow: queue.Flow{ID: l.g.name.Table, Hot: true}, Long: true, Background: partition.StepWork}, s}
 	l.s.jobs = append(l.s.jobs, &s.job)
 }
@@ -60,6 +65,12 @@ func (s *sweep) begin() {
 func (s *sweep) wrote(w *wire.WriteCommand) {
 	if s.step != nil && !s.logged {
 		s.step.Wrote(w)
+	}
+}
+
+func (s *sweep) wroteEntries(cmd *wire.EntriesCommand) {
+	if s.step != nil && !s.logged {
+		s.step.WroteEntries(cmd)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/fairness/admission"
 	"heatsink/internal/fairness/heatmap"
+	"heatsink/internal/node/feed"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/level"
@@ -38,6 +39,7 @@ type table struct {
 	directory *wire.Directory
 	admission *admission.Table
 	recorder  *heatmap.Recorder // nil unless an operator is looking
+	feeder    *feed.Feeder      // nil unless the table has had a global index
 	traffic   traffic
 	shared    SharedStats
 

@@ -150,6 +150,7 @@ func (q *itemQueue) evaluate() {
 	j.Job, j.holding, j.basis = jobFor(j.calls[0], j), holdingOf(l.g), partition.BasisOf(st, l.s.host.wallClock(st.Desc))
 	j.basis.LatestWallMs = l.s.host.latestWallClock(st.Desc)
 	j.basis.DisksFull = !l.g.replica.AsLeader().HasRoom(wire.Fullness_FULL)
+	j.basis.Backlog = l.g.table.feeder.Backlog()
 	j.item.Key = q.place
 	if j.item.Value, j.item.Known = q.logged(st.Fence); !j.item.Known {
 		l.s.host.disk.Begin(&j.item)

@@ -17,6 +17,8 @@ type Family byte
 const (
 	Items    Family = 'd' // table, hash, encoded primary key
 	Expiries Family = 'e' // table, hash, …: when items expire
+	Changes  Family = 'f' // table, hash, sequence number: what global indexes have yet to be fed
+	Locators Family = 'g' // table, hash, …: where a global index has each item's entry
 	Indexes  Family = 'i' // table, one byte for the index, hash, the entry's key
 	Log      Family = 'l' // table, partition, index
 	Node     Family = 'n' // a name: the store's own identity
@@ -62,7 +64,7 @@ func (s Span) Contains(key []byte) bool {
 // TableSpans returns the spans of a table's data and replicas: all of it but its family of Tables.
 func TableSpans(table uint64) []Span {
 	var spans []Span
-	for _, f := range []Family{Items, Expiries, Indexes, Log, Replicas, Requests} {
+	for _, f := range []Family{Items, Expiries, Changes, Locators, Indexes, Log, Replicas, Requests} {
 		spans = append(spans, Under(f.Key(table)))
 	}
 	return spans

@@ -254,6 +254,67 @@ func (x *FeedChange) GetUnits() uint32 {
 	return 0
 }
 
+// A FeedRecord is a change as the table's partition keeps it, until it has been delivered.
+type FeedRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"fixed64,1,opt,name=index,proto3" json:"index,omitempty"`
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"` // as in a FeedPart
+	Change        *FeedChange            `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedRecord) Reset() {
+	*x = FeedRecord{}
+	mi := &file_feed_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedRecord) ProtoMessage() {}
+
+func (x *FeedRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedRecord.ProtoReflect.Descriptor instead.
+func (*FeedRecord) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FeedRecord) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *FeedRecord) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *FeedRecord) GetChange() *FeedChange {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
 // A FeedReceipt answers a FeedBatch. None is sent while it is unknown whether the batch will take effect.
 type FeedReceipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -269,7 +330,7 @@ type FeedReceipt struct {
 
 func (x *FeedReceipt) Reset() {
 	*x = FeedReceipt{}
-	mi := &file_feed_proto_msgTypes[3]
+	mi := &file_feed_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +342,7 @@ func (x *FeedReceipt) String() string {
 func (*FeedReceipt) ProtoMessage() {}
 
 func (x *FeedReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[3]
+	mi := &file_feed_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +355,7 @@ func (x *FeedReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedReceipt.ProtoReflect.Descriptor instead.
 func (*FeedReceipt) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{3}
+	return file_feed_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FeedReceipt) GetId() uint64 {
@@ -350,7 +411,7 @@ type FeedReceipt_Part struct {
 
 func (x *FeedReceipt_Part) Reset() {
 	*x = FeedReceipt_Part{}
-	mi := &file_feed_proto_msgTypes[4]
+	mi := &file_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +423,7 @@ func (x *FeedReceipt_Part) String() string {
 func (*FeedReceipt_Part) ProtoMessage() {}
 
 func (x *FeedReceipt_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[4]
+	mi := &file_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +436,7 @@ func (x *FeedReceipt_Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedReceipt_Part.ProtoReflect.Descriptor instead.
 func (*FeedReceipt_Part) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{3, 0}
+	return file_feed_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *FeedReceipt_Part) GetTaken() uint32 {
@@ -425,7 +486,12 @@ const file_feed_proto_rawDesc = "" +
 	"\x04item\x18\x01 \x01(\fR\x04item\x12\x14\n" +
 	"\x05order\x18\x02 \x01(\fR\x05order\x12\x10\n" +
 	"\x03row\x18\x03 \x01(\fR\x03row\x12\x14\n" +
-	"\x05units\x18\x04 \x01(\rR\x05units\"\xa9\x02\n" +
+	"\x05units\x18\x04 \x01(\rR\x05units\"e\n" +
+	"\n" +
+	"FeedRecord\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x06R\x05index\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12/\n" +
+	"\x06change\x18\x03 \x01(\v2\x17.heatsink.v1.FeedChangeR\x06change\"\xa9\x02\n" +
 	"\vFeedReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x06R\x05index\x12\x14\n" +
@@ -450,27 +516,29 @@ func file_feed_proto_rawDescGZIP() []byte {
 	return file_feed_proto_rawDescData
 }
 
-var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_feed_proto_goTypes = []any{
 	(*FeedBatch)(nil),        // 0: heatsink.v1.FeedBatch
 	(*FeedPart)(nil),         // 1: heatsink.v1.FeedPart
 	(*FeedChange)(nil),       // 2: heatsink.v1.FeedChange
-	(*FeedReceipt)(nil),      // 3: heatsink.v1.FeedReceipt
-	(*FeedReceipt_Part)(nil), // 4: heatsink.v1.FeedReceipt.Part
-	(*Route)(nil),            // 5: heatsink.v1.Route
-	(Refusal)(0),             // 6: heatsink.v1.Refusal
+	(*FeedRecord)(nil),       // 3: heatsink.v1.FeedRecord
+	(*FeedReceipt)(nil),      // 4: heatsink.v1.FeedReceipt
+	(*FeedReceipt_Part)(nil), // 5: heatsink.v1.FeedReceipt.Part
+	(*Route)(nil),            // 6: heatsink.v1.Route
+	(Refusal)(0),             // 7: heatsink.v1.Refusal
 }
 var file_feed_proto_depIdxs = []int32{
 	1, // 0: heatsink.v1.FeedBatch.parts:type_name -> heatsink.v1.FeedPart
 	2, // 1: heatsink.v1.FeedPart.changes:type_name -> heatsink.v1.FeedChange
-	4, // 2: heatsink.v1.FeedReceipt.parts:type_name -> heatsink.v1.FeedReceipt.Part
-	5, // 3: heatsink.v1.FeedReceipt.routes:type_name -> heatsink.v1.Route
-	6, // 4: heatsink.v1.FeedReceipt.Part.refusal:type_name -> heatsink.v1.Refusal
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2, // 2: heatsink.v1.FeedRecord.change:type_name -> heatsink.v1.FeedChange
+	5, // 3: heatsink.v1.FeedReceipt.parts:type_name -> heatsink.v1.FeedReceipt.Part
+	6, // 4: heatsink.v1.FeedReceipt.routes:type_name -> heatsink.v1.Route
+	7, // 5: heatsink.v1.FeedReceipt.Part.refusal:type_name -> heatsink.v1.Refusal
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }
@@ -486,7 +554,7 @@ func file_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feed_proto_rawDesc), len(file_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

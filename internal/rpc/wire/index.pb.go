@@ -697,7 +697,7 @@ type FeedCommand struct {
 	// The records that are no longer needed, by their hashes and sequence numbers.
 	Hashes        []uint64  `protobuf:"fixed64,1,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
 	Sequences     []uint64  `protobuf:"varint,2,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
-	Generation    uint64    `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"` // under any other, the fields below have no effect
+	Generation    uint64    `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"` // under any other, nothing happens
 	Epoch         uint64    `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Backfill      *Backfill `protobuf:"bytes,5,opt,name=backfill,proto3" json:"backfill,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -1,0 +1,80 @@
+package partition
+
+import (
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/wire"
+)
+
+// A backfill walks the items that are older than a global index. Their entries go straight to the index and
+// into no log: the state says only how far the walk has got, and a new leader reads on from there.
+
+func backfillOf(st *wire.PartitionState, index uint64) *wire.Backfill {
+	for _, b := range st.Feed.GetBackfills() {
+		if b.Index == index {
+			return b
+		}
+	}
+	return nil
+}
+
+// BackfillPosition returns where the walk is to go on for an index that the settings name, or nothing if it is over.
+func BackfillPosition(st *wire.PartitionState, index uint64) []byte {
+	if b := backfillOf(st, index); b != nil {
+		return b.Next
+	}
+	if st.Items == 0 && st.Census == nil && !st.Settings.Restoring {
+		return nil
+	}
+	return familySpan(store.Items, st.Desc).Start
+}
+
+// FeedStatuses says how far the backfill of each index has got.
+func FeedStatuses(st *wire.PartitionState) (statuses []*wire.FeedStatus) {
+	for _, f := range st.Settings.GetIndexed().GetFeeds() {
+		next := place(BackfillPosition(st, f.Table))
+		status := &wire.FeedStatus{Index: f.Table, Filled: len(next) == 0}
+		if all := st.Desc.Range(); !status.Filled && next.hash() > all.First {
+			status.Progress = float32(keyspace.Range{First: all.First, Last: min(next.hash(), all.Last)}.Share() / all.Share())
+		}
+		statuses = append(statuses, status)
+	}
+	return statuses
+}
+
+// A BackfillStep is a stretch of items whose entries in one index are being made.
+type BackfillStep struct {
+	Records []Record // which cost no units
+	Next    []byte   // after Read, where the next step begins; empty after the last
+
+	items  store.Span
+	layout layout
+}
+
+// NextBackfillStep returns the step that begins at a position.
+func NextBackfillStep(st *wire.PartitionState, f *wire.Feed, position []byte) *BackfillStep {
+	s := &BackfillStep{Next: position, items: familySpan(store.Items, st.Desc)}
+	s.layout.addGlobal(st.Settings.Indexed, f)
+	return s
+}
+
+// Read may run on any goroutine.
+func (s *BackfillStep) Read(disk store.Reader) {
+	s.Next = walk(disk, s.items, s.Next, func(key, value []byte) int {
+		for _, r := range recordsOf(s.layout.change(place(key).key(), row{}, decodeRow(value))) {
+			r.Change.Units, r.Arrives = 0, false // an earlier leader may have sent it
+			s.Records = append(s.Records, r)
+		}
+		return len(value)
+	}).next
+}
+
+// BackfillWork returns what an index's node spends on a backfill's changes among these, in the bytes of the budget for background work.
+func BackfillWork(changes []*wire.FeedChange) (work int) {
+	for _, c := range changes {
+		if c.Units == 0 {
+			work += 2*writeWork + len(c.Row)
+		}
+	}
+	return work
+}
