@@ -9,6 +9,7 @@ import (
 
 	"heatsink/internal/fairness/heatmap"
 	"heatsink/internal/router/inspect"
+	"heatsink/internal/rpc/wire"
 )
 
 func (c *OnTable) look(ctx context.Context, since int64, keys int) (heat inspect.Heat, err error) {
@@ -84,6 +85,12 @@ func showKeys(p *page, keys []heatmap.Key) {
 	p.line("HASH\tHOT\tASKED\tSERVED\tKEY")
 	for _, k := range keys {
 		p.row(k.Hash, k.Hot, k.Demand, k.Served, k.Name)
+	}
+	if advised := slices.IndexFunc(keys, func(k heatmap.Key) bool { return slices.Contains(k.WouldHelp, wire.ShareReadsTag) }); advised >= 0 {
+		p.line("The ceiling refuses reads of %s. With the tag %s=on, one read would answer all who ask the same.", keys[advised].Hash, wire.ShareReadsTag)
+	}
+	if advised := slices.IndexFunc(keys, func(k heatmap.Key) bool { return slices.Contains(k.WouldHelp, wire.CombineWritesTag) }); advised >= 0 {
+		p.line("The ceiling refuses writes to %s. With the tag %s=on, many small writes would count as one.", keys[advised].Hash, wire.CombineWritesTag)
 	}
 	if !slices.ContainsFunc(keys, func(k heatmap.Key) bool { return k.Name != "" }) {
 		p.line("A name is shown once its key is asked for again, and only to an access key that may read the table.")

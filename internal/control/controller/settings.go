@@ -26,12 +26,12 @@ const (
 	// where 1.2% were served without it. It is off by default because the ceiling then no longer bounds a node's replies, a hot key
 	// can use up the read budget, and 200 routers have not been measured on machines of their own. Turn it on for a table in which
 	// crowds read the same few items, and budget for every reader. See journal/shared-reads.md.
-	shareReadsTag = ownTagPrefix + "share-reads"
+	shareReadsTag = wire.ShareReadsTag
 	// combineWritesTag lets the writes that wait for a hot key share a log entry. At a ceiling of 500, one item then takes 10,000 small
 	// writes a second, where it takes 500 without. It is off by default because the ceiling then no longer bounds how many writes a
 	// leader evaluates, and a hot key can use up the write budget. Turn it on for a table in which crowds write the same few keys,
 	// and budget for every write. See journal/combined-writes.md.
-	combineWritesTag = ownTagPrefix + "combine-writes"
+	combineWritesTag = wire.CombineWritesTag
 )
 
 const (

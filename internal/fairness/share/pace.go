@@ -33,7 +33,7 @@ type Pace struct {
 	foreign float64 // units that other hashes have had since
 }
 
-// Count takes a request of this price, shared or not, that has been offered to the ceiling of a range.
+// Count takes a request of this price, shared or not, that has been offered to the ceiling of a range, or a correction of its price.
 //
 // It returns the units that were withheld from a shared item for the sake of other keys. Those count as demand, since a
 // split would give them to its readers as a shorter wait. Its readers themselves don't, or one key would always be split.
@@ -51,7 +51,7 @@ func (p *Pace) Count(now time.Duration, req *wire.Request, units float64, r keys
 	if req.Hash != p.latest {
 		p.foreign += units
 	}
-	if req.Readers > 1 {
+	if req.Readers > 1 && units > 0 {
 		withheld = min(p.foreign, float64(req.Readers-1)*units, longestGap.Seconds()*float64(ceiling))
 		p.latest, p.foreign = req.Hash, 0
 	}

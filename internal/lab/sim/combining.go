@@ -15,21 +15,20 @@ import (
 const firstCrowdSeed = 27_000_000_000
 
 const (
-	crowdedTable     = "crowded"
-	combineWritesTag = "heatsink:combine-writes"
-	crowdedItems     = 5
+	crowdedTable = "crowded"
+	crowdedItems = 5
 )
 
 // addCrowdedTable adds that table. Its budget has room for the whole crowd, or for half. Each tag is taken off now and then.
 func (c *control) addCrowdedTable() {
 	w := c.w
 	t := c.addTable(crowdedTable, pick(w, 900.0, 900, 150), 0)
-	t.spec.Tags[shareReadsTag], t.spec.Tags[combineWritesTag] = "on", "on"
+	t.spec.Tags[wire.ShareReadsTag], t.spec.Tags[wire.CombineWritesTag] = "on", "on"
 	budget := w.history.Budgets[t.name]
 	budget.SharedReads, budget.CombinedWrites = true, true
 	w.history.Budgets[t.name] = budget
-	c.flickTag(t, shareReadsTag)
-	c.flickTag(t, combineWritesTag)
+	c.flickTag(t, wire.ShareReadsTag)
+	c.flickTag(t, wire.CombineWritesTag)
 }
 
 // itemName gives the crowded table one item that has a key to itself, and puts the others under a second key.

@@ -15,11 +15,11 @@ const firstSharingSeed = 1_000_000_000
 func (c *control) addWatchedTable() {
 	w := c.w
 	t := c.addTable("watched", pick(w, 600.0, 200), 0)
-	t.spec.Tags[shareReadsTag] = "on"
+	t.spec.Tags[wire.ShareReadsTag] = "on"
 	budget := w.history.Budgets[t.name]
 	budget.SharedReads = true
 	w.history.Budgets[t.name] = budget
-	c.flickTag(t, shareReadsTag)
+	c.flickTag(t, wire.ShareReadsTag)
 }
 
 // flickTag takes a tag off now and then and puts it back, which reaches each partition in its own time.
@@ -31,8 +31,6 @@ func (c *control) flickTag(t *table, tag string) {
 		return w.now < faultsEnd
 	})
 }
-
-const shareReadsTag = "heatsink:share-reads"
 
 const watchedKeys = 2
 

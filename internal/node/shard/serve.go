@@ -8,6 +8,7 @@ import (
 	"heatsink/internal/fairness/heat"
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/fairness/split"
+	"heatsink/internal/node/feed"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/replica"
 	"heatsink/internal/rpc/wire"
@@ -43,6 +44,7 @@ type call struct {
 	result    *result    // of a read that is waiting to pay its true price
 	bulk      uint32     // the units that it has of the shard's
 	among     *bars      // that count it, if any
+	paced     uint32     // the units that its partition's pace has counted for it
 	combines  bool       // it is a write that joins its key's crowd
 	leftCrowd bool       // it joins none, since the ceiling had no room for the last one's entry
 	recalled  bool       // its request ID has been looked for in vain
@@ -94,6 +96,7 @@ type server struct {
 	bulk         bulk
 	catchUps     catchUps
 	unanswered   unanswered
+	feeders      feeders
 	jobs         []*Job                    // to be handed out at the end of this Flush
 	runnable     []interface{ evaluate() } // queues and crowds, whose jobs are made then
 	recalls      int                       // jobs for calls that admission has yet to see
@@ -142,6 +145,8 @@ func (s *server) route(c *call) {
 	g := s.tables.holder(c.req.Table, c.req.Hash)
 	switch {
 	case g == nil && s.tables.dropped(c.req.Table), g != nil && g.replica.State().Settings.Deleted:
+		s.reply(c, &wire.Reply{Status: wire.Reply_NO_TABLE}, 0)
+	case g != nil && c.req.Kind == wire.Request_WRITE && g.replica.State().Settings.IndexOf != 0: // only its table's leaders write to an index
 		s.reply(c, &wire.Reply{Status: wire.Reply_NO_TABLE}, 0)
 	case c.req.Kind == wire.Request_INQUIRY:
 		inquire(s, c)
@@ -198,7 +203,8 @@ func (s *server) admit(g *group, c *call) {
 	g.lead.writes.crowds.price(c)
 	d := c.admitter.Admit(s.now, &c.ticket, c.req)
 	if !c.combines { // or else its entry will count
-		s.sharing.offered(g, c.req, float64(c.ticket.Units))
+		c.paced = c.ticket.Units
+		s.sharing.offered(g, c.req, float64(c.paced))
 	}
 	s.decided(c, d)
 }
@@ -249,7 +255,10 @@ func (s *server) decided(c *call, d admission.Decision) {
 	case admission.Refused:
 		c.admitter = nil
 		s.stats.Refused[d.Cause]++
-		s.reply(c, &wire.Reply{Status: wire.Reply_REFUSED, Refusal: d.Cause, RetryAfterMs: uint32(d.RetryAfter.Milliseconds()), Least: d.Least}, 0)
+		s.reply(c, &wire.Reply{
+			Status: wire.Reply_REFUSED, Refusal: d.Cause, RetryAfterMs: uint32(d.RetryAfter.Milliseconds()), Least: d.Least,
+			TagWouldHelp: d.Cause == wire.Refusal_HOT_KEY && d.AtCeiling && s.sharing.tagWouldHelp(c.req),
+		}, 0)
 	case admission.NotLed:
 		c.admitter = nil
 		s.reply(c, &wire.Reply{Status: wire.Reply_MISADDRESSED}, 0)
@@ -264,6 +273,9 @@ func (s *server) written(c *call, took bool, r result) {
 	switch {
 	case !took:
 		s.route(c)
+	case r.outcome.Index != "":
+		s.stats.Refused[r.outcome.Refusal]++
+		s.reply(c, &wire.Reply{Status: wire.Reply_REFUSED, Refusal: r.outcome.Refusal, RetryAfterMs: uint32(heat.RetryAfter.Milliseconds()), Index: r.outcome.Index}, 0)
 	case r.outcome.Refusal != 0:
 		s.refuse(c, r.outcome.Refusal, barRetry)
 	case r.outcome.Underpaid:
@@ -360,7 +372,11 @@ func (k gatekeeper) Send(address string, table uint64, m *wire.AdmissionMessage)
 }
 
 func (k gatekeeper) Resolve(t *admission.Ticket, d admission.Decision) {
-	k.s.decided(t.Handle.(*call), d)
+	if p, ok := t.Handle.(*feed.Payment); ok {
+		p.Decided(k.s.now, d)
+	} else {
+		k.s.decided(t.Handle.(*call), d)
+	}
 }
 
 func (k gatekeeper) pledge(table, partition uint64, pledge *wire.Pledge, logged func()) {

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -216,5 +217,55 @@ func TestReadersAreNotShedWhileTheBudgetHasRoom(t *testing.T) {
 	}
 	if shed > 0 {
 		t.Errorf("%d were shed in the last two seconds", shed)
+	}
+}
+
+func topOf(limit uint32) *wire.Request {
+	body, _ := (&wire.RangeRead{End: []byte{0xff}, Reverse: true, Limit: limit}).MarshalVT()
+	return &wire.Request{Table: testTable, Hash: 1, Kind: wire.Request_QUERY, Key: testKey, Body: body, Strong: true, Units: 1}
+}
+
+func TestOnlyTheSameQueriesShareARead(t *testing.T) {
+	t.Parallel()
+	st := newStage(t, "a", "b", "c")
+	for range 120 {
+		st.do(st.putOwn(100))
+	}
+	st.shareReads(true, 60_000)
+	limits, next := []uint32{100, 10}, 0
+	alone := []*wire.Reply{st.do(topOf(limits[0])), st.do(topOf(limits[1]))}
+	query := func() *wire.Request { next++; return topOf(limits[(next-1)%2]) }
+	st.flood(500*time.Millisecond, 10, query) // in which the key is found hot
+	queries := st.flood(time.Second, 10, query)
+	st.run(100 * time.Millisecond)
+	for i, k := range queries {
+		if want := alone[i%2]; k.reply.Units != want.Units || string(k.reply.Body) != string(want.Body) {
+			t.Fatalf("query %d got %v, with %d bytes for %d units", i, k.reply.Status, len(k.reply.Body), k.reply.Units)
+		}
+	}
+}
+
+func TestAPagesPaymentIsNeverShared(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.shareReads(true, 60_000)
+	payment := &wire.Request{Table: testTable, Hash: 1, Kind: wire.Request_QUERY, Units: 10, PageStep: wire.PageStep_PAYMENT, Readers: 2}
+	if reply := st.ask("a", payment); reply.Status != wire.Reply_DONE || reply.Readers > 1 || reply.GatherNs != 0 {
+		t.Errorf("got %v", reply)
+	}
+}
+
+func TestATagIsAdvisedOnlyIfItWouldHelp(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		budget       uint64
+		tagged, want bool
+	}{{60_000, false, true}, {60_000, true, false}, {100, false, false}} {
+		st := combining(t, func(s *wire.Settings) { s.CombineWrites, s.WriteBudget = c.tagged, c.budget })
+		writes := st.flood(time.Second, 2, func() *wire.Request { return st.putOwn(900) })
+		st.run(time.Second)
+		refused := slices.DeleteFunc(writes, func(k *ticket) bool { return k.reply.Refusal != wire.Refusal_HOT_KEY })
+		if len(refused) == 0 || refused[len(refused)-1].reply.TagWouldHelp != c.want {
+			t.Errorf("%+v: %d were refused, and the last was advised otherwise", c, len(refused))
+		}
 	}
 }

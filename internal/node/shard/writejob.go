@@ -84,6 +84,7 @@ func (j *writeJob) handOut() {
 	j.Long = j.writes > maxWritesPerJob
 	j.basis.LatestWallMs = l.s.host.latestWallClock(st.Desc)
 	j.basis.DisksFull = !l.g.replica.AsLeader().HasRoom(wire.Fullness_FULL)
+	j.basis.Backlog = l.g.table.feeder.Backlog()
 	for i := range j.items {
 		it := &j.items[i]
 		it.item.Key = it.queue.place

@@ -492,7 +492,7 @@ type Request struct {
 	LeaderUnreachable  bool     `protobuf:"varint,14,opt,name=leader_unreachable,json=leaderUnreachable,proto3" json:"leader_unreachable,omitempty"`    // sent to a follower because the leader doesn't answer this router
 	UnreachableReplica uint64   `protobuf:"varint,50,opt,name=unreachable_replica,json=unreachableReplica,proto3" json:"unreachable_replica,omitempty"` // which leader that is, since it may have been replaced already; zero for whoever leads
 	OnlyBadLink        bool     `protobuf:"varint,51,opt,name=only_bad_link,json=onlyBadLink,proto3" json:"only_bad_link,omitempty"`                    // with leader_unreachable: the leader does answer, but over a bad link
-	Readers            uint32   `protobuf:"varint,30,opt,name=readers,proto3" json:"readers,omitempty"`                                                 // the clients that a shared GET is made for; zero if it isn't shared. Units and shed are for each
+	Readers            uint32   `protobuf:"varint,30,opt,name=readers,proto3" json:"readers,omitempty"`                                                 // the clients that a shared read is made for; zero if it isn't shared. Units and shed are for each
 	Noticed            bool     `protobuf:"varint,31,opt,name=noticed,proto3" json:"noticed,omitempty"`                                                 // a Notice of it has been sent, so it is no news of its key
 	Timed              bool     `protobuf:"varint,40,opt,name=timed,proto3" json:"timed,omitempty"`                                                     // the reply is to say where the time went
 	PageStep           PageStep `protobuf:"varint,120,opt,name=page_step,json=pageStep,proto3,enum=heatsink.v1.PageStep" json:"page_step,omitempty"`    // of a QUERY or a SCAN
@@ -757,13 +757,14 @@ type Reply struct {
 	Units        uint32                 `protobuf:"varint,5,opt,name=units,proto3" json:"units,omitempty"`
 	Refusal      Refusal                `protobuf:"varint,6,opt,name=refusal,proto3,enum=heatsink.v1.Refusal" json:"refusal,omitempty"`
 	RetryAfterMs uint32                 `protobuf:"varint,7,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
-	Routes       []*Route               `protobuf:"bytes,8,rep,name=routes,proto3" json:"routes,omitempty"`                       // may come with any status
-	DiskFull     bool                   `protobuf:"varint,15,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"` // is why it was refused as BUSY
-	Index        string                 `protobuf:"bytes,240,opt,name=index,proto3" json:"index,omitempty"`                       // the name of the global index for whose sake a write was refused
-	Least        uint32                 `protobuf:"varint,16,opt,name=least,proto3" json:"least,omitempty"`                       // if not zero, it was refused since no smaller budget, or ceiling, could ever hold it
-	Readers      uint32                 `protobuf:"varint,30,opt,name=readers,proto3" json:"readers,omitempty"`                   // how many of the request's readers were paid for and may have the body; zero means one
-	GatherNs     int64                  `protobuf:"varint,31,opt,name=gather_ns,json=gatherNs,proto3" json:"gather_ns,omitempty"` // if not zero, reads of this item are shared: send one for all, at most this often
-	Timing       *Timing                `protobuf:"bytes,40,opt,name=timing,proto3" json:"timing,omitempty"`                      // if the request was timed
+	Routes       []*Route               `protobuf:"bytes,8,rep,name=routes,proto3" json:"routes,omitempty"`                                      // may come with any status
+	DiskFull     bool                   `protobuf:"varint,15,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`                // is why it was refused as BUSY
+	Index        string                 `protobuf:"bytes,240,opt,name=index,proto3" json:"index,omitempty"`                                      // the name of the global index for whose sake a write was refused
+	TagWouldHelp bool                   `protobuf:"varint,270,opt,name=tag_would_help,json=tagWouldHelp,proto3" json:"tag_would_help,omitempty"` // the ceiling refused it, and its table doesn't share such reads, or combine such writes
+	Least        uint32                 `protobuf:"varint,16,opt,name=least,proto3" json:"least,omitempty"`                                      // if not zero, it was refused since no smaller budget, or ceiling, could ever hold it
+	Readers      uint32                 `protobuf:"varint,30,opt,name=readers,proto3" json:"readers,omitempty"`                                  // how many of the request's readers were paid for and may have the body; zero means one
+	GatherNs     int64                  `protobuf:"varint,31,opt,name=gather_ns,json=gatherNs,proto3" json:"gather_ns,omitempty"`                // if not zero, reads of this item are shared: send one for all, at most this often
+	Timing       *Timing                `protobuf:"bytes,40,opt,name=timing,proto3" json:"timing,omitempty"`                                     // if the request was timed
 	// Its time in the node that says nothing of overload: the waits of its own table or item, such as for tokens, and the disk's.
 	OwnNs         int64 `protobuf:"varint,41,opt,name=own_ns,json=ownNs,proto3" json:"own_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -868,6 +869,13 @@ func (x *Reply) GetIndex() string {
 		return x.Index
 	}
 	return ""
+}
+
+func (x *Reply) GetTagWouldHelp() bool {
+	if x != nil {
+		return x.TagWouldHelp
+	}
+	return false
 }
 
 func (x *Reply) GetLeast() uint32 {
@@ -1127,7 +1135,7 @@ const file_request_proto_rawDesc = "" +
 	"\x05QUERY\x10\x02\x12\b\n" +
 	"\x04SCAN\x10\x03\x12\t\n" +
 	"\x05PROBE\x10\x04\x12\v\n" +
-	"\aINQUIRY\x10\x05J\x04\b\x14\x10\x15\"\xa7\x04\n" +
+	"\aINQUIRY\x10\x05J\x04\b\x14\x10\x15\"\xce\x04\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x19.heatsink.v1.Reply.StatusR\x06status\x12\x12\n" +
@@ -1138,7 +1146,8 @@ const file_request_proto_rawDesc = "" +
 	"\x0eretry_after_ms\x18\a \x01(\rR\fretryAfterMs\x12*\n" +
 	"\x06routes\x18\b \x03(\v2\x12.heatsink.v1.RouteR\x06routes\x12\x1b\n" +
 	"\tdisk_full\x18\x0f \x01(\bR\bdiskFull\x12\x15\n" +
-	"\x05index\x18\xf0\x01 \x01(\tR\x05index\x12\x14\n" +
+	"\x05index\x18\xf0\x01 \x01(\tR\x05index\x12%\n" +
+	"\x0etag_would_help\x18\x8e\x02 \x01(\bR\ftagWouldHelp\x12\x14\n" +
 	"\x05least\x18\x10 \x01(\rR\x05least\x12\x18\n" +
 	"\areaders\x18\x1e \x01(\rR\areaders\x12\x1b\n" +
 	"\tgather_ns\x18\x1f \x01(\x03R\bgatherNs\x12+\n" +

@@ -185,6 +185,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.RetryAfterMs = m.RetryAfterMs
 	r.DiskFull = m.DiskFull
 	r.Index = m.Index
+	r.TagWouldHelp = m.TagWouldHelp
 	r.Least = m.Least
 	r.Readers = m.Readers
 	r.GatherNs = m.GatherNs
@@ -590,6 +591,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.Index != that.Index {
+		return false
+	}
+	if this.TagWouldHelp != that.TagWouldHelp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1222,6 +1226,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TagWouldHelp {
+		i--
+		if m.TagWouldHelp {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.Index) > 0 {
 		i -= len(m.Index)
 		copy(dAtA[i:], m.Index)
@@ -1714,6 +1730,9 @@ func (m *Reply) SizeVT() (n int) {
 	l = len(m.Index)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TagWouldHelp {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3363,6 +3382,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Index = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 270:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TagWouldHelp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TagWouldHelp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -116,7 +116,8 @@ function keyList(keys) {
   return grid(keys, "No key is busy.",
     ["Key", "name", key => [
       el(key.Name ? "span.mono" : "span.mono.faint", { title: `${key.Name}\nhash ${key.Hash}` }, key.Name || key.Hash),
-      bar([key.Hot ? "hot" : "faint", Math.min(key.Served, key.Demand) / most], ["refused", Math.max(0, key.Demand - key.Served) / most])]],
+      bar([key.Hot ? "hot" : "faint", Math.min(key.Served, key.Demand) / most], ["refused", Math.max(0, key.Demand - key.Served) / most]),
+      key.WouldHelp && el("div.faint", null, `At the ceiling. More would be served with ${key.WouldHelp.map(tag => `${tag}=on`).join(" and ")}.`)]],
     ["Asked", "number", key => count(key.Demand)],
     ["Served", "number", key => count(key.Served)]);
 }
