@@ -97,7 +97,7 @@ func ladderQueries(table *string) []*dynamodb.QueryInput {
 	queries := []*dynamodb.QueryInput{
 		{Limit: new(int32(30)), ConsistentRead: new(true)},
 		{Limit: new(int32(30)), ProjectionExpression: new("score")},
-		{Limit: new(int32(30)), FilterExpression: new("score > sk"), Select: "COUNT"},
+		{Limit: new(int32(30)), FilterExpression: new("size(replay) > score"), Select: "COUNT"},
 		{Limit: new(int32(30)), IndexName: new("by-score"), ScanIndexForward: new(false)},
 		{Limit: new(int32(10)), ExclusiveStartKey: slot("cup", 29)},
 		{ProjectionExpression: new("sk")}, // which takes several reads
