@@ -2,7 +2,6 @@ package request
 
 import (
 	"cmp"
-	"encoding/json"
 	"math"
 	"regexp"
 	"strings"
@@ -93,7 +92,7 @@ type RestoreTableFromBackup struct {
 	OnBackup
 	TargetTableName               string
 	BillingModeOverride           string
-	ProvisionedThroughputOverride *struct{ ReadCapacityUnits, WriteCapacityUnits int64 }
+	ProvisionedThroughputOverride *ProvisionedThroughput
 	OnDemandThroughputOverride    *OnDemandThroughput
 	SSESpecificationOverride      struct {
 		Enabled                 bool
@@ -101,7 +100,7 @@ type RestoreTableFromBackup struct {
 	}
 
 	LocalSecondaryIndexOverride  []IndexDefinition
-	GlobalSecondaryIndexOverride []json.RawMessage
+	GlobalSecondaryIndexOverride []GlobalIndex
 }
 
 func (r *RestoreTableFromBackup) overrides() *settings {
@@ -113,12 +112,10 @@ func (r *RestoreTableFromBackup) overrides() *settings {
 
 // Check finds what is wrong whatever the backup.
 func (r *RestoreTableFromBackup) Check() error {
-	if len(r.GlobalSecondaryIndexOverride) > 0 {
-		return Unsupported("indexes (GlobalSecondaryIndexOverride)")
-	}
 	var broken violations
 	r.overrides().constrain(&broken)
 	constrainIndexes(&broken, "localSecondaryIndexOverride", r.LocalSecondaryIndexOverride)
+	constrainGlobalIndexes(&broken, "globalSecondaryIndexOverride", r.GlobalSecondaryIndexOverride)
 	return cmp.Or(checkTableName(r.TargetTableName), broken.err(), r.overrides().supported())
 }
 

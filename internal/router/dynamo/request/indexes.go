@@ -25,36 +25,51 @@ type (
 	}
 )
 
-// Definitions returns a table's indexes as its creator gave them.
+// Definitions returns a table's local indexes as its creator gave them.
 func Definitions(table *wire.Table) (definitions []IndexDefinition) {
 	for _, x := range table.Indexes {
-		definitions = append(definitions, IndexDefinition{
-			IndexName:  &x.Name,
-			KeySchema:  []KeySchemaElement{{table.PartitionKey.GetName(), "HASH"}, {x.SortKey, "RANGE"}},
-			Projection: &Projection{x.Projection.String(), x.Included},
-		})
+		definitions = append(definitions, definitionOf(x, table.PartitionKey.GetName()))
 	}
 	return definitions
 }
 
+func definitionOf(x *wire.Index, partitionKey string) IndexDefinition {
+	d := IndexDefinition{&x.Name, []KeySchemaElement{{partitionKey, "HASH"}}, &Projection{x.Projection.String(), x.Included}}
+	if x.SortKey != "" {
+		d.KeySchema = append(d.KeySchema, KeySchemaElement{x.SortKey, "RANGE"})
+	}
+	return d
+}
+
+// sortedBy returns the index but for its partition key. The sort key may be nil.
+func (d IndexDefinition) sortedBy(sort *wire.KeyAttribute) *wire.Index {
+	return &wire.Index{
+		Name: *d.IndexName, SortKey: sort.GetName(), SortType: sort.GetType(),
+		Projection: wire.Index_Projection(wire.Index_Projection_value[d.Projection.ProjectionType]), Included: d.Projection.NonKeyAttributes,
+	}
+}
+
 func constrainIndexes(broken *violations, param string, definitions []IndexDefinition) {
 	for i, d := range definitions {
-		path := fmt.Sprintf("%s.%d.member.", param, i+1)
-		if d.IndexName == nil {
-			broken.missing(path + "indexName")
-		} else {
-			broken.tableName(path+"indexName", *d.IndexName)
-		}
-		if d.KeySchema == nil {
-			broken.missing(path + "keySchema")
-		} else {
-			constrainKeys(broken, path+"keySchema", d.KeySchema)
-		}
-		if d.Projection == nil {
-			broken.missing(path + "projection")
-		} else {
-			d.Projection.constrain(broken, path+"projection.")
-		}
+		d.constrain(broken, memberPath(param, i))
+	}
+}
+
+func (d IndexDefinition) constrain(broken *violations, path string) {
+	if d.IndexName == nil {
+		broken.missing(path + "indexName")
+	} else {
+		broken.tableName(path+"indexName", *d.IndexName)
+	}
+	if d.KeySchema == nil {
+		broken.missing(path + "keySchema")
+	} else {
+		constrainKeys(broken, path+"keySchema", d.KeySchema)
+	}
+	if d.Projection == nil {
+		broken.missing(path + "projection")
+	} else {
+		d.Projection.constrain(broken, path+"projection.")
 	}
 }
 
@@ -97,7 +112,7 @@ func (r *CreateTable) localIndexes(table *wire.Table) (indexes []*wire.Index, er
 	}
 	for _, d := range r.LocalSecondaryIndexes {
 		name := *d.IndexName
-		partition, sort, err := r.keys(d.KeySchema)
+		partition, sort, err := keysOf(d.KeySchema, r.AttributeDefinitions)
 		switch err := cmp.Or(err, d.Projection.check()); {
 		case err != nil:
 			return nil, err
@@ -109,10 +124,7 @@ func (r *CreateTable) localIndexes(table *wire.Table) (indexes []*wire.Index, er
 		case slices.ContainsFunc(indexes, func(x *wire.Index) bool { return x.Name == name }):
 			return nil, item.BadParameter("Duplicate index name: %s", name)
 		}
-		indexes = append(indexes, &wire.Index{
-			Name: name, SortKey: sort.Name, SortType: sort.Type,
-			Projection: wire.Index_Projection(wire.Index_Projection_value[d.Projection.ProjectionType]), Included: d.Projection.NonKeyAttributes,
-		})
+		indexes = append(indexes, d.sortedBy(sort))
 	}
 	return indexes, nil
 }
@@ -129,10 +141,14 @@ func AttributeDefinitions(table *wire.Table) (definitions []AttributeDefinition)
 	for _, x := range table.Indexes {
 		add(x.SortKey, x.SortType)
 	}
+	for _, g := range table.GlobalIndexes {
+		add(g.Definition.PartitionKey, g.Definition.PartitionType)
+		add(g.Definition.SortKey, g.Definition.SortType)
+	}
 	return definitions
 }
 
-// Indexes returns which of a backup's indexes the restored table is to have, or nil for all.
+// Indexes returns which of a backup's local indexes the restored table is to have, or nil for all.
 // As in DynamoDB, a restore may leave indexes out but not add or change one: the items might not fit it.
 func (r *RestoreTableFromBackup) Indexes(backup *wire.Table) (*wire.IndexChoice, error) {
 	if r.LocalSecondaryIndexOverride == nil {
@@ -142,7 +158,7 @@ func (r *RestoreTableFromBackup) Indexes(backup *wire.Table) (*wire.IndexChoice,
 	for _, d := range r.LocalSecondaryIndexOverride {
 		switch name := *d.IndexName; {
 		case !slices.ContainsFunc(Definitions(backup), d.equal):
-			return nil, item.BadParameter("Index %s does not match a secondary index that existed in the source table and cannot be created during the restore operation", name)
+			return nil, errNewIndexInRestore(name)
 		case slices.Contains(choice.Names, name):
 			return nil, item.BadParameter("Duplicate index name: %s", name)
 		default:
@@ -150,6 +166,10 @@ func (r *RestoreTableFromBackup) Indexes(backup *wire.Table) (*wire.IndexChoice,
 		}
 	}
 	return choice, nil
+}
+
+func errNewIndexInRestore(name string) error {
+	return item.BadParameter("Index %s does not match a secondary index that existed in the source table and cannot be created during the restore operation", name)
 }
 
 func (d IndexDefinition) equal(other IndexDefinition) bool {

@@ -89,6 +89,8 @@ type (
 		Key   string
 		Value *string // it may be empty, but not missing
 	}
+	// ProvisionedThroughput gives the budgets of a PROVISIONED table, or of one of its global indexes.
+	ProvisionedThroughput struct{ ReadCapacityUnits, WriteCapacityUnits int64 }
 	// OnDemandThroughput caps a PAY_PER_REQUEST table. In a request, -1 removes a cap.
 	OnDemandThroughput struct {
 		MaxReadRequestUnits  *int64 `json:",omitempty"`
@@ -125,7 +127,7 @@ const (
 // settings are the parameters that CreateTable and UpdateTable share.
 type settings struct {
 	BillingMode               string
-	ProvisionedThroughput     *struct{ ReadCapacityUnits, WriteCapacityUnits int64 }
+	ProvisionedThroughput     *ProvisionedThroughput
 	OnDemandThroughput        *OnDemandThroughput
 	DeletionProtectionEnabled *bool
 
@@ -145,9 +147,13 @@ func (s *settings) constrain(broken *violations) {
 	if s.BillingMode != "" {
 		broken.enum("BillingMode", s.BillingMode, []string{Provisioned, PayPerRequest})
 	}
-	if t := s.ProvisionedThroughput; t != nil {
-		broken.between("provisionedThroughput.writeCapacityUnits", t.WriteCapacityUnits, 1, math.MaxInt64)
-		broken.between("provisionedThroughput.readCapacityUnits", t.ReadCapacityUnits, 1, math.MaxInt64)
+	s.ProvisionedThroughput.constrain(broken, "")
+}
+
+func (t *ProvisionedThroughput) constrain(broken *violations, path string) {
+	if t != nil {
+		broken.between(path+"provisionedThroughput.writeCapacityUnits", t.WriteCapacityUnits, 1, math.MaxInt64)
+		broken.between(path+"provisionedThroughput.readCapacityUnits", t.ReadCapacityUnits, 1, math.MaxInt64)
 	}
 }
 
@@ -213,7 +219,7 @@ type CreateTable struct {
 	Tags                 []Tag
 
 	LocalSecondaryIndexes  []IndexDefinition
-	GlobalSecondaryIndexes []json.RawMessage
+	GlobalSecondaryIndexes []GlobalIndex
 }
 
 // Table returns the new table's name.
@@ -233,7 +239,7 @@ func (r *CreateTable) Build() (*wire.Table, error) {
 	if err := cmp.Or(err, r.constrain(), r.supported()); err != nil {
 		return nil, err
 	}
-	if len(r.GlobalSecondaryIndexes) > 0 {
+	if len(r.GlobalSecondaryIndexes) > 0 && globalIndexes == "" {
 		return nil, Unsupported("global indexes (GlobalSecondaryIndexes)")
 	}
 	if len(r.AttributeDefinitions) < len(r.KeySchema) {
@@ -246,11 +252,14 @@ func (r *CreateTable) Build() (*wire.Table, error) {
 	if table.Indexes, err = r.localIndexes(table); err != nil {
 		return nil, err
 	}
-	if len(r.AttributeDefinitions) != len(AttributeDefinitions(table)) {
-		return nil, item.BadParameter("Number of attributes in KeySchema does not exactly match number of attributes defined in AttributeDefinitions")
-	}
 	if table.Billing, err = r.billing(nil); err != nil {
 		return nil, err
+	}
+	if table.GlobalIndexes, err = r.globalIndexes(table.Billing); err != nil {
+		return nil, err
+	}
+	if len(r.AttributeDefinitions) != len(AttributeDefinitions(table)) {
+		return nil, item.BadParameter("Number of attributes in KeySchema does not exactly match number of attributes defined in AttributeDefinitions")
 	}
 	table.Tags, err = Tags(r.Tags)
 	return table, err
@@ -259,14 +268,19 @@ func (r *CreateTable) Build() (*wire.Table, error) {
 func (r *CreateTable) constrain() error {
 	var broken violations
 	r.settings.constrain(&broken)
-	for i, d := range r.AttributeDefinitions {
-		path := fmt.Sprintf("attributeDefinitions.%d.member.", i+1)
+	constrainAttributes(&broken, r.AttributeDefinitions)
+	constrainKeys(&broken, "keySchema", r.KeySchema)
+	constrainIndexes(&broken, "localSecondaryIndexes", r.LocalSecondaryIndexes)
+	constrainGlobalIndexes(&broken, "globalSecondaryIndexes", r.GlobalSecondaryIndexes)
+	return broken.err()
+}
+
+func constrainAttributes(broken *violations, definitions []AttributeDefinition) {
+	for i, d := range definitions {
+		path := memberPath("attributeDefinitions", i)
 		broken.length(path+"attributeName", d.AttributeName, len(d.AttributeName), 1, maxName)
 		broken.enum(path+"attributeType", d.AttributeType, []string{"B", "N", "S"})
 	}
-	constrainKeys(&broken, "keySchema", r.KeySchema)
-	constrainIndexes(&broken, "localSecondaryIndexes", r.LocalSecondaryIndexes)
-	return broken.err()
 }
 
 func constrainKeys(broken *violations, path string, schema []KeySchemaElement) {
@@ -278,18 +292,18 @@ func constrainKeys(broken *violations, path string, schema []KeySchemaElement) {
 	broken.length(path, "["+strings.Join(shown, ", ")+"]", len(schema), 1, 2)
 }
 
-// keys returns the key of the table, or of an index, with its types.
-func (r *CreateTable) keys(schema []KeySchemaElement) (partition, sort *wire.KeyAttribute, err error) {
+// keysOf returns the key of the table, or of an index, with its types.
+func keysOf(schema []KeySchemaElement, definitions []AttributeDefinition) (partition, sort *wire.KeyAttribute, err error) {
 	var keys [2]*wire.KeyAttribute
 	for i, e := range schema {
 		if want := [...]string{"HASH", "RANGE"}[i]; e.KeyType != want {
 			return nil, nil, item.Invalidf("Invalid KeySchema: The %s KeySchemaElement is not a %s key type", [...]string{"first", "second"}[i], want)
 		}
-		at := slices.IndexFunc(r.AttributeDefinitions, func(d AttributeDefinition) bool { return d.AttributeName == e.AttributeName })
+		at := slices.IndexFunc(definitions, func(d AttributeDefinition) bool { return d.AttributeName == e.AttributeName })
 		if at < 0 {
 			return nil, nil, item.BadParameter("Some index key attributes are not defined in AttributeDefinitions. Keys: [%s]", e.AttributeName)
 		}
-		keys[i] = &wire.KeyAttribute{Name: e.AttributeName, Type: r.AttributeDefinitions[at].AttributeType}
+		keys[i] = &wire.KeyAttribute{Name: e.AttributeName, Type: definitions[at].AttributeType}
 	}
 	if keys[0].Name == keys[1].GetName() {
 		return nil, nil, item.Invalid("Both the Hash Key and the Range Key element in the KeySchema have the same name")
@@ -303,21 +317,22 @@ type UpdateTable struct {
 	settings
 	AttributeDefinitions []AttributeDefinition // they matter only to indexes
 
-	GlobalSecondaryIndexUpdates []json.RawMessage
+	GlobalSecondaryIndexUpdates []indexUpdate
 }
 
 // Check finds what is wrong whatever the table.
 func (r *UpdateTable) Check() error {
 	var broken violations
 	r.constrain(&broken)
-	if err := cmp.Or(broken.err(), r.supported()); err != nil {
-		return err
-	}
-	if len(r.GlobalSecondaryIndexUpdates) > 0 {
+	constrainAttributes(&broken, r.AttributeDefinitions)
+	if len(r.GlobalSecondaryIndexUpdates) > 0 && globalIndexes == "" {
 		return Unsupported("indexes (GlobalSecondaryIndexUpdates)")
 	}
-	if !r.changesBilling() && r.DeletionProtectionEnabled == nil {
-		return item.Invalid("At least one of ProvisionedThroughput, BillingMode, OnDemandThroughput or DeletionProtectionEnabled is required")
+	if err := cmp.Or(broken.err(), r.supported(), r.checkIndexUpdates()); err != nil {
+		return err
+	}
+	if !r.changesBilling() && !r.changesMore() {
+		return item.Invalid("At least one of ProvisionedThroughput, BillingMode, OnDemandThroughput, GlobalSecondaryIndexUpdates or DeletionProtectionEnabled is required")
 	}
 	return nil
 }
@@ -326,23 +341,29 @@ func (r *UpdateTable) changesBilling() bool {
 	return r.BillingMode != "" || r.ProvisionedThroughput != nil || r.OnDemandThroughput != nil
 }
 
+func (r *UpdateTable) changesMore() bool {
+	return r.DeletionProtectionEnabled != nil || len(r.GlobalSecondaryIndexUpdates) > 0
+}
+
+// globalIndexes is set by the linker in the builds that test them. They are rejected until they have passed those tests.
+var globalIndexes string
+
 // Build returns the change that is asked of the table.
-func (r *UpdateTable) Build(table *wire.Table) (*wire.TableUpdate, error) {
+func (r *UpdateTable) Build(table *wire.Table) (_ *wire.TableUpdate, err error) {
 	update := &wire.TableUpdate{Name: table.Name, DeletionProtection: r.DeletionProtectionEnabled}
-	if !r.changesBilling() {
-		return update, nil
+	if r.changesBilling() {
+		update.BillingWas = table.Billing
+		if update.Billing, err = r.billing(table.Billing); err != nil {
+			return nil, err
+		}
 	}
-	billing, err := r.billing(table.Billing)
-	if err != nil {
-		return nil, err
-	}
-	if old := table.Billing; !billing.PayPerRequest && !old.GetPayPerRequest() && r.DeletionProtectionEnabled == nil &&
-		billing.ReadUnits == old.GetReadUnits() && billing.WriteUnits == old.GetWriteUnits() {
+	billing := cmp.Or(update.Billing, table.Billing)
+	if !r.changesMore() && !billing.PayPerRequest && billing.EqualVT(table.Billing) {
 		return nil, item.Invalidf("The provisioned throughput for the table will not change. The requested value equals the current value. "+
 			"Current ReadCapacityUnits provisioned for the table: %d. Current WriteCapacityUnits provisioned for the table: %d.", billing.ReadUnits, billing.WriteUnits)
 	}
-	update.Billing, update.BillingWas = billing, table.Billing
-	return update, nil
+	update.GlobalIndexes, err = r.indexUpdate(table, billing)
+	return update, err
 }
 
 var tagText = regexp.MustCompile(`^[\p{L}\p{Z}\p{N}_.:/=+@-]*$`)

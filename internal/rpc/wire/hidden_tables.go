@@ -1,0 +1,41 @@
+package wire
+
+import "strings"
+
+// indexInName is as in an index's ARN. No name that a client may give has a slash.
+const indexInName = "/index/"
+
+// HiddenName returns the name of the hidden table that holds a global index.
+func HiddenName(table, index string) string { return table + indexInName + index }
+
+// SplitName is the inverse of HiddenName. The index is empty for an ordinary table.
+func SplitName(name string) (table, index string) {
+	table, index, _ = strings.Cut(name, indexInName)
+	return table, index
+}
+
+// Hidden reports whether the table holds another's global index.
+func (t *Table) Hidden() bool { return t.GetIndexOf() != nil }
+
+// GlobalIndex returns the table's global index of this name, or nil.
+func (t *Table) GlobalIndex(name string) *GlobalIndex {
+	for _, g := range t.GetGlobalIndexes() {
+		if g.Definition.Name == name {
+			return g
+		}
+	}
+	return nil
+}
+
+// Fed reports whether its table's partitions are to send it their changes.
+func (g *GlobalIndex) Fed() bool {
+	return g.GetStage() == GlobalIndex_BACKFILLING || g.GetStage() == GlobalIndex_READY
+}
+
+// IndexesDigest changes whenever a table's global indexes come, go or become ready. It is zero for none.
+func IndexesDigest(indexes []*GlobalIndex) (digest uint64) {
+	for _, g := range indexes {
+		digest += g.Table * uint64(2*g.Stage+1) // IDs are random
+	}
+	return digest
+}
