@@ -148,10 +148,11 @@ func (b *Backups) Create(call uint64, by, table string, backup *wire.Backup) (*w
 	if err := cmp.Or(t.checkCurrent(), b.checkRoom(by)); err != nil {
 		return nil, err
 	}
-	if backup.Table = t.describe(); backup.Table.Status == wire.Table_CREATING || backup.Table.Status == wire.Table_DELETING {
+	if backup.Table = b.tables.describe(t); backup.Table.Status == wire.Table_CREATING || backup.Table.Status == wire.Table_DELETING {
 		return nil, status.Errorf(codes.FailedPrecondition, "table %s is %s", table, backup.Table.Status)
 	}
 	backup.HasRequestIds = true
+	backup.Table.GlobalIndexes = slices.DeleteFunc(backup.Table.GlobalIndexes, func(g *wire.GlobalIndex) bool { return g.Stage == wire.GlobalIndex_DROPPING })
 	b.save(&wire.BackupJob{Id: call, Backup: backup, By: by})
 	return backup, nil
 }
@@ -195,14 +196,12 @@ func restoredTable(request *wire.RestoreRequest, backup *wire.Backup, dateMs int
 	if request.Table == old.Name {
 		restore.UnrecordedMs = lastUnrecordedWrite(backup, dateMs)
 	}
-	tags := maps.Clone(old.Tags)
-	maps.DeleteFunc(tags, func(key, _ string) bool { return !strings.HasPrefix(key, ownTagPrefix) })
 	indexes := slices.DeleteFunc(slices.Clone(old.Indexes), func(x *wire.Index) bool {
 		return request.Indexes != nil && !slices.Contains(request.Indexes.Names, x.Name)
 	})
 	return &wire.Table{
 		Name: request.Table, PartitionKey: old.PartitionKey, SortKey: old.SortKey, Billing: cmp.Or(request.Billing, old.Billing),
-		CreatedBy: request.By, Tags: tags, Seed: old.Seed, Bytes: old.Bytes, Restore: restore, Indexes: indexes,
+		CreatedBy: request.By, Tags: ownTags(old), Seed: old.Seed, Bytes: old.Bytes, Restore: restore, Indexes: indexes, GlobalIndexes: request.GlobalIndexes,
 	}
 }
 

@@ -188,7 +188,7 @@ func (s *Controller) DescribeCluster(now time.Duration) *wire.ClusterStatus {
 	c := &wire.ClusterStatus{
 		PartitionsAstray: uint32(s.placement.Astray()),
 		Ceiling:          s.cfg.Ceiling, CanCreateTables: s.nodes.warm(now) && s.roll.sure && s.placement.CanPlace(), Waiting: s.strays.waiting(),
-		Tables: uint32(len(s.tables.byID)), Moves: uint32(s.placement.Moves()), Processes: s.processes.describe(now),
+		Lagging: s.tables.lagging(), Moves: uint32(s.placement.Moves()), Processes: s.processes.describe(now),
 	}
 	for _, address := range slices.Sorted(maps.Keys(s.nodes.byAddress)) {
 		n := s.nodes.byAddress[address]
@@ -198,7 +198,9 @@ func (s *Controller) DescribeCluster(now time.Duration) *wire.ClusterStatus {
 		}
 	}
 	for _, t := range s.tables.byID {
-		c.Indexes += uint32(len(t.Table.Indexes))
+		if c.Indexes += uint32(len(t.Table.Indexes) + len(t.Table.GlobalIndexes)); !t.Table.Hidden() {
+			c.Tables++
+		}
 	}
 	c.Announcements = s.preparations.announcements()
 	s.addTrouble(now, c)

@@ -66,6 +66,7 @@ type Controller struct {
 	cells         *cellSet
 	catchUp       *catchUp
 	strays        *strays
+	indexes       *globalIndexes
 	credit        *splitCredit
 	merger        *merger
 	preparations  *preparations
@@ -125,6 +126,11 @@ func newController(cfg Config) *Controller {
 		byID: map[uint64]*stray{}, byName: map[string][]*stray{}, due: map[*stray]struct{}{}, adopting: map[*stray]struct{}{}, awaited: map[*node]map[*stray]struct{}{},
 		tables: s.tables, nodes: s.nodes, partitions: s.partitions, directories: s.directories, earlier: s.earlier, roll: s.roll, catchUp: s.catchUp, out: s.out, log: cfg.Log,
 	}
+	s.indexes = &globalIndexes{
+		pending: map[*table]struct{}{}, due: map[*table]struct{}{}, policy: cfg.Policy, random: cfg.Rand, date: s.date,
+		tables: s.tables, nodes: s.nodes, lifecycle: s.lifecycle, strays: s.strays, log: cfg.Log, place: s.place, reconsider: s.reconsider,
+	}
+	s.lifecycle.advanced = s.indexes.consider
 	s.tables.checkFree, s.tables.checkAllKnown = s.strays.checkFree, s.strays.checkAllKnown
 	return s
 }
@@ -143,6 +149,7 @@ func (s *Controller) Flush(now time.Duration) Output {
 	}
 	s.directories.flush(now)
 	s.lifecycle.flush(now)
+	s.indexes.flush(now)
 	s.decisions.flush(now)
 	out := s.out.take()
 	out.Level = s.Levels.current
@@ -158,6 +165,7 @@ func (s *Controller) review(now time.Duration) {
 	s.cells.review(now)
 	s.strays.review()
 	s.catchUp.review()
+	s.indexes.review(now)
 	s.leftovers.review(now)
 	s.Limits.review(now)
 	s.recordOutages(now)
@@ -176,6 +184,7 @@ func (s *Controller) review(now time.Duration) {
 func (s *Controller) reconsider(t *table) {
 	s.merger.consider(t)
 	s.preparations.consider(t)
+	s.indexes.considerAll(t)
 }
 
 func (s *Controller) date() int64 {

@@ -1,6 +1,10 @@
 package controller
 
-import "heatsink/internal/rpc/wire"
+import (
+	"slices"
+
+	"heatsink/internal/rpc/wire"
+)
 
 // A table's partitions log its whole record: the Settings that nodes act on, and inside them the table's description,
 // which nodes only keep. So a catalog that has gone back to an old copy can learn from them what it has missed.
@@ -43,7 +47,9 @@ func (l *lifecycle) record(last *wire.Settings, meta *wire.Table) *wire.Settings
 
 // wellFormed reports whether control could have issued these settings for the table, so that it may rely on their shape.
 func wellFormed(settings *wire.Settings, meta *wire.Table, id uint64) bool {
-	return meta.GetId() == id && validName.MatchString(meta.Name) && meta.PartitionKey != nil && meta.Billing != nil &&
+	return meta.GetId() == id && wellNamed(meta) && !slices.ContainsFunc(meta.GlobalIndexes, malformedIndex) && meta.PartitionKey != nil && meta.Billing != nil &&
 		settings.Version < maxVersion && settings.Ceiling > 0 && settings.SplitBytes > 0 &&
 		max(settings.ReadBudget, settings.WriteBudget) <= maxBudget && (meta.Restore != nil || !settings.Restoring)
 }
+
+func malformedIndex(g *wire.GlobalIndex) bool { return g.Definition == nil || g.Billing == nil }

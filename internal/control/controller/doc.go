@@ -38,6 +38,7 @@
 //   - cellSet: which cell each node is in.
 //   - catchUp: the tables whose partitions may have logged a later record than the catalog's.
 //   - strays: the tables that nodes hold and the catalog has missed, until they have been adopted.
+//   - globalIndexes: the hidden tables that have yet to agree with the records of the tables whose indexes they hold.
 //
 // The Controller's own methods are the calls that it answers (table_calls.go, cluster_calls.go, rebuild.go, trouble.go)
 // and what it hears from nodes (reports.go).

@@ -69,7 +69,7 @@ func (ls *leftovers) usage(key *wire.AccessKey) *wire.Usage {
 	sum := &wire.Usage{}
 	for _, l := range ls.tables {
 		if len(l.hosts) > 0 && key.Covers(l.name) {
-			sum.Tables, sum.Partitions, sum.Budget = sum.Tables+1, sum.Partitions+l.usage.Partitions, sum.Budget+l.usage.Budget
+			addUsage(sum, l.usage)
 		}
 	}
 	return sum

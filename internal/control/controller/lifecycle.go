@@ -52,6 +52,12 @@ type lifecycle struct {
 	earlier    *earlierWrites
 	leftovers  *leftovers
 	out        *outbox
+	advanced   func(*table) // hears of each table that has been looked at
+}
+
+// newTable returns a table that has yet to be placed.
+func (l *lifecycle) newTable(meta *wire.Table) *table {
+	return &table{TableRecord: &wire.TableRecord{Table: meta, Settings: l.record(nil, meta), CurrentFounding: l.founding}}
 }
 
 // adopt takes charge of a table that is new, or has been read from the records.
@@ -71,6 +77,7 @@ func (l *lifecycle) flush(now time.Duration) {
 	}
 	for t := range l.due {
 		l.advance(now, t)
+		l.advanced(t)
 	}
 	l.due = map[*table]struct{}{} // not clear: a map that was once large stays slow to walk
 }
@@ -138,7 +145,7 @@ func (l *lifecycle) advance(now time.Duration, t *table) {
 		meta.Status = wire.Table_DELETING
 		l.revise(t, meta)
 	}
-	if _, unsettled := l.unsettled[t]; unsettled && l.arrived(now, t) {
+	if _, unsettled := l.unsettled[t]; unsettled && l.arrived(now, t) && !l.tables.awaitsIndexes(t) {
 		if t.Table.Status == wire.Table_DELETING {
 			l.finishDeleting(now, t)
 			return
@@ -310,6 +317,17 @@ func (l *lifecycle) askFor(now time.Duration, p *partition, op *wire.AdminOp, th
 		p.tried(now)
 		l.wake(p.table)
 	})
+}
+
+// beginDeleting may be repeated.
+func (l *lifecycle) beginDeleting(now time.Duration, t *table) {
+	if was := t.Table.Status; was != wire.Table_DELETING {
+		meta := t.Table.CloneVT()
+		meta.Status = wire.Table_DELETING
+		if l.revise(t, meta); was == wire.Table_CREATING {
+			l.abandon(now, t)
+		}
+	}
 }
 
 // abandon ends the deletion of a table that was still being created, if some partition may never have a leader to log it.

@@ -80,7 +80,34 @@ func (l *Limits) expire(now time.Duration, t *table) {
 	}
 }
 
-// allow checks a change by this key in what one table takes. A key that is over a limit may still do whatever doesn't add to it.
+// A plannedChange is a table, which may have yet to be placed, and its next description.
+type plannedChange struct {
+	*table
+	next  *wire.Table
+	bytes int64 // that a new table is to hold
+}
+
+// allowAll checks what one call by this key does to a table and its hidden tables.
+func (l *Limits) allowAll(id string, policy Policy, changes []plannedChange) (notYet error) {
+	before, after := new(wire.Usage), new(wire.Usage)
+	for _, c := range changes {
+		if !l.tables.holds(c.table) {
+			addUsage(after, initialUsage(c.table, c.bytes))
+			continue
+		}
+		next := policy.settings(c.next)
+		addUsage(before, c.usage(c.Settings))
+		addUsage(after, c.usage(next))
+		notYet = cmp.Or(notYet, l.awaitSplits(id, c.table, next))
+	}
+	return cmp.Or(l.allow(id, before, after), notYet)
+}
+
+func addUsage(sum, more *wire.Usage) {
+	sum.Tables, sum.Partitions, sum.Budget = sum.Tables+more.Tables, sum.Partitions+more.Partitions, sum.Budget+more.Budget
+}
+
+// allow checks a change by this key in what its tables take. A key that is over a limit may still do whatever doesn't add to it.
 // If only deleted tables are in the way, the error is one on which the router tries again, so the client just waits a moment.
 func (l *Limits) allow(id string, before, after *wire.Usage) error {
 	if id == "" {
@@ -133,6 +160,9 @@ func (l *Limits) awaitSplits(id string, t *table, next *wire.Settings) error {
 // usage returns what the table takes under these settings, with the splits that are on their way.
 func (t *table) usage(settings *wire.Settings) *wire.Usage {
 	u := &wire.Usage{Tables: 1, Budget: settings.ReadBudget + settings.WriteBudget}
+	if t.Table.Hidden() {
+		u.Tables = 0
+	}
 	for p := range t.all() {
 		u.Partitions += split.EventualPartitions(settings, p.span.Share())
 	}

@@ -100,6 +100,9 @@ func (ps *preparations) review(now time.Duration) {
 		case date >= event.UntilMs:
 			meta := t.Table.CloneVT()
 			meta.Preparation = nil
+			for _, g := range meta.GlobalIndexes {
+				g.PreparedHashes = nil
+			}
 			ps.lifecycle.revise(t, meta)
 			ps.merger.consider(t)
 		case !ps.spreads(event):
@@ -190,23 +193,29 @@ func (t *table) holders() (holders []*partition) {
 	return holders
 }
 
-// describe returns nil for a table that isn't prepared.
+// describe includes the keys of the table's global indexes. It returns nil for a table that isn't prepared.
 func (ps *preparations) describe(t *table) *wire.Spread {
-	s := ps.byTable[t]
-	if s == nil || t.Table.Preparation == nil {
+	if ps.byTable[t] == nil || t.Table.Preparation == nil {
 		return nil
 	}
-	holders, leaders := t.holders(), map[string]bool{}
-	for _, p := range holders {
-		leaders[p.leader()] = true
+	spread, leaders := new(wire.Spread), map[string]bool{}
+	for _, t := range slices.AppendSeq([]*table{t}, ps.tables.hiddenOf(t.Table)) {
+		if s := ps.byTable[t]; s != nil {
+			spread.UnderWay, spread.Obstacle = spread.UnderWay || !s.done, cmp.Or(spread.Obstacle, s.obstacle)
+		}
+		for _, p := range t.holders() {
+			spread.Partitions++
+			leaders[p.leader()] = true
+		}
 	}
 	delete(leaders, "")
-	return &wire.Spread{Partitions: uint32(len(holders)), Nodes: uint32(len(leaders)), UnderWay: !s.done, Obstacle: s.obstacle}
+	spread.Nodes = uint32(len(leaders))
+	return spread
 }
 
 // announcements sums up the events that begin first.
 func (ps *preparations) announcements() (list []*wire.Announcement) {
-	tables := slices.DeleteFunc(inOrder(maps.Keys(ps.byTable)), func(t *table) bool { return t.Table.Preparation == nil })
+	tables := slices.DeleteFunc(inOrder(maps.Keys(ps.byTable)), func(t *table) bool { return t.Table.Preparation == nil || t.Table.Hidden() })
 	slices.SortStableFunc(tables, func(a, b *table) int {
 		return cmp.Compare(a.Table.Preparation.BeginsMs(), b.Table.Preparation.BeginsMs())
 	})

@@ -78,6 +78,7 @@ func (s *Controller) observe(now time.Duration, t *table, status *wire.Partition
 	}
 	if seen.current {
 		s.lifecycle.hear(t, status)
+		s.indexes.hear(t)
 	}
 	if seen.membersChanged {
 		s.directories.invalidate(t)

@@ -39,6 +39,12 @@ const (
 
 var validName = regexp.MustCompile(`^[\w.-]{3,255}$`)
 
+// wellNamed reports whether the table has a name that a client may give, or is hidden and has the name that follows from one.
+func wellNamed(t *wire.Table) bool {
+	name, hidden := strings.CutSuffix(t.Name, wire.HiddenName("", t.IndexOf.GetDefinition().GetName()))
+	return validName.MatchString(name) && hidden == t.Hidden() && (!hidden || validName.MatchString(t.IndexOf.Definition.GetName()))
+}
+
 func invalid(format string, args ...any) error {
 	return status.Errorf(codes.InvalidArgument, format, args...)
 }
@@ -71,7 +77,7 @@ func (p Policy) inForce(t *table, meta *wire.Table) bool {
 // check returns what is wrong with a table as its owner has described it.
 func (p Policy) check(t *wire.Table) error {
 	switch b := t.Billing; {
-	case !validName.MatchString(t.Name):
+	case !wellNamed(t):
 		return invalid("a table's name must be 3 to 255 letters, digits or _.-")
 	case t.PartitionKey.GetName() == "":
 		return invalid("a table needs a partition key")
@@ -93,7 +99,7 @@ func (p Policy) check(t *wire.Table) error {
 			"budgets of %d reads and %d writes a second need %d partitions at a ceiling of %d, and the limit is %d: lower them, or raise control's --ceiling",
 			settings.ReadBudget, settings.WriteBudget, needed, p.Ceiling, MaxPartitions)
 	}
-	return nil
+	return checkIndexes(t)
 }
 
 func checkTag(key, value string) error {

@@ -343,6 +343,8 @@ func (ss *strays) checkFree(name string) error {
 func (ss *strays) explain(s *stray) string {
 	what := fmt.Sprintf("nodes hold a table named %s that the catalog had missed. ", s.meta.Name)
 	switch {
+	case s.meta.Hidden():
+		return what + "It is a global index, and is taken back or dropped with its table"
 	case ss.tables.byName[s.meta.Name] != nil:
 		return what + "Another table has that name now; back it up and delete it, to get this one back"
 	case !s.Believed:

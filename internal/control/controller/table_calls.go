@@ -41,7 +41,7 @@ func (s *Controller) tableIDFor(call uint64) uint64 {
 func (s *Controller) CreateTable(now time.Duration, call uint64, wallMs int64, request *wire.Table) (*wire.Table, error) {
 	id := s.tableIDFor(call)
 	if t := s.tables.byID[id]; t != nil {
-		return t.describe(), nil
+		return s.tables.describe(t), nil
 	}
 	meta := request.CloneVT()
 	meta.Id, meta.CreatedMs, meta.Status, meta.Bytes, meta.Items = id, wallMs, wire.Table_CREATING, 0, 0
@@ -49,32 +49,64 @@ func (s *Controller) CreateTable(now time.Duration, call uint64, wallMs int64, r
 	if meta.Restore == nil {
 		meta.Seed = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.cfg.Rand.Uint64()), s.cfg.Rand.Uint64())
 	}
+	for _, g := range meta.GlobalIndexes {
+		s.indexes.conceive(g, meta.Restore != nil)
+	}
 	if err := s.mayCreate(now, meta); err != nil {
 		return nil, err
 	}
-	t := &table{TableRecord: &wire.TableRecord{Table: meta, Settings: s.lifecycle.record(nil, meta), CurrentFounding: s.cfg.Founding}}
-	if err := s.Limits.allow(meta.CreatedBy, &wire.Usage{}, initialUsage(t, request.Bytes)); err != nil {
+	t := s.lifecycle.newTable(meta)
+	if err := s.admit(now, meta.CreatedBy, t, meta, request.Bytes); err != nil {
 		return nil, err
-	}
-	if err := s.partitions.place(t, request.Bytes, s.nodes, s.cfg.Rand); err != nil {
-		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	if s.Levels.current == 0 { // or a new cluster's stores would change their format under this table's first requests
 		s.Levels.review(now)
 	}
+	s.earlier.barUntil(now, meta.Name, s.decisions.missedUntil())
+	return s.tables.describe(t), nil
+}
+
+// admit is the last check of a table's next description, together with the hidden tables that it calls for.
+// If that passes, it places those of them all that are new.
+func (s *Controller) admit(now time.Duration, by string, t *table, next *wire.Table, bytes int64) error {
+	if len(next.GlobalIndexes) > 0 {
+		if err := s.Levels.Require(now, level.GlobalIndexes); err != nil {
+			return err
+		}
+	}
+	changes, err := s.indexes.plan(t, next)
+	changes = append(changes, plannedChange{t, next, bytes})
+	if err := cmp.Or(err, s.Limits.allowAll(by, s.cfg.Policy, changes)); err != nil {
+		return err
+	}
+	for _, c := range changes {
+		if s.tables.holds(c.table) {
+			continue
+		}
+		if err := s.place(c.table, c.bytes); err != nil { // if there are nodes for the first, there are for all
+			return err
+		}
+	}
+	return nil
+}
+
+// place puts a new table, which is to hold so many bytes, into the catalog.
+func (s *Controller) place(t *table, bytes int64) error {
+	if err := s.partitions.place(t, bytes, s.nodes, s.cfg.Rand); err != nil {
+		return status.Error(codes.Unavailable, err.Error())
+	}
 	t.Directory = s.directories.build(t, 1)
 	s.tables.add(t)
-	s.earlier.barUntil(now, meta.Name, s.decisions.missedUntil())
 	s.out.weighCopies(t)
 	s.lifecycle.adopt(t)
-	return t.describe(), nil
+	return nil
 }
 
 // RestoreTable creates a table that is to be filled from a backup. It gets the backup's
 // hash seed, so that each stretch of the backup belongs to one stretch of the table.
 func (s *Controller) RestoreTable(now time.Duration, call uint64, wallMs int64, request *wire.RestoreRequest, backup *wire.Backup) (*wire.Table, error) {
 	if t := s.tables.byID[s.tableIDFor(call)]; t != nil {
-		return t.describe(), nil
+		return s.tables.describe(t), nil
 	}
 	if err := s.Backups.mayRestore(request.By, backup); err != nil {
 		return nil, err
@@ -134,22 +166,20 @@ func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*
 	}
 	apply(update, meta)
 	meta.Billing = s.cfg.noLower(t.Table.Billing, meta.Billing)
-	if err := cmp.Or(s.preparations.apply(now, update, meta), s.cfg.check(meta)); err != nil {
+	if err := cmp.Or(s.preparations.apply(now, update, meta), s.indexes.apply(update, meta), s.cfg.check(meta)); err != nil {
 		return nil, err
 	}
-	if meta.Status == wire.Table_DELETING || (meta.Status == wire.Table_CREATING || meta.Restoring()) && !s.cfg.inForce(t, meta) {
+	if meta.Status == wire.Table_DELETING || (meta.Status == wire.Table_CREATING || meta.Restoring()) && (update.GlobalIndexes != nil || !s.cfg.inForce(t, meta)) {
 		return nil, status.Errorf(codes.FailedPrecondition, "Attempt to change a resource which is still in use: Table %s is %s", meta.Name, t.describe().Status)
 	}
-	if err := s.Limits.allow(update.By, t.usage(t.Settings), t.usage(s.cfg.settings(meta))); err != nil {
-		return nil, err
-	}
-	if err := s.Limits.awaitSplits(update.By, t, s.cfg.settings(meta)); err != nil {
+	if err := s.admit(now, update.By, t, meta, 0); err != nil {
 		return nil, err
 	}
 	t.hold()
 	s.lifecycle.revise(t, meta)
+	s.indexes.propagate(t)
 	s.reconsider(t)
-	return t.describe(), nil
+	return s.tables.describe(t), nil
 }
 
 // DeleteTable starts to delete a table.
@@ -172,15 +202,11 @@ func (s *Controller) DeleteTable(now time.Duration, call uint64, name string) (*
 	if backup := s.Backups.beingWritten(t); backup != nil {
 		return nil, status.Errorf(codes.FailedPrecondition, "the backup %s is being made of %s: wait for it, or delete it", backup.Name, name)
 	}
-	if was := t.Table.Status; was != wire.Table_DELETING {
-		meta := t.Table.CloneVT()
-		meta.Status, t.DeletedBy = wire.Table_DELETING, call
-		s.lifecycle.revise(t, meta)
-		if was == wire.Table_CREATING {
-			s.lifecycle.abandon(now, t)
-		}
+	if t.Table.Status != wire.Table_DELETING {
+		t.DeletedBy = call
+		s.lifecycle.beginDeleting(now, t)
 	}
-	return t.describe(), nil
+	return s.tables.describe(t), nil
 }
 
 // DescribeTable returns a table.
@@ -192,7 +218,7 @@ func (s *Controller) DescribeTable(name string) (*wire.Table, error) {
 	if !t.vouchedFor() {
 		return nil, t.checkCurrent()
 	}
-	found := t.describe()
+	found := s.tables.describe(t)
 	found.Preparation, found.Spread = t.Table.Preparation, s.preparations.describe(t)
 	if found.Restore != nil {
 		found.Restore.Problem = s.earlier.notice(found)
@@ -203,7 +229,7 @@ func (s *Controller) DescribeTable(name string) (*wire.Table, error) {
 // DescribeDecided returns the table that a change was made to. By now it may be gone, and the name another's.
 func (s *Controller) DescribeDecided(first *wire.Decision, name string) *wire.Table {
 	if t := s.tables.byID[first.Table]; t != nil {
-		return t.describe()
+		return s.tables.describe(t)
 	}
 	return &wire.Table{Name: name, Id: first.Table, Status: wire.Table_DELETING, Billing: &wire.Billing{}}
 }
@@ -225,6 +251,7 @@ func (s *Controller) CheckComplete(page *wire.TableList) error {
 
 // Routes returns a table and where its partitions are. One that is unsure is served, but none is said not to take requests unless that is sure.
 func (s *Controller) Routes(name string) *wire.TableRoutes {
+	name, index := wire.SplitName(name)
 	t, err := s.tables.named(name)
 	if err == nil && (!t.takesRequests() || s.strays.byName[name] != nil && !t.vouchedFor()) {
 		err = t.checkCurrent()
@@ -232,10 +259,12 @@ func (s *Controller) Routes(name string) *wire.TableRoutes {
 	switch {
 	case status.Code(err) == codes.Unavailable:
 		return &wire.TableRoutes{Unsure: status.Convert(err).Message()}
-	case err != nil || t.Table.Restoring():
+	case err != nil || t.Table.Restoring() || index != "" && !t.takesRequests():
 		return &wire.TableRoutes{}
 	}
-	routes := t.routes()
-	routes.Earlier = s.earlier.barredIn(t.Table)
+	routes := s.tables.routes(t, index)
+	if routes.Table != nil {
+		routes.Earlier = s.earlier.barredIn(routes.Table)
+	}
 	return routes
 }

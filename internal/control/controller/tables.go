@@ -47,6 +47,9 @@ func (t *table) all() iter.Seq[*partition] {
 func (t *table) describe() *wire.Table {
 	d := t.Table.CloneVT()
 	d.Preparation = nil // it can be far larger than the rest, and is no part of a list or a backup
+	for _, g := range d.GlobalIndexes {
+		g.PreparedHashes = nil
+	}
 	d.ReadBudget, d.WriteBudget, d.Partitions = t.Settings.ReadBudget, t.Settings.WriteBudget, uint32(t.partitions.Len())
 	for p := range t.all() {
 		d.Bytes += p.bytes
@@ -243,13 +246,13 @@ func (ts *tableSet) list(request *wire.ListTablesRequest) *wire.TableList {
 		names = ts.busiest()
 	}
 	for _, name := range names {
-		if !strings.Contains(name, request.Containing) || len(viewer.Tables) > 0 && !viewer.Covers(name) {
+		if ts.byName[name].Table.Hidden() || !strings.Contains(name, request.Containing) || len(viewer.Tables) > 0 && !viewer.Covers(name) {
 			continue
 		}
 		if list.More = len(list.Tables) == limit; list.More {
 			break
 		}
-		list.Tables = append(list.Tables, ts.byName[name].describe())
+		list.Tables = append(list.Tables, ts.describe(ts.byName[name]))
 	}
 	return list
 }
@@ -262,7 +265,11 @@ func (ts *tableSet) busiest() []string {
 	}
 	var busy []loaded
 	for _, t := range ts.byID {
-		if load := t.load(); load > 0 {
+		load := t.load()
+		for hidden := range ts.hiddenOf(t.Table) {
+			load += hidden.load()
+		}
+		if load > 0 {
 			busy = append(busy, loaded{t.Table.Name, load})
 		}
 	}

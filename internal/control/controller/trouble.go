@@ -34,11 +34,18 @@ func (s *Controller) DescribeHistory(request *wire.HistoryRequest) *wire.History
 	return s.history.describe(request)
 }
 
-// AddHealth says of each table in a list how it fares just now.
+// AddHealth says of each table in a list how it fares just now, with its global indexes.
 func (s *Controller) AddHealth(now time.Duration, list *wire.TableList) {
 	rates := s.processes.rates(now)
 	for _, shown := range list.Tables {
 		h, part := s.health(now, s.tables.byID[shown.Id]), rates.Table(shown.Name)
+		for hidden := range s.tables.hiddenOf(shown) {
+			index := s.health(now, hidden)
+			h.down, h.unhealthy = h.down+index.down, h.unhealthy+index.unhealthy
+			for i, n := range rates.Table(hidden.Table.Name).Outcomes {
+				part.Outcomes[i] += n
+			}
+		}
 		part.Leaderless = max(part.Leaderless, h.down)
 		shown.Traffic, shown.UnhealthyPartitions = part.Message(), h.unhealthy
 	}

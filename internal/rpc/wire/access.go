@@ -5,13 +5,14 @@ import (
 	"slices"
 )
 
-// Covers reports whether one of the key's patterns matches the table's name.
+// Covers reports whether one of the key's patterns matches the table's name. A hidden table goes by the name of its owner.
 func (k *AccessKey) Covers(table string) bool {
 	return slices.ContainsFunc(k.GetTables(), func(pattern string) bool {
 		if pattern == "*" {
 			return true
 		}
-		matched, _ := path.Match(pattern, table) // control accepts no malformed pattern
+		owner, _ := SplitName(table)
+		matched, _ := path.Match(pattern, owner) // control accepts no malformed pattern
 		return matched
 	})
 }
