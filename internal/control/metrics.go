@@ -49,6 +49,8 @@ var (
 
 	tableRequests = prometheus.NewDesc("heatsink_table_requests_total",
 		"Requests for items, of the tables that have lately been busiest or worst off.", []string{"table", "outcome"}, nil)
+	indexLag = prometheus.NewDesc("heatsink_index_lag_seconds",
+		"Age of the oldest change that waits, for the twenty global indexes that are furthest behind, if by a second or more.", []string{"table", "index"}, nil)
 	tableLeaderless = prometheus.NewDesc("heatsink_table_leaderless_partitions",
 		"Partitions with no known leader, of those tables.", []string{"table"}, nil)
 )
@@ -77,6 +79,10 @@ func (g clusterGauges) Collect(out chan<- prometheus.Metric) {
 		}
 	})
 	collectTables(out, tables)
+	for _, lag := range c.Lagging {
+		table, index := wire.SplitName(lag.Name)
+		out <- prometheus.MustNewConstMetric(indexLag, prometheus.GaugeValue, float64(lag.BehindMs)/1000, table, index)
+	}
 	emit(hurtingGauge, c.UnavailableTables, "unavailable")
 	emit(hurtingGauge, c.RefusedTables, "refused")
 	processes := map[[2]string]uint32{}

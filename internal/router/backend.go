@@ -121,7 +121,7 @@ func (b *backend) apply(changes *wire.Changes) {
 		if change.Deleted {
 			b.deleted(change.Name, change.Id)
 		} else {
-			b.heardOfPreparation(change.Name, change.Preparation)
+			b.heardOfChange(change)
 			b.heardOfMap(change.Name, change.MapVersion)
 		}
 	}

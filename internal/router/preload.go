@@ -54,18 +54,12 @@ func (ts *tables) loadPage(ctx context.Context, request *wire.ListTablesRequest)
 		return nil, err
 	}
 	for batch := range slices.Chunk(page.Tables, maxBatch) {
-		var loads []*load
+		var names []string
 		for _, t := range batch {
-			if l, _ := ts.join(t.Name); l != nil {
-				loads = append(loads, l)
-			}
+			names = append(names, t.Name)
 		}
-		for _, l := range loads {
-			select {
-			case <-l.done:
-			case <-ctx.Done():
-				return nil, ctx.Err()
-			}
+		if ts.loadAll(ctx, names); ctx.Err() != nil {
+			return nil, ctx.Err()
 		}
 	}
 	if page.More && len(page.Tables) > 0 {

@@ -9,19 +9,23 @@ import (
 // Send implements dynamo.Table. It marks the requests of announced keys, so that they give way here too when links are full.
 // A router that has missed an announcement loses only that: leaders have their own copy.
 func (t *table) Send(req *wire.Request, deadline time.Time, answer func(*wire.Reply)) {
-	event := t.preparation.Load()
+	event := t.latest.Load().Preparation
 	req.Announced = event != nil && event.Names(t.date().UnixMilli(), req)
 	t.Table.Send(req, deadline, answer)
 }
 
-// heardOfPreparation takes the digest of a table's. A new one is fetched now, since control may be down when the event begins.
-func (ts *tables) heardOfPreparation(name string, digest uint64) {
+// heardOfChange fetches a table's new preparation or indexes now, since control may be down when they are wanted.
+func (ts *tables) heardOfChange(change *wire.TableChange) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	if l := ts.loads[name]; l != nil {
+	if l := ts.loads[change.Name]; l != nil {
 		l.doubted = true
 	}
-	if t := ts.known[name]; t != nil && t.preparation.Load().Digest() != digest {
+	t := ts.known[change.Name]
+	if t == nil {
+		return
+	}
+	if known := t.latest.Load(); known.Preparation.Digest() != change.Preparation || wire.IndexesDigest(known.GlobalIndexes) != change.GlobalIndexes {
 		ts.recheckSoon(t)
 	}
 }

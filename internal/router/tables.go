@@ -62,8 +62,8 @@ type table struct {
 	counter *traffic.Counter
 	earlier atomic.Pointer[wire.EarlierWrites]
 
-	preparation atomic.Pointer[wire.Preparation]
-	date        func() time.Time
+	latest atomic.Pointer[wire.Table] // for its preparation and its global indexes, which change
+	date   func() time.Time
 
 	// doubted is set when its deletion could have been missed. It is served meanwhile: its
 	// nodes would say so. But a request that fails the old key schema never reaches them.
@@ -96,11 +96,13 @@ func (ts *tables) Table(name string, deadline time.Time) (dynamo.Table, error) {
 }
 
 // KnownTable implements dynamo.Backend.
-func (ts *tables) KnownTable(name []byte) dynamo.Table {
+func (ts *tables) KnownTable(name []byte) dynamo.Table { return ts.lookUp(name, false) }
+
+func (ts *tables) lookUp(name []byte, hidden bool) dynamo.Table {
 	ts.mu.RLock()
 	t := ts.known[string(name)]
 	ts.mu.RUnlock()
-	if t == nil || t.Dropped() {
+	if t == nil || t.Dropped() || t.meta.Hidden() != hidden {
 		return nil
 	}
 	if t.doubted.Load() && t.doubted.Swap(false) {
@@ -129,11 +131,11 @@ func (ts *tables) await(name string, deadline time.Time) (dynamo.Table, error) {
 		case <-timeout:
 			return nil, errNotLoaded
 		}
-		if l.err == nil {
+		// A load that began before this request may have missed a table made before it, or the end of a backfill.
+		switch fresh := began || second; {
+		case l.err == nil && (fresh || !l.table.meta.IndexOf.GetBackfilling()):
 			return l.table, nil
-		}
-		// A load that began before this request may have missed a table made before it.
-		if began || second {
+		case fresh:
 			return nil, l.err
 		}
 	}
@@ -161,6 +163,7 @@ func (ts *tables) run(name string, l *load) {
 	ctx, cancel := context.WithTimeout(ts.ctx, loadTimeout)
 	defer cancel()
 	found, err := ts.fetcher.fetch(ctx, name)
+	complete := ts.loadIndexes(ctx, found.GetTable())
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	delete(ts.loads, name)
@@ -171,11 +174,13 @@ func (ts *tables) run(name string, l *load) {
 	}
 	if l.err = err; err == nil {
 		l.table = &table{Table: ts.dispatcher.NewTable(found.Table.Id, found.Routes, ts.catalog(found.Table)), meta: found.Table, date: ts.date.Now}
-		l.table.preparation.Store(found.Table.Preparation)
+		l.table.latest.Store(found.Table)
 		l.table.counter = ts.meter.Counter(name)
-		l.table.doubted.Store(l.doubted)
+		l.table.doubted.Store(l.doubted || !complete)
 		l.table.inherit(found.Earlier)
-		ts.known[name] = l.table
+		if !found.Table.IndexOf.GetBackfilling() {
+			ts.known[name] = l.table
+		}
 	}
 	close(l.done)
 }
@@ -267,8 +272,11 @@ func (ts *tables) recheck(ctx context.Context) {
 			} else if err != nil || is.Id != t.meta.Id {
 				t.doubted.Store(true)
 			} else {
-				t.preparation.Store(is.Preparation)
+				t.latest.Store(is)
 				ts.heardOfMap(is.Name, is.MapVersion)
+				if !ts.loadIndexes(ctx, is) {
+					t.doubted.Store(true)
+				}
 			}
 			wait.For(ctx, rand.N(2*recheckGap))
 		}

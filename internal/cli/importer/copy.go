@@ -140,6 +140,8 @@ type copyProgress struct {
 	InForce   billing // the same, with the cluster's default where it has no limit
 	Budget    int64   // what a small table needs until then
 	Cursors   []cursor
+	// OwnIndexes are the global ones that the target had before the copy. They keep their budgets.
+	OwnIndexes []string
 
 	Items, Expiring    int64
 	Verified, Finished bool
@@ -166,7 +168,7 @@ func (t *tableCopy) open(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !found.equal(t.description.schema) {
+	if !found.equal(t.description.schema) || found.contradicts(t.description) {
 		return errors.New("this cluster has a table of that name with other keys or indexes")
 	}
 	data, err := os.ReadFile(t.path(found.TableID))
@@ -201,6 +203,9 @@ func (t *tableCopy) begin(ctx context.Context, found description, made bool) err
 		}
 	}
 	t.saved = copyProgress{Source: t.description.TableID, Target: found.TableID, RequestID: rand.Text(), Billing: found.billing(), InForce: found.inForce()}
+	for _, g := range found.GlobalSecondaryIndexes {
+		t.saved.OwnIndexes = append(t.saved.OwnIndexes, g.IndexName)
+	}
 	return t.save()
 }
 
@@ -239,11 +244,15 @@ func (t *tableCopy) measure(ctx context.Context) error {
 
 // raiseBudgets also allows for verifying, whose reads cost a quarter of the writes or less.
 func (t *tableCopy) raiseBudgets(ctx context.Context) error {
-	own, write := t.saved.InForce, min(t.saved.Budget, t.Budget)
-	if len(t.saved.Cursors) > 1 {
-		write = t.Budget
-	}
+	own, write := t.saved.InForce, t.fillBudget()
 	return t.setBilling(ctx, billing{own.OnDemand, max(own.Read, write/2), max(own.Write, write)})
+}
+
+func (t *tableCopy) fillBudget() int64 {
+	if len(t.saved.Cursors) > 1 {
+		return t.Budget
+	}
+	return min(t.saved.Budget, t.Budget)
 }
 
 func (t *tableCopy) setBilling(ctx context.Context, b billing) error {
@@ -332,6 +341,9 @@ func (t *tableCopy) finish(ctx context.Context) error {
 		if err := t.setBilling(ctx, b); err != nil {
 			return err
 		}
+	}
+	if err := t.addIndexes(ctx); err != nil {
+		return err
 	}
 	if t.expiresBy != "" {
 		attribute, err := timeToLive(ctx, t.target(), t.Name)

@@ -39,19 +39,19 @@ type index struct {
 	}
 }
 
+func (i index) normal() index {
+	i.Projection.NonKeyAttributes = slices.Sorted(slices.Values(i.Projection.NonKeyAttributes))
+	return i
+}
+
 // normal drops the attributes that only global indexes use, and sorts what may come in any order.
 func (s schema) normal() (n schema) {
 	n.KeySchema = s.KeySchema
 	keys := s.KeySchema
 	for _, i := range s.LocalSecondaryIndexes {
-		i.Projection.NonKeyAttributes = slices.Sorted(slices.Values(i.Projection.NonKeyAttributes))
-		n.LocalSecondaryIndexes, keys = append(n.LocalSecondaryIndexes, i), slices.Concat(keys, i.KeySchema)
+		n.LocalSecondaryIndexes, keys = append(n.LocalSecondaryIndexes, i.normal()), slices.Concat(keys, i.KeySchema)
 	}
-	for _, d := range s.AttributeDefinitions {
-		if slices.ContainsFunc(keys, func(k request.KeySchemaElement) bool { return k.AttributeName == d.AttributeName }) {
-			n.AttributeDefinitions = append(n.AttributeDefinitions, d)
-		}
-	}
+	n.AttributeDefinitions = s.attributesOf(keys)
 	slices.SortFunc(n.AttributeDefinitions, func(a, b request.AttributeDefinition) int { return cmp.Compare(a.AttributeName, b.AttributeName) })
 	slices.SortFunc(n.LocalSecondaryIndexes, func(a, b index) int { return cmp.Compare(a.IndexName, b.IndexName) })
 	return n
@@ -62,20 +62,19 @@ func (s schema) equal(other schema) bool { return reflect.DeepEqual(s.normal(), 
 // A description is what DescribeTable says.
 type description struct {
 	schema
+	budgets
 	TableID, TableArn, TableStatus string
 	RestoreSummary                 *struct{}
 	DeletionProtectionEnabled      bool
 	BillingModeSummary             struct{ BillingMode string }
-	ProvisionedThroughput          struct{ ReadCapacityUnits, WriteCapacityUnits int64 }
-	OnDemandThroughput             struct{ MaxReadRequestUnits, MaxWriteRequestUnits int64 }
+	GlobalSecondaryIndexes         []globalIndex
 	WarmThroughput                 struct{ ReadUnitsPerSecond, WriteUnitsPerSecond int64 }
 
 	// Heatsink has none of these.
-	GlobalSecondaryIndexes []index
-	Replicas               []struct{}
-	StreamSpecification    struct{ StreamEnabled bool }
-	SSEDescription         struct{ Status string }
-	TableClassSummary      struct{ TableClass string }
+	Replicas            []struct{}
+	StreamSpecification struct{ StreamEnabled bool }
+	SSEDescription      struct{ Status string }
+	TableClassSummary   struct{ TableClass string }
 }
 
 func describe(ctx context.Context, c Caller, table string) (description, error) {
@@ -102,11 +101,24 @@ type billing struct {
 
 const noLimit = -1
 
-func (d description) billing() billing {
-	if t := d.ProvisionedThroughput; d.BillingModeSummary.BillingMode != request.PayPerRequest && t.ReadCapacityUnits > 0 {
+// budgets are a table's or a global index's.
+type budgets struct {
+	ProvisionedThroughput request.ProvisionedThroughput
+	OnDemandThroughput    struct{ MaxReadRequestUnits, MaxWriteRequestUnits int64 }
+}
+
+func (b budgets) billing() billing {
+	if t := b.ProvisionedThroughput; t.ReadCapacityUnits > 0 {
 		return billing{false, t.ReadCapacityUnits, t.WriteCapacityUnits}
 	}
-	return billing{true, cmp.Or(d.OnDemandThroughput.MaxReadRequestUnits, noLimit), cmp.Or(d.OnDemandThroughput.MaxWriteRequestUnits, noLimit)}
+	return billing{true, cmp.Or(b.OnDemandThroughput.MaxReadRequestUnits, noLimit), cmp.Or(b.OnDemandThroughput.MaxWriteRequestUnits, noLimit)}
+}
+
+func (d description) billing() billing {
+	if d.BillingModeSummary.BillingMode == request.PayPerRequest {
+		d.ProvisionedThroughput = request.ProvisionedThroughput{}
+	}
+	return d.budgets.billing()
 }
 
 // inForce is for a table of Heatsink's, which shows its budgets as its warm throughput.
@@ -117,11 +129,19 @@ func (d description) inForce() billing {
 // request returns an UpdateTable, or the start of a CreateTable.
 func (b billing) request(table string) object {
 	if b.OnDemand {
-		limits := object{"MaxReadRequestUnits": b.Read, "MaxWriteRequestUnits": b.Write}
-		return object{"TableName": table, "BillingMode": request.PayPerRequest, "OnDemandThroughput": limits}
+		return b.throughput(object{"TableName": table, "BillingMode": request.PayPerRequest})
 	}
-	units := object{"ReadCapacityUnits": b.Read, "WriteCapacityUnits": b.Write}
-	return object{"TableName": table, "BillingMode": request.Provisioned, "ProvisionedThroughput": units}
+	return b.throughput(object{"TableName": table, "BillingMode": request.Provisioned})
+}
+
+// throughput adds the budgets to what a request says of a table or of a global index.
+func (b billing) throughput(in object) object {
+	if b.OnDemand {
+		in["OnDemandThroughput"] = object{"MaxReadRequestUnits": b.Read, "MaxWriteRequestUnits": b.Write}
+	} else {
+		in["ProvisionedThroughput"] = object{"ReadCapacityUnits": b.Read, "WriteCapacityUnits": b.Write}
+	}
+	return in
 }
 
 // timeToLive returns the attribute by which a table's items expire, if any.
@@ -158,9 +178,6 @@ func survey(ctx context.Context, from Caller, name string) (_ *Table, err error)
 		}
 	}
 	d := t.description
-	for _, i := range d.GlobalSecondaryIndexes {
-		lose(true, "the global secondary index %q", i.IndexName)
-	}
 	lose(d.StreamSpecification.StreamEnabled, "its stream")
 	lose(len(d.Replicas) > 0, "its replicas in other regions")
 	lose(strings.HasPrefix(d.SSEDescription.Status, "ENABL"), "encryption at rest")
@@ -216,7 +233,7 @@ func listTables(ctx context.Context, from Caller) (names []string, _ error) {
 	}
 }
 
-// create makes the table as the source has it, but for its time to live.
+// create makes the table as the source has it, but for its global indexes and its time to live.
 func (t *Table) create(ctx context.Context, to Caller) error {
 	in, s := t.description.billing().request(t.Name), t.description.normal()
 	in["KeySchema"], in["AttributeDefinitions"] = s.KeySchema, s.AttributeDefinitions

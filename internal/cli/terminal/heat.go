@@ -5,14 +5,16 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"heatsink/internal/fairness/heatmap"
 	"heatsink/internal/router/inspect"
+	"heatsink/internal/rpc/wire"
 )
 
 func (c *OnTable) look(ctx context.Context, since int64, keys int) (heat inspect.Heat, err error) {
-	err = c.call(ctx, inspect.DescribeHeat, object{"TableName": c.Table, "Since": since, "Keys": keys}, &heat)
+	err = c.call(ctx, inspect.DescribeHeat, c.about(object{"Since": since, "Keys": keys}), &heat)
 	return heat, err
 }
 
@@ -35,26 +37,50 @@ func (*HotKeys) Help() string {
 
 // Run runs the command.
 func (c *HotKeys) Run(ctx context.Context) error {
+	heat, err := c.watch(ctx, c.Limit)
+	if err != nil {
+		return err
+	}
+	indexes, failures := make([]inspect.Heat, len(heat.Lags)), make([]error, len(heat.Lags))
+	var looking sync.WaitGroup
+	for i, lag := range heat.Lags {
+		index := OnTable{wire.HiddenName(lag.TableName, lag.IndexName), c.Access}
+		looking.Go(func() { indexes[i], failures[i] = index.watch(ctx, c.Limit) })
+	}
+	looking.Wait()
+	return c.show(heat, func(p *page) {
+		showHeat(p, heat)
+		for i, lag := range heat.Lags {
+			if p.line("\nThe global index %s is %s.", wire.HiddenName(lag.TableName, lag.IndexName), lag.Summary); failures[i] != nil {
+				p.line("Its keys can't be shown: %v", failures[i])
+			} else {
+				showHeat(p, indexes[i])
+			}
+		}
+	})
+}
+
+// watch returns the heat of a whole second.
+func (c *OnTable) watch(ctx context.Context, keys int) (inspect.Heat, error) {
 	// The second in which the look begins is never whole, so wait for the one after it.
 	const pollEvery, polls = 500 * time.Millisecond, 10
-	heat, err := c.look(ctx, 0, c.Limit)
+	heat, err := c.look(ctx, 0, keys)
 	since := heat.Until + 1
 	heat.Seconds = nil
 	for poll := 0; err == nil && len(heat.Seconds) == 0 && poll < polls; poll++ {
 		if err = sleep(ctx, pollEvery); err == nil {
-			heat, err = c.look(ctx, since, c.Limit)
+			heat, err = c.look(ctx, since, keys)
 		}
 	}
-	if err != nil {
-		return err
+	return heat, err
+}
+
+func showHeat(p *page, heat inspect.Heat) {
+	warnOfSilence(p, heat)
+	if len(heat.Seconds) > 0 {
+		showSecond(p, heat.Picture, heat.Seconds[len(heat.Seconds)-1])
 	}
-	return c.show(heat, func(p *page) {
-		warnOfSilence(p, heat)
-		if len(heat.Seconds) > 0 {
-			showSecond(p, heat.Picture, heat.Seconds[len(heat.Seconds)-1])
-		}
-		showKeys(p, heat.Keys)
-	})
+	showKeys(p, heat.Keys)
 }
 
 func showSecond(p *page, table heatmap.Picture, s heatmap.Second) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"heatsink/internal/router/inspect"
+	"heatsink/internal/rpc/wire"
 )
 
 // newsDelay is ample time for a leader to miss a replica, and for control to hear of it.
@@ -78,7 +79,10 @@ func showSummary(p *page, s inspect.Cluster) {
 	p.line("Control:     %s is elected, of %s", s.Elected, strings.Join(s.Controls, ", "))
 	p.line("Tables:      %d, of which %d unavailable and %d with requests refused", s.Tables, s.UnavailableTables, s.RefusedTables)
 	if s.Indexes > 0 {
-		p.line("Indexes:     %d, all local and so never behind; \"heatsink tables\" lists them", s.Indexes)
+		p.line("Indexes:     %d; \"heatsink tables\" lists them", s.Indexes)
+	}
+	for _, lag := range s.Lagging {
+		p.line("Behind:      %s is %s", wire.HiddenName(lag.TableName, lag.IndexName), lag.Summary)
 	}
 	p.line("Requests:    %.0f served, %.0f refused and %.0f unavailable a second", s.Traffic.Served, s.Traffic.Refused, s.Traffic.Unavailable)
 	p.line("Partitions:  %d, of which %d unhealthy and %d leaderless; %d replicas moving", s.Partitions, s.UnhealthyPartitions, s.LeaderlessPartitions, s.Moves)

@@ -10,6 +10,7 @@ import (
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/router/dynamo"
 	"heatsink/internal/router/inspect"
+	"heatsink/internal/rpc/wire"
 )
 
 // Tables lists tables.
@@ -38,6 +39,7 @@ func (c *Tables) Run(ctx context.Context) error {
 			p.line("There are more. Give part of a name, or a higher --limit.")
 		}
 		showIndexes(p, list.Tables)
+		showGlobalIndexes(p, list.Tables)
 	})
 }
 
@@ -48,6 +50,17 @@ func showIndexes(p *page, tables []inspect.Table) {
 	for _, t := range tables {
 		for _, x := range t.Indexes {
 			p.row(t.Name, x.Name, x.SortKey, x.Projection, x.Items, size(x.Bytes))
+		}
+	}
+}
+
+func showGlobalIndexes(p *page, tables []inspect.Table) {
+	if slices.ContainsFunc(tables, func(t inspect.Table) bool { return len(t.GlobalIndexes) > 0 }) {
+		p.line("\nGLOBAL INDEX\tSTATUS\tREAD BUDGET\tWRITE BUDGET\tUNITS/S\tPARTITIONS\tITEMS\tSIZE\tLAG")
+	}
+	for _, t := range tables {
+		for _, g := range t.GlobalIndexes {
+			p.row(wire.HiddenName(t.Name, g.Name), g.Status, g.ReadBudget, g.WriteBudget, g.Load, g.Partitions, g.Items, size(g.Bytes), g.Lag.Summary)
 		}
 	}
 }
@@ -70,14 +83,23 @@ func (c *Tables) find(ctx context.Context) (inspect.Tables, error) {
 
 // OnTable is what the commands about one table share.
 type OnTable struct {
-	Table  string `arg:"" help:"The table's name."`
+	Table  string `arg:"" help:"The table's name. For the partitions of a global index, give TABLE/index/NAME."`
 	Access `embed:""`
+}
+
+// about adds the table, and the global index if one is named, to the parameters of a call.
+func (c *OnTable) about(in object) object {
+	table, index := wire.SplitName(c.Table)
+	if in["TableName"] = table; table != c.Table {
+		in["IndexName"] = index
+	}
+	return in
 }
 
 type partitionList struct{ Partitions []dynamo.Partition }
 
 func (c *OnTable) partitions(ctx context.Context) (list partitionList, err error) {
-	err = c.call(ctx, client.Operator+"DescribePartitions", object{"TableName": c.Table}, &list)
+	err = c.call(ctx, client.Operator+"DescribePartitions", c.about(object{}), &list)
 	return list, err
 }
 
@@ -120,7 +142,7 @@ func (c *OnTable) hashes(ctx context.Context, keys ...string) ([]location, error
 		return nil, err
 	}
 	var found struct{ Locations []location }
-	err = c.call(ctx, client.Operator+"LocateKeys", object{"TableName": c.Table, "Keys": typed}, &found)
+	err = c.call(ctx, client.Operator+"LocateKeys", c.about(object{"Keys": typed}), &found)
 	return found.Locations, err
 }
 
@@ -128,14 +150,27 @@ func (c *OnTable) hashes(ctx context.Context, keys ...string) ([]location, error
 func (c *OnTable) typed(ctx context.Context, keys []string) ([]object, error) {
 	type attribute struct{ AttributeName, AttributeType string }
 	var described struct {
-		Table struct{ KeySchema, AttributeDefinitions []attribute }
+		Table struct {
+			KeySchema, AttributeDefinitions []attribute
+			GlobalSecondaryIndexes          []struct {
+				IndexName string
+				KeySchema []attribute
+			}
+		}
 	}
-	if err := c.call(ctx, client.Dynamo+"DescribeTable", object{"TableName": c.Table}, &described); err != nil {
+	table, index := wire.SplitName(c.Table)
+	if err := c.call(ctx, client.Dynamo+"DescribeTable", object{"TableName": table}, &described); err != nil {
 		return nil, err
+	}
+	schema := described.Table.KeySchema
+	for _, g := range described.Table.GlobalSecondaryIndexes {
+		if g.IndexName == index {
+			schema = g.KeySchema
+		}
 	}
 	var typed []object
 	for _, a := range described.Table.AttributeDefinitions {
-		if a.AttributeName == described.Table.KeySchema[0].AttributeName {
+		if a.AttributeName == schema[0].AttributeName {
 			for _, key := range keys {
 				typed = append(typed, object{a.AttributeName: object{a.AttributeType: key}})
 			}
@@ -196,7 +231,7 @@ func (c *Split) Run(ctx context.Context) error {
 		return err
 	}
 	for _, hash := range starts {
-		if err := c.call(ctx, client.Operator+"SplitPartition", object{"TableName": c.Table, "AtHash": hash}, nil); err != nil {
+		if err := c.call(ctx, client.Operator+"SplitPartition", c.about(object{"AtHash": hash}), nil); err != nil {
 			return err
 		}
 	}
@@ -251,7 +286,7 @@ func (*Merge) Help() string {
 
 // Run runs the command.
 func (c *Merge) Run(ctx context.Context) error {
-	if err := c.call(ctx, client.Operator+"MergePartitions", object{"TableName": c.Table, "AtHash": c.At}, nil); err != nil {
+	if err := c.call(ctx, client.Operator+"MergePartitions", c.about(object{"AtHash": c.At}), nil); err != nil {
 		return err
 	}
 	return c.say(object{}, "No partition of %s starts at %s.", c.Table, c.At)
@@ -267,7 +302,7 @@ type Move struct {
 
 // Run runs the command.
 func (c *Move) Run(ctx context.Context) error {
-	in := object{"TableName": c.Table, "PartitionId": c.Partition, "From": c.From, "To": c.To}
+	in := c.about(object{"PartitionId": c.Partition, "From": c.From, "To": c.To})
 	if err := c.call(ctx, client.Operator+"MovePartition", in, nil); err != nil {
 		return fmt.Errorf("not moved: %w", err)
 	}

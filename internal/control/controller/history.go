@@ -121,7 +121,7 @@ func (h *history) describe(request *wire.HistoryRequest) *wire.History {
 		part := traffic.Of(request.Table, m.Traffic)
 		// What befell a member may explain any table's trouble.
 		events := slices.DeleteFunc(slices.Clone(m.Events), func(e *wire.Event) bool {
-			return request.Table != "" && e.Table != "" && e.Table != request.Table
+			return request.Table != "" && e.Table != "" && wire.OwnerOf(e.Table) != request.Table
 		})
 		answer.Minutes = append(answer.Minutes, &wire.MinuteTotals{Start: start, Outcomes: part.GetOutcomes(), Events: uint32(len(events))})
 		if request.From < start+60 && start < request.Until {

@@ -147,6 +147,8 @@ func (gs *globalIndexes) plan(t *table, next *wire.Table) (changes []plannedChan
 			continue
 		case hidden == nil:
 			return nil, status.Error(codes.Unavailable, notFoundYet(g))
+		case hidden.Table.Status == wire.Table_CREATING && !gs.policy.inForce(hidden, gs.inherited(hidden.Table, next, g)):
+			err = status.Errorf(codes.Unavailable, "the partitions of index %s are still being created", g.Definition.Name)
 		default:
 			err = hidden.checkCurrent()
 		}

@@ -76,7 +76,10 @@ func (t *table) load() (sum float32) {
 }
 
 func (t *table) change() change {
-	return change{cursor: t.Changed, table: &wire.TableChange{Name: t.Table.Name, Id: t.Table.Id, Deleted: t.Settings.Deleted, MapVersion: t.Table.MapVersion, Preparation: t.Table.Preparation.Digest()}}
+	return change{cursor: t.Changed, table: &wire.TableChange{
+		Name: t.Table.Name, Id: t.Table.Id, Deleted: t.Settings.Deleted, MapVersion: t.Table.MapVersion,
+		Preparation: t.Table.Preparation.Digest(), GlobalIndexes: wire.IndexesDigest(t.Table.GlobalIndexes),
+	}}
 }
 
 // routes returns the table and where its partitions are.

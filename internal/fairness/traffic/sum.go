@@ -180,19 +180,23 @@ func (s *Sum) Top(n int) *wire.Traffic {
 	return top
 }
 
-// Of returns one table's part of some traffic, or all of it if the name is empty.
+// Of returns one table's part of some traffic, with that of its global indexes, or all of it if the name is empty.
 func Of(table string, all *wire.Traffic) *wire.Traffic {
 	if table == "" {
 		return all
 	}
 	part := &wire.Traffic{}
+	var sum Outcomes
 	for _, t := range all.GetTables() {
-		if t.Table == table {
-			part.Outcomes, part.Tables = t.Outcomes, []*wire.TableTraffic{t}
+		if wire.OwnerOf(t.Table) == table {
+			for i, n := range OutcomesOf(t.Outcomes) {
+				sum[i] += n
+			}
+			part.Outcomes, part.Tables = sum[:], append(part.Tables, t)
 		}
 	}
 	for _, k := range all.GetKeys() {
-		if k.Table == table {
+		if wire.OwnerOf(k.Table) == table {
 			part.Keys = append(part.Keys, k)
 		}
 	}

@@ -26,6 +26,9 @@ type Backend interface {
 	KnownKey(id []byte) *wire.AccessKey
 	KnownTable(name []byte) Table
 
+	// KnownIndex is KnownTable for the hidden table of a global index. KnownTable never finds one, since it is given clients' names unchecked.
+	KnownIndex(hiddenName string) Table
+
 	// Forget drops what is known of a table, because it has been deleted. Another table of its name stays
 	// known, since the news may be old, and control may be down when that one is next wanted.
 	Forget(name string, id uint64)
@@ -42,6 +45,9 @@ type Table interface {
 	// Meta returns the table's description. Only what never changes is relied on:
 	// its name, ID, seed and key schema.
 	Meta() *wire.Table
+
+	// GlobalIndexes returns those that the router has last heard of, which may be out of date.
+	GlobalIndexes() []*wire.GlobalIndex
 
 	// EarlierWrites tells late copies of writes to earlier tables of its name. It is nil if there can be none.
 	EarlierWrites() *wire.EarlierWrites

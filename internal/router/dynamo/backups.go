@@ -96,6 +96,9 @@ func (b backupCalls) restore(ctx context.Context, scope Scope, in *request.Resto
 		if restore.Indexes, err = in.Indexes(backup.Table); err != nil {
 			return nil, err
 		}
+		if restore.GlobalIndexes, err = in.GlobalIndexes(backup.Table, restore.Billing); err != nil {
+			return nil, err
+		}
 	case codes.NotFound: // an earlier attempt may have restored it before it was deleted, so control has the last word
 		restore.Rejection = &wire.Rejection{Code: uint32(s.Code()), Message: s.Message()}
 	default:
@@ -144,6 +147,13 @@ func backupDescription(backup *wire.Backup, err error) (any, error) {
 	features := Object{"TimeToLiveDescription": timeToLive(backup.Table)}
 	if len(backup.Table.Indexes) > 0 {
 		features["LocalSecondaryIndexes"] = request.Definitions(backup.Table)
+	}
+	var globals []request.GlobalIndex
+	for _, g := range backup.Table.GlobalIndexes {
+		globals = append(globals, request.GlobalDefinition(g))
+	}
+	if len(globals) > 0 {
+		features["GlobalSecondaryIndexes"] = globals
 	}
 	return Object{"BackupDescription": Object{
 		"BackupDetails":             backupDetails(backup),

@@ -192,6 +192,9 @@ func (c *call) batchWrite() error {
 	if err != nil {
 		return err
 	}
+	if err := tryMisfitFirst(c, parts); err != nil {
+		return err
+	}
 	attempt := attemptOf(&c.http.Header)
 	c.sendAll(parts)
 

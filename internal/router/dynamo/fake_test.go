@@ -123,6 +123,8 @@ func (f *fakeCluster) KnownTable(name []byte) (t Table) {
 	return t
 }
 
+func (*fakeCluster) KnownIndex(string) Table { return nil }
+
 func (f *fakeCluster) Table(name string, _ time.Time) (Table, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -143,6 +145,8 @@ func (controlDown) Invoke(context.Context, string, any, any, ...grpc.CallOption)
 }
 
 func (t *fakeTable) Meta() *wire.Table { return t.meta }
+
+func (t *fakeTable) GlobalIndexes() []*wire.GlobalIndex { return t.meta.GlobalIndexes }
 
 func (t *fakeTable) EarlierWrites() *wire.EarlierWrites { return t.earlier }
 

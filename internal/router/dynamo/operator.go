@@ -69,7 +69,7 @@ func Survey(ctx context.Context, b Backend, name string) (table Table, statuses 
 	return table, statuses, err
 }
 
-func (o operatorCalls) describePartitions(ctx context.Context, scope Scope, _ *request.OnTable) (any, error) {
+func (o operatorCalls) describePartitions(ctx context.Context, scope Scope, _ *request.OnPartitions) (any, error) {
 	_, statuses, err := Survey(ctx, o, scope.Table)
 	return Object{"Partitions": ShowPartitions(statuses)}, err
 }
@@ -107,7 +107,7 @@ func ShowPartitions(statuses []*wire.PartitionStatus) []Partition {
 }
 
 func (o operatorCalls) locateKeys(ctx context.Context, scope Scope, in *struct {
-	request.OnTable
+	request.OnPartitions
 	Keys []json.RawMessage
 }) (any, error) {
 	if len(in.Keys) > maxLocated {
@@ -138,7 +138,7 @@ func (o operatorCalls) locateKeys(ctx context.Context, scope Scope, in *struct {
 
 // A boundary names a hash at which one of a table's partitions starts, or is to.
 type boundary struct {
-	request.OnTable
+	request.OnPartitions
 	AtHash string
 }
 
@@ -190,7 +190,7 @@ func (o operatorCalls) split(ctx context.Context, scope Scope, hash uint64) erro
 }
 
 func (o operatorCalls) movePartition(ctx context.Context, scope Scope, in *struct {
-	request.OnTable
+	request.OnPartitions
 	PartitionId, From, To string
 }) (any, error) {
 	id, err := keyspace.Parse(in.PartitionId)
@@ -201,7 +201,7 @@ func (o operatorCalls) movePartition(ctx context.Context, scope Scope, in *struc
 	return Object{}, err
 }
 
-func (o operatorCalls) rebuildMap(ctx context.Context, scope Scope, _ *request.OnTable) (any, error) {
+func (o operatorCalls) rebuildMap(ctx context.Context, scope Scope, _ *request.OnPartitions) (any, error) {
 	table, err := o.Control().RebuildMap(ctx, &wire.TableName{Name: scope.Table})
 	if err != nil {
 		return nil, err

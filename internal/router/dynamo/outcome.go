@@ -113,12 +113,17 @@ var (
 type refusal struct {
 	reason       wire.Refusal
 	retryAfterMs uint32
-	table        string
+	table        string // a hidden one, if the cause is a global index
 	write        bool
 	detail       string
 }
 
-func (r *refusal) Error() string { return cmp.Or(r.detail, refusalMessages[r.reason]) }
+func (r *refusal) Error() string {
+	if _, index := wire.SplitName(r.table); index != "" {
+		return cmp.Or(r.detail, indexRefusalMessages[r.reason]) + ". Index: " + index
+	}
+	return cmp.Or(r.detail, refusalMessages[r.reason])
+}
 
 var refusalMessages = [...]string{
 	wire.Refusal_HOT_KEY:           "This key is getting more requests than it can be served. Other keys are not affected",
@@ -201,15 +206,18 @@ func (c *call) refuse(r *refusal) outcome {
 	}
 	c.http.Status = http.StatusBadRequest
 	addNumber(c.http, retryAfterField, r.retryAfterMs)
-	operation, limit := "TableRead", "KeyRangeThroughputExceeded"
+	resource, operation, limit := "Table", "Read", "KeyRangeThroughputExceeded"
+	if _, index := wire.SplitName(r.table); index != "" {
+		resource = "Index"
+	}
 	if r.write {
-		operation = "TableWrite"
+		operation = "Write"
 	}
 	if r.reason == wire.Refusal_TABLE_BUDGET {
 		limit = "ProvisionedThroughputExceeded"
 	}
 	c.beginError(kindThroughput, r.Error())
-	c.put(`,"ThrottlingReasons":[{"reason":"`, operation, limit, `","resource":"`, request.ARNPrefix, r.table, `"}]}`)
+	c.put(`,"ThrottlingReasons":[{"reason":"`, resource, operation, limit, `","resource":"`, request.ARNPrefix, r.table, `"}]}`)
 	return outcome(r.reason)
 }
 

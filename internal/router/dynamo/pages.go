@@ -79,7 +79,10 @@ func (c *call) readPage(kind wire.Request_Kind) error {
 	if err := c.opened(err); err != nil {
 		return err
 	}
-	if p.cursor, err = p.page.Start(p.table.schema, p.table.indexes(), p.table.seed); err != nil {
+	if err := p.openIndex(); err != nil {
+		return err
+	}
+	if p.cursor, err = p.page.Start(p.table.Meta()); err != nil {
 		return c.misfit(&c.table, err)
 	}
 	if kind == wire.Request_QUERY && !c.screened {

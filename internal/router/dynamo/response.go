@@ -9,6 +9,7 @@ import (
 
 	"heatsink/internal/data/item"
 	"heatsink/internal/router/dynamo/request"
+	"heatsink/internal/rpc/wire"
 )
 
 // put appends JSON to the response.
@@ -31,7 +32,7 @@ func (c *call) putEnd(closer string) {
 
 // putCapacity writes a ConsumedCapacity, and a comma.
 func (c *call) putCapacity(detail request.Capacity, t *table, cost price) {
-	c.put(`{"TableName":"`, t.name, `","CapacityUnits":`, strconv.FormatUint(uint64(cost.units), 10))
+	c.put(`{"TableName":"`, wire.OwnerOf(t.name), `","CapacityUnits":`, strconv.FormatUint(uint64(cost.units), 10))
 	if detail == request.CapacityByIndex {
 		c.out = cost.appendParts(c.out, t.Meta())
 	}

@@ -238,9 +238,29 @@ func description(table *wire.Table) Object {
 		"TableSizeBytes":            table.ItemBytes(),
 		"DeletionProtectionEnabled": table.DeletionProtection,
 	}
-	mode, read, write := request.Provisioned, table.Billing.GetReadUnits(), table.Billing.GetWriteUnits()
+	if len(table.Indexes) > 0 {
+		d["LocalSecondaryIndexes"] = describeIndexes(table)
+	}
+	if len(table.GlobalIndexes) > 0 {
+		d["GlobalSecondaryIndexes"] = describeGlobalIndexes(table)
+	}
+	if table.Restore != nil {
+		d["RestoreSummary"] = restoreSummary(table)
+	}
+	mode := request.Provisioned
 	if table.Billing.GetPayPerRequest() {
-		mode, read, write = request.PayPerRequest, 0, 0
+		mode = request.PayPerRequest
+	}
+	d["BillingModeSummary"] = Object{"BillingMode": mode}
+	describeBudgets(d, table)
+	return d
+}
+
+// describeBudgets adds what the descriptions of a table and of a global index both say.
+func describeBudgets(d Object, table *wire.Table) {
+	read, write := table.Billing.GetReadUnits(), table.Billing.GetWriteUnits()
+	if table.Billing.GetPayPerRequest() {
+		read, write = 0, 0
 		// Tools that manage tables take a limit that their owner never set for one to remove, again and again.
 		if limits := request.LimitsOf(table.Billing); limits != (request.OnDemandThroughput{}) {
 			d["OnDemandThroughput"] = limits
@@ -249,15 +269,7 @@ func description(table *wire.Table) Object {
 	if table.ReadBudget > 0 { // the record of one that is gone has none
 		d["WarmThroughput"] = Object{"ReadUnitsPerSecond": table.ReadBudget, "WriteUnitsPerSecond": table.WriteBudget, "Status": table.Status.String()}
 	}
-	if len(table.Indexes) > 0 {
-		d["LocalSecondaryIndexes"] = describeIndexes(table)
-	}
-	if table.Restore != nil {
-		d["RestoreSummary"] = restoreSummary(table)
-	}
-	d["BillingModeSummary"] = Object{"BillingMode": mode}
 	d["ProvisionedThroughput"] = Object{"ReadCapacityUnits": read, "WriteCapacityUnits": write, "NumberOfDecreasesToday": 0}
-	return d
 }
 
 // tableUUID gives a table's ID the form that DynamoDB's have.

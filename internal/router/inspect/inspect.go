@@ -65,6 +65,8 @@ type Cluster struct {
 
 	BackupsHeldUp []string // each backup, restore or deletion of a backup that is failing, and why
 
+	Lagging []Lag // the twenty global indexes that are furthest behind, if by a second or more, or are being backfilled
+
 	Announcements []Announcement // the twenty that begin first
 }
 
@@ -100,7 +102,10 @@ func (c calls) describeCluster(ctx context.Context, scope dynamo.Scope, _ *struc
 		Traffic: showTraffic(s.Traffic, scope.Caller), UnavailableTables: s.UnavailableTables, RefusedTables: s.RefusedTables,
 		Zones: s.Zones, PartitionsAstray: s.PartitionsAstray, PartitionsInOneZone: s.PartitionsInOneZone, BackupsHeldUp: append([]string{}, s.BackupsHeldUp...),
 	}
-	cluster.Announcements = []Announcement{}
+	cluster.Announcements, cluster.Lagging = []Announcement{}, []Lag{}
+	for _, lag := range s.Lagging {
+		cluster.Lagging = append(cluster.Lagging, showLag(lag))
+	}
 	for _, a := range s.Announcements {
 		cluster.Announcements = append(cluster.Announcements, showAnnouncement(a))
 	}
@@ -153,10 +158,12 @@ type Table struct {
 	Name, Status            string
 	ReadBudget, WriteBudget uint64
 	Partitions              uint32
-	Items, Bytes            int64 // the bytes include those of its indexes
+	Items, Bytes            int64 // the bytes include those of its local indexes
 	Indexes                 []Index
+	GlobalIndexes           []GlobalIndex
 	Load                    float32
 
+	// These include its global indexes.
 	Requests                                  Outcomes // a second
 	UnhealthyPartitions, LeaderlessPartitions uint32
 }
@@ -173,7 +180,7 @@ func (c calls) findTables(ctx context.Context, scope dynamo.Scope, in *Search) (
 	for _, t := range list.GetTables() {
 		page.Tables = append(page.Tables, Table{
 			Name: t.Name, Status: t.Status.String(), ReadBudget: t.ReadBudget, WriteBudget: t.WriteBudget,
-			Partitions: t.Partitions, Items: t.Items, Bytes: t.Bytes, Indexes: showIndexes(t), Load: t.Load,
+			Partitions: t.Partitions, Items: t.Items, Bytes: t.Bytes, Indexes: showIndexes(t), GlobalIndexes: showGlobalIndexes(t), Load: t.Load,
 			Requests: showOutcomes(t.Traffic.GetOutcomes()), UnhealthyPartitions: t.UnhealthyPartitions, LeaderlessPartitions: t.Traffic.GetLeaderless(),
 		})
 	}
@@ -183,7 +190,7 @@ func (c calls) findTables(ctx context.Context, scope dynamo.Scope, in *Search) (
 
 // A Look is the input of DescribeHeat.
 type Look struct {
-	request.OnTable
+	request.OnPartitions
 	Since int64 // the first second wanted
 	Keys  int   // how many of the busiest
 }
@@ -195,6 +202,7 @@ type Heat struct {
 	heatmap.Picture
 	Partitions []dynamo.Partition
 	Indexes    []Index
+	Lags       []Lag    // of its global indexes
 	Silent     []string // nodes that didn't answer, and whose traffic is missing
 }
 
@@ -210,7 +218,7 @@ func (c calls) describeHeat(ctx context.Context, scope dynamo.Scope, in *Look) (
 	reports, silent := table.Heat(ctx, q)
 	heat := Heat{
 		TableID: keyspace.Format(table.Meta().Id), Picture: heatmap.Merge(q, reports),
-		Partitions: dynamo.ShowPartitions(statuses), Indexes: showSurveyed(table.Meta(), statuses), Silent: append([]string{}, silent...),
+		Partitions: dynamo.ShowPartitions(statuses), Indexes: showSurveyed(table.Meta(), statuses), Lags: surveyedLags(table, statuses), Silent: append([]string{}, silent...),
 	}
 	if !scope.Caller.Read {
 		for i := range heat.Keys {

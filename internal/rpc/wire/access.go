@@ -11,8 +11,7 @@ func (k *AccessKey) Covers(table string) bool {
 		if pattern == "*" {
 			return true
 		}
-		owner, _ := SplitName(table)
-		matched, _ := path.Match(pattern, owner) // control accepts no malformed pattern
+		matched, _ := path.Match(pattern, OwnerOf(table)) // control accepts no malformed pattern
 		return matched
 	})
 }

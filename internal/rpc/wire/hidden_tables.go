@@ -14,6 +14,12 @@ func SplitName(name string) (table, index string) {
 	return table, index
 }
 
+// OwnerOf returns the name by which clients know a table, hidden or not.
+func OwnerOf(name string) string {
+	table, _ := SplitName(name)
+	return table
+}
+
 // Hidden reports whether the table holds another's global index.
 func (t *Table) Hidden() bool { return t.GetIndexOf() != nil }
 

@@ -3,7 +3,7 @@
 import { call, poll } from "./api.js";
 import { bar, card, el, grid, notice, state, tile, update } from "./dom.js";
 import { announced, bytes, count, sum } from "./format.js";
-import { hottestKeys, hurtingTables, tableLink } from "./traffic.js";
+import { hottestKeys, hurtingTables, indexLink, tableLink } from "./traffic.js";
 
 // Members are listed in this order, so that trouble is at the top of six hundred.
 const tones = { down: "bad", lost: "bad", "disk-full": "bad", waiting: "warn", draining: "faint", drained: "faint", up: "good" };
@@ -18,6 +18,7 @@ export function showCluster({ root, signal }) {
       el("div.stack", null,
         !cluster.CanCreateTables && notice("warn", "Tables can't be created just now: too few nodes are up and have room."),
         cluster.Waiting.map(what => notice("warn", `Waiting: ${what}`)),
+        cluster.Lagging.map(lag => notice(lag.Backfilled < 1 ? "faint" : "warn", indexLink(lag), ` is ${lag.Summary}`)),
         cluster.Announcements.map(event => notice("faint", tableLink(event.TableName), ` is ${announced(event)}`)),
         cluster.Processes.filter(p => p.State === "waiting").map(p => notice("warn", `Waiting: ${p.Address}: ${p.Waiting}`))),
       tiles(cluster),

@@ -29,7 +29,7 @@ function show() {
   if (section === "cluster") showCluster(page);
   else if (section === "history") showHistory(page, name, ...more);
   else if (section === "busiest") showBusiest(page);
-  else if (name) showTable(page, name);
+  else if (name) showTable(page, [name, ...more].join("/"));
   else showTables(page);
 }
 

@@ -1,10 +1,11 @@
-// One table, live.
+// One table, or one of its global indexes, live.
 
 import { call, poll } from "./api.js";
 import { budgetChart, latencyChart } from "./charts.js";
 import { bar, card, el, grid, notice, state, tile, update } from "./dom.js";
 import { announced, bytes, count, millis, moment, percent, range, sum } from "./format.js";
 import { heatMap } from "./heatmap.js";
+import { indexLink, tableLink } from "./traffic.js";
 
 const history = 120; // seconds
 const recent = 3; // seconds that the tiles are taken from
@@ -35,6 +36,7 @@ export function showBusiest(page) {
 
 // view lays the page out, and returns the step that brings it up to date.
 function view({ root, signal, session }, name) {
+  const [TableName, IndexName] = name.split("/index/");
   const [head, keys, splits, indexes, partitions] = Array.from({ length: 5 }, () => el("div.stack"));
   const plots = [
     heatMap(), budgetChart("Reads", "Read budget"), budgetChart("Writes", "Write budget"),
@@ -52,12 +54,12 @@ function view({ root, signal, session }, name) {
   let heat, seconds = [], event, asking;
   return async () => {
     // Only control knows of an announcement, and the rest of the page must not wait for it.
-    asking ??= call("DescribePreparation", { TableName: name }, signal)
+    asking ??= call("DescribePreparation", { TableName }, signal)
       .then(answer => { event = answer.Announcement; }, () => {})
       .finally(() => { asking = null; });
     let fresh;
     try {
-      fresh = await call("DescribeHeat", { TableName: name, Since: heat?.Until, Keys: keysShown }, signal);
+      fresh = await call("DescribeHeat", { TableName, IndexName, Since: heat?.Until, Keys: keysShown }, signal);
     } catch (trouble) {
       if (!heat || trouble.type !== "ResourceNotFoundException") throw trouble;
       return update(head, title(name, heat, state("faint", "Deleted; this is how it ended")), tiles(heat, seconds));
@@ -68,12 +70,15 @@ function view({ root, signal, session }, name) {
       .filter(s => s.Time >= heat.Until - history);
 
     body.hidden = false;
-    update(head, title(name, heat, verdict(heat, seconds), session.RulesCluster && el("a", { href: `#/history/0/0/${name}` }, "History")), tiles(heat, seconds),
+    update(head, title(name, heat, verdict(heat, seconds), session.RulesCluster && el("a", { href: `#/history/0/0/${TableName}` }, "History")), tiles(heat, seconds),
+      IndexName && notice("faint", "This is a global index of ", tableLink(TableName), ", whose page says how far behind it is."),
       event && notice("faint", `This table is ${announced(event)}`),
       heat.Silent.length > 0 && notice("warn", `No answer from ${heat.Silent.join(", ")}. Whatever is served there is missing here.`));
     for (const plot of plots) plot.show(heat, seconds);
-    indexes.hidden = heat.Indexes.length === 0;
-    update(indexes, card("Local indexes", "each changes with its items", indexList(heat.Indexes)));
+    indexes.hidden = heat.Indexes.length + heat.Lags.length === 0;
+    update(indexes,
+      heat.Lags.length > 0 && card("Global indexes", "each has its own budgets and partitions", lagList(heat.Lags)),
+      heat.Indexes.length > 0 && card("Local indexes", "each changes with its items", indexList(heat.Indexes)));
     update(keys, keyList(heat.Keys), !session.Read && el("p.empty", null, "Names are shown only to access keys that may read."));
     update(splits, splitList(heat.Splits));
     update(partitions, partitionList(heat));
@@ -146,6 +151,11 @@ function partitionList({ Partitions, Ceiling }) {
         return el(p.WaitingFor ? "span.warn" : "span.faint", { title: word }, word);
       }]));
 }
+
+const lagList = lags =>
+  grid(lags, "",
+    ["Index", "plain", indexLink],
+    ["State", "plain", lag => state(lag.Backfilled < 1 ? "faint" : lag.Seconds >= 1 ? "warn" : "good", lag.Summary)]);
 
 const indexList = indexes =>
   grid(indexes, "",

@@ -53,6 +53,6 @@ const rows = tables =>
     ["Write budget", "number", table => count(table.WriteBudget)],
     ["Load", "number", table => count(table.Load)],
     ["Partitions", "number", table => count(table.Partitions)],
-    ["Indexes", "number", table => count(table.Indexes.length)],
+    ["Indexes", "number", table => count(table.Indexes.length + table.GlobalIndexes.length)],
     ["Items", "number", table => count(table.Items)],
     ["Size", "number", table => bytes(table.Bytes)]);

@@ -5,6 +5,9 @@ import { count, percent } from "./format.js";
 
 export const tableLink = name => el("a", { href: `#/tables/${name}` }, name);
 
+// A global index has a page like a table's.
+export const indexLink = ({ TableName, IndexName }) => tableLink(`${TableName}/index/${IndexName}`);
+
 // condition returns the tone and the word for the worst that can be said of a table, or nothing.
 export function condition(requests, leaderless) {
   if (leaderless || requests.Unavailable) return ["bad", "unavailable"];

@@ -185,3 +185,20 @@ func (r *RestoreTableFromBackup) GlobalIndexes(backup *wire.Table, billing *wire
 }
 
 func memberPath(list string, i int) string { return fmt.Sprintf("%s.%d.member.", list, i+1) }
+
+// OnPartitions is OnTable for an operator's call, which may be about the partitions of one of the table's global indexes.
+type OnPartitions struct {
+	OnTable
+	IndexName *string `json:",omitempty"`
+}
+
+// Table returns the name of the table, or of the index's hidden table.
+func (r OnPartitions) Table() (string, error) {
+	table, err := r.OnTable.Table()
+	if err != nil || r.IndexName == nil {
+		return table, err
+	}
+	var broken violations
+	broken.tableName("IndexName", *r.IndexName)
+	return wire.HiddenName(table, *r.IndexName), broken.err()
+}

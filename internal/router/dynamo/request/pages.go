@@ -6,7 +6,6 @@ import (
 	"math/bits"
 
 	"heatsink/internal/data/expr"
-	"heatsink/internal/data/index"
 	"heatsink/internal/data/item"
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/rpc/wire"
@@ -22,10 +21,10 @@ type Page struct {
 	Filter    expr.Expr
 	Limit     uint32 // of items read, before the filter; zero for none
 	CountOnly bool
+	IndexName string
 	Source    Source // known after Start
 
 	kind         wire.Request_Kind
-	indexName    string
 	selectsAll   bool
 	startKey     item.Item
 	keyCondition expr.Expr      // of a Query
@@ -37,8 +36,8 @@ type Page struct {
 func (p *Params) Page(kind wire.Request_Kind) (Page, error) {
 	page := Page{kind: kind, Capacity: p.capacity(), startKey: p.attributes("ExclusiveStartKey")}
 	if p.has("IndexName") {
-		page.indexName = p.text("IndexName")
-		p.broken.tableName("IndexName", page.indexName)
+		page.IndexName = p.text("IndexName")
+		p.broken.tableName("IndexName", page.IndexName)
 	}
 	if kind == wire.Request_QUERY {
 		p.query(&page)
@@ -117,7 +116,7 @@ func (p *Params) selection(page *Page) {
 		p.fail(item.Invalid("Cannot specify the " + projection + " when choosing to get only the Count"))
 	case selected >= all && projected:
 		p.fail(item.Invalid("Cannot specify the " + projection + " when choosing to get " + p.text("Select")))
-	case selected == allProjected && page.indexName == "":
+	case selected == allProjected && page.IndexName == "":
 		p.fail(item.Invalid("ALL_PROJECTED_ATTRIBUTES can be used only when Querying using an IndexName"))
 	case selected == specific && !projected:
 		const missing = "Must specify the AttributesToGet or ProjectionExpression when choosing to get SPECIFIC_ATTRIBUTES"
@@ -132,16 +131,17 @@ func (p *Params) selection(page *Page) {
 // LastHash returns the last that a Scan covers.
 func (page *Page) LastHash() uint64 { return page.segment.Last }
 
-// Start returns the position at which the page begins.
-func (page *Page) Start(schema item.Schema, indexes []index.Index, seed keyspace.Seed) (_ Cursor, err error) {
-	if page.Source, err = page.sourceOf(schema, indexes); err != nil {
+// Start returns the position at which the page begins. For a global index, the table is that index's hidden table.
+func (page *Page) Start(table *wire.Table) (_ Cursor, err error) {
+	if page.Source, err = page.sourceOf(table); err != nil {
 		return Cursor{}, err
 	}
 	start := page.startScan
 	if page.kind == wire.Request_QUERY {
 		start = page.startQuery
 	}
-	c, err := start(seed)
+	c, err := start(keyspace.Seed(table.Seed))
+	schema := page.Source.table
 	return c, cmp.Or(err, page.Projection.CheckKeyPaths(schema), page.Filter.CheckKeyPaths(schema))
 }
 

@@ -1,10 +1,12 @@
 package request
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
+	"slices"
 
 	"heatsink/internal/data/item"
 	"heatsink/internal/data/keyspace"
@@ -70,7 +72,7 @@ func toMs(seconds *float64) int64 {
 
 // Build returns the update for this table.
 func (r *PrepareTable) Build(table *wire.Table) (*wire.TableUpdate, error) {
-	hashes, err := Hashes(table, r.Keys)
+	hashes, indexes, err := r.hashes(table)
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +82,41 @@ func (r *PrepareTable) Build(table *wire.Table) (*wire.TableUpdate, error) {
 			return nil, err
 		}
 	}
-	return &wire.TableUpdate{Name: table.Name, PreparedTable: table.Id, Preparation: wire.NewPreparation(prefixes, hashes, toMs(r.From), toMs(r.Until))}, nil
+	return &wire.TableUpdate{
+		Name: table.Name, PreparedTable: table.Id, GlobalIndexes: indexes,
+		Preparation: wire.NewPreparation(prefixes, hashes, toMs(r.From), toMs(r.Until)),
+	}, nil
+}
+
+// hashes returns those of the listed keys in the table and in its global indexes. A key counts wherever it names the partition key's attribute.
+func (r *PrepareTable) hashes(table *wire.Table) (own []uint64, update *wire.IndexUpdate, err error) {
+	named := make([]item.Item, len(r.Keys))
+	for i, text := range r.Keys {
+		if named[i], err = item.ParseItem(text); err != nil {
+			return nil, nil, err
+		}
+	}
+	ofIndex := make([]bool, len(named))
+	for _, g := range table.GlobalIndexes {
+		schema, prepared := wire.GlobalIndexOf(table, g.Definition).Key, &wire.GlobalIndex{Definition: g.Definition}
+		for i, attributes := range named {
+			if attributes.Get(schema.Partition.Name).Exists() {
+				hash, invalid := hashOf(table, schema, attributes)
+				prepared.PreparedHashes, ofIndex[i], err = append(prepared.PreparedHashes, hash), true, cmp.Or(err, invalid)
+			}
+		}
+		slices.Sort(prepared.PreparedHashes)
+		prepared.PreparedHashes = slices.Compact(prepared.PreparedHashes)
+		update = &wire.IndexUpdate{Prepare: append(update.GetPrepare(), prepared)}
+	}
+	schema := wire.SchemaOf(table)
+	for i, attributes := range named {
+		if !ofIndex[i] || attributes.Get(schema.Partition.Name).Exists() {
+			hash, invalid := hashOf(table, schema, attributes)
+			own, err = append(own, hash), cmp.Or(err, invalid)
+		}
+	}
+	return own, update, err
 }
 
 func decodePrefix(key item.KeyAttribute, text string) ([]byte, error) {
@@ -112,20 +148,23 @@ func Prefixes(table *wire.Table) []string {
 
 // Hashes returns those of some keys of a table. A sort key may be given, but has no say in where an item lives.
 func Hashes(table *wire.Table, keys []json.RawMessage) ([]uint64, error) {
-	schema, seed := item.Schema{Partition: wire.SchemaOf(table).Partition}, keyspace.Seed(table.Seed)
 	hashes := make([]uint64, len(keys))
 	for i, text := range keys {
 		attributes, err := item.ParseItem(text)
 		if err != nil {
 			return nil, err
 		}
-		key, err := schema.KeyOfItem(attributes)
-		if err != nil {
+		if hashes[i], err = hashOf(table, wire.SchemaOf(table), attributes); err != nil {
 			return nil, err
 		}
-		hashes[i] = seed.Hash(key)
 	}
 	return hashes, nil
+}
+
+// hashOf is for a key of the table or of one of its global indexes, which share its seed.
+func hashOf(table *wire.Table, schema item.Schema, attributes item.Item) (uint64, error) {
+	key, err := item.Schema{Partition: schema.Partition}.KeyOfItem(attributes)
+	return keyspace.Seed(table.Seed).Hash(key), err
 }
 
 // MarshalJSON is for the audit log. A thousand keys can take megabytes, and are then given by their number and their digest.

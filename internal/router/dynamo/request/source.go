@@ -11,23 +11,47 @@ import (
 // A Source is what a page reads: a table, or one of its indexes. It has all that differs between the two.
 type Source struct {
 	table   item.Schema
-	index   *index.Index // nil for the table itself
-	through *wire.IndexRead
-	trims   bool // items are fetched only for the filter, and the client is to get their entries
+	index   *index.Index    // nil for the table itself
+	through *wire.IndexRead // nil for a global index too, whose entries are the rows of its hidden table
+	trims   bool            // items are fetched only for the filter, and the client is to get their entries
 }
 
 // sourceOf has items fetched from the table only if the page needs an attribute that its index doesn't project.
-func (page *Page) sourceOf(table item.Schema, indexes []index.Index) (Source, error) {
-	if page.indexName == "" {
+func (page *Page) sourceOf(meta *wire.Table) (Source, error) {
+	if meta.Hidden() {
+		return page.globalSource(meta.IndexOf)
+	}
+	table := wire.SchemaOf(meta)
+	if page.IndexName == "" {
 		return Source{table: table}, nil
 	}
-	i := slices.IndexFunc(indexes, func(x index.Index) bool { return x.Name == page.indexName })
+	indexes := wire.IndexesOf(meta)
+	i := slices.IndexFunc(indexes, func(x index.Index) bool { return x.Name == page.IndexName })
 	if i < 0 {
-		return Source{}, item.Invalid("The table does not have the specified index: " + page.indexName)
+		return Source{}, NoSuchIndex(page.IndexName)
 	}
 	x := &indexes[i]
 	fetch := page.selectsAll && !x.IsWhole() || !page.Projection.Within(x.Projects) || !page.Filter.Within(x.Projects)
 	return Source{table, x, &wire.IndexRead{Index: uint32(i), Fetch: fetch}, fetch && !page.selectsAll && page.Projection == nil}, nil
+}
+
+// globalSource never fetches, so an attribute that the index doesn't project is missing from every item.
+func (page *Page) globalSource(of *wire.IndexOf) (Source, error) {
+	x := wire.GlobalIndexOf(&wire.Table{PartitionKey: of.PartitionKey, SortKey: of.SortKey}, of.Definition)
+	switch {
+	case page.Strong:
+		return Source{}, item.Invalid("Consistent reads are not supported on global secondary indexes")
+	case page.selectsAll && !x.IsWhole():
+		return Source{}, item.BadParameter("Select type ALL_ATTRIBUTES is not supported for global secondary index %s because its projection type is not ALL", x.Name)
+	case of.Backfilling:
+		return Source{}, item.Invalid("Cannot read from backfilling global secondary index: " + x.Name)
+	}
+	return Source{table: x.Table, index: &x}, nil
+}
+
+// NoSuchIndex is the error of a read that names an index which its table lacks.
+func NoSuchIndex(name string) error {
+	return item.Invalid("The table does not have the specified index: " + name)
 }
 
 // key returns the attributes that a key condition is on.
@@ -86,9 +110,9 @@ func (s Source) Priced(it item.Item) int {
 	return it.Size()
 }
 
-// IndexUnits divides a page's price as a WriteResult does. An index bears all but the fetches.
+// IndexUnits divides a page's price as a WriteResult does. A local index bears all but the fetches.
 func (s Source) IndexUnits(units, fetched uint32) []uint32 {
-	if s.index == nil {
+	if s.through == nil {
 		return nil
 	}
 	return append(make([]uint32, s.through.Index), units-fetched)

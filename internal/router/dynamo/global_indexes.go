@@ -1,0 +1,98 @@
+package dynamo
+
+import (
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/data/index"
+	"heatsink/internal/router/dynamo/request"
+	"heatsink/internal/rpc/wire"
+)
+
+// describeGlobalIndexes returns DynamoDB's GlobalSecondaryIndexDescriptions.
+func describeGlobalIndexes(table *wire.Table) (all []Object) {
+	for _, g := range table.GlobalIndexes {
+		definition, state := request.GlobalDefinition(g), g.State
+		d := Object{
+			"IndexName":      g.Definition.Name,
+			"IndexArn":       request.ARNPrefix + wire.HiddenName(table.Name, g.Definition.Name),
+			"IndexStatus":    state.GetStatus().String(),
+			"KeySchema":      definition.KeySchema,
+			"Projection":     definition.Projection,
+			"ItemCount":      state.GetItems(),
+			"IndexSizeBytes": state.GetBytes(),
+		}
+		if g.Backfill && state.GetStatus() == wire.Table_CREATING {
+			d["Backfilling"] = g.Stage == wire.GlobalIndex_BACKFILLING
+		}
+		describeBudgets(d, &wire.Table{Billing: g.Billing, ReadBudget: state.GetReadBudget(), WriteBudget: state.GetWriteBudget(), Status: state.GetStatus()})
+		all = append(all, d)
+	}
+	return all
+}
+
+// openIndex has a page of a global index go on with that index's hidden table in place of the table that it names.
+// That there is no such index is never remembered, so one can be read the moment that it is ACTIVE.
+func (p *pager) openIndex() (err error) {
+	name := p.page.IndexName
+	if name == "" || slices.ContainsFunc(p.table.Meta().Indexes, func(x *wire.Index) bool { return x.Name == name }) {
+		return nil
+	}
+	hiddenName := wire.HiddenName(p.table.name, name)
+	found := p.server.backend.KnownIndex(hiddenName)
+	if found == nil {
+		if !p.mayWait {
+			return errMustWait
+		}
+		p.leaveLane()
+		if found, err = p.server.loadTable(p.caller.Id, hiddenName, p.deadline()); status.Code(err) == codes.NotFound {
+			return p.misfit(&p.table, request.NoSuchIndex(name))
+		} else if err != nil {
+			return err
+		}
+	}
+	p.table = tableOf(found)
+	return nil
+}
+
+// tryMisfitFirst has a batch rejected whole if one of its items doesn't fit a global index. The router's list of those
+// may be out of date, so it doesn't decide that itself: it sends the item ahead of the others, and lets its leader judge.
+// If that takes it after all, the batch goes on, and the item's request ID keeps it from being written twice.
+func tryMisfitFirst(c *call, parts []*part) error {
+	for _, p := range parts {
+		e := firstMisfit(p)
+		if e == nil {
+			continue
+		}
+		c.sendAll([]*part{{table: p.table, entries: []*entry{e}}})
+		return c.written(&p.table, e.reply, new(wire.WriteResult))
+	}
+	return nil
+}
+
+func firstMisfit(p *part) *entry {
+	var indexes []index.Index
+	for _, g := range p.table.GlobalIndexes() {
+		if g.Stage != wire.GlobalIndex_DROPPING {
+			indexes = append(indexes, wire.GlobalIndexOf(p.table.Meta(), g.Definition))
+		}
+	}
+	for _, e := range p.entries {
+		var write wire.Write
+		if len(indexes) > 0 && write.UnmarshalVT(e.compiled.Body) == nil && write.Kind == wire.Write_PUT && index.CheckPut(indexes, write.Item) != nil {
+			return e
+		}
+	}
+	return nil
+}
+
+// indexRefusalMessages are for reads of a global index, and for the writes that feed it.
+var indexRefusalMessages = [...]string{
+	wire.Refusal_HOT_KEY:           "This key of a global secondary index is getting more requests than it can be served. Its other keys are not affected",
+	wire.Refusal_PARTITION_CEILING: "This key's partition of a global secondary index is at its ceiling",
+	wire.Refusal_TABLE_BUDGET:      "The level of configured provisioned throughput for one or more global secondary indexes of the table was exceeded",
+	wire.Refusal_UNREACHABLE:       "This key's partition of a global secondary index can't be reached just now",
+	wire.Refusal_BUSY:              "The router or a node of a global secondary index is too busy just now",
+}

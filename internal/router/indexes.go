@@ -1,0 +1,50 @@
+package router
+
+import (
+	"context"
+
+	"heatsink/internal/router/dynamo"
+	"heatsink/internal/rpc/wire"
+)
+
+// A global index's hidden table is cached like any other, once it can be read. It is loaded with its owner, or when
+// control announces it, and not on first use. So a router that has used a table serves its indexes with control down.
+
+// KnownIndex implements dynamo.Backend.
+func (ts *tables) KnownIndex(hiddenName string) dynamo.Table {
+	return ts.lookUp([]byte(hiddenName), true)
+}
+
+// GlobalIndexes implements dynamo.Table.
+func (t *table) GlobalIndexes() []*wire.GlobalIndex { return t.latest.Load().GlobalIndexes }
+
+// loadIndexes reports whether all the table's indexes that are ready are now known.
+func (ts *tables) loadIndexes(ctx context.Context, owner *wire.Table) bool {
+	var names []string
+	for _, g := range owner.GetGlobalIndexes() {
+		if g.Stage == wire.GlobalIndex_READY {
+			names = append(names, wire.HiddenName(owner.Name, g.Definition.Name))
+		}
+	}
+	return ts.loadAll(ctx, names)
+}
+
+// loadAll loads tables side by side, and reports whether it has found them all.
+func (ts *tables) loadAll(ctx context.Context, names []string) (found bool) {
+	var loads []*load
+	for _, name := range names {
+		if l, _ := ts.join(name); l != nil {
+			loads = append(loads, l)
+		}
+	}
+	found = len(loads) == len(names)
+	for _, l := range loads {
+		select {
+		case <-l.done:
+			found = found && l.err == nil
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return found
+}
