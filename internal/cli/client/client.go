@@ -114,6 +114,16 @@ func (c *Client) Call(ctx context.Context, target string, in, out any) error {
 	return c.CallAs(ctx, cryptorand.Text(), target, in, out)
 }
 
+// Insist is Call that goes on until the call is served or rejected, or the context ends.
+func (c *Client) Insist(ctx context.Context, target string, in, out any) error {
+	for id := cryptorand.Text(); ; {
+		err := c.CallAs(ctx, id, target, in, out)
+		if failure, ok := errors.AsType[*Error](err); !ok || !failure.Retryable() || !wait.For(ctx, retryPause) {
+			return err
+		}
+	}
+}
+
 // CallAs is Call under the given request ID, for a caller that may repeat the call.
 func (c *Client) CallAs(ctx context.Context, id, target string, in, out any) error {
 	body, err := json.Marshal(in)

@@ -25,6 +25,7 @@ type Table struct {
 	Partitions              int  // to start with; zero follows from the budgets
 	Fixed                   bool // no automatic splits or merges
 	ShareReads              bool
+	Indexes                 []Index
 }
 
 // CreateTable creates the table and waits until it is active. One that already exists counts as created.
@@ -48,6 +49,7 @@ func (c *Client) CreateTable(ctx context.Context, t Table) error {
 	if len(tags) > 0 {
 		in["Tags"] = tags
 	}
+	t.addIndexes(in)
 	if err := c.Call(ctx, Dynamo+"CreateTable", in, nil); err != nil && !IsType(err, "ResourceInUseException") {
 		return fmt.Errorf("creating table %s: %w", t.Name, err)
 	}
@@ -106,7 +108,7 @@ type Partition struct {
 // Partitions returns the table's partitions, in hash order.
 func (c *Client) Partitions(ctx context.Context, table string) ([]Partition, error) {
 	var out struct{ Partitions []Partition }
-	if err := c.Call(ctx, Operator+"DescribePartitions", object{"TableName": table}, &out); err != nil {
+	if err := c.Call(ctx, Operator+"DescribePartitions", About(table, object{}), &out); err != nil {
 		return nil, fmt.Errorf("describing the partitions of %s: %w", table, err)
 	}
 	return out.Partitions, nil
@@ -117,7 +119,7 @@ func (c *Client) Hashes(ctx context.Context, table string, keys []string) ([]Has
 	hashes := make([]Hash, 0, len(keys))
 	for chunk := range slices.Chunk(keys, maxLocateKeys) {
 		var out struct{ Locations []struct{ Hash Hash } }
-		if err := c.Call(ctx, Operator+"LocateKeys", object{"TableName": table, "Keys": typedKeys(chunk)}, &out); err != nil {
+		if err := c.Call(ctx, Operator+"LocateKeys", About(table, object{"Keys": typedKeys(chunk)}), &out); err != nil {
 			return nil, fmt.Errorf("locating keys in %s: %w", table, err)
 		}
 		if len(out.Locations) != len(chunk) {
@@ -132,12 +134,12 @@ func (c *Client) Hashes(ctx context.Context, table string, keys []string) ([]Has
 
 // Split returns once one of the table's partitions starts at the hash.
 func (c *Client) Split(ctx context.Context, table string, at Hash) error {
-	return c.Call(ctx, Operator+"SplitPartition", object{"TableName": table, "AtHash": at}, nil)
+	return c.Call(ctx, Operator+"SplitPartition", About(table, object{"AtHash": at}), nil)
 }
 
 // Merge returns once none of the table's partitions starts at the hash.
 func (c *Client) Merge(ctx context.Context, table string, at Hash) error {
-	return c.Call(ctx, Operator+"MergePartitions", object{"TableName": table, "AtHash": at}, nil)
+	return c.Call(ctx, Operator+"MergePartitions", About(table, object{"AtHash": at}), nil)
 }
 
 // MaxAnnounced is how many keys an announcement can list.

@@ -8,13 +8,14 @@ import (
 	"sync"
 	"time"
 
+	"heatsink/internal/cli/client"
 	"heatsink/internal/fairness/heatmap"
 	"heatsink/internal/router/inspect"
 	"heatsink/internal/rpc/wire"
 )
 
 func (c *OnTable) look(ctx context.Context, since int64, keys int) (heat inspect.Heat, err error) {
-	err = c.call(ctx, inspect.DescribeHeat, c.about(object{"Since": since, "Keys": keys}), &heat)
+	err = c.call(ctx, inspect.DescribeHeat, client.About(c.Table, object{"Since": since, "Keys": keys}), &heat)
 	return heat, err
 }
 

@@ -87,19 +87,10 @@ type OnTable struct {
 	Access `embed:""`
 }
 
-// about adds the table, and the global index if one is named, to the parameters of a call.
-func (c *OnTable) about(in object) object {
-	table, index := wire.SplitName(c.Table)
-	if in["TableName"] = table; table != c.Table {
-		in["IndexName"] = index
-	}
-	return in
-}
-
 type partitionList struct{ Partitions []dynamo.Partition }
 
 func (c *OnTable) partitions(ctx context.Context) (list partitionList, err error) {
-	err = c.call(ctx, client.Operator+"DescribePartitions", c.about(object{}), &list)
+	err = c.call(ctx, client.Operator+"DescribePartitions", client.About(c.Table, object{}), &list)
 	return list, err
 }
 
@@ -142,7 +133,7 @@ func (c *OnTable) hashes(ctx context.Context, keys ...string) ([]location, error
 		return nil, err
 	}
 	var found struct{ Locations []location }
-	err = c.call(ctx, client.Operator+"LocateKeys", c.about(object{"Keys": typed}), &found)
+	err = c.call(ctx, client.Operator+"LocateKeys", client.About(c.Table, object{"Keys": typed}), &found)
 	return found.Locations, err
 }
 
@@ -231,7 +222,7 @@ func (c *Split) Run(ctx context.Context) error {
 		return err
 	}
 	for _, hash := range starts {
-		if err := c.call(ctx, client.Operator+"SplitPartition", c.about(object{"AtHash": hash}), nil); err != nil {
+		if err := c.call(ctx, client.Operator+"SplitPartition", client.About(c.Table, object{"AtHash": hash}), nil); err != nil {
 			return err
 		}
 	}
@@ -286,7 +277,7 @@ func (*Merge) Help() string {
 
 // Run runs the command.
 func (c *Merge) Run(ctx context.Context) error {
-	if err := c.call(ctx, client.Operator+"MergePartitions", c.about(object{"AtHash": c.At}), nil); err != nil {
+	if err := c.call(ctx, client.Operator+"MergePartitions", client.About(c.Table, object{"AtHash": c.At}), nil); err != nil {
 		return err
 	}
 	return c.say(object{}, "No partition of %s starts at %s.", c.Table, c.At)
@@ -302,7 +293,7 @@ type Move struct {
 
 // Run runs the command.
 func (c *Move) Run(ctx context.Context) error {
-	in := c.about(object{"PartitionId": c.Partition, "From": c.From, "To": c.To})
+	in := client.About(c.Table, object{"PartitionId": c.Partition, "From": c.From, "To": c.To})
 	if err := c.call(ctx, client.Operator+"MovePartition", in, nil); err != nil {
 		return fmt.Errorf("not moved: %w", err)
 	}

@@ -121,7 +121,7 @@ func encode(b []byte, r *Request) (target string, body []byte) {
 // appendAttributes writes all of an item but its key.
 func appendAttributes(b []byte, r *Request) []byte {
 	b = append(append(append(b, `"data":{"S":"`...), r.Value...), `"},`...)
-	if r.List == 0 {
+	if b = append(b, r.IndexKeys...); r.List == 0 {
 		return b
 	}
 	b = append(b, `"l":{"L":[{"NULL":true}`...)

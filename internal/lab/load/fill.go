@@ -28,7 +28,7 @@ func Fill(ctx context.Context, store Store, plan *Plan, stream *Stream, keys []u
 				err := insist(ctx, call, &Request{
 					Kind: Write, Endpoint: i, Table: plan.Tables[s.Table], Key: appendKeyName(nil, s.Key),
 					Value: appendValue(nil, &s, sizeOf(s.Key, stream.Sizes)-ListSize(stream.List)), List: stream.List,
-					ID: appendRequestID(nil, plan.Seed, s.Version),
+					ID: appendRequestID(nil, plan.Seed, s.Version), IndexKeys: stream.appendIndexKeys(nil, &s),
 				})
 				if err != nil {
 					return err

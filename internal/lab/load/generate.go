@@ -325,7 +325,7 @@ func (w *worker) compose(s *Sample, size int) *Request {
 		r.ID = appendRequestID(r.ID, uint64(w.Start.UnixNano()), s.Version)
 	}
 	if s.Kind == Write {
-		r.Value = appendValue(r.Value, s, size)
+		r.Value, r.IndexKeys = appendValue(r.Value, s, size), w.dealer.appendIndexKeys(nil, s)
 	}
 	return r
 }

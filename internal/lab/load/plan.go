@@ -56,6 +56,9 @@ type Stream struct {
 	Rest  Kind    // what the other requests are, if not Write
 	List  int     // so many NULLs, in a list, are part of each item
 
+	// If Boards isn't zero, each item also has the keys of a global index: a board, which is one of so many, and a score, which every write changes.
+	FirstBoard, Boards uint32
+
 	Rate    Ramp          // open loop: requests arrive at random, at this rate
 	Burst   int           // if over 1, they come in runs of so many for one key
 	Callers int           // closed loop, if not zero: so many callers each send as soon as they are answered
@@ -172,6 +175,17 @@ func (s *Sample) Admitted() int {
 
 // MaxKey is the largest key, so that every key's name has the same length.
 const MaxKey = 99_999_999
+
+// BoardName returns a board as the store sees it.
+func BoardName(board uint32) string { return fmt.Sprint("b", board) }
+
+// appendIndexKeys adds the attributes that a write has for the stream's Boards, if it has any.
+func (st *Stream) appendIndexKeys(b []byte, s *Sample) []byte {
+	if st.Boards == 0 {
+		return b
+	}
+	return fmt.Appendf(b, `"board":{"S":"%s"},"score":{"N":"%d"},`, BoardName(st.FirstBoard+s.Key%st.Boards), scramble(s.Version^uint64(s.Key))%1e6)
+}
 
 // KeyName returns a key as the store sees it.
 func KeyName(key uint32) string { return string(appendKeyName(nil, key)) }

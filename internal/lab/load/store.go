@@ -34,8 +34,9 @@ type Request struct {
 	Endpoint       int // counted round the target's
 	Table          string
 	Key, Value, ID []byte
-	List           int  // as in Stream
-	Timed          bool // ask where the time goes
+	IndexKeys      []byte // more attributes, as JSON, each followed by a comma
+	List           int    // as in Stream
+	Timed          bool   // ask where the time goes
 }
 
 // An Answer is what came of a Request. Only its Outcome and a read's Value are required of a driver.

@@ -48,8 +48,8 @@ type Rig struct {
 	placements placements
 	tables     []client.Table
 	backups    []workload.Backup
-	ladders    *workload.Ladders // nil unless they were asked for
-	stalled    error             // why the script ended early
+	indexed    []indexedTable
+	stalled    error // why the script ended early
 }
 
 // Start starts a cluster in cfg.Dir, where the history will go too.
@@ -112,8 +112,10 @@ func (r *Rig) AwaitHealth(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
 	defer cancel()
 	tables := slices.Clip(r.tables)
-	if r.ladders != nil { // it isn't among them, since it has another key than the history's items
-		tables = append(tables, client.Table{Name: r.ladders.Table})
+	for _, table := range r.indexed {
+		for _, name := range table.names {
+			tables = append(tables, client.Table{Name: name})
+		}
 	}
 	return workload.Until(ctx, func() error {
 		for _, table := range tables {
@@ -206,13 +208,13 @@ func (r *Rig) Verdict(ctx context.Context) (*history.Report, error) {
 	if unrestored != nil {
 		report.Breach(Restores, unrestored.Error())
 	}
-	if r.ladders != nil {
+	for _, table := range r.indexed {
 		comparing, cancel := context.WithTimeout(ctx, recoveryLimit)
 		defer cancel()
-		var differences []string
-		report.IndexComparisons, differences = r.ladders.Verdict(comparing)
+		comparisons, differences := table.clients.Verdict(comparing)
+		report.IndexComparisons += comparisons
 		for _, evidence := range differences {
-			report.Breach(history.IndexesExact, evidence)
+			report.Breach(table.promise, evidence)
 		}
 	}
 	for _, evidence := range unserved(h.Attempts[:played], after) {

@@ -3,8 +3,6 @@ package workload
 import (
 	"cmp"
 	"context"
-	cryptorand "crypto/rand"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -27,9 +25,7 @@ type Ladders struct {
 	Table  string
 	Keys   []string
 
-	mu          sync.Mutex
-	comparisons int
-	differences []string
+	findings
 }
 
 const ladderPlayers = 8
@@ -60,7 +56,7 @@ func (l *Ladders) Create(ctx context.Context, budget int) error {
 		}
 		indexes = append(indexes, object{"IndexName": x.name, "KeySchema": keys(x.sort), "Projection": projection})
 	}
-	err := l.insist(ctx, "CreateTable", object{
+	err := l.Client.Insist(ctx, client.Dynamo+"CreateTable", object{
 		"TableName": l.Table, "KeySchema": keys("sk"), "AttributeDefinitions": definitions, "LocalSecondaryIndexes": indexes,
 		"ProvisionedThroughput": object{"ReadCapacityUnits": budget, "WriteCapacityUnits": budget},
 	}, nil)
@@ -68,17 +64,7 @@ func (l *Ladders) Create(ctx context.Context, budget int) error {
 		return err
 	}
 	expiry := object{"TableName": l.Table, "TimeToLiveSpecification": object{"AttributeName": "ends", "Enabled": true}}
-	return Until(ctx, func() error { return l.insist(ctx, "UpdateTimeToLive", expiry, nil) }) // once it is active
-}
-
-// insist repeats a call under one ID until it is decided or rejected.
-func (l *Ladders) insist(ctx context.Context, call string, in object, out any) error {
-	for id := cryptorand.Text(); ; {
-		err := l.Client.CallAs(ctx, id, client.Dynamo+call, in, out)
-		if failure, ok := errors.AsType[*client.Error](err); !ok || !failure.Retryable() || !wait.For(ctx, retryPause) {
-			return err
-		}
-	}
+	return Until(ctx, func() error { return l.Client.Insist(ctx, client.Dynamo+"UpdateTimeToLive", expiry, nil) }) // once it is active
 }
 
 // Play runs the clients until ctx ends, each with this pause between its turns.
@@ -124,15 +110,6 @@ func (l *Ladders) anyWrite(rng *rand.Rand, key string) (call string, in object) 
 	return "UpdateItem", in
 }
 
-// note takes any failure for a difference, unless it is the run that has ended.
-func (l *Ladders) note(ctx context.Context, err error) {
-	if err != nil && ctx.Err() == nil {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.differences = append(l.differences, err.Error())
-	}
-}
-
 // compare makes the same strong Query or Scan of the table and of each index.
 func (l *Ladders) compare(ctx context.Context, call string, in object) error {
 	for {
@@ -156,9 +133,7 @@ func (l *Ladders) compare(ctx context.Context, call string, in object) error {
 			return err
 		}
 		if reflect.DeepEqual(before, after) {
-			l.mu.Lock()
-			defer l.mu.Unlock()
-			l.comparisons++
+			l.compared()
 			return differences
 		}
 	}
@@ -167,18 +142,8 @@ func (l *Ladders) compare(ctx context.Context, call string, in object) error {
 func (l *Ladders) readAll(ctx context.Context, call string, in, more object) (items []attributes, _ error) {
 	in = maps.Clone(in)
 	maps.Copy(in, more)
-	for in["ConsistentRead"] = true; ; {
-		var page struct {
-			Items            []attributes
-			LastEvaluatedKey attributes
-		}
-		if err := l.insist(ctx, call, in, &page); err != nil {
-			return nil, err
-		}
-		if items, in["ExclusiveStartKey"] = append(items, page.Items...), page.LastEvaluatedKey; page.LastEvaluatedKey == nil {
-			return items, nil
-		}
-	}
+	in["ConsistentRead"] = true
+	return readAll(ctx, l.Client, call, in)
 }
 
 // entriesOf returns what an index must give for the items that the table gave. Entries that tie keep the table's order.
@@ -212,12 +177,5 @@ func (l *Ladders) CompareAll(ctx context.Context) error {
 
 // Verdict calls CompareAll once the clients have stopped. It returns how often they were compared, and every difference.
 func (l *Ladders) Verdict(ctx context.Context) (comparisons int, differences []string) {
-	played := l.comparisons
-	if err := l.CompareAll(ctx); err != nil {
-		l.differences = append(l.differences, err.Error())
-	}
-	if played == 0 {
-		l.differences = append(l.differences, "no comparison was finished during the run, so it proves nothing")
-	}
-	return l.comparisons, l.differences
+	return l.verdict(func() error { return l.CompareAll(ctx) })
 }

@@ -46,6 +46,7 @@ func (page *Page) globalSource(of *wire.IndexOf) (Source, error) {
 	case of.Backfilling:
 		return Source{}, item.Invalid("Cannot read from backfilling global secondary index: " + x.Name)
 	}
+	page.Strong = true // of the hidden table: a leader that has been replaced would take the index back in time
 	return Source{table: x.Table, index: &x}, nil
 }
 
