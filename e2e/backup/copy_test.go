@@ -51,6 +51,9 @@ func (s site) settings(table string) []any {
 	for _, i := range d.LocalSecondaryIndexes {
 		indexes = append(indexes, i.IndexName, i.KeySchema, i.Projection)
 	}
+	for _, g := range d.GlobalSecondaryIndexes {
+		indexes = append(indexes, g.IndexName, g.KeySchema, g.Projection, g.ProvisionedThroughput, g.OnDemandThroughput)
+	}
 	keyTypes := map[string]types.ScalarAttributeType{}
 	for _, a := range d.AttributeDefinitions {
 		keyTypes[*a.AttributeName] = a.AttributeType

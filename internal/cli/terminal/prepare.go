@@ -11,6 +11,7 @@ import (
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/router/inspect"
+	"heatsink/internal/rpc/wire"
 )
 
 // Prepare announces an event, cancels it, or shows it.
@@ -37,22 +38,23 @@ func (c *Prepare) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	table := wire.OwnerOf(c.Table) // the name of an index only says whose keys are listed
 	if len(in) > 0 {
-		in["TableName"] = c.Table
+		in["TableName"] = table
 		if err := c.call(ctx, client.Operator+"PrepareTable", in, &struct{}{}); err != nil {
 			return err
 		}
 	}
 	var found inspect.Preparation
-	if err := c.call(ctx, inspect.DescribePreparation, object{"TableName": c.Table}, &found); err != nil {
+	if err := c.call(ctx, inspect.DescribePreparation, object{"TableName": table}, &found); err != nil {
 		return err
 	}
 	return c.show(found, func(p *page) {
 		if found.Announcement == nil {
-			p.line("%s is not prepared for any event.", c.Table)
+			p.line("%s is not prepared for any event.", table)
 			return
 		}
-		p.line("%s is prepared %s.", c.Table, describeEvent(*found.Announcement))
+		p.line("%s is prepared %s.", table, describeEvent(*found.Announcement))
 		for _, prefix := range found.KeyPrefixes {
 			p.line("Prefix: %q", prefix)
 		}

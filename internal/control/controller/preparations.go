@@ -203,6 +203,9 @@ func (ps *preparations) describe(t *table) *wire.Spread {
 		if s := ps.byTable[t]; s != nil {
 			spread.UnderWay, spread.Obstacle = spread.UnderWay || !s.done, cmp.Or(spread.Obstacle, s.obstacle)
 		}
+		if t.Table.Hidden() {
+			spread.IndexKeys += uint32(len(t.Table.Preparation.GetHashes()))
+		}
 		for _, p := range t.holders() {
 			spread.Partitions++
 			leaders[p.leader()] = true

@@ -24,8 +24,9 @@ const (
 	WithinBudget  Promise = "a table stays within 110% of its budget"
 	WithinCeiling Promise = "a partition stays within its ceiling"
 	NotRefused    Promise = "a bystander is not refused"
-	// IndexesExact is checked beside a history, which has only single items.
-	IndexesExact Promise = "a local index equals its table"
+	// These two are checked beside a history, which has only single items.
+	IndexesCatchUp Promise = "a global index shows only what was written, never goes back, and catches up"
+	IndexesExact   Promise = "a local index equals its table"
 )
 
 // examplesShown bounds how many violations of one promise a report prints.

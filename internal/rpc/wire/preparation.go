@@ -55,5 +55,6 @@ func (r *Request) PaysFirst() bool { return r.Heat > 0 || r.Announced }
 
 // SumUp leaves out the keys themselves.
 func (p *Preparation) SumUp(table string, spread *Spread) *Announcement {
-	return &Announcement{Table: table, Prefixes: uint32(len(p.Prefixes)), Keys: uint32(len(p.Hashes)), FromMs: p.BeginsMs(), UntilMs: p.UntilMs, Spread: spread}
+	keys := uint32(len(p.Hashes)) + spread.GetIndexKeys()
+	return &Announcement{Table: table, Prefixes: uint32(len(p.Prefixes)), Keys: keys, FromMs: p.BeginsMs(), UntilMs: p.UntilMs, Spread: spread}
 }
