@@ -46,12 +46,12 @@ func TestASurveyNamesAllThatCannotBeCarriedOver(t *testing.T) {
 	tables, err := job.Survey(t.Context(), nil)
 	check(t, err)
 	table := tables[0]
-	for _, want := range []string{"by-team", "stream", "other regions", "encryption", "COLD", "point-in-time", "time to live", "aws:stack"} {
+	for _, want := range []string{"stream", "other regions", "encryption", "COLD", "point-in-time", "time to live", "aws:stack"} {
 		if !slices.ContainsFunc(table.Lost, func(lost string) bool { return strings.Contains(lost, want) }) {
 			t.Errorf("nothing is said of %q in %q", want, table.Lost)
 		}
 	}
-	if d := table.description; len(table.Lost) != 8 || len(table.tags) != 1 || len(d.normal().AttributeDefinitions) != 1 || d.billing() != (billing{true, noLimit, noLimit}) {
+	if d := table.description; len(table.Lost) != 7 || len(table.tags) != 1 || len(d.normal().AttributeDefinitions) != 1 || d.billing() != (billing{true, noLimit, noLimit}) {
 		t.Errorf("it would make %+v", table)
 	}
 }

@@ -106,7 +106,8 @@ func newController(cfg Config) *Controller {
 	s.directories = &directories{stale: map[*table]struct{}{}, tables: s.tables, nodes: s.nodes, placement: s.placement, levels: s.Levels}
 	s.lifecycle = &lifecycle{
 		unsettled: map[*table]struct{}{}, due: map[*table]struct{}{},
-		policy: cfg.Policy, founding: cfg.Founding, tables: s.tables, partitions: s.partitions, nodes: s.nodes, earlier: s.earlier, leftovers: s.leftovers, out: s.out,
+		policy: cfg.Policy, founding: cfg.Founding, random: cfg.Rand, directories: s.directories,
+		tables: s.tables, partitions: s.partitions, nodes: s.nodes, earlier: s.earlier, leftovers: s.leftovers, out: s.out,
 	}
 	s.credit = &splitCredit{wanting: map[*table]struct{}{}, tables: s.tables, ask: s.lifecycle.ask}
 	s.merger = &merger{surplus: map[*table]struct{}{}, after: cfg.MergeAfter, tables: s.tables, placement: s.placement, out: s.out, take: s.takeStep}
@@ -128,7 +129,7 @@ func newController(cfg Config) *Controller {
 	}
 	s.indexes = &globalIndexes{
 		pending: map[*table]struct{}{}, due: map[*table]struct{}{}, policy: cfg.Policy, random: cfg.Rand, date: s.date,
-		tables: s.tables, nodes: s.nodes, lifecycle: s.lifecycle, strays: s.strays, log: cfg.Log, place: s.place, reconsider: s.reconsider,
+		tables: s.tables, nodes: s.nodes, lifecycle: s.lifecycle, strays: s.strays, directories: s.directories, log: cfg.Log, levels: s.Levels, limits: s.Limits, reconsider: s.reconsider,
 	}
 	s.lifecycle.advanced = s.indexes.consider
 	s.tables.checkFree, s.tables.checkAllKnown = s.strays.checkFree, s.strays.checkAllKnown
@@ -184,7 +185,7 @@ func (s *Controller) review(now time.Duration) {
 func (s *Controller) reconsider(t *table) {
 	s.merger.consider(t)
 	s.preparations.consider(t)
-	s.indexes.considerAll(t)
+	s.indexes.consider(t)
 }
 
 func (s *Controller) date() int64 {

@@ -52,4 +52,6 @@ func wellFormed(settings *wire.Settings, meta *wire.Table, id uint64) bool {
 		max(settings.ReadBudget, settings.WriteBudget) <= maxBudget && (meta.Restore != nil || !settings.Restoring)
 }
 
-func malformedIndex(g *wire.GlobalIndex) bool { return g.Definition == nil || g.Billing == nil }
+func malformedIndex(g *wire.GlobalIndex) bool {
+	return g.Definition.GetPartitionKey() == nil || g.Billing == nil
+}

@@ -65,7 +65,7 @@ func (ds *directories) check(now time.Duration, address string, t *table, held u
 	}
 }
 
-// build lists the nodes that hold the table, or are about to.
+// build lists the nodes that hold the table, or are about to, and those that hold its global indexes.
 func (ds *directories) build(t *table, version uint64) *wire.Directory {
 	d := &wire.Directory{Table: t.Table.Id, Version: version}
 	for p := range t.all() {
@@ -86,7 +86,23 @@ func (ds *directories) build(t *table, version uint64) *wire.Directory {
 			d.Cells = append(d.Cells, &wire.Cell{Hosts: hosts})
 		}
 	}
+	for _, g := range t.Table.GlobalIndexes {
+		d.Feeds = append(d.Feeds, &wire.FeedHosts{Index: g.Table, Hosts: ds.hostsOf(t, g)})
+	}
 	return d
+}
+
+// hostsOf returns those of one of the table's global indexes. While the catalog has yet to find that, they stay as they were.
+func (ds *directories) hostsOf(t *table, g *wire.GlobalIndex) []string {
+	if hidden := ds.tables.byID[g.Table]; hidden != nil {
+		return hidden.Directory.Hosts
+	}
+	for _, feed := range t.Directory.GetFeeds() {
+		if feed.Index == g.Table {
+			return feed.Hosts
+		}
+	}
+	return nil
 }
 
 func (ds *directories) publish(now time.Duration, t *table, version uint64) {
@@ -94,6 +110,9 @@ func (ds *directories) publish(now time.Duration, t *table, version uint64) {
 	ds.tables.save(t)
 	for _, address := range t.Directory.Hosts {
 		ds.send(now, address, t)
+	}
+	if owner := ds.tables.ownerOf(t); owner != nil {
+		ds.refresh(now, owner)
 	}
 }
 

@@ -21,16 +21,18 @@ type globalIndexes struct {
 	pending map[*table]struct{} // owners and hidden tables with a step still to come
 	due     map[*table]struct{} // to be looked at by the next flush
 
-	policy     Policy
-	random     *rand.Rand
-	date       func() int64
-	tables     *tableSet
-	nodes      *nodeSet
-	lifecycle  *lifecycle
-	strays     *strays
-	log        *slog.Logger
-	place      func(t *table, bytes int64) error
-	reconsider func(*table)
+	policy      Policy
+	random      *rand.Rand
+	date        func() int64
+	tables      *tableSet
+	nodes       *nodeSet
+	lifecycle   *lifecycle
+	strays      *strays
+	directories *directories
+	levels      *Levels
+	limits      *Limits
+	log         *slog.Logger
+	reconsider  func(*table)
 }
 
 // consider is for a table of which there is news.
@@ -41,20 +43,15 @@ func (gs *globalIndexes) consider(t *table) {
 	if t.Table.Hidden() || len(t.Table.GlobalIndexes) > 0 {
 		gs.due[t] = struct{}{}
 	}
+	for hidden := range gs.tables.hiddenUnder(t.Table.Name) { // it may be gone, or no longer list them
+		gs.due[hidden] = struct{}{}
+	}
 }
 
 // hear is for a table of which a partition has reported, perhaps that its backfill is over.
 func (gs *globalIndexes) hear(t *table) {
 	if !allReady(t.Table) {
 		gs.due[t] = struct{}{}
-	}
-}
-
-// considerAll is for a record that may no longer list some of the hidden tables that bear its name.
-func (gs *globalIndexes) considerAll(t *table) {
-	gs.consider(t)
-	for hidden := range gs.tables.hiddenUnder(t.Table.Name) {
-		gs.consider(hidden)
 	}
 }
 
@@ -87,7 +84,7 @@ func (gs *globalIndexes) flush(now time.Duration) {
 
 // advanceHidden deletes a hidden table that no index wants. It reports whether nothing is left to do.
 func (gs *globalIndexes) advanceHidden(now time.Duration, hidden *table) (done bool) {
-	if gs.disowned(hidden.Table) {
+	if hidden.current() && gs.disowned(hidden.Table) {
 		gs.lifecycle.beginDeleting(now, hidden)
 		return true
 	}
@@ -139,6 +136,7 @@ func (gs *globalIndexes) advanceOwner(now time.Duration, t *table) (done bool) {
 	if !meta.EqualVT(t.Table) {
 		gs.lifecycle.revise(t, meta)
 	}
+	gs.directories.refresh(now, t)
 	return gs.propagate(t) && allReady(t.Table)
 }
 
@@ -173,7 +171,7 @@ func (gs *globalIndexes) recover(now time.Duration, t *table, g *wire.GlobalInde
 	case gs.gone(g.Table) && gs.checkName(t.Table, g) == nil:
 		anew := g.CloneVT()
 		gs.conceive(anew, true)
-		if gs.place(gs.newHidden(t.Table, anew), 0) == nil {
+		if gs.lifecycle.place(gs.newHidden(t.Table, anew), 0) == nil {
 			g.Table, g.Stage, g.Backfill = anew.Table, anew.Stage, anew.Backfill
 			gs.log.Warn("the nodes don't hold a global index that its table's record lists, so it is built again", "table", t.Table.Name, "index", g.Definition.Name)
 		}

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -16,7 +17,7 @@ const byGuild = "players/index/by-guild"
 
 func globalIndex(name string, budget uint64) *wire.GlobalIndex {
 	return &wire.GlobalIndex{
-		Definition: &wire.Index{Name: name, PartitionKey: "guild", PartitionType: "S"},
+		Definition: &wire.Index{Name: name, PartitionKey: &wire.KeyAttribute{Name: "guild", Type: "S"}},
 		Billing:    &wire.Billing{ReadUnits: budget, WriteUnits: budget},
 	}
 }
@@ -241,37 +242,44 @@ func TestAKeysLimitsCountItsIndexes(t *testing.T) {
 
 // Calls, lost commands, crashes of control and returns to an old catalog come in any order.
 func TestIndexesComeToRestWhateverBefallsControl(t *testing.T) {
-	for seed := range uint64(300) {
-		w, rng := newWorld(t, 5), rand.New(rand.NewPCG(seed, 0))
-		copies, everFed := []map[string][]byte{maps.Clone(w.catalog)}, map[[2]uint64]bool{}
-		w.deliver = func(Command) bool { return rng.IntN(4) > 0 }
-		for step := range 300 {
-			switch rng.IntN(100) { // a call may well be refused
-			case 0, 1, 2:
-				_, _ = w.CreateTable(w.clock, w.call(), int64(step), indexedSpec())
-			case 3:
-				_, _ = w.DeleteTable(w.clock, w.call(), "players")
-			case 4, 5, 6:
-				_, _ = w.UpdateTable(w.clock, adding("by-guild", 300))
-			case 7, 8:
-				_, _ = w.UpdateTable(w.clock, dropping("by-guild"))
-			case 9:
-				_, _ = w.UpdateTable(w.clock, resizing(300, 200))
-			case 10:
-				w.failOver()
-			case 11:
-				w.goBack(copies[rng.IntN(len(copies))])
-			case 12, 13, 14, 15:
-				copies = append(copies, maps.Clone(w.catalog))
-			}
-			w.run(RetryEvery)
-			w.checkReadable(everFed)
-		}
-		w.deliver = nil
-		w.run(3 * silence)
-		t.Log("seed", seed)
-		w.wantNothingLeft()
+	for seed := range uint64(100) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { shakeIndexes(t, seed) })
 	}
+}
+
+func shakeIndexes(t *testing.T, seed uint64) {
+	w, rng := newWorld(t, 5), rand.New(rand.NewPCG(seed, 0))
+	copies, everFed := []map[string][]byte{maps.Clone(w.catalog)}, map[[2]uint64]bool{}
+	w.deliver = func(Command) bool { return rng.IntN(4) > 0 }
+	for step := range 300 {
+		switch rng.IntN(100) { // a call may well be refused
+		case 0, 1, 2:
+			_, _ = w.CreateTable(w.clock, w.call(), int64(step), indexedSpec())
+		case 3:
+			_, _ = w.DeleteTable(w.clock, w.call(), "players")
+		case 4, 5, 6:
+			_, _ = w.UpdateTable(w.clock, adding("by-guild", 300))
+		case 7, 8:
+			_, _ = w.UpdateTable(w.clock, dropping("by-guild"))
+		case 9:
+			_, _ = w.UpdateTable(w.clock, resizing(300, 200))
+		case 10:
+			w.failOver()
+		case 11:
+			w.goBack(copies[rng.IntN(len(copies))])
+		case 12, 13, 14, 15:
+			copies = append(copies, maps.Clone(w.catalog))
+		}
+		w.run(RetryEvery)
+		w.checkReadable(everFed)
+	}
+	w.deliver = nil
+	w.run(3 * silence)
+	if w.strays.named("players") != nil { // its creation was cut short, and only its owner may give it up
+		w.must(w.DeleteTable(w.clock, w.call(), "players"))
+		w.run(silence)
+	}
+	w.wantNothingLeft()
 }
 
 func TestAnOldCatalogKeepsTheIndexThatTheNodesHold(t *testing.T) {

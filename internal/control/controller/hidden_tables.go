@@ -88,6 +88,14 @@ func (ts *tableSet) describe(t *table) *wire.Table {
 	return d
 }
 
+func (t *table) lagOf(g *wire.GlobalIndex) *wire.IndexLag {
+	lag := &wire.IndexLag{Name: wire.HiddenName(t.Table.Name, g.Definition.Name)}
+	for p := range t.all() {
+		lag.Add(g, p.span, p.feeds)
+	}
+	return lag
+}
+
 // lagging returns the indexes that are furthest behind, and then those that are being backfilled.
 func (ts *tableSet) lagging() (lags []*wire.IndexLag) {
 	for _, t := range ts.byID {

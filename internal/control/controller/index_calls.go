@@ -5,12 +5,14 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"heatsink/internal/data/index"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // The part that global indexes have in CreateTable and UpdateTable. A call makes and changes
@@ -101,7 +103,7 @@ func (gs *globalIndexes) newHidden(owner *wire.Table, g *wire.GlobalIndex) *tabl
 	x := g.Definition
 	meta := &wire.Table{
 		Name: wire.HiddenName(owner.Name, x.Name), Id: g.Table, Seed: owner.Seed, CreatedMs: gs.date(),
-		PartitionKey: &wire.KeyAttribute{Name: x.PartitionKey, Type: x.PartitionType},
+		PartitionKey: x.PartitionKey,
 		IndexOf:      &wire.IndexOf{Table: owner.Id, PartitionKey: owner.PartitionKey, SortKey: owner.SortKey, Definition: x},
 	}
 	return gs.lifecycle.newTable(gs.inherited(meta, owner, g))
@@ -113,7 +115,7 @@ func (gs *globalIndexes) inherited(hidden, owner *wire.Table, g *wire.GlobalInde
 	meta.Billing = gs.policy.noLower(owner.Billing, g.Billing) // an index with no limit of its own must not hold its table back
 	meta.Tags, meta.Preparation = ownTags(owner), owner.Preparation.CloneVT()
 	if event := meta.Preparation; event != nil {
-		if event.Hashes = g.PreparedHashes; g.Definition.PartitionType != owner.PartitionKey.Type {
+		if event.Hashes = g.PreparedHashes; g.Definition.PartitionKey.Type != owner.PartitionKey.Type {
 			event.Prefixes = nil
 		}
 	}
@@ -134,6 +136,30 @@ func (gs *globalIndexes) checkName(owner *wire.Table, g *wire.GlobalIndex) error
 		return status.Errorf(codes.Unavailable, "an earlier index named %s is still being deleted", g.Definition.Name)
 	}
 	return gs.strays.checkFree(name)
+}
+
+// admit is the last check of a table's next description, together with the hidden tables that it calls for.
+// If that passes, it places those of them all that are new.
+func (gs *globalIndexes) admit(now time.Duration, by string, t *table, next *wire.Table, bytes int64) error {
+	if len(next.GlobalIndexes) > 0 {
+		if err := gs.levels.Require(now, level.GlobalIndexes); err != nil {
+			return err
+		}
+	}
+	changes, err := gs.plan(t, next)
+	changes = append(changes, plannedChange{t, next, bytes})
+	if err := cmp.Or(err, gs.limits.allowAll(by, gs.policy, changes)); err != nil {
+		return err
+	}
+	for _, c := range changes {
+		if gs.tables.holds(c.table) {
+			continue
+		}
+		if err := gs.lifecycle.place(c.table, c.bytes); err != nil { // if there are nodes for the first, there are for all
+			return err
+		}
+	}
+	return nil
 }
 
 // plan returns what a table's next description would do to its hidden tables.

@@ -4,8 +4,12 @@ import (
 	"cmp"
 	"maps"
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"heatsink/internal/control/placement"
 	"heatsink/internal/fairness/budget"
@@ -44,20 +48,34 @@ type lifecycle struct {
 	due       map[*table]struct{} // to be looked at by the next flush
 	nextRetry time.Duration
 
-	policy     Policy
-	founding   uint64
-	tables     *tableSet
-	partitions *partitionMap
-	nodes      *nodeSet
-	earlier    *earlierWrites
-	leftovers  *leftovers
-	out        *outbox
-	advanced   func(*table) // hears of each table that has been looked at
+	policy      Policy
+	founding    uint64
+	random      *rand.Rand
+	tables      *tableSet
+	partitions  *partitionMap
+	nodes       *nodeSet
+	directories *directories
+	earlier     *earlierWrites
+	leftovers   *leftovers
+	out         *outbox
+	advanced    func(*table) // hears of each table that has been looked at, or is gone
 }
 
 // newTable returns a table that has yet to be placed.
 func (l *lifecycle) newTable(meta *wire.Table) *table {
 	return &table{TableRecord: &wire.TableRecord{Table: meta, Settings: l.record(nil, meta), CurrentFounding: l.founding}}
+}
+
+// place puts a new table, which is to hold so many bytes, into the catalog.
+func (l *lifecycle) place(t *table, bytes int64) error {
+	if err := l.partitions.place(t, bytes, l.nodes, l.random); err != nil {
+		return status.Error(codes.Unavailable, err.Error())
+	}
+	t.Directory = l.directories.build(t, 1)
+	l.tables.add(t)
+	l.out.weighCopies(t)
+	l.adopt(t)
+	return nil
 }
 
 // adopt takes charge of a table that is new, or has been read from the records.
@@ -210,6 +228,7 @@ func (t *table) oldTokensExpired(now time.Duration) bool {
 func (l *lifecycle) settle(t *table) {
 	delete(l.unsettled, t)
 	l.out.settle(t.Table.Id)
+	l.advanced(t)
 }
 
 func (p *partition) quorate() bool { return bits.OnesCount8(p.created) > placement.Replicas/2 }

@@ -40,6 +40,7 @@ type figures struct {
 	bytes, items         int64
 	load                 float32
 	indexes              []*wire.IndexCount // never changed in place
+	feeds                []*wire.FeedStatus
 }
 
 func (p *partition) id() placement.ID {
@@ -105,7 +106,7 @@ func (m *partitionMap) observe(now time.Duration, t *table, status *wire.Partiti
 		p.deleted, t.doomed = p.deleted || status.Deleted, t.doomed || status.Deleted
 		p.leaderHeard = p.leaderHeard || status.Leading && !status.CatchingUp && status.Route.Term == p.route.Term
 		if status.Leading && status.Route.Term == p.route.Term && (reported || newer) && !p.isPlaceholder() {
-			p.figures = figures{status.Healthy, status.WantsCredit, status.Bytes, status.Items, status.Load, status.Indexes}
+			p.figures = figures{status.Healthy, status.WantsCredit, status.Bytes, status.Items, status.Load, status.Indexes, status.Feeds}
 			p.history.Note(now, m.window, float64(p.load))
 			seen.wantsCredit = seen.wantsCredit || p.wantsCredit
 		}
@@ -169,6 +170,7 @@ func (m *partitionMap) join(now time.Duration, p, next *partition) *partition {
 	p.listed, p.leaderHeard = p.listed && next.listed, p.leaderHeard && next.leaderHeard
 	p.bytes, p.items = p.bytes+next.bytes, p.items+next.items
 	p.indexes = wire.AddCounts(wire.AddCounts(nil, p.indexes), next.indexes)
+	p.feeds = nil // the next may not have been backfilled
 	p.history.Join(now, m.window, next.history)
 	p.table.partitions.Set(p.span, p)
 	m.tables.touch(p.table)

@@ -58,6 +58,7 @@ func (p Policy) settings(t *wire.Table) *wire.Settings {
 		ReshapeOff:   t.Tags[reshapeTag] == "off",
 		ShareReads:   t.Tags[shareReadsTag] == "on",
 		Indexed:      t.Indexed(),
+		IndexOf:      t.IndexOf.GetTable(),
 		Preparation:  t.Preparation,
 		SplitBytes:   p.SplitBytes,
 		TtlAttribute: t.TtlAttribute,

@@ -368,7 +368,7 @@ func (ss *strays) waiting() (lines []string) {
 
 // adopt makes a table of a stray. That is unsure until its leaders have been heard, like any other after a founding.
 func (ss *strays) adopt(now time.Duration, found *stray) {
-	t := &table{TableRecord: &wire.TableRecord{Table: found.meta, Settings: found.Settings}}
+	t := &table{TableRecord: &wire.TableRecord{Table: found.meta, Settings: found.Settings, Directory: found.Directory}}
 	replicas := found.replicas()
 	for _, status := range newest(replicas).Overlapping(keyspace.All) {
 		ss.roll.hearOfMembers(now, status.Route.Desc)

@@ -56,7 +56,7 @@ func (s *Controller) CreateTable(now time.Duration, call uint64, wallMs int64, r
 		return nil, err
 	}
 	t := s.lifecycle.newTable(meta)
-	if err := s.admit(now, meta.CreatedBy, t, meta, request.Bytes); err != nil {
+	if err := s.indexes.admit(now, meta.CreatedBy, t, meta, request.Bytes); err != nil {
 		return nil, err
 	}
 	if s.Levels.current == 0 { // or a new cluster's stores would change their format under this table's first requests
@@ -64,42 +64,6 @@ func (s *Controller) CreateTable(now time.Duration, call uint64, wallMs int64, r
 	}
 	s.earlier.barUntil(now, meta.Name, s.decisions.missedUntil())
 	return s.tables.describe(t), nil
-}
-
-// admit is the last check of a table's next description, together with the hidden tables that it calls for.
-// If that passes, it places those of them all that are new.
-func (s *Controller) admit(now time.Duration, by string, t *table, next *wire.Table, bytes int64) error {
-	if len(next.GlobalIndexes) > 0 {
-		if err := s.Levels.Require(now, level.GlobalIndexes); err != nil {
-			return err
-		}
-	}
-	changes, err := s.indexes.plan(t, next)
-	changes = append(changes, plannedChange{t, next, bytes})
-	if err := cmp.Or(err, s.Limits.allowAll(by, s.cfg.Policy, changes)); err != nil {
-		return err
-	}
-	for _, c := range changes {
-		if s.tables.holds(c.table) {
-			continue
-		}
-		if err := s.place(c.table, c.bytes); err != nil { // if there are nodes for the first, there are for all
-			return err
-		}
-	}
-	return nil
-}
-
-// place puts a new table, which is to hold so many bytes, into the catalog.
-func (s *Controller) place(t *table, bytes int64) error {
-	if err := s.partitions.place(t, bytes, s.nodes, s.cfg.Rand); err != nil {
-		return status.Error(codes.Unavailable, err.Error())
-	}
-	t.Directory = s.directories.build(t, 1)
-	s.tables.add(t)
-	s.out.weighCopies(t)
-	s.lifecycle.adopt(t)
-	return nil
 }
 
 // RestoreTable creates a table that is to be filled from a backup. It gets the backup's
@@ -172,7 +136,7 @@ func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*
 	if meta.Status == wire.Table_DELETING || (meta.Status == wire.Table_CREATING || meta.Restoring()) && (update.GlobalIndexes != nil || !s.cfg.inForce(t, meta)) {
 		return nil, status.Errorf(codes.FailedPrecondition, "Attempt to change a resource which is still in use: Table %s is %s", meta.Name, t.describe().Status)
 	}
-	if err := s.admit(now, update.By, t, meta, 0); err != nil {
+	if err := s.indexes.admit(now, update.By, t, meta, 0); err != nil {
 		return nil, err
 	}
 	t.hold()

@@ -53,6 +53,7 @@ type group struct {
 	created      map[string]bool
 	leader, term uint64
 	wants        bool
+	backfilling  bool // all of its global indexes
 	load         float32
 	reported     *wire.PartitionStatus
 	fingerprints []uint64 // of the writes that it remembers
@@ -177,12 +178,18 @@ func (w *world) leader(g *group) *wire.Member {
 
 func (w *world) status(g *group, address string) *wire.PartitionStatus {
 	leader := w.leader(g)
+	var feeds []*wire.FeedStatus
+	for _, feed := range w.feedsOf(g) {
+		feeds = append(feeds, &wire.FeedStatus{Index: feed.Table, Filled: !g.backfilling})
+	}
 	return &wire.PartitionStatus{
 		Route:   &wire.Route{Desc: g.desc, Leader: leader.GetReplica(), Term: g.term},
 		Leading: leader.GetAddress() == address, Healthy: len(w.working(g)) == 3, SettingsVersion: g.settings.Version, WantsCredit: g.wants, Load: g.load,
-		Deleted: g.settings.Deleted,
+		Deleted: g.settings.Deleted, Feeds: feeds,
 	}
 }
+
+func (*world) feedsOf(g *group) []*wire.Feed { return g.settings.Indexed.GetFeeds() }
 
 func (w *world) group(table, hash uint64) *group {
 	for _, g := range w.groups {

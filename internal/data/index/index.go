@@ -19,8 +19,10 @@ import (
 // DynamoDB's limits on a table's indexes.
 const (
 	MaxLocal        = 5
-	MaxIncluded     = 20 // NonKeyAttributes of one index
-	MaxCollectionGB = 10 // the items under one partition key and their entries, if the table has a local index
+	MaxGlobal       = 20
+	MaxAllIncluded  = 100 // NonKeyAttributes of all its indexes together
+	MaxIncluded     = 20  // NonKeyAttributes of one index
+	MaxCollectionGB = 10  // the items under one partition key and their entries, if the table has a local index
 )
 
 var (

@@ -77,7 +77,7 @@ func (l *Ladders) Play(ctx context.Context, seed uint64, pause time.Duration) {
 				var writes sync.WaitGroup
 				for range 4 {
 					call, in := l.anyWrite(rng, key)
-					writes.Go(func() { l.note(ctx, l.insist(ctx, call, in, nil)) })
+					writes.Go(func() { l.note(ctx, l.Client.Insist(ctx, client.Dynamo+call, in, nil)) })
 				}
 				writes.Wait()
 				query := object{

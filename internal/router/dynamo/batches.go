@@ -225,7 +225,8 @@ func (c *call) batchWrite() error {
 	for _, p := range parts {
 		for _, e := range p.entries {
 			if e.err == nil {
-				p.cost.add(priceOf(e.reply.Units, e.result().IndexUnits))
+				result := e.result()
+				p.cost.add(priceOf(e.reply.Units, result.IndexUnits, result.FeedUnits...))
 			}
 		}
 	}

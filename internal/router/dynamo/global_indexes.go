@@ -76,7 +76,7 @@ func firstMisfit(p *part) *entry {
 	var indexes []index.Index
 	for _, g := range p.table.GlobalIndexes() {
 		if g.Stage != wire.GlobalIndex_DROPPING {
-			indexes = append(indexes, wire.GlobalIndexOf(p.table.Meta(), g.Definition))
+			indexes = append(indexes, g.Definition.On(p.table.schema))
 		}
 	}
 	for _, e := range p.entries {

@@ -27,40 +27,73 @@ func describeIndexes(table *wire.Table) any {
 	return all
 }
 
-// A price is the units that a call has cost one table, and its indexes' parts of them.
+// A price is the units that a call has cost one table, and its local indexes' parts of them.
 type price struct {
 	units   uint32
 	indexes [index.MaxLocal]uint32
+	global  []*wire.FeedUnits // on top of the units. An index may be listed many times
 }
 
 // priceOf takes the parts as a WriteResult has them.
-func priceOf(units uint32, indexes []uint32) price {
-	p := price{units: units}
+func priceOf(units uint32, indexes []uint32, global ...*wire.FeedUnits) price {
+	p := price{units: units, global: global}
 	copy(p.indexes[:], indexes)
 	return p
 }
 
 func (p *price) add(other price) {
-	p.units += other.units
+	p.units, p.global = p.units+other.units, append(p.global, other.global...)
 	for i, units := range other.indexes {
 		p.indexes[i] += units
 	}
 }
 
+func (p price) total() uint32 {
+	for _, part := range p.global {
+		p.units += part.Units
+	}
+	return p.units
+}
+
+func (p price) ofGlobal(index uint64) (units uint32) {
+	for _, part := range p.global {
+		if part.Index == index {
+			units += part.Units
+		}
+	}
+	return units
+}
+
 // appendParts appends the members that ReturnConsumedCapacity INDEXES adds, each after a comma. An index that cost nothing is left out.
-func (p price) appendParts(out []byte, table *wire.Table) []byte {
+func (p price) appendParts(out []byte, t *table) []byte {
 	member := func(name string, units uint32) { // no name of an index needs escaping
 		out = append(strconv.AppendUint(append(append(append(out, '"'), name...), `":{"CapacityUnits":`...), uint64(units), 10), "},"...)
 	}
 	own := p.units
 	if p.indexes != (price{}).indexes {
 		out = append(out, `,"LocalSecondaryIndexes":{`...)
-		for i, x := range table.Indexes {
+		for i, x := range t.Meta().Indexes {
 			if own -= p.indexes[i]; p.indexes[i] > 0 {
 				member(x.Name, p.indexes[i])
 			}
 		}
 		out[len(out)-1] = '}'
+	}
+	before := len(out)
+	out = append(out, `,"GlobalSecondaryIndexes":{`...)
+	if of := t.Meta().IndexOf; of != nil { // a read of one
+		member(of.Definition.Name, own)
+		own = 0
+	}
+	for _, g := range t.GlobalIndexes() {
+		if units := p.ofGlobal(g.Table); units > 0 {
+			member(g.Definition.Name, units)
+		}
+	}
+	if out[len(out)-1] == ',' {
+		out[len(out)-1] = '}'
+	} else {
+		out = out[:before]
 	}
 	out = append(out, ',')
 	member("Table", own)

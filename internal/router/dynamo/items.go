@@ -158,6 +158,9 @@ func (c *call) undone(t *table, reply *wire.Reply, write bool) error {
 
 func (t *table) refusal(reply *wire.Reply, write bool) refusal {
 	r := refusal{reason: cmp.Or(reply.Refusal, wire.Refusal_UNREACHABLE), retryAfterMs: reply.RetryAfterMs, table: t.name, write: write}
+	if reply.Index != "" {
+		r.table = wire.HiddenName(t.name, reply.Index)
+	}
 	switch {
 	case reply.DiskFull:
 		r.detail = "The disks that hold this key's partition are full"
@@ -285,7 +288,7 @@ func (c *call) wroteItem() error {
 	if c.metrics {
 		c.out = c.table.appendCollection(append(c.out, `"ItemCollectionMetrics":`...), c.sent.Key, &result)
 	}
-	c.finish(c.capacity, &c.table, priceOf(c.reply.Units, result.IndexUnits))
+	c.finish(c.capacity, &c.table, priceOf(c.reply.Units, result.IndexUnits, result.FeedUnits...))
 	return nil
 }
 

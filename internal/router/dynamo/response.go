@@ -32,9 +32,9 @@ func (c *call) putEnd(closer string) {
 
 // putCapacity writes a ConsumedCapacity, and a comma.
 func (c *call) putCapacity(detail request.Capacity, t *table, cost price) {
-	c.put(`{"TableName":"`, wire.OwnerOf(t.name), `","CapacityUnits":`, strconv.FormatUint(uint64(cost.units), 10))
+	c.put(`{"TableName":"`, wire.OwnerOf(t.name), `","CapacityUnits":`, strconv.FormatUint(uint64(cost.total()), 10))
 	if detail == request.CapacityByIndex {
-		c.out = cost.appendParts(c.out, t.Meta())
+		c.out = cost.appendParts(c.out, t)
 	}
 	c.put("},")
 }

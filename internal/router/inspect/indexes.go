@@ -60,7 +60,7 @@ func showGlobalIndexes(t *wire.Table) []GlobalIndex {
 	for _, g := range t.GlobalIndexes {
 		x, s := g.Definition, g.State
 		shown = append(shown, GlobalIndex{
-			Index: Index{x.Name, x.SortKey, x.Projection.String(), s.Items, s.Bytes}, PartitionKey: x.PartitionKey, Status: s.Status.String(),
+			Index: Index{x.Name, x.SortKey, x.Projection.String(), s.Items, s.Bytes}, PartitionKey: x.PartitionKey.Name, Status: s.Status.String(),
 			ReadBudget: s.ReadBudget, WriteBudget: s.WriteBudget, Partitions: s.Partitions, Load: s.Load, Lag: showLag(s.Lag),
 		})
 	}

@@ -1,6 +1,10 @@
 package wire
 
-import "strings"
+import (
+	"strings"
+
+	"heatsink/internal/data/keyspace"
+)
 
 // indexInName is as in an index's ARN. No name that a client may give has a slash.
 const indexInName = "/index/"
@@ -44,4 +48,18 @@ func IndexesDigest(indexes []*GlobalIndex) (digest uint64) {
 		digest += g.Table * uint64(2*g.Stage+1) // IDs are random
 	}
 	return digest
+}
+
+// Add takes what the leader of one of the table's partitions has said of its feeds. One that has said nothing may have backfilled nothing.
+func (lag *IndexLag) Add(g *GlobalIndex, hashes keyspace.Range, feeds []*FeedStatus) {
+	var feed *FeedStatus
+	for _, f := range feeds {
+		if f.Index == g.Table {
+			feed = f
+		}
+	}
+	lag.BehindMs, lag.WaitingBytes = max(lag.BehindMs, int64(feed.GetLagMs())), lag.WaitingBytes+feed.GetWaitingBytes()
+	if g.Stage < GlobalIndex_READY && !feed.GetFilled() {
+		lag.Unfilled += float32(hashes.Share()) * max(1-feed.GetProgress(), 0.001) // never zero, which is what makes an index ready
+	}
 }

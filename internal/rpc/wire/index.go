@@ -52,10 +52,16 @@ func (x *Index) On(table item.Schema) index.Index {
 
 // Indexed returns what the table's partitions must know of its indexes, or nil if it has none.
 func (t *Table) Indexed() *IndexedTable {
-	if len(t.Indexes) == 0 {
+	var feeds []*Feed
+	for _, g := range t.GlobalIndexes {
+		if g.Fed() {
+			feeds = append(feeds, &Feed{Table: g.Table, Seed: t.Seed, Index: g.Definition})
+		}
+	}
+	if len(t.Indexes)+len(feeds) == 0 {
 		return nil
 	}
-	return &IndexedTable{PartitionKey: t.PartitionKey, SortKey: t.SortKey, Indexes: t.Indexes}
+	return &IndexedTable{PartitionKey: t.PartitionKey, SortKey: t.SortKey, Indexes: t.Indexes, Feeds: feeds}
 }
 
 // AddCounts adds one list of counts to another, which it lengthens if need be.

@@ -59,6 +59,8 @@ var introduced = map[Level][]string{
 		"PeerMessage.feed_batch", "PeerMessage.feed_receipt", "PartitionStatus.feeds", "WriteResult.feed_units", "Reply.index",
 
 		// Making, describing and reading one.
+		"Table.global_indexes", "Table.index_of", "TableUpdate.global_indexes", "TableChange.global_indexes", "RestoreRequest.global_indexes",
+		"Spread.index_keys", "ClusterStatus.lagging",
 
 		// Combined writes and shared queries.
 

@@ -33,7 +33,7 @@ type (
 
 // GlobalDefinition returns an index as a request would give it.
 func GlobalDefinition(g *wire.GlobalIndex) GlobalIndex {
-	shown := GlobalIndex{IndexDefinition: definitionOf(g.Definition, g.Definition.PartitionKey)}
+	shown := GlobalIndex{IndexDefinition: definitionOf(g.Definition, g.Definition.PartitionKey.GetName())}
 	if limits := LimitsOf(g.Billing); !g.Billing.PayPerRequest {
 		shown.ProvisionedThroughput = &ProvisionedThroughput{int64(g.Billing.ReadUnits), int64(g.Billing.WriteUnits)}
 	} else if limits != (OnDemandThroughput{}) {
@@ -76,7 +76,7 @@ func (g *GlobalIndex) build(attributes []AttributeDefinition, table *wire.Billin
 		return nil, err
 	}
 	built := &wire.GlobalIndex{Definition: g.sortedBy(sort)}
-	built.Definition.PartitionKey, built.Definition.PartitionType = partition.Name, partition.Type
+	built.Definition.PartitionKey = partition
 	built.Billing, err = g.billing(*g.IndexName, table, nil)
 	return built, err
 }

@@ -142,7 +142,7 @@ func AttributeDefinitions(table *wire.Table) (definitions []AttributeDefinition)
 		add(x.SortKey, x.SortType)
 	}
 	for _, g := range table.GlobalIndexes {
-		add(g.Definition.PartitionKey, g.Definition.PartitionType)
+		add(g.Definition.PartitionKey.GetName(), g.Definition.PartitionKey.GetType())
 		add(g.Definition.SortKey, g.Definition.SortType)
 	}
 	return definitions

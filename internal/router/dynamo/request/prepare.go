@@ -98,7 +98,7 @@ func (r *PrepareTable) hashes(table *wire.Table) (own []uint64, update *wire.Ind
 	}
 	ofIndex := make([]bool, len(named))
 	for _, g := range table.GlobalIndexes {
-		schema, prepared := wire.GlobalIndexOf(table, g.Definition).Key, &wire.GlobalIndex{Definition: g.Definition}
+		schema, prepared := g.Definition.On(wire.SchemaOf(table)).Key, &wire.GlobalIndex{Definition: g.Definition}
 		for i, attributes := range named {
 			if attributes.Get(schema.Partition.Name).Exists() {
 				hash, invalid := hashOf(table, schema, attributes)

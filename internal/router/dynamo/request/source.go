@@ -37,7 +37,7 @@ func (page *Page) sourceOf(meta *wire.Table) (Source, error) {
 
 // globalSource never fetches, so an attribute that the index doesn't project is missing from every item.
 func (page *Page) globalSource(of *wire.IndexOf) (Source, error) {
-	x := wire.GlobalIndexOf(&wire.Table{PartitionKey: of.PartitionKey, SortKey: of.SortKey}, of.Definition)
+	x := of.Definition.On(wire.SchemaOf(&wire.Table{PartitionKey: of.PartitionKey, SortKey: of.SortKey}))
 	switch {
 	case page.Strong:
 		return Source{}, item.Invalid("Consistent reads are not supported on global secondary indexes")

@@ -235,18 +235,18 @@ func (r *CreateTable) Table() (string, error) {
 
 // Build returns the table that is asked for.
 func (r *CreateTable) Build() (*wire.Table, error) {
+	if len(r.GlobalSecondaryIndexes) > 0 && globalIndexes == "" {
+		return nil, Unsupported("global indexes (GlobalSecondaryIndexes)")
+	}
 	name, err := r.Table()
 	if err := cmp.Or(err, r.constrain(), r.supported()); err != nil {
 		return nil, err
-	}
-	if len(r.GlobalSecondaryIndexes) > 0 && globalIndexes == "" {
-		return nil, Unsupported("global indexes (GlobalSecondaryIndexes)")
 	}
 	if len(r.AttributeDefinitions) < len(r.KeySchema) {
 		return nil, item.Invalid("Invalid KeySchema: Some index key attribute have no definition")
 	}
 	table := &wire.Table{Name: name, DeletionProtection: r.DeletionProtectionEnabled != nil && *r.DeletionProtectionEnabled}
-	if table.PartitionKey, table.SortKey, err = r.keys(r.KeySchema); err != nil {
+	if table.PartitionKey, table.SortKey, err = keysOf(r.KeySchema, r.AttributeDefinitions); err != nil {
 		return nil, err
 	}
 	if table.Indexes, err = r.localIndexes(table); err != nil {
