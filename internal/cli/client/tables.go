@@ -18,13 +18,14 @@ const (
 
 type object = map[string]any
 
-// A Table is what to create. Its key is the string attribute "pk".
+// A Table is what to create. Its partition key is the string attribute "pk".
 type Table struct {
 	Name                      string
 	ReadBudget, WriteBudget   int
 	Partitions                int  // to start with; zero follows from the budgets
 	Fixed                     bool // no automatic splits or merges
 	ShareReads, CombineWrites bool
+	SortKey                   string // a number, if it has one
 	Indexes                   []Index
 }
 
@@ -51,6 +52,10 @@ func (c *Client) CreateTable(ctx context.Context, t Table) error {
 	}
 	if len(tags) > 0 {
 		in["Tags"] = tags
+	}
+	if t.SortKey != "" {
+		in["AttributeDefinitions"] = append(in["AttributeDefinitions"].([]object), object{"AttributeName": t.SortKey, "AttributeType": "N"})
+		in["KeySchema"] = append(in["KeySchema"].([]object), object{"AttributeName": t.SortKey, "KeyType": "RANGE"})
 	}
 	t.addIndexes(in)
 	if err := c.Call(ctx, Dynamo+"CreateTable", in, nil); err != nil && !IsType(err, "ResourceInUseException") {

@@ -34,6 +34,9 @@ const calmCores, surgeCores = "calm cores", "surge cores"
 // besideKeys are so many that none is asked for more than once in a few seconds.
 const besideKeys = 400
 
+// The share of the quiet keys' requests that are reads, and their items' size.
+const quietReads, quietSize = 0.7, 512
+
 // Shared is the benchmark of shared reads: one key is read far beyond its ceiling, while it is written.
 type Shared struct {
 	Runs       int     `help:"How many runs, each on a fresh table." default:"3"`
@@ -83,15 +86,22 @@ func (b *Shared) check() error {
 func (b *Shared) plateau() window { return window{b.surgeAt() + b.Ramp, b.end()} }
 
 func (b *Shared) play(ctx context.Context, r *rig) error {
+	return playAlone(ctx, r, b.interleave("run", b.Runs), func(round round) (*trial, []script, error) {
+		t := r.newTrial(round.name, b.end())
+		t.Baseline, t.Metered.From = round.baseline, b.plateau().From
+		return t, []script{b.meterNodes(r, t)}, b.prepare(ctx, r, t)
+	})
+}
+
+// playAlone starts a cluster, and prepares each round only once the last one's tables are gone, since each has hundreds of partitions.
+func playAlone(ctx context.Context, r *rig, rounds []round, prepare func(round) (*trial, []script, error)) error {
 	if err := r.start(ctx, false); err != nil {
 		return err
 	}
-	for _, round := range b.interleave("run", b.Runs) { // one at a time, since each table has hundreds of partitions
-		t := r.newTrial(round.name, b.end())
-		t.Baseline, t.Metered.From = round.baseline, b.plateau().From
-		err := b.prepare(ctx, r, t)
+	for _, round := range rounds {
+		t, scripts, err := prepare(round)
 		if err == nil {
-			err = r.play(ctx, t, r.watchMaps(t), b.meterNodes(r, t))
+			err = r.play(ctx, t, append(scripts, r.watchMaps(t))...)
 		}
 		if err == nil {
 			err = r.deleteTables(ctx, t.Tables)
@@ -103,18 +113,28 @@ func (b *Shared) play(ctx context.Context, r *rig) error {
 	return nil
 }
 
-func (b *Shared) prepare(ctx context.Context, r *rig, t *trial) error {
-	const reads, size = 0.7, 512
-	written := b.Writes*float64(load.Write.Units(b.HotSize)) + (1-reads)*(b.BesideRate+b.OtherRate)
-	t.addTable(client.Table{Name: r.tableName("shared"), ReadBudget: b.Budget, WriteBudget: int(2 * written), ShareReads: b.Share == "on"})
+// amongQuietKeys creates the trial's table, and returns so many keys of one partition. It adds a stream for other keys there, and one for the whole table.
+func amongQuietKeys(ctx context.Context, r *rig, t *trial, n int, besideRate, otherRate float64) ([]uint32, error) {
 	if err := r.createTables(ctx, t.Tables); err != nil {
-		return err
+		return nil, err
 	}
 	if err := r.noteMap(ctx, t, func() time.Duration { return 0 }); err != nil {
-		return err
+		return nil, err
 	}
 	finder, heated := keyFinder{rig: r, trial: t, next: budgetPlayers}, shuffled(t)[0]
-	keys, err := finder.find(ctx, b.HotKeys+besideKeys, func(_, partition int) bool { return partition == heated })
+	keys, err := finder.find(ctx, n+besideKeys, func(_, partition int) bool { return partition == heated })
+	if err != nil {
+		return nil, err
+	}
+	t.addStream(load.Stream{Name: ordinary, Protected: true, Players: budgetPlayers, Sizes: []int{quietSize}, Reads: quietReads, Rate: load.Level(otherRate)})
+	t.addStream(load.Stream{Name: beside, Protected: true, Keys: keys[n:], Sizes: []int{quietSize}, Reads: quietReads, Rate: load.Level(besideRate)})
+	return keys[:n], nil
+}
+
+func (b *Shared) prepare(ctx context.Context, r *rig, t *trial) error {
+	written := b.Writes*float64(load.Write.Units(b.HotSize)) + (1-quietReads)*(b.BesideRate+b.OtherRate)
+	t.addTable(client.Table{Name: r.tableName("shared"), ReadBudget: b.Budget, WriteBudget: int(2 * written), ShareReads: b.Share == "on"})
+	watched, err := amongQuietKeys(ctx, r, t, b.HotKeys, b.BesideRate, b.OtherRate)
 	if err != nil {
 		return err
 	}
@@ -124,12 +144,10 @@ func (b *Shared) prepare(ctx context.Context, r *rig, t *trial) error {
 		}
 		return load.Ramp{{At: b.surgeAt()}, {At: b.plateau().From, Rate: rate}}
 	}
-	watched, sizes, strong := keys[:b.HotKeys], []int{b.HotSize}, 1.0
+	sizes, strong := []int{b.HotSize}, 1.0
 	if b.Eventual {
 		strong = 0
 	}
-	t.addStream(load.Stream{Name: ordinary, Protected: true, Players: budgetPlayers, Sizes: []int{size}, Reads: reads, Rate: load.Level(b.OtherRate)})
-	t.addStream(load.Stream{Name: beside, Protected: true, Keys: keys[b.HotKeys:], Sizes: []int{size}, Reads: reads, Rate: load.Level(b.BesideRate)})
 	t.addStream(load.Stream{Name: commentary, Keys: watched, Sizes: sizes, Rate: surge(b.Writes)})
 	t.addStream(load.Stream{Name: audience, Keys: watched, Sizes: sizes, Reads: strong, Rest: load.EventualRead, Rate: surge(b.Readers)})
 	return nil
@@ -169,7 +187,7 @@ func (b *Shared) judge(r *report.Report, trials []*trial) {
 	r.Describe("After %v of calm, %v key(s) there of %v bytes are read %v times a second and written %v times, for %v.",
 		b.Calm, b.HotKeys, b.HotSize, b.Readers, b.Writes, b.Surge)
 	b.judgeAudience(r, trials)
-	b.judgeBystanders(r, trials)
+	judgeQuietKeys(r, trials, &b.Phases, slowdownLimit)
 	checkBudget(r, trials)
 	for _, t := range trials {
 		r.Sections = append(r.Sections, b.timeline(t))
@@ -229,7 +247,7 @@ func (b *Shared) judgeAudience(r *report.Report, trials []*trial) {
 	r.Figure("partitions_added", added)
 }
 
-func (b *Shared) judgeBystanders(r *report.Report, trials []*trial) {
+func judgeQuietKeys(r *report.Report, trials []*trial, b *Phases, limit float64) {
 	group := func(whose, stream string) (reads, writes, both comparison) {
 		return compareKinds(whose, func(name string, pick func(samples) samples) comparison {
 			return compare(name, trials, func(t *trial) (samples, window, window) { return pick(t.of(stream)), b.calm(), b.surge() })
@@ -240,9 +258,9 @@ func (b *Shared) judgeBystanders(r *report.Report, trials []*trial) {
 	comparisonTable(r, "Keys that aren't watched", "calm", "surge", both, reads, writes, otherReads, otherWrites)
 	stageTable(r, "calm", "surge", reads, otherReads)
 	refused := checkServed(r, "No bystander, and no other key, is refused", pool(both.measured(), others.measured()))
-	both.checkSlowdown(r, slowdownLimit)
+	both.checkSlowdown(r, limit)
 	r.Headline("refused", report.MetIf(refused == 0), "%v", refused)
-	both.whole.headlineInterval(r, "ratio", slowdownLimit)
+	both.whole.headlineInterval(r, "ratio", limit)
 	r.Figure("bystanders_refused", refused)
 	r.Figure("others_ratio", others.whole.ratio)
 	both.figures(r)

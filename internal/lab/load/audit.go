@@ -42,7 +42,7 @@ func AuditSeries(runs [][]Sample, condemn func(*Sample, error)) {
 // Other generators' writes are left out, as their clocks may be another machine's.
 // So this is weaker than a check of linearizability, but it takes n log n.
 func audit(samples []Sample, generator uint32, condemn func(*Sample, error)) {
-	spans, floors := index(samples)
+	spans, floors := index(samples, Write)
 	for i := range samples {
 		s := &samples[i]
 		if s.Kind != Read || s.Outcome != client.Done {
@@ -67,14 +67,14 @@ func audit(samples []Sample, generator uint32, condemn func(*Sample, error)) {
 	}
 }
 
-// index returns the span of every write that may have taken effect. It also returns each
+// index returns the span of every write of this kind that may have taken effect. It also returns each
 // item's spans in order of acknowledgement, each with the latest sending time so far.
-func index(samples []Sample) (spans map[uint64]span, floors map[itemID][]span) {
+func index(samples []Sample, kind Kind) (spans map[uint64]span, floors map[itemID][]span) {
 	spans, floors = map[uint64]span{}, map[itemID][]span{}
 	items := map[uint64]itemID{}
 	for i := range samples {
 		s := &samples[i]
-		if s.Kind != Write || s.Outcome == client.Unsent || s.Outcome.Refused() || s.Outcome == client.Rejected {
+		if s.Kind != kind || s.Outcome == client.Unsent || s.Outcome.Refused() || s.Outcome == client.Rejected {
 			continue
 		}
 		known, ok := spans[s.Version]

@@ -80,6 +80,8 @@ func (d dynamoStore) Caller() Caller {
 		case got.Outcome != client.Done:
 			ms, _ := strconv.Atoi(string(got.Header("X-Amz-Retry-After"))) // none is no advice
 			answer.RetryAfter = time.Duration(ms) * time.Millisecond
+		case r.Kind == Join || r.Kind == Top:
+			answer.Value = got.Body()
 		case r.Kind.gets():
 			if answer.Value, err = decodeItem(got.Body(), r.Key); err != nil {
 				answer.Outcome = client.Wrong
@@ -93,6 +95,8 @@ func encode(b []byte, r *Request) (target string, body []byte) {
 	switch r.Kind {
 	case BatchRead:
 		return client.Dynamo + "BatchGetItem", appendBatch(b, r)
+	case Top:
+		return client.Dynamo + "Query", appendTop(b, r)
 	case Scan:
 		return client.Dynamo + "Scan", fmt.Appendf(b, `{"TableName":"%s","ConsistentRead":true,"Segment":%d,"TotalSegments":%d}`, r.Table, rand.IntN(scanSegments), scanSegments)
 	}
@@ -104,8 +108,10 @@ func encode(b []byte, r *Request) (target string, body []byte) {
 		target, b = client.Dynamo+"GetItem", append(b, `"ConsistentRead":true,"Key":{`...)
 	case EventualRead:
 		target, b = client.Dynamo+"GetItem", append(b, `"Key":{`...)
-	case Write:
+	case Write, Score:
 		target, b = client.Dynamo+"PutItem", appendAttributes(append(b, `"Item":{`...), r)
+	case Join:
+		b = appendJoin(b, r)
 	case Touch:
 		b = append(b, addVisit...)
 	case CostlyUpdate:
@@ -115,7 +121,7 @@ func encode(b []byte, r *Request) (target string, body []byte) {
 	case HugeDelete:
 		target, b = client.Dynamo+"DeleteItem", append(appendHugeCondition(b), `"Key":{`...)
 	}
-	return target, append(append(append(b, `"pk":{"S":"`...), r.Key...), `"}}}`...)
+	return target, append(append(append(appendSortKey(b, r), `"pk":{"S":"`...), r.Key...), `"}}}`...)
 }
 
 // appendAttributes writes all of an item but its key.

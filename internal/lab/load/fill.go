@@ -26,7 +26,7 @@ func Fill(ctx context.Context, store Store, plan *Plan, stream *Stream, keys []u
 			for i := worker; i < len(keys); i += fillWorkers {
 				s := Sample{Version: filledVersion, Table: uint32(stream.Table), Key: keys[i]}
 				err := insist(ctx, call, &Request{
-					Kind: Write, Endpoint: i, Table: plan.Tables[s.Table], Key: appendKeyName(nil, s.Key),
+					Kind: Write, Sorted: plan.Sorted, Endpoint: i, Table: plan.Tables[s.Table], Key: appendKeyName(nil, s.Key),
 					Value: appendValue(nil, &s, sizeOf(s.Key, stream.Sizes)-ListSize(stream.List)), List: stream.List,
 					ID: appendRequestID(nil, plan.Seed, s.Version), IndexKeys: stream.appendIndexKeys(nil, &s),
 				})

@@ -55,6 +55,7 @@ type generator struct {
 	writes  atomic.Uint32
 	tally   *Tally
 	servers []gameServer
+	crowd   crowdAnswers
 
 	mu     sync.Mutex
 	logs   [][]Sample
@@ -89,6 +90,10 @@ func Generate(ctx context.Context, job Job, driver Driver, tally *Tally) (Record
 	}
 	g.record.Samples = slices.Concat(g.logs...)
 	audit(g.record.Samples, job.Number, g.condemn)
+	if g.Plan.Sorted {
+		g.crowd.auditSeats(g.record.Samples, g.condemn)
+		g.crowd.auditPages(g.record.Samples, g.condemn)
+	}
 	return g.record, nil
 }
 
@@ -302,6 +307,10 @@ func (w *worker) attempt(s *Sample, server *gameServer) Answer {
 	switch {
 	case err != nil:
 		w.complain(s, err)
+	case answer.Outcome == client.Done && (s.Kind == Join || s.Kind == Top):
+		if err := w.crowd.take(s, answer.Value, size); err != nil {
+			w.condemn(s, err)
+		}
 	case answer.Outcome != client.Done || !s.Kind.gets():
 	case answer.Value == nil && len(w.dealer.Keys) > 0:
 		w.condemn(s, errors.New("an item that was filled beforehand is missing"))
@@ -319,6 +328,7 @@ func (w *worker) compose(s *Sample, size int) *Request {
 	*r = Request{
 		Kind: s.Kind, Endpoint: rand.IntN(cmp.Or(w.dealer.Routers, len(w.Target.Endpoints))), Table: w.Plan.Tables[s.Table],
 		Key: appendKeyName(r.Key[:0], s.Key), Value: r.Value[:0], ID: r.ID[:0], List: w.dealer.List, Timed: w.dealer.Protected,
+		Version: s.Version, Sorted: w.Plan.Sorted,
 	}
 	s.Router = uint8(r.Endpoint)
 	if s.Kind.Writes() {

@@ -20,6 +20,7 @@ type Plan struct {
 	Streams  []Stream
 	Duration time.Duration
 	Seed     uint64
+	Sorted   bool // the tables have the SortKey
 
 	// If there are GameServers, each request is sent by one of them, and waits for one of its PoolSize connections.
 	// Streams with no Retries of their own then retry as the AWS SDKs do.
@@ -122,16 +123,24 @@ const (
 	HugeDelete    // has 2 MB of values in a condition that fails
 	BatchRead     // of 100 keys
 	Scan          // one page, strongly consistent
+
+	// These are a crowd's, and need a Sorted plan.
+	Join  // adds one to a counter, under a condition, and is told the sum
+	Score // puts a new item under the key, whose sort key is its version
+	Top   // queries the highest of those, strongly consistent
 )
 
 // Writes reports whether requests of the kind come out of the write budget.
-func (k Kind) Writes() bool { return !k.gets() && k != BatchRead && k != Scan }
+func (k Kind) Writes() bool { return !k.gets() && k != BatchRead && k != Scan && k != Top }
 
 func (k Kind) gets() bool { return k == Read || k == EventualRead }
 
 // Units returns what DynamoDB's rules charge for an item of this size.
 // It is worked out here, so that a store that undercharges is caught.
 func (k Kind) Units(size int) int {
+	if k == Top {
+		size *= TopEntries
+	}
 	unit := 1 << 10
 	if !k.Writes() {
 		unit = 4 << 10

@@ -34,6 +34,8 @@ type Request struct {
 	Endpoint       int // counted round the target's
 	Table          string
 	Key, Value, ID []byte
+	Version        uint64 // of a write
+	Sorted         bool   // as in Plan
 	IndexKeys      []byte // more attributes, as JSON, each followed by a comma
 	List           int    // as in Stream
 	Timed          bool   // ask where the time goes
@@ -42,7 +44,7 @@ type Request struct {
 // An Answer is what came of a Request. Only its Outcome and a read's Value are required of a driver.
 type Answer struct {
 	Outcome    client.Outcome
-	Value      []byte // nil if there is no item; good until the next call
+	Value      []byte // nil if there is no item; the whole answer to a Join or a Top; good until the next call
 	RetryAfter time.Duration
 	Spent      Spent
 }
