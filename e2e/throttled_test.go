@@ -35,7 +35,7 @@ func TestAWriteThatEndsAsThrottledWasNotStored(t *testing.T) {
 			t.Parallel()
 			rig, all := StartDirect(t, cluster.Config{Nodes: 3}, client.Table{ReadBudget: 400, WriteBudget: 100, Partitions: 1, Fixed: true})
 			stalling := all.Members(cluster.Node)
-			game := &game{manifest: all.Manifest(), ended: map[string]error{}}
+			game := &game{manifest: all.Manifest(), ended: map[string]error{}, http: gameClient}
 			playing, stop := context.WithCancel(t.Context())
 			var players sync.WaitGroup
 			for range 100 {
@@ -56,22 +56,8 @@ func TestAWriteThatEndsAsThrottledWasNotStored(t *testing.T) {
 			stop()
 			players.Wait()
 
-			stored, done, throttled := game.members(t), 0, 0
-			for player, err := range game.ended {
-				if _, ok := errors.AsType[*types.ProvisionedThroughputExceededException](err); ok {
-					if throttled++; stored[player] {
-						t.Errorf("%s was stored, and told: %v", player, err)
-					}
-				} else if err == nil {
-					if done++; !stored[player] {
-						t.Errorf("%s was accepted, and is not stored", player)
-					}
-				}
-			}
-			unknown := game.unknown.Load()
-			t.Logf("%d calls were done and %d throttled, of %d. %d attempts were unknown", done, throttled, len(game.ended), unknown)
-			if done == 0 || throttled == 0 || c.wantUnknown != (unknown > 0) {
-				t.Error("want calls of both kinds, and unknown attempts only with a fault")
+			if game.check(t); c.wantUnknown != (game.unknown.Load() > 0) {
+				t.Error("want unknown attempts only with a fault")
 			}
 		})
 	}
@@ -79,8 +65,9 @@ func TestAWriteThatEndsAsThrottledWasNotStored(t *testing.T) {
 
 // A game makes calls through the SDK, and is their load balancer: each attempt goes to the next router.
 type game struct {
-	manifest                 cluster.Manifest
-	calls, attempts, unknown atomic.Int64
+	manifest                             cluster.Manifest
+	http                                 *http.Client
+	calls, attempts, unknown, unanswered atomic.Int64
 
 	mu    sync.Mutex
 	ended map[string]error // by player
@@ -95,8 +82,10 @@ func (g *game) Do(req *http.Request) (*http.Response, error) {
 	routers := g.manifest.Endpoints()
 	req = req.Clone(req.Context())
 	req.Host, req.URL.Host = req.URL.Host, routers[int(g.attempts.Add(1))%len(routers)]
-	response, err := gameClient.Do(req)
-	if err == nil && response.Header.Get("X-Heatsink-Outcome") == "unknown" {
+	response, err := g.http.Do(req)
+	if err != nil {
+		g.unanswered.Add(1)
+	} else if response.Header.Get("X-Heatsink-Outcome") == "unknown" {
 		g.unknown.Add(1)
 	}
 	return response, err
@@ -115,15 +104,19 @@ func (g *game) sdk() *dynamodb.Client {
 
 func (g *game) play(ctx context.Context) {
 	for ctx.Err() == nil {
-		player := strconv.FormatInt(g.calls.Add(1), 36)
-		_, err := g.sdk().UpdateItem(context.WithoutCancel(ctx), &dynamodb.UpdateItemInput{
-			TableName: new(Table), Key: cup, UpdateExpression: new("ADD players :p"),
-			ExpressionAttributeValues: map[string]types.AttributeValue{":p": &types.AttributeValueMemberSS{Value: []string{player}}},
-		})
-		g.mu.Lock()
-		g.ended[player] = err
-		g.mu.Unlock()
+		g.join(ctx)
 	}
+}
+
+func (g *game) join(ctx context.Context) {
+	player := strconv.FormatInt(g.calls.Add(1), 36)
+	_, err := g.sdk().UpdateItem(context.WithoutCancel(ctx), &dynamodb.UpdateItemInput{
+		TableName: new(Table), Key: cup, UpdateExpression: new("ADD players :p"),
+		ExpressionAttributeValues: map[string]types.AttributeValue{":p": &types.AttributeValueMemberSS{Value: []string{player}}},
+	})
+	g.mu.Lock()
+	g.ended[player] = err
+	g.mu.Unlock()
 }
 
 // members reads the item once it has cooled.
@@ -138,5 +131,25 @@ func (g *game) members(t *testing.T) map[string]bool {
 			stored[player] = true
 		}
 		return stored
+	}
+}
+
+// check compares what the players were told with what is stored.
+func (g *game) check(t *testing.T) {
+	stored, done, throttled := g.members(t), 0, 0
+	for player, err := range g.ended {
+		if _, ok := errors.AsType[*types.ProvisionedThroughputExceededException](err); ok {
+			if throttled++; stored[player] {
+				t.Errorf("%s was stored, and told: %v", player, err)
+			}
+		} else if err == nil {
+			if done++; !stored[player] {
+				t.Errorf("%s was accepted, and is not stored", player)
+			}
+		}
+	}
+	t.Logf("%d calls were done and %d throttled, of %d. %d attempts were unknown and %d unanswered", done, throttled, len(g.ended), g.unknown.Load(), g.unanswered.Load())
+	if done == 0 || throttled == 0 {
+		t.Error("want calls of both kinds")
 	}
 }

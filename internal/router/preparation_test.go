@@ -25,7 +25,7 @@ func TestARouterFetchesAnAnnouncementAtOnceAndKeepsItWithControlDown(t *testing.
 		}
 		marks := func(key string) bool {
 			req := &wire.Request{Key: item.NewKey(item.String(key), item.Value{})}
-			b.KnownTable([]byte("t")).Send(req, time.Now(), func(*wire.Reply) {})
+			b.KnownTable([]byte("t")).Send(req, time.Now(), nil, func(*wire.Reply) {})
 			return req.Announced
 		}
 		from := time.Now().Add(time.Minute)

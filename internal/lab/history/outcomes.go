@@ -34,9 +34,9 @@ func checkThrottled(it *item, breach reporter) {
 			continue
 		}
 		for _, retry := range w.attempts {
-			// An attempt may account for the effect if it began before that showed, and no router had answered it as the retry was sent.
+			// An attempt may account for the effect if it began before that showed, and its client was still waiting for it as the retry was sent.
 			mayHaveComeLater := func(a *Attempt) bool {
-				return !a.Outcome.Harmless() && a.Sent < proof.Ended && (a.Ended > retry.Sent || a.Direct || a.Outcome != Unknown)
+				return !a.Outcome.Harmless() && a.Sent < proof.Ended && (a.Ended > retry.Sent || a.Direct || a.Outcome != Unknown && a.Outcome != Unanswered)
 			}
 			if retry.Outcome == Throttled && !retry.Direct && w.start < retry.Sent &&
 				(proof.Ended < retry.Sent || !slices.ContainsFunc(w.attempts, mayHaveComeLater)) {

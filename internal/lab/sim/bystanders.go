@@ -104,18 +104,18 @@ func (c *clients) bystanders(t *table, perSecond float64) {
 		if t.active && !c.stopped {
 			key := fmt.Sprint("bystander", c.lastOp)
 			o := c.operationOn(t, key, hashOf(t, key), pick(w, history.Put, history.StrongRead), 1)
-			c.sendOnce(o, pick(w, w.routers...), (*router).send, true, func(*wire.Reply) {})
+			c.sendOnce(o, pick(w, w.routers...), caller.send, true, func(*wire.Reply) {})
 		}
 		return !c.stopped
 	})
 }
 
 // sendOnce makes one attempt, in one of the router's ways.
-func (c *clients) sendOnce(o *operation, r *router, send func(*router, *table, *wire.Request, func(*wire.Reply)), bystander bool, then func(*wire.Reply)) {
+func (c *clients) sendOnce(o *operation, r *router, send func(caller, *table, *wire.Request, func(*wire.Reply)), bystander bool, then func(*wire.Reply)) {
 	t := c.begin(o, r.host)
 	o.wire.Timed = true
 	route, _ := o.table.routes.Get(o.wire.Hash)
-	send(r, o.table, o.wire, func(reply *wire.Reply) {
+	send(caller{router: r}, o.table, o.wire, func(reply *wire.Reply) {
 		t.conclude(reply)
 		if bystander {
 			c.w.checkBystander(o.table, o.wire.Hash, route.GetDesc(), &t.attempt, reply)

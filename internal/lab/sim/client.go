@@ -57,6 +57,11 @@ func (c *clients) start() {
 	c.crowd(roomy, keysPerTable, 50, reads)
 	c.crowd(tight, keysPerTable, 90, pick(w, writes, reads))
 	c.crowd(tight, keysPerTable, 5, slices.Concat(writes, reads))
+	if among(w.history.Seed, firstImpatientSeed) {
+		w.pauseRoutersNowAndThen()
+		c.crowd(tight, keysPerTable, 150, []history.Kind{history.Append, history.Append, history.Append, history.Reset})
+		return // nothing is promised to a bystander whose router has paused
+	}
 	c.bystanders(roomy, 6)
 	c.bystanders(tight, 3)
 	if w.sharesReads {
@@ -160,7 +165,9 @@ func valueOf(it item.Item) (v history.Value) {
 }
 
 func (c *clients) try(o *operation) {
-	if w := c.w; w.oneIn(2) && o.table.active {
+	if w := c.w; among(w.history.Seed, firstImpatientSeed) && o.Kind.Writes() && o.table.active && !c.stopped {
+		c.tryImpatiently(o, pick(w, w.routers...))
+	} else if w.oneIn(2) && o.table.active && !among(w.history.Seed, firstImpatientSeed) {
 		c.tryThrough(o, pick(w, w.routers...))
 	} else {
 		c.tryAt(o, c.aim(o))
@@ -238,9 +245,9 @@ func (c *clients) begin(o *operation, to *host) *try {
 func (c *clients) tryThrough(o *operation, r *router) {
 	t := c.begin(o, r.host)
 	if r.sheds(o.table, o.wire.Hash, o.wire.Key, o.Kind.Writes()) {
-		r.shed(o.table, o.wire.CloneVT(), t.hear)
+		caller{router: r}.shed(o.table, o.wire.CloneVT(), t.hear)
 	} else {
-		r.send(o.table, o.wire.CloneVT(), t.hear)
+		caller{router: r}.send(o.table, o.wire.CloneVT(), t.hear)
 	}
 }
 

@@ -98,22 +98,28 @@ func (r *router) sheds(t *table, hash uint64, key item.Key, write bool) bool {
 	return r.shedder.Shed(r.now(), t.id, hash, key, write)
 }
 
-func (r *router) send(t *table, req *wire.Request, answer func(*wire.Reply)) {
+// A caller is a router as one client has it.
+type caller struct {
+	*router
+	gone func() bool // nil if the client waits for its answer
+}
+
+func (r caller) send(t *table, req *wire.Request, answer func(*wire.Reply)) {
 	r.sendBy(r.now()+requestTimeout, t, req, answer)
 }
 
-func (r *router) sendBy(deadline time.Duration, t *table, req *wire.Request, answer func(*wire.Reply)) {
+func (r caller) sendBy(deadline time.Duration, t *table, req *wire.Request, answer func(*wire.Reply)) {
 	if r.tables[t] == nil {
 		r.tables[t] = r.core.NewTable(t.id, t.routes.all())
 		r.tables[t].Handle = t
 	}
 	req.Announced = t.event != nil && t.event.Names(r.w.wallMs(), req)
-	r.core.Send(r.now(), r.tables[t], req, deadline, answer)
+	r.core.Send(r.now(), r.tables[t], req, deadline, r.gone, answer)
 	r.setAlarm()
 }
 
 // shed refuses a request as package dynamo does: at once, unless it is a write that may be a retry.
-func (r *router) shed(t *table, req *wire.Request, answer func(*wire.Reply)) {
+func (r caller) shed(t *table, req *wire.Request, answer func(*wire.Reply)) {
 	if !req.MayRepeat {
 		answer(routing.Shed())
 		return

@@ -63,6 +63,10 @@ func TestSeedsWithAnOldCatalog(t *testing.T) {
 	runSeeds(t, firstOldCatalogSeed+*first, (*seeds+3)/4, "old catalogs", "changes logged")
 }
 
+func TestSeedsWithClientsThatHangUp(t *testing.T) {
+	runSeeds(t, firstImpatientSeed+*first, *seeds/10, "hang-ups")
+}
+
 // runSeeds also wants the runs to have met each of the extra things, as often as there are seeds.
 func runSeeds(t *testing.T, first, seeds uint64, extra ...string) {
 	totals := runAll(t, first, seeds)

@@ -42,6 +42,12 @@ func (e *Echo) Hear(now time.Duration, batch *wire.RequestBatch) {
 	if late := (offset - e.offset).Milliseconds(); late > 0 && sent != 0 {
 		for _, req := range batch.Requests {
 			req.TimeoutMs = uint32(max(int64(req.TimeoutMs)-late, min(int64(req.TimeoutMs), wire.TimedOut)))
+			req.QueuedMs += uint32(late)
+		}
+	}
+	for _, req := range batch.Requests {
+		if batch.ClientsWait && req.Kind == wire.Request_WRITE {
+			req.WantedNs = max(batch.EchoNs, 1)
 		}
 	}
 	if batch.StampNs != 0 {

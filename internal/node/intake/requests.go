@@ -82,6 +82,7 @@ func (in *Requests) Turn(clock func() time.Duration, serve func(q Request, now t
 		if q.Kind == wire.Request_WRITE && now-q.Arrived >= time.Duration(q.TimeoutMs)*time.Millisecond { // the shard counts from when it is served
 			q.TimeoutMs = min(q.TimeoutMs, wire.TimedOut)
 		}
+		q.QueuedMs += uint32(max(now-q.Arrived, 0).Milliseconds())
 		serve(q, taken)
 		in.mu.Lock()
 		now = clock()

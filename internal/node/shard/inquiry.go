@@ -21,6 +21,7 @@ type inquiryJob struct {
 
 	findings []wire.Finding
 	witness  []*witness // for each
+	recorded [][16]byte // the writes whose results the job has found
 	routes   []*wire.Route
 	ran      bool
 }
@@ -49,6 +50,8 @@ func inquire(s *server, c *call) {
 		w, finding := asked[at], asked[at].finding
 		if finding == wire.Unseen && (slices.Contains(w.inLog, name) || s.unanswered.has(c.req.Table, hash, name)) {
 			finding = wire.Seen
+		} else if finding == wire.Unseen { // now, since an attempt may arrive while the job runs
+			s.unseen.note(s.now, c.req.Table, name)
 		}
 		j.findings, j.witness = append(j.findings, finding), append(j.witness, w)
 	}
@@ -79,7 +82,7 @@ func (j *inquiryJob) run(disk store.Reader, _ int) bool {
 	i := 0
 	for hash, name := range wire.Inquired(j.call.req.Body) {
 		if j.findings[i] == wire.Unseen && j.witness[i].basis.HasResult(disk, hash, name) {
-			j.findings[i] = wire.Seen
+			j.findings[i], j.recorded = wire.Seen, append(j.recorded, name)
 		}
 		i++
 	}
@@ -89,6 +92,9 @@ func (j *inquiryJob) run(disk store.Reader, _ int) bool {
 
 func (j *inquiryJob) finish() {
 	j.s.recalls--
+	for _, name := range j.recorded {
+		j.s.unseen.retract(j.call.req.Table, name)
+	}
 	for i, w := range j.witness {
 		if j.findings[i] == wire.Unseen && !(j.ran && w.lasts()) {
 			j.findings[i] = wire.AskAgain

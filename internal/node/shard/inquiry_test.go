@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -87,9 +86,6 @@ func TestAnInquiryFindsAWriteThatWaitsForTokens(t *testing.T) {
 
 // The client gave up on an attempt that its router was holding, and sent a retry through another.
 func TestAnAttemptThatWasHeldUpIsNotStoredAfterItsRetryWasThrottled(t *testing.T) {
-	if knownbug.Fails(t, "D52") {
-		return
-	}
 	st := newStage(t, "a", "b", "c")
 	st.do(st.increment(1))
 	held := st.increment(1)
@@ -110,4 +106,50 @@ func TestAWriteThatArrivesAfterItsDeadlineIsNotLogged(t *testing.T) {
 		t.Errorf("got %v", reply)
 	}
 	st.wantCount(1, 1)
+}
+
+// The attempt's age gives nothing away, as when its router was paused before it read it.
+func TestARouterMustLookForItsClientAgainIfARetryMayHaveBeenThrottledSince(t *testing.T) {
+	const hash = 1 << 63
+	for name, meanwhile := range map[string]func(*stage){
+		"by this leader":     func(*stage) {},
+		"before a split":     func(st *stage) { st.admin(hash, splitOp()) },
+		"by the last leader": func(st *stage) { st.kill("a") },
+		"and forgotten in a storm": func(st *stage) {
+			for i := range uint64(2 * unseenPerGeneration) {
+				st.actors["a"].shard.server.unseen.note(st.now, i, [16]byte{})
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			st := newStage(t, "a", "b", "c")
+			held := st.increment(hash)
+			held.WantedNs = int64(st.now)
+			st.run(time.Millisecond)
+			st.wantFinding("a", held, wire.Unseen)
+			meanwhile(st)
+			st.run(time.Second)
+			if reply := st.ask(st.leader(hash), held); !reply.GetSendAgain() {
+				t.Errorf("got %v", reply)
+			}
+			st.wantCount(hash, 0)
+
+			held.WantedNs = int64(st.now)
+			st.ask(st.leader(hash), held)
+			st.wantCount(hash, 1)
+		})
+	}
+}
+
+func TestCallingAnIDUnseenStopsNeitherLaterAttemptsNorOtherWrites(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	retry, other := st.increment(1), st.increment(1)
+	other.WantedNs, other.WaitedMs = int64(st.now), 2000
+	st.run(time.Millisecond)
+	st.wantFinding("a", retry, wire.Unseen)
+	st.run(50 * time.Millisecond)
+	retry.WantedNs, retry.QueuedMs = int64(st.now), 40
+	st.ask("a", retry)
+	st.ask("a", other)
+	st.wantCount(1, 2)
 }

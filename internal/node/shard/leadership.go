@@ -32,6 +32,8 @@ type leadership struct {
 	g     *group
 	term  uint64
 	since time.Duration
+	// Since then, only this shard has answered inquiries about the partition's hashes.
+	soleSince time.Duration
 
 	admitting     bool   // the table's admission knows of it
 	generation    uint64 // of the descriptor that admission knows
@@ -67,7 +69,7 @@ type pendingRead struct {
 }
 
 func newLeadership(g *group, term uint64) *leadership {
-	l := &leadership{g: g, s: g.s.server, term: term, since: g.s.now}
+	l := &leadership{g: g, s: g.s.server, term: term, since: g.s.now, soleSince: g.s.now}
 	l.writes.l, l.sweep.l, l.impatience.l, l.room.l = l, l, l, l
 	return l
 }
@@ -189,6 +191,7 @@ func (l *leadership) divided(cmd *wire.SplitCommand, children []*group) {
 	for i, child := range children {
 		if desc := cmd.Pieces[i+1]; child != nil && child.lead != nil {
 			child.lead.admitting, child.lead.generation, child.lead.splitReason = true, desc.Generation, cmd.Reason
+			child.lead.soleSince = l.soleSince
 			child.lead.maintainAt(l.s.now + maintenanceDelay)
 		} else {
 			admission.Resign(l.s.now, desc.Id)

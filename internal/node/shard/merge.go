@@ -156,6 +156,9 @@ func (m *merger) Merged(plan *wire.Merge) {
 	right.hold(nil)
 	g.hold(new(st.Desc.Range()))
 	logMerge(g.s.host, st.Desc, plan)
+	if g.lead != nil {
+		g.lead.soleSince = g.s.now
+	}
 	if g.lead != nil && g.lead.admitting {
 		g.s.stats.Merges++
 		g.s.cfg.Log.Info("merged", append(g.logAttrs(), "with", keyspace.Format(plan.Right), "reason", plan.Reason)...)

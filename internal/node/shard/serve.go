@@ -45,6 +45,7 @@ type call struct {
 	among    *bars      // that count it, if any
 	recalled bool       // its request ID has been looked for in vain
 	fellows  fellows    // of a write
+	standing standing   // likewise
 	watch    *stopwatch // nil unless the request is timed
 }
 
@@ -92,6 +93,7 @@ type server struct {
 	bulk         bulk
 	catchUps     catchUps
 	unanswered   unanswered
+	unseen       unseenIDs
 	jobs         []*Job       // to be handed out at the end of this Flush
 	runnable     []*itemQueue // likewise, once they have been given one
 	recalls      int          // jobs for calls that admission has yet to see
@@ -117,7 +119,10 @@ func (s *server) newCall(from Client, req *wire.Request) *call {
 
 func (s *server) request(from Client, req *wire.Request) {
 	c := s.newCall(from, req)
-	s.unanswered.add(c)
+	if req.Kind == wire.Request_WRITE {
+		s.unanswered.add(c)
+		c.standing = s.unseen.judge(c)
+	}
 	if g := s.tables.holder(req.Table, req.Hash); g != nil {
 		s.host.peers.noteRequest(s.now, g)
 		event := g.replica.State().GetSettings().GetPreparation()
@@ -152,6 +157,8 @@ func (s *server) route(c *call) {
 		s.reply(c, &wire.Reply{Status: wire.Reply_DONE}, 0)
 	case c.expired(s.now):
 		s.turnAway(c)
+	case c.standing == unconfirmed || !c.wantedAfter(g.lead.soleSince):
+		s.reply(c, askAgain(), 0)
 	case !g.lead.open() && !g.lead.readsWithoutCommit(c.req):
 		s.holdOrRefuse(g, c)
 	case c.req.Bar != 0:
@@ -182,6 +189,10 @@ func (s *server) admit(g *group, c *call) {
 	// A write in doubt must learn its result even if its key is being refused.
 	if c.req.Kind == wire.Request_WRITE && c.req.Retry && !c.recalled {
 		s.recall(g, c)
+		return
+	}
+	if c.standing == superseded {
+		s.refuse(c, wire.Refusal_BUSY, busyRetry)
 		return
 	}
 	if c.req.Kind == wire.Request_WRITE && !hasRoom(g.replica.AsLeader(), c.req) {
@@ -308,8 +319,9 @@ func (s *server) reply(c *call, r *wire.Reply, used uint32) {
 	}
 	s.bulk.count(c, 0)
 	c.leaveBars()
-	lost := r.Status == wire.Reply_MISADDRESSED || r.Status == wire.Reply_UNKNOWN
-	if r.Status == wire.Reply_MISADDRESSED {
+	misaddressed := r.Status == wire.Reply_MISADDRESSED && !r.SendAgain
+	lost := misaddressed || r.Status == wire.Reply_UNKNOWN
+	if misaddressed {
 		s.stats.Misaddressed++
 	}
 	g := s.tables.holder(c.req.Table, c.req.Hash)

@@ -13,13 +13,17 @@ type tableHash struct{ table, hash uint64 }
 // fellows is a write's place among the unanswered.
 type fellows struct {
 	newer, older *call
-	name         [16]byte // zero until an inquiry has needed it
+	name         [16]byte // zero until it is needed
+}
+
+func (c *call) writeName() [16]byte {
+	if c.fellows.name == [16]byte{} {
+		c.fellows.name = wire.WriteName(c.req.Key, c.req.RequestId)
+	}
+	return c.fellows.name
 }
 
 func (u *unanswered) add(c *call) {
-	if c.req.Kind != wire.Request_WRITE {
-		return
-	}
 	if *u == nil {
 		*u = unanswered{}
 	}
@@ -52,10 +56,7 @@ func (u unanswered) remove(c *call) {
 // has takes a wire.WriteName.
 func (u unanswered) has(table, hash uint64, name [16]byte) bool {
 	for c := u[tableHash{table, hash}]; c != nil; c = c.fellows.older {
-		if c.fellows.name == [16]byte{} {
-			c.fellows.name = wire.WriteName(c.req.Key, c.req.RequestId)
-		}
-		if c.fellows.name == name {
+		if c.writeName() == name {
 			return true
 		}
 	}

@@ -47,6 +47,14 @@ func mayRepeat(c *call) bool {
 	return attempt == laterAttempt || attempt == anyAttempt
 }
 
+// sendFor sends one of a call's requests. A write takes along what is needed to stop it if its client gives up on it and retries.
+func sendFor(c *call, t *table, req *wire.Request, answer func(*wire.Reply)) {
+	if req.Kind == wire.Request_WRITE {
+		req.QueuedMs = uint32(time.Since(c.start).Milliseconds())
+	}
+	t.Send(req, c.deadline(), c.clientGone, answer)
+}
+
 // refuseUnlessSeen ends a call for one item with c.shed, which is a refusal over a limit. If it is a write
 // that may be a retry, it first asks the leader about its ID, having decoded only the key.
 func refuseUnlessSeen(c *call, keyParam string) error {
@@ -60,7 +68,7 @@ func refuseUnlessSeen(c *call, keyParam string) error {
 	}
 	c.leaveLane()
 	c.mayWait = false
-	c.table.Send(inquiryAbout(c.table.hash(key), key, id), c.deadline(), func(reply *wire.Reply) {
+	c.table.Send(inquiryAbout(c.table.hash(key), key, id), c.deadline(), nil, func(reply *wire.Reply) {
 		c.resume(func(c *call) error {
 			if c.seen = reply.Status == wire.Reply_DONE; c.seen {
 				return errMustWait // and so it begins again
@@ -78,14 +86,14 @@ func inquiryAbout(hash uint64, key, id []byte) *wire.Request {
 }
 
 // refuseWriteUnlessSeen is the same for an entry of a batch.
-func refuseWriteUnlessSeen(t *table, write *wire.Request, refusal *wire.Reply, deadline time.Time, answer func(*wire.Reply)) {
+func refuseWriteUnlessSeen(c *call, t *table, write *wire.Request, refusal *wire.Reply, answer func(*wire.Reply)) {
 	if !write.MayRepeat {
 		answer(refusal)
 		return
 	}
-	t.Send(inquiryAbout(write.Hash, write.Key, write.RequestId), deadline, func(reply *wire.Reply) {
+	t.Send(inquiryAbout(write.Hash, write.Key, write.RequestId), c.deadline(), nil, func(reply *wire.Reply) {
 		if write.Retry = reply.Status == wire.Reply_DONE; write.Retry {
-			t.Send(write, deadline, answer)
+			sendFor(c, t, write, answer)
 		} else if reply.Refusal.OverALimit() {
 			answer(refusal)
 		} else {

@@ -59,7 +59,8 @@ type Table interface {
 	// Send takes over a request that has its hash, kind, key, body, request ID, date, strong and units. It doesn't
 	// wait, and calls answer once, by the deadline, having retried as needed. That mustn't wait either.
 	// The reply is never MISADDRESSED, and is UNKNOWN only for a write. A PROBE needs only a hash.
-	Send(request *wire.Request, deadline time.Time, answer func(*wire.Reply))
+	// A write is neither sent nor sent again once gone, which may be nil, has said that its client has hung up.
+	Send(request *wire.Request, deadline time.Time, gone func() bool, answer func(*wire.Reply))
 
 	// Starts returns first, and then where the following partitions are thought to start, up to last: at most n hashes in all. It doesn't wait.
 	Starts(first, last uint64, n int) []uint64

@@ -90,11 +90,11 @@ func (c *call) sendEntry(t *table, e *entry, done func()) {
 		done()
 	}
 	if c.wasteful(a) {
-		refuseWriteUnlessSeen(t, e.compiled, overBudget, c.deadline(), answer)
+		refuseWriteUnlessSeen(c, t, e.compiled, overBudget, answer)
 	} else if refusal := t.Shed(e.compiled.Hash, e.compiled.Key, a.write); refusal != nil {
-		refuseWriteUnlessSeen(t, e.compiled, refusal, c.deadline(), answer)
+		refuseWriteUnlessSeen(c, t, e.compiled, refusal, answer)
 	} else {
-		t.Send(e.compiled, c.deadline(), answer)
+		sendFor(c, t, e.compiled, answer)
 	}
 }
 
@@ -276,7 +276,7 @@ func saysWritten(reply *wire.Reply) bool {
 // sendBar insists for as long as the call may last. A hot key's bar is turned away as its other requests are, and giving up
 // would spare nobody: the client would have to send the whole batch again.
 func sendBar(t *table, probe *wire.Request, deadline time.Time, answer func(*wire.Reply)) {
-	t.Send(probe.CloneVT(), deadline, func(reply *wire.Reply) {
+	t.Send(probe.CloneVT(), deadline, nil, func(reply *wire.Reply) {
 		if reply.Status == wire.Reply_REFUSED && time.Until(deadline) >= 2*insistencePause {
 			time.AfterFunc(insistencePause, func() { sendBar(t, probe, deadline, answer) })
 		} else {

@@ -59,10 +59,11 @@ type call struct {
 
 // scratch is what a call keeps from one use to the next, so that a refusal allocates nothing.
 type scratch struct {
-	params  request.Params
-	shed    refusal
-	quoter  jx.Writer
-	onReply func(*wire.Reply) // its own replied
+	params     request.Params
+	shed       refusal
+	quoter     jx.Writer
+	onReply    func(*wire.Reply) // its own replied
+	clientGone func() bool       // asks its present exchange
 }
 
 var (
@@ -82,6 +83,7 @@ func (s *Server) newCall(x *httpd.Exchange) *call {
 	if !reused {
 		c = new(call)
 		c.onReply = c.replied
+		c.clientGone = func() bool { return c.http.ClientGone() }
 	}
 	c.server, c.http, c.start, c.body, c.out = s, x, x.Arrived, x.Body, x.Out
 	return c
@@ -147,7 +149,7 @@ func (c *call) send(compiled *wire.Request, conclude func(*call) error) error {
 	c.leaveLane()
 	c.mayWait, c.sent, c.conclude = false, compiled, conclude
 	compiled.Hash, compiled.Timed = c.table.hash(compiled.Key), c.wantsTiming()
-	c.table.Send(compiled, c.deadline(), c.onReply)
+	sendFor(c, &c.table, compiled, c.onReply)
 	return errSent
 }
 

@@ -136,11 +136,11 @@ func (s slowBags) Table(name string, deadline time.Time) (Table, error) {
 	return slowTable{t, s.sent, s.end}, err
 }
 
-func (s slowTable) Send(r *wire.Request, deadline time.Time, answer func(*wire.Reply)) {
+func (s slowTable) Send(r *wire.Request, deadline time.Time, gone func() bool, answer func(*wire.Reply)) {
 	s.sent <- struct{}{}
 	go func() {
 		<-s.end
-		s.Table.Send(r, deadline, answer)
+		s.Table.Send(r, deadline, gone, answer)
 	}()
 }
 

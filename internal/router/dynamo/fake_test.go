@@ -159,7 +159,7 @@ func (t *fakeTable) Shed(hash uint64, _ item.Key, _ bool) (reply *wire.Reply) {
 
 func (*fakeTable) ShedsByItem(uint64) bool { return false }
 
-func (t *fakeTable) Send(r *wire.Request, deadline time.Time, answer func(*wire.Reply)) {
+func (t *fakeTable) Send(r *wire.Request, deadline time.Time, gone func() bool, answer func(*wire.Reply)) {
 	if reply := t.do(r, deadline); r.Kind == wire.Request_WRITE {
 		go answer(reply)
 	} else {

@@ -138,7 +138,7 @@ func (c *call) misfit(t *table, invalid error) error {
 	c.leaveLane()
 	replies := make(chan *wire.Reply, 1)
 	probe := &wire.Request{Kind: wire.Request_PROBE, Hash: mathrand.Uint64()} // any partition knows
-	t.Send(probe, c.deadline(), func(reply *wire.Reply) { replies <- reply })
+	t.Send(probe, c.deadline(), nil, func(reply *wire.Reply) { replies <- reply })
 	return cmp.Or(c.undone(t, <-replies, false), invalid)
 }
 

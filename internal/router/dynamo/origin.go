@@ -154,7 +154,7 @@ func probeFor(hash uint64, origin *wire.Origin) (probe *wire.Request, bySignatur
 func insist(ctx context.Context, table Table, probe *wire.Request) (*wire.WriteResult, error) {
 	deadline, _ := ctx.Deadline()
 	for replies := make(chan *wire.Reply, 1); ; {
-		table.Send(probe.CloneVT(), deadline, func(reply *wire.Reply) { replies <- reply })
+		table.Send(probe.CloneVT(), deadline, nil, func(reply *wire.Reply) { replies <- reply })
 		switch reply := <-replies; reply.Status {
 		case wire.Reply_DONE:
 			result := new(wire.WriteResult)

@@ -110,8 +110,8 @@ func TestAPageIsPaidForOnceAndEmptyPartitionsAddNothing(t *testing.T) {
 // distantTable answers each request after a round trip of 2 ms.
 type distantTable struct{ Table }
 
-func (t distantTable) Send(r *wire.Request, deadline time.Time, answer func(*wire.Reply)) {
-	time.AfterFunc(2*time.Millisecond, func() { t.Table.Send(r, deadline, answer) })
+func (t distantTable) Send(r *wire.Request, deadline time.Time, gone func() bool, answer func(*wire.Reply)) {
+	time.AfterFunc(2*time.Millisecond, func() { t.Table.Send(r, deadline, gone, answer) })
 }
 
 type distantCluster struct{ Backend }

@@ -223,7 +223,7 @@ func (p *pager) await(compiled *wire.Request, deadline time.Time) (*wire.Reply, 
 	for replies := make(chan *wire.Reply, 1); ; {
 		sent := compiled.CloneVT() // Send keeps what it is given
 		sent.PageAgeNs = int64(time.Since(p.began))
-		p.table.Send(sent, deadline, func(reply *wire.Reply) { replies <- reply })
+		p.table.Send(sent, deadline, nil, func(reply *wire.Reply) { replies <- reply })
 		reply := <-replies
 		pause := max(leastPause, time.Duration(reply.RetryAfterMs)*time.Millisecond)
 		if compiled.PageStep == wire.PageStep_LATER_READ && lacksTokens(reply) && pause+lastRead < time.Until(deadline) {

@@ -27,7 +27,7 @@ func (p *pager) readAhead() error {
 		}
 		compiled.PageStep, compiled.PageAgeNs = wire.PageStep_LATER_READ, int64(time.Since(p.began))
 		replies[i] = make(chan *wire.Reply, 1)
-		p.table.Send(compiled, p.deadline(), func(reply *wire.Reply) { replies[i] <- reply })
+		p.table.Send(compiled, p.deadline(), nil, func(reply *wire.Reply) { replies[i] <- reply })
 	}
 	for i, start := range starts {
 		if p.state != pageOpen || p.cursor.Hash != start { // the partitions are not what the router thought

@@ -19,10 +19,12 @@ const lastCongestedTry = 1500 * time.Millisecond
 type call struct {
 	table     *Table
 	req       *wire.Request
+	arrived   time.Duration // when the client's request did
 	began     time.Duration
 	deadline  time.Duration
 	weight    int64             // of the router's capacity
 	answer    func(*wire.Reply) // nil if the router has made it
+	gone      func() bool       // see Router.Send
 	group     *group            // the readers of a shared read
 	inquirers []*call           // whose IDs an inquiry asks about
 	flight    *flight           // that counts it, if any
@@ -82,13 +84,16 @@ func (c *call) lastMoment() time.Duration {
 // Send takes a request. Env.Answer follows once, by the deadline, with DONE, REFUSED, NO_TABLE or, for a write, UNKNOWN.
 // The caller gives the request away, bytes and all, and must not change the reply. A write must have a request ID.
 //
+// Gone may be nil. It reports whether the client has hung up by now, and is asked each time that a write is about to leave.
+//
 // An INQUIRY stands for a write that the caller is about to refuse as a hot key's, and has only its hash, key and request ID.
 // The answer is a refusal to pass on, or else DONE: the leader has seen that ID, and the write is to be sent as a Retry.
-func (r *Router) Send(now time.Duration, t *Table, req *wire.Request, deadline time.Duration, answer func(*wire.Reply)) {
+func (r *Router) Send(now time.Duration, t *Table, req *wire.Request, deadline time.Duration, gone func() bool, answer func(*wire.Reply)) {
 	r.now = now
 	req.Table = t.id
 	rank := r.shedder.Stamp(now, req)
-	c := &call{table: t, req: req, rank: rank, began: now, unread: r.unread(), deadline: deadline, weight: weigh(req), answer: answer}
+	c := &call{table: t, req: req, rank: rank, began: now, unread: r.unread(), deadline: deadline, weight: weigh(req), answer: answer, gone: gone}
+	c.arrived = now - c.unread - time.Duration(req.QueuedMs)*time.Millisecond
 	c.outcome.write, req.Stale = req.Kind == wire.Request_WRITE, c.unread > longestFailover
 	c.outcome.mayRepeat, c.outcome.seen, req.MayRepeat = req.MayRepeat, req.Retry, false
 	if req.Kind == wire.Request_INQUIRY {
@@ -126,7 +131,12 @@ func (r *Router) answered(c *call, reply *wire.Reply) {
 	if timing := reply.Timing; timing != nil { // what the node doesn't account for is put down to the network
 		timing.Network = int64(r.now - c.at - timing.Total())
 	}
-	if astray(reply) {
+	if reply.SendAgain && r.now < c.deadline-lastTry { // it keeps its place in the window
+		c.req = c.req.CloneVT() // a stream may still be marshalling the last
+		r.transmit(c.to.leader, c)
+		return
+	}
+	if astray(reply) && !reply.SendAgain {
 		c.table.routes.disown(c.req.Hash, c.to)
 	}
 	if reply.Status == wire.Reply_NO_TABLE {

@@ -199,7 +199,7 @@ func (c *chaos) request(hash uint64, patience time.Duration) {
 		req.Kind, req.RequestId = wire.Request_WRITE, []byte(id)
 	}
 	c.waiting++
-	c.router.Send(c.now, c.table, req, deadline, func(reply *wire.Reply) {
+	c.router.Send(c.now, c.table, req, deadline, nil, func(reply *wire.Reply) {
 		switch {
 		case answered:
 			c.t.Fatal("a request was answered twice")

@@ -18,7 +18,7 @@ func TestAWriteInDoubtDoesNotQueueForAFullWindow(t *testing.T) {
 	reelected[0].Term++
 	b.stuck = 1
 	for i := range uint64(writes) {
-		b.Send(b.time, table, &wire.Request{Kind: wire.Request_WRITE, Hash: i}, b.time+time.Minute, func(*wire.Reply) {})
+		b.Send(b.time, table, &wire.Request{Kind: wire.Request_WRITE, Hash: i}, b.time+time.Minute, nil, func(*wire.Reply) {})
 		doubts.Replies = append(doubts.Replies, &wire.Reply{Id: i + 1, Status: wire.Reply_UNKNOWN, Routes: reelected})
 	}
 	b.run(ms, func() {})

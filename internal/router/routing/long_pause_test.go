@@ -68,7 +68,7 @@ func TestARequestThatFollowsALongPauseIsAnswered(t *testing.T) {
 	answered := map[string]bool{}
 	write := func(id string) {
 		req := &wire.Request{Kind: wire.Request_WRITE, RequestId: []byte(id)}
-		e.router.Send(now, table, req, now+4*time.Second, func(*wire.Reply) { answered[id] = true })
+		e.router.Send(now, table, req, now+4*time.Second, nil, func(*wire.Reply) { answered[id] = true })
 		e.sendBatches(now)
 	}
 
@@ -93,7 +93,7 @@ func TestARouterStillFindsLeadersAfterALongPause(t *testing.T) {
 	electing.Leader = 0
 	led, sought := e.router.NewTable(1, []*wire.Route{route(1, keyspace.All, 1, "a")}), e.router.NewTable(2, []*wire.Route{electing})
 	read := func(table *Table, answer func(*wire.Reply)) {
-		e.router.Send(now, table, &wire.Request{Kind: wire.Request_GET}, now+4*time.Second, answer)
+		e.router.Send(now, table, &wire.Request{Kind: wire.Request_GET}, now+4*time.Second, nil, answer)
 		e.sendBatches(now)
 	}
 	run := func(length time.Duration) {

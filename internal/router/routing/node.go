@@ -332,13 +332,20 @@ func (r *Router) dial(n *node) {
 func (r *Router) Pack(now time.Duration, s *Stream, ids []uint64) (batch *wire.RequestBatch, gap time.Duration) {
 	batch = &wire.RequestBatch{Requests: make([]*wire.Request, 0, len(ids)), StampNs: int64(now), EchoNs: s.stamp, Ping: s.ping, LatenessNs: int64(r.account.Lateness())}
 	for _, id := range ids {
-		if c := s.tries[id]; c != nil {
+		if c := s.tries[id]; c != nil && c.outcome.write && c.gone != nil && c.gone() {
+			// Its client may have retried elsewhere, and been told that nothing was stored.
+			r.now = now
+			r.finish(s.take(id), c.outcome.instead(busy))
+		} else if c != nil {
 			// It is under way with all of its batch. Counting only those ahead of it would halve the window on a paced link.
 			s.count(c, -1)
 			c.sent = true
 			s.count(c, +1)
 			c.behind = max(0, s.node.underWay()-1)
 			c.req.WaitedMs, c.req.TimeoutMs = uint32(c.waited().Milliseconds()), uint32(max((c.lastMoment()-now).Milliseconds(), wire.TimedOut))
+			if c.outcome.write {
+				c.req.QueuedMs, batch.ClientsWait = uint32(max(now-c.arrived-c.waited(), 0).Milliseconds()), true
+			}
 			batch.Requests = append(batch.Requests, c.req)
 		}
 	}

@@ -138,7 +138,7 @@ func (b *bench) send(t *Table, hash uint64, into *tally) {
 		hash = b.lastHash * 0x9e3779b97f4a7c15
 	}
 	began := b.time
-	b.Send(b.time, t, &wire.Request{Hash: hash}, b.time+4*time.Second, func(reply *wire.Reply) {
+	b.Send(b.time, t, &wire.Request{Hash: hash}, b.time+4*time.Second, nil, func(reply *wire.Reply) {
 		into.longest = max(into.longest, b.time-began)
 		if reply.Status == done {
 			into.served++
@@ -251,7 +251,7 @@ func TestAWriteInDoubtIsNotTurnedAwayByAStandingQueue(t *testing.T) {
 	table, served, doubts := b.table(1), 0, new(wire.ReplyBatch)
 	b.stuck = 1
 	for i := range uint64(writes) {
-		b.Send(b.time, table, &wire.Request{Kind: wire.Request_WRITE, Hash: i}, b.time+time.Minute, func(r *wire.Reply) {
+		b.Send(b.time, table, &wire.Request{Kind: wire.Request_WRITE, Hash: i}, b.time+time.Minute, nil, func(r *wire.Reply) {
 			if r.Status == done {
 				served++
 			}
@@ -674,7 +674,7 @@ func TestAWriteThatHasWaitedLongIsRefusedRatherThanRiskedOnACongestedLink(t *tes
 	var reply *wire.Reply
 	b.deaf = true
 	b.run(time.Second, load)
-	b.Send(b.time, table, &wire.Request{Kind: wire.Request_WRITE}, b.time+4*time.Second, func(r *wire.Reply) { reply = r })
+	b.Send(b.time, table, &wire.Request{Kind: wire.Request_WRITE}, b.time+4*time.Second, nil, func(r *wire.Reply) { reply = r })
 	b.run(3300*ms, func() {})
 	b.deaf, b.stuck = false, 1
 	b.run(time.Second, func() {})

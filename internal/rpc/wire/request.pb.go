@@ -200,7 +200,8 @@ type RequestBatch struct {
 	Ping          bool                   `protobuf:"varint,4,opt,name=ping,proto3" json:"ping,omitempty"`                               // send one at once
 	LatenessNs    int64                  `protobuf:"varint,5,opt,name=lateness_ns,json=latenessNs,proto3" json:"lateness_ns,omitempty"` // the router's; see package liveness
 	Notices       []*Notice              `protobuf:"bytes,6,rep,name=notices,proto3" json:"notices,omitempty"`
-	EchoNs        int64                  `protobuf:"varint,7,opt,name=echo_ns,json=echoNs,proto3" json:"echo_ns,omitempty"` // the latest ReplyBatch.stamp_ns
+	EchoNs        int64                  `protobuf:"varint,7,opt,name=echo_ns,json=echoNs,proto3" json:"echo_ns,omitempty"`                  // the latest ReplyBatch.stamp_ns
+	ClientsWait   bool                   `protobuf:"varint,280,opt,name=clients_wait,json=clientsWait,proto3" json:"clients_wait,omitempty"` // since it heard that stamp, the router has seen that the clients of these writes still wait
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,6 +297,13 @@ func (x *RequestBatch) GetEchoNs() int64 {
 		return x.EchoNs
 	}
 	return 0
+}
+
+func (x *RequestBatch) GetClientsWait() bool {
+	if x != nil {
+		return x.ClientsWait
+	}
+	return false
 }
 
 // A Notice tells of a request that waits at the router because its node is overloaded. It gets no reply.
@@ -483,6 +491,8 @@ type Request struct {
 	Generation         uint64   `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`                                           // of the router's descriptor; if it is old, the reply corrects it
 	TimeoutMs          uint32   `protobuf:"varint,11,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`                            // how long the router will still wait
 	WaitedMs           uint32   `protobuf:"varint,15,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`                               // how long ago it arose, if a failover, a pause or an earlier try has held it up
+	QueuedMs           uint32   `protobuf:"varint,280,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`                              // of a write: the rest of its age, which it has spent in queues and sockets
+	WantedNs           int64    `protobuf:"varint,281,opt,name=wanted_ns,json=wantedNs,proto3" json:"wanted_ns,omitempty"`                              // of a write: a time on the node's clock after which its client was still waiting, or zero. The node fills it in
 	Stale              bool     `protobuf:"varint,32,opt,name=stale,proto3" json:"stale,omitempty"`                                                     // it was caught in an outage that lasted longer than a failover
 	Retry              bool     `protobuf:"varint,12,opt,name=retry,proto3" json:"retry,omitempty"`                                                     // an earlier attempt may have applied, so its result is to be looked for before admission
 	MayRepeat          bool     `protobuf:"varint,110,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`                           // its client may have made an earlier attempt. Only routers read this
@@ -650,6 +660,20 @@ func (x *Request) GetWaitedMs() uint32 {
 	return 0
 }
 
+func (x *Request) GetQueuedMs() uint32 {
+	if x != nil {
+		return x.QueuedMs
+	}
+	return 0
+}
+
+func (x *Request) GetWantedNs() int64 {
+	if x != nil {
+		return x.WantedNs
+	}
+	return 0
+}
+
 func (x *Request) GetStale() bool {
 	if x != nil {
 		return x.Stale
@@ -757,12 +781,13 @@ type Reply struct {
 	Units        uint32                 `protobuf:"varint,5,opt,name=units,proto3" json:"units,omitempty"`
 	Refusal      Refusal                `protobuf:"varint,6,opt,name=refusal,proto3,enum=heatsink.v1.Refusal" json:"refusal,omitempty"`
 	RetryAfterMs uint32                 `protobuf:"varint,7,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
-	Routes       []*Route               `protobuf:"bytes,8,rep,name=routes,proto3" json:"routes,omitempty"`                       // may come with any status
-	DiskFull     bool                   `protobuf:"varint,15,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"` // is why it was refused as BUSY
-	Least        uint32                 `protobuf:"varint,16,opt,name=least,proto3" json:"least,omitempty"`                       // if not zero, it was refused since no smaller budget, or ceiling, could ever hold it
-	Readers      uint32                 `protobuf:"varint,30,opt,name=readers,proto3" json:"readers,omitempty"`                   // how many of the request's readers were paid for and may have the body; zero means one
-	GatherNs     int64                  `protobuf:"varint,31,opt,name=gather_ns,json=gatherNs,proto3" json:"gather_ns,omitempty"` // if not zero, reads of this item are shared: send one for all, at most this often
-	Timing       *Timing                `protobuf:"bytes,40,opt,name=timing,proto3" json:"timing,omitempty"`                      // if the request was timed
+	Routes       []*Route               `protobuf:"bytes,8,rep,name=routes,proto3" json:"routes,omitempty"`                           // may come with any status
+	SendAgain    bool                   `protobuf:"varint,280,opt,name=send_again,json=sendAgain,proto3" json:"send_again,omitempty"` // with MISADDRESSED, to a router that said clients_wait: this node leads, but needs a later word of that
+	DiskFull     bool                   `protobuf:"varint,15,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`     // is why it was refused as BUSY
+	Least        uint32                 `protobuf:"varint,16,opt,name=least,proto3" json:"least,omitempty"`                           // if not zero, it was refused since no smaller budget, or ceiling, could ever hold it
+	Readers      uint32                 `protobuf:"varint,30,opt,name=readers,proto3" json:"readers,omitempty"`                       // how many of the request's readers were paid for and may have the body; zero means one
+	GatherNs     int64                  `protobuf:"varint,31,opt,name=gather_ns,json=gatherNs,proto3" json:"gather_ns,omitempty"`     // if not zero, reads of this item are shared: send one for all, at most this often
+	Timing       *Timing                `protobuf:"bytes,40,opt,name=timing,proto3" json:"timing,omitempty"`                          // if the request was timed
 	// Its time in the node that says nothing of overload: the waits of its own table or item, such as for tokens, and the disk's.
 	OwnNs         int64 `protobuf:"varint,41,opt,name=own_ns,json=ownNs,proto3" json:"own_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -853,6 +878,13 @@ func (x *Reply) GetRoutes() []*Route {
 		return x.Routes
 	}
 	return nil
+}
+
+func (x *Reply) GetSendAgain() bool {
+	if x != nil {
+		return x.SendAgain
+	}
+	return false
 }
 
 func (x *Reply) GetDiskFull() bool {
@@ -1047,7 +1079,7 @@ var File_request_proto protoreflect.FileDescriptor
 
 const file_request_proto_rawDesc = "" +
 	"\n" +
-	"\rrequest.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x0fadmission.proto\"\xac\x02\n" +
+	"\rrequest.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x0fadmission.proto\"\xd0\x02\n" +
 	"\fRequestBatch\x12\x15\n" +
 	"\x05level\x18\x82\x01 \x01(\rR\x05level\x12\"\n" +
 	"\fnewest_level\x18\x83\x01 \x01(\rR\vnewestLevel\x120\n" +
@@ -1058,7 +1090,8 @@ const file_request_proto_rawDesc = "" +
 	"\vlateness_ns\x18\x05 \x01(\x03R\n" +
 	"latenessNs\x12-\n" +
 	"\anotices\x18\x06 \x03(\v2\x13.heatsink.v1.NoticeR\anotices\x12\x17\n" +
-	"\aecho_ns\x18\a \x01(\x03R\x06echoNs\"^\n" +
+	"\aecho_ns\x18\a \x01(\x03R\x06echoNs\x12\"\n" +
+	"\fclients_wait\x18\x98\x02 \x01(\bR\vclientsWait\"^\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x14\n" +
@@ -1073,7 +1106,7 @@ const file_request_proto_rawDesc = "" +
 	"\bstamp_ns\x18\a \x01(\x03R\astampNs\x12\x1f\n" +
 	"\vlateness_ns\x18\x06 \x01(\x03R\n" +
 	"latenessNs\x12\x15\n" +
-	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xe0\a\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\x9c\b\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -1097,7 +1130,9 @@ const file_request_proto_rawDesc = "" +
 	"generation\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\v \x01(\rR\ttimeoutMs\x12\x1b\n" +
-	"\twaited_ms\x18\x0f \x01(\rR\bwaitedMs\x12\x14\n" +
+	"\twaited_ms\x18\x0f \x01(\rR\bwaitedMs\x12\x1c\n" +
+	"\tqueued_ms\x18\x98\x02 \x01(\rR\bqueuedMs\x12\x1c\n" +
+	"\twanted_ns\x18\x99\x02 \x01(\x03R\bwantedNs\x12\x14\n" +
 	"\x05stale\x18  \x01(\bR\x05stale\x12\x14\n" +
 	"\x05retry\x18\f \x01(\bR\x05retry\x12\x1d\n" +
 	"\n" +
@@ -1119,7 +1154,7 @@ const file_request_proto_rawDesc = "" +
 	"\x05QUERY\x10\x02\x12\b\n" +
 	"\x04SCAN\x10\x03\x12\t\n" +
 	"\x05PROBE\x10\x04\x12\v\n" +
-	"\aINQUIRY\x10\x05J\x04\b\x14\x10\x15\"\x90\x04\n" +
+	"\aINQUIRY\x10\x05J\x04\b\x14\x10\x15\"\xb0\x04\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x19.heatsink.v1.Reply.StatusR\x06status\x12\x12\n" +
@@ -1128,7 +1163,9 @@ const file_request_proto_rawDesc = "" +
 	"\x05units\x18\x05 \x01(\rR\x05units\x12.\n" +
 	"\arefusal\x18\x06 \x01(\x0e2\x14.heatsink.v1.RefusalR\arefusal\x12$\n" +
 	"\x0eretry_after_ms\x18\a \x01(\rR\fretryAfterMs\x12*\n" +
-	"\x06routes\x18\b \x03(\v2\x12.heatsink.v1.RouteR\x06routes\x12\x1b\n" +
+	"\x06routes\x18\b \x03(\v2\x12.heatsink.v1.RouteR\x06routes\x12\x1e\n" +
+	"\n" +
+	"send_again\x18\x98\x02 \x01(\bR\tsendAgain\x12\x1b\n" +
 	"\tdisk_full\x18\x0f \x01(\bR\bdiskFull\x12\x14\n" +
 	"\x05least\x18\x10 \x01(\rR\x05least\x12\x18\n" +
 	"\areaders\x18\x1e \x01(\rR\areaders\x12\x1b\n" +

@@ -33,6 +33,7 @@ func (m *RequestBatch) CloneVT() *RequestBatch {
 	r.Ping = m.Ping
 	r.LatenessNs = m.LatenessNs
 	r.EchoNs = m.EchoNs
+	r.ClientsWait = m.ClientsWait
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Request, len(rhs))
 		for k, v := range rhs {
@@ -132,6 +133,8 @@ func (m *Request) CloneVT() *Request {
 	r.Generation = m.Generation
 	r.TimeoutMs = m.TimeoutMs
 	r.WaitedMs = m.WaitedMs
+	r.QueuedMs = m.QueuedMs
+	r.WantedNs = m.WantedNs
 	r.Stale = m.Stale
 	r.Retry = m.Retry
 	r.MayRepeat = m.MayRepeat
@@ -183,6 +186,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Units = m.Units
 	r.Refusal = m.Refusal
 	r.RetryAfterMs = m.RetryAfterMs
+	r.SendAgain = m.SendAgain
 	r.DiskFull = m.DiskFull
 	r.Least = m.Least
 	r.Readers = m.Readers
@@ -312,6 +316,9 @@ func (this *RequestBatch) EqualVT(that *RequestBatch) bool {
 		return false
 	}
 	if this.NewestLevel != that.NewestLevel {
+		return false
+	}
+	if this.ClientsWait != that.ClientsWait {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -516,6 +523,12 @@ func (this *Request) EqualVT(that *Request) bool {
 	if this.Announced != that.Announced {
 		return false
 	}
+	if this.QueuedMs != that.QueuedMs {
+		return false
+	}
+	if this.WantedNs != that.WantedNs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -586,6 +599,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.OwnNs != that.OwnNs {
+		return false
+	}
+	if this.SendAgain != that.SendAgain {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -686,6 +702,18 @@ func (m *RequestBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClientsWait {
+		i--
+		if m.ClientsWait {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.NewestLevel != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestLevel))
@@ -931,6 +959,20 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WantedNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WantedNs))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.QueuedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueuedMs))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Announced {
 		i--
@@ -1218,6 +1260,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SendAgain {
+		i--
+		if m.SendAgain {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.OwnNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwnNs))
 		i--
@@ -1476,6 +1530,9 @@ func (m *RequestBatch) SizeVT() (n int) {
 	if m.NewestLevel != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NewestLevel))
 	}
+	if m.ClientsWait {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1641,6 +1698,12 @@ func (m *Request) SizeVT() (n int) {
 	if m.Announced {
 		n += 3
 	}
+	if m.QueuedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueuedMs))
+	}
+	if m.WantedNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WantedNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1697,6 +1760,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.OwnNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OwnNs))
+	}
+	if m.SendAgain {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1981,6 +2047,26 @@ func (m *RequestBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientsWait", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ClientsWait = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2958,6 +3044,44 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Announced = bool(v != 0)
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuedMs", wireType)
+			}
+			m.QueuedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueuedMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 281:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WantedNs", wireType)
+			}
+			m.WantedNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WantedNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3314,6 +3438,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendAgain", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SendAgain = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,57 @@
+package e2e
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"heatsink/internal/cli/client"
+	"heatsink/internal/cli/cluster"
+	. "heatsink/internal/lab/e2etest"
+)
+
+// D52: clients give each attempt 300 ms, and so retry while a fault is holding an earlier one up.
+func TestAnImpatientClientsThrottledWriteWasNotStored(t *testing.T) {
+	t.Parallel()
+	rig, all := StartDirect(t, cluster.Config{Nodes: 3}, client.Table{ReadBudget: 400, WriteBudget: 100, Partitions: 1, Fixed: true})
+	game := &game{manifest: all.Manifest(), ended: map[string]error{}, http: &http.Client{Transport: gameClient.Transport, Timeout: 300 * time.Millisecond}}
+	playing, stop := context.WithCancel(t.Context())
+	var players sync.WaitGroup
+	players.Go(func() {
+		for ; playing.Err() == nil; time.Sleep(4 * time.Millisecond) {
+			players.Go(func() { game.join(playing) })
+		}
+	})
+	time.Sleep(2 * time.Second) // for the key to be found hot
+	random, routers := rand.New(rand.NewPCG(Seed(), 0)), all.Members(cluster.Router)
+	for round := range Size(6, 24) {
+		leader, _ := LeaderOf(t, rig)
+		router := routers[random.IntN(len(routers))]
+		fault := [...]struct{ paused, killed []*cluster.Member }{
+			{paused: []*cluster.Member{router}},
+			{paused: []*cluster.Member{router}, killed: []*cluster.Member{leader}},
+			{paused: []*cluster.Member{leader}},
+			{paused: []*cluster.Member{leader}, killed: []*cluster.Member{router}},
+			{paused: []*cluster.Member{leader, router}},
+			{killed: []*cluster.Member{leader, router}},
+		}[round%6]
+		cluster.Each(fault.paused, (*cluster.Member).Pause)
+		time.Sleep(200*time.Millisecond + time.Duration(random.Int64N(int64(600*time.Millisecond))))
+		cluster.Each(fault.killed, (*cluster.Member).Kill)
+		time.Sleep(400 * time.Millisecond)
+		cluster.Each(fault.paused, (*cluster.Member).Resume)
+		for _, m := range fault.killed {
+			Check(t, m.Start())
+		}
+		time.Sleep(1500 * time.Millisecond)
+	}
+	stop()
+	players.Wait()
+	game.http = gameClient
+	if game.check(t); game.unanswered.Load() == 0 {
+		t.Error("no attempt was given up")
+	}
+}

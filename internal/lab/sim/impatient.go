@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"time"
+
+	"heatsink/internal/lab/history"
+)
+
+// From firstImpatientSeed on, the faulty runs also have routers that pause, and clients that hang up on a slow write and retry it.
+const firstImpatientSeed = 28_000_000_000
+
+func (w *world) pauseRoutersNowAndThen() {
+	const longest = 5 * time.Second // beyond any deadline
+	w.every(w.around(time.Second), func() bool {
+		if r := pick(w, w.routers...); !r.paused {
+			length := w.between(50*ms, pick(w, time.Second, time.Second, longest))
+			w.log("FAULT %s pauses for %v", r.address, length)
+			w.history.Faults = append(w.history.Faults, history.Fault{Kind: RouterPause, From: w.now, To: w.now + length})
+			w.after(length, r.pause())
+		}
+		return w.now < faultsEnd-longest
+	})
+}
+
+// tryImpatiently sends a write through a router, which learns of a hang-up only by asking.
+func (c *clients) tryImpatiently(o *operation, r *router) {
+	w, t := c.w, c.begin(o, r.host)
+	req := o.wire.CloneVT()
+	r.run(func() {
+		client := caller{r, func() bool { return t.ended }}
+		if r.sheds(o.table, req.Hash, req.Key, true) {
+			client.shed(o.table, req, t.hear)
+		} else {
+			client.send(o.table, req, t.hear)
+		}
+	})
+	w.after(w.between(20*ms, 400*ms), func() {
+		if !t.ended {
+			w.counts["hang-ups"]++
+			t.end(history.Unanswered)
+			t.retry(0)
+		}
+	})
+}

@@ -1,0 +1,14 @@
+package httpd
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// peerClosed asks the kernel, since after a pause the event loops may not have heard yet. It sees past unread data.
+func peerClosed(fd int) bool {
+	asked, noWait := unix.PollFd{Fd: int32(fd), Events: unix.POLLRDHUP}, unix.Timespec{}
+	_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&asked)), 1, uintptr(unsafe.Pointer(&noWait)), 0, 0, 0) // it is interrupted only if there is no event
+	return asked.Revents != 0
+}
