@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -26,9 +27,11 @@ func TestAnImpatientClientsThrottledWriteWasNotStored(t *testing.T) {
 		}
 	})
 	time.Sleep(2 * time.Second) // for the key to be found hot
-	random, routers := rand.New(rand.NewPCG(Seed(), 0)), all.Members(cluster.Router)
+	random, nodes, routers := rand.New(rand.NewPCG(Seed(), 0)), all.Members(cluster.Node), all.Members(cluster.Router)
 	for round := range Size(6, 24) {
-		leader, _ := LeaderOf(t, rig)
+		partition, err := rig.Locate(Patiently(t), Table, 0)
+		Check(t, err)
+		leader := nodes[max(0, slices.IndexFunc(nodes, func(m *cluster.Member) bool { return m.Address == partition.Leader }))]
 		router := routers[random.IntN(len(routers))]
 		fault := [...]struct{ paused, killed []*cluster.Member }{
 			{paused: []*cluster.Member{router}},

@@ -160,7 +160,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D41](bug-d41-late-copies-of-merges-and-rejections.md) | a retried merge undid a later split, and a copy of a rejected call took effect | fixed |
 | [D42, D46](catching-up.md) | two updates brought back a time to live after an old catalog, and control stripped settings that it didn't know | fixed |
 | [D43](bug-d43-throttled-but-stored.md) | a write that the application was told was throttled had been stored | fixed |
-| [D51, D52](bug-d51-an-attempt-that-was-given-up.md) | the same, after an attempt that its client had given up | **partly open** |
+| [D51, D52](bug-d51-an-attempt-that-was-given-up.md) | the same, after an attempt that its client had given up | fixed |
 | [D53, D54](retries-and-pages-checked.md#what-broke) | a page that was kept for its retry went to a later call, or could never be paid for | fixed |
 | [D55](retries-and-pages-checked.md#what-broke) | a write that a cut had held up was stored after its retry was throttled | fixed |
 | [D70, D71](bug-d70-d71-wrong-copies-verified.md) | `import --from` overwrote newer writes, left some items unchecked, and called the copy verified | fixed |

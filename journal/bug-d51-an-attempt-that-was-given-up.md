@@ -18,7 +18,7 @@ The first attempt stood in line for tokens, for up to 3 s. Its retry made the ke
 
 The same two loads then gave 0 of 213 and 0 of 13. Those retries now get the result, or a 503.
 
-## D52: it has yet to reach the leader (open)
+## D52: it has yet to reach the leader (fixed)
 
 With the same impatient clients, and leaders and routers killed and paused, 12 of 371 were still stored after D51's fix.
 There a router was holding the first attempt through a failover, or was itself paused, and sent it after the leader had said that it hadn't seen the ID.

@@ -16,7 +16,7 @@ In two more runs the items changed, and each item of a strong page had to be as 
 | | what happened | state |
 |---|---|---|
 | [D51](bug-d51-an-attempt-that-was-given-up.md) | A retry was throttled while its first attempt waited for tokens: 221 of 493 were stored. | fixed |
-| [D52](bug-d51-an-attempt-that-was-given-up.md#d52-it-has-yet-to-reach-the-leader-open) | The same while a fault held the first attempt up: 12 of 371. | open |
+| [D52](bug-d51-an-attempt-that-was-given-up.md#d52-it-has-yet-to-reach-the-leader-fixed) | The same while a fault held the first attempt up: 12 of 371. | open |
 | D53 | A strong `Scan` that reused the `amz-sdk-invocation-id` of a refused one got that one's page, and missed a write of 10 s before. No stock SDK reuses one. | fixed: only an attempt that is counted as a retry takes a kept page. A client that reuses IDs *and* counts attempts can still meet an old one, on another router than its first attempt's. |
 | D54 | A page that was read before its budget was lowered was called "too large ever to serve", and was kept, so every retry heard the same. This was found by reading, and shown only in a unit test. | fixed: it is dropped, and the retry reads a smaller one |
 | D55 | A write that had been answered as unknown was stored after its retry had been throttled. | fixed |

@@ -121,6 +121,7 @@ type Attempt struct {
 	Client      string `json:",omitempty"`
 	Router      string `json:",omitempty"`
 	Direct      bool   `json:",omitempty"` // it went straight to a node, as only a simulation's can, and so had no router to keep its promises
+	HungUp      bool   `json:",omitempty"` // it is Unanswered because its client would not wait
 	Sent, Ended time.Duration
 	Connecting  time.Duration `json:",omitempty"` // how much of that time went in getting a new connection
 	Outcome     Outcome

@@ -24,7 +24,7 @@ func checkAnswers(h *History, breach reporter) {
 		if a.Kind == BackupRead {
 			continue
 		}
-		silent := a.Outcome == Unsent || a.Outcome == Unanswered || a.Ended-a.Sent > AnswerLimit
+		silent := a.Outcome == Unsent || a.Outcome == Unanswered && !a.HungUp || a.Ended-a.Sent > AnswerLimit
 		switch {
 		case a.Outcome == Malformed || a.Outcome == Unknown && !a.Kind.Writes():
 			breach("%v got an answer that is not allowed: %s", a, a.Detail)

@@ -58,7 +58,7 @@ func (c *clients) start() {
 	c.crowd(tight, keysPerTable, 90, pick(w, writes, reads))
 	c.crowd(tight, keysPerTable, 5, slices.Concat(writes, reads))
 	if among(w.history.Seed, firstImpatientSeed) {
-		w.pauseRoutersNowAndThen()
+		pauseRoutersNowAndThen(w)
 		c.crowd(tight, keysPerTable, 150, []history.Kind{history.Append, history.Append, history.Append, history.Reset})
 		return // nothing is promised to a bystander whose router has paused
 	}

@@ -9,13 +9,13 @@ import (
 // From firstImpatientSeed on, the faulty runs also have routers that pause, and clients that hang up on a slow write and retry it.
 const firstImpatientSeed = 28_000_000_000
 
-func (w *world) pauseRoutersNowAndThen() {
+func pauseRoutersNowAndThen(w *world) {
 	const longest = 5 * time.Second // beyond any deadline
 	w.every(w.around(time.Second), func() bool {
 		if r := pick(w, w.routers...); !r.paused {
 			length := w.between(50*ms, pick(w, time.Second, time.Second, longest))
 			w.log("FAULT %s pauses for %v", r.address, length)
-			w.history.Faults = append(w.history.Faults, history.Fault{Kind: RouterPause, From: w.now, To: w.now + length})
+			w.history.Faults = append(w.history.Faults, history.Fault{Kind: RouterPause, Targets: []string{r.address}, From: w.now, To: w.now + length})
 			w.after(length, r.pause())
 		}
 		return w.now < faultsEnd-longest
@@ -26,6 +26,7 @@ func (w *world) pauseRoutersNowAndThen() {
 func (c *clients) tryImpatiently(o *operation, r *router) {
 	w, t := c.w, c.begin(o, r.host)
 	req := o.wire.CloneVT()
+	t.attempt.Router = r.address
 	r.run(func() {
 		client := caller{r, func() bool { return t.ended }}
 		if r.sheds(o.table, req.Hash, req.Key, true) {
@@ -34,9 +35,13 @@ func (c *clients) tryImpatiently(o *operation, r *router) {
 			client.send(o.table, req, t.hear)
 		}
 	})
+	if w.oneIn(10) {
+		return // it waits
+	}
 	w.after(w.between(20*ms, 400*ms), func() {
 		if !t.ended {
 			w.counts["hang-ups"]++
+			t.attempt.HungUp = true
 			t.end(history.Unanswered)
 			t.retry(0)
 		}
