@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,9 +22,12 @@ func TestAnImpatientClientsThrottledWriteWasNotStored(t *testing.T) {
 	game := &game{manifest: all.Manifest(), ended: map[string]error{}, http: &http.Client{Transport: gameClient.Transport, Timeout: 300 * time.Millisecond}}
 	playing, stop := context.WithCancel(t.Context())
 	var players sync.WaitGroup
+	var lull atomic.Bool // as each fault ends, so that there are tokens for the attempts that it has held up
 	players.Go(func() {
 		for ; playing.Err() == nil; time.Sleep(4 * time.Millisecond) {
-			players.Go(func() { game.join(playing) })
+			if !lull.Load() {
+				players.Go(func() { game.join(playing) })
+			}
 		}
 	})
 	time.Sleep(2 * time.Second) // for the key to be found hot
@@ -42,14 +46,17 @@ func TestAnImpatientClientsThrottledWriteWasNotStored(t *testing.T) {
 			{killed: []*cluster.Member{leader, router}},
 		}[round%6]
 		cluster.Each(fault.paused, (*cluster.Member).Pause)
-		time.Sleep(200*time.Millisecond + time.Duration(random.Int64N(int64(600*time.Millisecond))))
+		time.Sleep(600*time.Millisecond + time.Duration(random.Int64N(int64(600*time.Millisecond))))
 		cluster.Each(fault.killed, (*cluster.Member).Kill)
-		time.Sleep(400 * time.Millisecond)
+		lull.Store(true)
+		time.Sleep(time.Second)
 		cluster.Each(fault.paused, (*cluster.Member).Resume)
 		for _, m := range fault.killed {
 			Check(t, m.Start())
 		}
-		time.Sleep(1500 * time.Millisecond)
+		time.Sleep(200 * time.Millisecond)
+		lull.Store(false)
+		time.Sleep(1300 * time.Millisecond)
 	}
 	stop()
 	players.Wait()

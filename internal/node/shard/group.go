@@ -279,4 +279,5 @@ func (g *group) Divided(cmd *wire.SplitCommand, pieces []*wire.PartitionState) {
 		g.s.cfg.Log.Info("split", append(g.logAttrs(), "pieces", len(cmd.Pieces), "reason", cmd.Reason)...)
 		g.lead.divided(cmd, children)
 	}
+	redirectStrays(g.s.server, g.name.Table)
 }

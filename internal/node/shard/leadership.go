@@ -274,6 +274,7 @@ func (l *leadership) end() {
 		l.passOnSavings()
 		l.g.table.admission.Resign(l.s.now, l.g.name.Partition)
 	}
+	redirectStrays(l.s, l.g.name.Table)
 }
 
 // tenure names the leader of a term, if the partition was then as admission now knows it.

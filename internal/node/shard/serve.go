@@ -11,6 +11,7 @@ import (
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/replica"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/invariant"
 )
 
 // How long a client is asked to wait when a queue is full, when the disks are, and when its date is barred.
@@ -40,19 +41,22 @@ type call struct {
 	// The table that admitted it, while it holds a ticket that must be finished.
 	admitter *admission.Table
 	ticket   admission.Ticket
-	result   *result    // of a read that is waiting to pay its true price
-	bulk     uint32     // the units that it has of the shard's
-	among    *bars      // that count it, if any
-	recalled bool       // its request ID has been looked for in vain
-	fellows  fellows    // of a write
-	standing standing   // likewise
+	result   *result  // of a read that is waiting to pay its true price
+	bulk     uint32   // the units that it has of the shard's
+	among    *bars    // that count it, if any
+	recalled bool     // its request ID has been looked for in vain
+	fellows  fellows  // of a write
+	standing standing // likewise
+	inLog    bool     // its entry has been proposed, and has yet to be applied
+	told     bool     // its router has had the reply
+	ended    bool
 	watch    *stopwatch // nil unless the request is timed
 }
 
 // expired reports whether the call may wait no longer.
 // A write that came too late gets no time at all: its retry may have been told that no attempt was under way.
 func (c *call) expired(now time.Duration) bool {
-	return c.giveUp() != 0 && now > c.giveUp() || c.req.Kind == wire.Request_WRITE && c.req.TimeoutMs == wire.TimedOut
+	return c.told || c.giveUp() != 0 && now > c.giveUp() || c.req.Kind == wire.Request_WRITE && c.req.TimeoutMs == wire.TimedOut
 }
 
 func (c *call) giveUp() time.Duration {
@@ -60,6 +64,13 @@ func (c *call) giveUp() time.Duration {
 		return c.patience
 	}
 	return earliest(cmp.Or(c.evaluateBy, c.deadline), c.patience)
+}
+
+// enterLog takes a call whose entry has been proposed.
+func (c *call) enterLog() {
+	invariant.Hold(!c.told, "no write is logged after its reply")
+	invariant.Hold(c.standing == wanted, "no attempt is logged after its retry may have been throttled")
+	c.inLog = true
 }
 
 // flow is that of the call in a queue that tables share. Until admission has seen it, the router's word counts.
@@ -94,6 +105,7 @@ type server struct {
 	catchUps     catchUps
 	unanswered   unanswered
 	unseen       unseenIDs
+	overdue      overdue
 	jobs         []*Job       // to be handed out at the end of this Flush
 	runnable     []*itemQueue // likewise, once they have been given one
 	recalls      int          // jobs for calls that admission has yet to see
@@ -118,12 +130,15 @@ func (s *server) newCall(from Client, req *wire.Request) *call {
 }
 
 func (s *server) request(from Client, req *wire.Request) {
-	c := s.newCall(from, req)
+	c, g := s.newCall(from, req), s.tables.holder(req.Table, req.Hash)
 	if req.Kind == wire.Request_WRITE {
 		s.unanswered.add(c)
-		c.standing = s.unseen.judge(c)
+		s.overdue.watch(c)
+		if g.leads() {
+			c.standing = s.unseen.judge(c, g.lead.soleSince)
+		}
 	}
-	if g := s.tables.holder(req.Table, req.Hash); g != nil {
+	if g != nil {
 		s.host.peers.noteRequest(s.now, g)
 		event := g.replica.State().GetSettings().GetPreparation()
 		req.Announced = event != nil && event.Names(s.host.localWallClock(), req)
@@ -157,7 +172,7 @@ func (s *server) route(c *call) {
 		s.reply(c, &wire.Reply{Status: wire.Reply_DONE}, 0)
 	case c.expired(s.now):
 		s.turnAway(c)
-	case c.standing == unconfirmed || !c.wantedAfter(g.lead.soleSince):
+	case c.standing == unconfirmed:
 		s.reply(c, askAgain(), 0)
 	case !g.lead.open() && !g.lead.readsWithoutCommit(c.req):
 		s.holdOrRefuse(g, c)
@@ -209,6 +224,7 @@ func (s *server) admit(g *group, c *call) {
 
 func (s *server) write(g *group, c *call) {
 	c.evaluateBy = cmp.Or(c.evaluateBy, c.deadline-(c.deadline-s.now)/4)
+	s.overdue.watch(c)
 	if !hasRoom(g.replica.AsLeader(), c.req) { // the disks have filled while it waited
 		s.refuseForRoom(g, c)
 	} else if c.ticket.Hot && g.replica.AsLeader().SlowsHotKeys(s.now) {
@@ -265,7 +281,7 @@ func (s *server) decided(c *call, d admission.Decision) {
 
 // written carries on a write whose entry has been applied, or that needs none.
 func (s *server) written(c *call, took bool, r result) {
-	switch {
+	switch c.inLog = false; {
 	case !took:
 		s.route(c)
 	case r.outcome.Refusal != 0:
@@ -302,8 +318,17 @@ func (s *server) turnAway(calls ...*call) {
 }
 
 func (s *server) refuse(c *call, cause wire.Refusal, retryAfter time.Duration) {
-	s.stats.Refused[cause]++
-	s.reply(c, &wire.Reply{Status: wire.Reply_REFUSED, Refusal: cause, RetryAfterMs: uint32(retryAfter.Milliseconds())}, 0)
+	if c.told {
+		s.release(c, 0)
+	} else {
+		s.reply(c, s.stats.refusal(cause, retryAfter), 0)
+	}
+}
+
+// refusal counts one, and returns its reply.
+func (s *RequestStats) refusal(cause wire.Refusal, retryAfter time.Duration) *wire.Reply {
+	s.Refused[cause]++
+	return &wire.Reply{Status: wire.Reply_REFUSED, Refusal: cause, RetryAfterMs: uint32(retryAfter.Milliseconds())}
 }
 
 // leaveInDoubt ends a write that is in the log, and may yet apply.
@@ -314,11 +339,28 @@ func (s *server) leaveInDoubt(c *call) {
 
 // reply ends a call, which has cost the budget this many units.
 func (s *server) reply(c *call, r *wire.Reply, used uint32) {
+	s.release(c, used)
+	if !c.told {
+		s.tell(c, r, used)
+	}
+}
+
+// release gives back all that a call holds.
+func (s *server) release(c *call, used uint32) {
+	invariant.Hold(!c.ended, "a call ends once")
+	c.ended = true
 	if c.admitter != nil {
 		c.admitter.Finish(s.now, &c.ticket, used)
 	}
 	s.bulk.count(c, 0)
 	c.leaveBars()
+	s.stats.InFlight--
+}
+
+// tell sends a call's one reply.
+func (s *server) tell(c *call, r *wire.Reply, used uint32) {
+	invariant.Hold(!c.inLog || r.Status == wire.Reply_UNKNOWN, "a write whose entry may yet apply is neither done nor refused")
+	c.told = true
 	misaddressed := r.Status == wire.Reply_MISADDRESSED && !r.SendAgain
 	lost := misaddressed || r.Status == wire.Reply_UNKNOWN
 	if misaddressed {
@@ -332,7 +374,6 @@ func (s *server) reply(c *call, r *wire.Reply, used uint32) {
 		g.record(c, r, used)
 	}
 	r.Id, r.Timing, r.OwnNs = c.req.Id, c.watch.stop(s.now), int64(s.ownUntil(c)-c.arrived)
-	s.stats.InFlight--
 	s.unanswered.remove(c)
 	c.client.Reply(r, c.flow())
 }

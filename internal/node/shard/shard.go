@@ -239,10 +239,11 @@ func (s *Shard) Flush(now time.Duration) (next time.Duration) {
 	s.server.releaseBulk()
 	s.server.catchUps.release(now, &s.footprint)
 	s.server.handOutJobs()
+	s.server.overdue.refuse(s.server)
 	s.startSnapshots()
 
 	next = earliest(earliest(s.runQueue.next(now), s.early.next()), s.server.sharing.next())
-	next = earliest(next, s.server.catchUps.next(&s.footprint))
+	next = earliest(earliest(next, s.server.overdue.due), s.server.catchUps.next(&s.footprint))
 	if at, ok := s.server.gate.NextTick(); ok {
 		next = earliest(next, max(at, 1))
 	}

@@ -1,6 +1,11 @@
 package shard
 
-import "heatsink/internal/rpc/wire"
+import (
+	"cmp"
+	"slices"
+
+	"heatsink/internal/rpc/wire"
+)
 
 // unanswered is the writes that a shard has been sent and has yet to answer, wherever they wait: for their leader, for tokens or for the log.
 // Any of them may still take effect, even if its client has given up on it and sent it again.
@@ -50,6 +55,31 @@ func (u unanswered) remove(c *call) {
 		u[key] = older
 	default:
 		delete(u, key)
+	}
+}
+
+// pick returns the writes that pass the test, in an order that a simulation can replay. They are tested in no order.
+func (u unanswered) pick(test func(*call) bool) (picked []*call) {
+	for _, c := range u {
+		for ; c != nil; c = c.fellows.older {
+			if test(c) {
+				picked = append(picked, c)
+			}
+		}
+	}
+	slices.SortStableFunc(picked, func(a, b *call) int {
+		return cmp.Or(cmp.Compare(a.req.Table, b.req.Table), cmp.Compare(a.req.Hash, b.req.Hash))
+	})
+	return picked
+}
+
+// redirectStrays follows the loss of any of a table's hashes. Their writes that are still with a job are sent to the next leader now, and not when it ends.
+func redirectStrays(s *server, table uint64) {
+	stray := func(c *call) bool {
+		return c.req.Table == table && !c.inLog && !s.tables.holder(table, c.req.Hash).leads()
+	}
+	for _, c := range s.unanswered.pick(stray) {
+		s.tell(c, &wire.Reply{Status: wire.Reply_MISADDRESSED}, 0)
 	}
 }
 

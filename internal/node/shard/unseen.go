@@ -65,21 +65,16 @@ const (
 	superseded           // a later attempt was throttled
 )
 
-// judge takes a write as it arrives. From then on inquiries find it, so its standing with this shard can't change.
-func (u *unseenIDs) judge(c *call) standing {
+// judge takes a write as it arrives. From then on inquiries find it, so its standing lasts while this shard leads its hash (redirectStrays).
+func (u *unseenIDs) judge(c *call, soleSince time.Duration) standing {
 	age := time.Duration(c.req.WaitedMs+c.req.QueuedMs) * time.Millisecond
 	switch at, known := u.latest(c); {
 	case known && at > c.arrived-age:
 		return superseded
-	case !c.wantedAfter(at):
+	case c.req.WantedNs != 0 && time.Duration(c.req.WantedNs) <= max(at, soleSince):
 		return unconfirmed
 	}
 	return wanted
-}
-
-// wantedAfter reports whether the call's client was still waiting after a time. It is true if the router doesn't say.
-func (c *call) wantedAfter(t time.Duration) bool {
-	return c.req.WantedNs == 0 || time.Duration(c.req.WantedNs) > t
 }
 
 // askAgain has the router send the write once more, if its client is still there.

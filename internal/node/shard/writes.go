@@ -226,10 +226,11 @@ func (j *writeJob) discard() {
 	j.queue.w.l.reroute(j.calls)
 }
 
-// redo puts the job's calls back at the head of their queue, and reports true, if a sweep may have deleted the item that it started from.
+// redo puts the job's calls back at the head of their queue, and reports true, if a sweep may have deleted
+// the item that it started from, or if one of them has had its reply meanwhile.
 func (j *writeJob) redo() bool {
 	q := j.queue
-	if !q.overtaken {
+	if !q.overtaken && !slices.ContainsFunc(j.calls, func(c *call) bool { return c.told }) {
 		return false
 	}
 	q.waiting = slices.Insert(q.waiting, 0, j.calls...)
@@ -272,6 +273,7 @@ func (j *writeJob) logged(commands []*wire.Command) []*wire.Command {
 			l.s.written(c, true, result{l.g.name.Partition, e.Outcome})
 			continue
 		}
+		c.enterLog()
 		l.impatience.begin(c)
 		c.watch.enterWrite(l.s)
 		q.unapplied = append(q.unapplied, e.Command)

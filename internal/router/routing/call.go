@@ -48,7 +48,7 @@ type call struct {
 func (c *call) hot() bool { return c.req.Heat > 0 }
 
 // impatient reports whether the call is to be refused sooner than wait. A write that may be in a log can't be.
-func (c *call) impatient() bool { return c.hot() && !c.outcome.doubt }
+func (c *call) impatient() bool { return c.hot() && !c.outcome.inDoubt() }
 
 // yields reports whether the call gets only what others leave of a window.
 func (c *call) yields() bool { return c.rank.Line != wire.Line_ORDINARY }
@@ -163,7 +163,7 @@ func (r *Router) conclude(c *call, reply *wire.Reply) {
 	r.stats.Retries++
 	c.held = r.now - c.began
 	c.req = c.req.CloneVT() // a stream may still be marshalling the last
-	if c.outcome.doubt {
+	if c.outcome.inDoubt() {
 		c.req.Retry, c.req.Shed = true, 0 // those shed for it are demand only once
 	}
 	if pause == 0 {
@@ -186,7 +186,7 @@ func (r *Router) finish(c *call, reply *wire.Reply) {
 		r.checkRefusal(c, reply)
 	case reply == unanswered && r.now < c.deadline && !c.table.Dropped():
 		// Until then a try may yet be logged, after a retry had been told that nothing was.
-		r.at(c.deadline, func() { r.answer(c, reply) })
+		r.at(c.deadline, func() { r.answer(c, c.outcome.instead(unreachable)) })
 	default:
 		r.answer(c, reply)
 	}

@@ -45,7 +45,8 @@ type Stream struct {
 	node   *node
 	outbox Outbox
 
-	tries     map[uint64]*call // under way, by ID
+	tries     map[uint64]*call    // under way, by ID
+	recalled  map[uint64]*outcome // of the writes that it has sent, and that have gone on without its answer
 	lastID    uint64
 	hot       int            // of the tries
 	hotWrites int            // of those, which are waited for once they have left
@@ -189,7 +190,7 @@ func (r *Router) offer(n *node, c *call) {
 	switch size := n.windowSize(r.now); {
 	case n.tooLateFor(r.now, c):
 		r.turnAway(n, c)
-	case c.outcome.doubt: // it can no longer be refused, and has just given up a place in some window
+	case c.outcome.inDoubt(): // it can no longer be refused, and has just given up a place in some window
 		r.transmit(n, c)
 	case c.table.flights.full(r.now, c):
 		r.shedder.Refused(r.now, c.req.Table, c.req.Hash)
@@ -210,7 +211,7 @@ func (r *Router) offer(n *node, c *call) {
 // tooLateFor reports whether the call is a write that can still be refused, and that lost packets could keep from its answer.
 // One that has not waited is let through, however short its time.
 func (n *node) tooLateFor(now time.Duration, c *call) bool {
-	return c.outcome.write && !c.outcome.doubt && c.deadline-now < lastCongestedTry && now-c.began > lastCongestedTry && n.link.Congested()
+	return c.outcome.write && !c.outcome.inDoubt() && c.deadline-now < lastCongestedTry && now-c.began > lastCongestedTry && n.link.Congested()
 }
 
 // shutsOut reports whether the call gets only a hot key's share of the window, and no place in a line.
@@ -315,6 +316,9 @@ func (r *Router) recall(s *Stream, test func(*call) bool) {
 			continue
 		}
 		if c := s.take(id); c.sent {
+			if c.outcome.write && r.now < c.deadline-lastTry {
+				s.recalled[id] = &c.outcome
+			}
 			r.conclude(c, unanswered)
 		} else {
 			r.conclude(c, unsent)
@@ -323,7 +327,7 @@ func (r *Router) recall(s *Stream, test func(*call) bool) {
 }
 
 func (r *Router) dial(n *node) {
-	s := &Stream{node: n, tries: map[uint64]*call{}, overdueOf: map[uint64]int{}, dialled: r.now, quietFrom: r.now}
+	s := &Stream{node: n, tries: map[uint64]*call{}, recalled: map[uint64]*outcome{}, overdueOf: map[uint64]int{}, dialled: r.now, quietFrom: r.now}
 	n.stream, s.outbox = s, r.env.Dial(s)
 }
 
@@ -397,6 +401,10 @@ func (r *Router) Receive(now time.Duration, s *Stream, batch *wire.ReplyBatch) {
 	for _, reply := range batch.Replies {
 		c := s.take(reply.Id)
 		if c == nil {
+			if o := s.recalled[reply.Id]; o != nil {
+				delete(s.recalled, reply.Id)
+				o.afterAll(reply)
+			}
 			continue
 		}
 		if !c.probe() {

@@ -28,16 +28,25 @@ const freeTries = 4
 
 // An outcome follows one request through its tries, and decides what the client is told.
 //
-// "Refused" and "no such table" promise that the request had no effect, so once a try of a write may have reached a log,
+// "Refused" and "no such table" promise that the request had no effect, so while a try of a write may have reached a log,
 // only "done" or "unknown" can be said, whatever later tries hear. The write is then tried until its deadline, however hot its key.
 type outcome struct {
-	write bool
-	doubt bool // some try may have applied, or may yet
-	tries int
+	write  bool
+	doubts int // the tries that may have applied, or may yet
+	tries  int
 
 	mayRepeat bool        // its client may have made an earlier attempt, so a refusal must be checked (inquiry.go)
 	withheld  *wire.Reply // the refusal that is being checked
 	seen      bool        // the leader knows of an earlier attempt
+}
+
+func (o *outcome) inDoubt() bool { return o.doubts > 0 }
+
+// afterAll takes the late reply to a write's try that was ended as unanswered.
+func (o *outcome) afterAll(reply *wire.Reply) {
+	if harmless(reply) {
+		o.doubts--
+	}
 }
 
 // after takes the end of a try. It returns the client's answer, or else how long
@@ -49,8 +58,10 @@ func (o *outcome) after(reply *wire.Reply) (answer *wire.Reply, pause time.Durat
 	case reply == leaderless:
 		return o.instead(unreachable), 0
 	case astray(reply):
-		o.doubt = o.doubt || o.write && !harmless(reply)
-	case !o.doubt:
+		if o.write && !harmless(reply) {
+			o.doubts++
+		}
+	case !o.inDoubt():
 		return reply, 0
 	case reply.Status == wire.Reply_NO_TABLE:
 		return unanswered, 0 // nobody is left to ask
@@ -62,7 +73,7 @@ func (o *outcome) after(reply *wire.Reply) (answer *wire.Reply, pause time.Durat
 
 // instead returns the answer for when there will be no further try: the refusal, if that is true.
 func (o *outcome) instead(refusal *wire.Reply) *wire.Reply {
-	if o.doubt {
+	if o.inDoubt() {
 		return unanswered
 	}
 	return refusal
