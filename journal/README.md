@@ -163,6 +163,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D51, D52](bug-d51-an-attempt-that-was-given-up.md) | the same, after an attempt that its client had given up | fixed |
 | [D53, D54](retries-and-pages-checked.md#what-broke) | a page that was kept for its retry went to a later call, or could never be paid for | fixed |
 | [D55](retries-and-pages-checked.md#what-broke) | a write that a cut had held up was stored after its retry was throttled | fixed |
+| [Unknown on a slow disk](bug-writes-unknown-on-a-slow-disk.md) | writes ended as unknown with no fault | fixed |
 | [D70, D71](bug-d70-d71-wrong-copies-verified.md) | `import --from` overwrote newer writes, left some items unchecked, and called the copy verified | fixed |
 | [D60 to D64](old-catalogs-and-upgrades-checked.md) | after an old or empty catalog, a moved partition passed for lost, live tables for missing, old settings for the latest, a deleted table for live, and late copies reached the next table of a name | fixed |
 | [time to live's status](bug-disabled-too-soon.md) | it was `DISABLED` while items could still be deleted | fixed |

@@ -24,13 +24,52 @@ With the same impatient clients, and leaders and routers killed and paused, 12 o
 There a router was holding the first attempt through a failover, or was itself paused, and sent it after the leader had said that it hadn't seen the ID.
 A client that waits the 5 s in which every attempt is answered meets this only if its router stalls for longer.
 
-None of these was built:
+### The rules
+
+1. **A router sends a write only while its client waits.** It asks the kernel each time that the write is about to leave. The event loop's flag won't do, since after a pause the write can leave before the loop has run.
+2. **A leader takes that word only if it is new enough.** Every batch already echoes the node's latest stamp, and the router looked for its clients after it had heard that stamp. So the leader knows a time on its own clock after which the client still waited.
+   That time must be later than its own last answer that the ID was unseen, and than the start of its leadership, before which another leader may have said so. If it isn't, the leader answers "send it again", and rule 1 applies once more. No two clocks are compared.
+3. **A leader refuses an attempt that is older than its answer.** Routers say how long they have had a write, and the node adds its time in sockets and queues. This needs no hang-up, so it also works behind a proxy that hides one.
+4. **A leader that loses a range answers that range's writes at once**, even those that a job has. Otherwise one could outlast another leader's whole term, and be logged when the first led again.
+
+Rule 2 is what makes bounded memory safe. A shard remembers its last 65,000 to 130,000 answers, and treats the time of the last one that it forgot as an answer about every ID.
+Forgetting, a failover and a merge therefore cost some writes a round trip, and refuse none. A split costs nothing, since the memory is the shard's. The first write on a new stream is sent twice, since it has no stamp to echo.
+A storm costs the leader one insertion into a map for each ID that it is asked about, and no message. Each write costs its router one system call, and its leader a hash and a lookup.
+
+### The options
+
+Only the last was built, and the others were reasoned.
 
 | option | |
 |---|---|
-| A router sends nothing for a client that has hung up | Not every proxy passes that on, and the attempt may have just left. |
-| The leader remembers for 4 s which IDs it called unseen, and refuses older attempts under them | It would cover most. But a storm would need a bound on that memory, and the next leader wouldn't have it. |
 | Answer checked writes with a 503 for 4 s after each election | It misses a paused router, and would hide `hot-key` after every split. |
-| Log a bar for each throttled retry | The only complete one, and a refusal would cost a write. It could be kept for the retries whose last attempt had no answer, if SDKs said which those are. |
+| A new leader refuses every attempt that is older than its term | That is every bystander that a router has held through the failover. |
+| A Bloom filter of the IDs called unseen | Its errors would refuse bystanders, and most often in a storm. |
+| Order attempts by the SDK's count, or by their signatures' dates | A client with its own IDs sends no count, and dates are to the second. |
+| Log a bar for each throttled retry, or the IDs of each inquiry | The next leader would know them, with no need for a hang-up. But each refusal would wait for a sync on two nodes, and a storm would become one between the nodes. |
+| **The four rules** | Chosen. |
 
-`TestAnAttemptThatWasHeldUpIsNotStoredAfterItsRetryWasThrottled` shows it.
+### What each rule gains
+
+`TestSeedsWithClientsThatHangUp` adds routers that pause for up to 5 s, and clients that wait 20 to 400 ms, to the simulation's other faults. The checker used to excuse any attempt that got no answer, and no longer does.
+These are 40 seeds, with about 3,000 hang-ups each, before rule 4 took the place of a second check before the log.
+
+| rules | seeds that stored a throttled write | such writes |
+|---|--:|--:|
+| none | 37 | 420 |
+| 3 alone | 33 | 155 |
+| 1 alone | 1 | 1 |
+| 1 and 3 | 0 | 0 |
+| 1 and 2 | 0 | 0 |
+| all | 0 | 0 |
+
+We had guessed that rule 3 "would cover most", and that rule 1 was the weak one. But a router that was paused can't tell how long a request has lain in its socket.
+
+`TestAnImpatientClientsThrottledWriteWasNotStored` does the same to real processes, with the SDK for Go.
+
+### The limit
+
+Suppose that a proxy holds an attempt back until its retry has been throttled, and then delivers it on a connection that it keeps open. With the client's own ID, and within one second, it has the same bytes as a further retry, which must be served.
+No store can tell the two apart. So the promise has to rest on the hang-up reaching the router.
+
+Where it doesn't, rule 3 still stops an attempt that the router knows it had before the answer, as long as the same node leads and remembers. Logging the IDs would extend that to the next leader, at the price in the table above, and would still leave the first case.

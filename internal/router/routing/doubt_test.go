@@ -67,8 +67,8 @@ func TestALateAnswerFromTheLastLeaderEndsAWritesDoubt(t *testing.T) {
 		b := newBench(500)
 		table := b.table(1)
 		answer := sendStuck(b, table, nil)
-		moved := route(1, keyspace.All, 1, "a", "b", "c")
-		moved.Leader, moved.Term = 2, moved.Term+1
+		moved := route(1, keyspace.All, 1, "b", "a", "c")
+		moved.Term++
 		table.Learn([]*wire.Route{moved})
 		b.run(time.Second, func() {})
 		b.Receive(b.time, b.nodes["a"].stream, &wire.ReplyBatch{Replies: []*wire.Reply{{Id: 1, Status: late}}})
