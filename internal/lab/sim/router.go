@@ -110,7 +110,11 @@ func (r caller) send(t *table, req *wire.Request, answer func(*wire.Reply)) {
 
 func (r caller) sendBy(deadline time.Duration, t *table, req *wire.Request, answer func(*wire.Reply)) {
 	if r.tables[t] == nil {
-		r.tables[t] = r.core.NewTable(t.id, t.routes.all())
+		known := t.routes.all()
+		if known == nil { // only a router that had opened the table before the catalog went back could have it now
+			known = t.forgotten
+		}
+		r.tables[t] = r.core.NewTable(t.id, known)
 		r.tables[t].Handle = t
 	}
 	req.Announced = t.event != nil && t.event.Names(r.w.wallMs(), req)

@@ -77,7 +77,8 @@ func TestWritesToOneItemDoNotWaitForTheLogButARepeatedIDDoes(t *testing.T) {
 
 func TestAWriteIsNotLoggedOnceAnotherLeaderMayHaveChangedItsItem(t *testing.T) {
 	st := newStage(t, "a", "b", "c")
-	a, late := st.actors["a"], st.send("a", st.increment(1))
+	write := st.increment(1)
+	a, late := st.actors["a"], st.send("a", write)
 	job := holdJob[*writeJob](st, "a")
 	a.runJob(job)
 	for _, name := range []string{"b", "a"} {
@@ -86,7 +87,9 @@ func TestAWriteIsNotLoggedOnceAnotherLeaderMayHaveChangedItsItem(t *testing.T) {
 		st.do(st.increment(1))
 	}
 	a.giveBack(job)
-	wantStatus(t, wire.Reply_DONE, late)
+	wantStatus(t, wire.Reply_MISADDRESSED, late)
+	st.wantCount(1, 2)
+	st.do(write)
 	st.wantCount(1, 3)
 }
 
