@@ -19,7 +19,7 @@ type Leader[W any] struct {
 	waiting int
 }
 
-// Join adds a GET to its item's next read, unless too many requests are waiting.
+// Join adds a Sharable request to its item's next read, unless too many requests are waiting.
 func (l *Leader[W]) Join(now time.Duration, req *wire.Request, who W) bool {
 	if l.waiting >= maxWaiting {
 		return false

@@ -40,18 +40,22 @@ type call struct {
 	evaluateBy  time.Duration // when an admitted write is refused, since it might otherwise end as unknown; or zero
 	patience    time.Duration // when a hot key's call gives up on the queue that it is in, or zero
 	// The table that admitted it, while it holds a ticket that must be finished.
-	admitter *admission.Table
-	ticket   admission.Ticket
-	result   *result  // of a read that is waiting to pay its true price
-	bulk     uint32   // the units that it has of the shard's
-	among    *bars    // that count it, if any
-	recalled bool     // its request ID has been looked for in vain
-	fellows  fellows  // of a write
-	standing standing // likewise
+	admitter  *admission.Table
+	ticket    admission.Ticket
+	result    *result    // of a read that is waiting to pay its true price
+	bulk      uint32     // the units that it has of the shard's
+	among     *bars      // that count it, if any
+	paced     uint32     // the units that its partition's pace has counted for it
+	combines  bool       // it is a write that joins its key's crowd
+	leftCrowd bool       // it joins none, since the ceiling had no room for the last one's entry
+	recalled  bool       // its request ID has been looked for in vain
+	fellows   fellows    // of a write
+	watch     *stopwatch // nil unless the request is timed
+
+	standing standing // of a write
 	inLog    bool     // its entry has been proposed, and has yet to be applied
 	told     bool     // its router has had the reply
-	ended    bool
-	watch    *stopwatch // nil unless the request is timed
+	ended    bool     // it holds nothing any more
 }
 
 // expired reports whether the call may wait no longer.
@@ -108,9 +112,9 @@ type server struct {
 	unseen       unseenIDs
 	overdue      overdue
 	feeders      feeders
-	jobs         []*Job       // to be handed out at the end of this Flush
-	runnable     []*itemQueue // likewise, once they have been given one
-	recalls      int          // jobs for calls that admission has yet to see
+	jobs         []*Job                    // to be handed out at the end of this Flush
+	runnable     []interface{ evaluate() } // queues and crowds, whose jobs are made then
+	recalls      int                       // jobs for calls that admission has yet to see
 	lastProposal uint64
 	stats        RequestStats
 }
@@ -121,6 +125,7 @@ type RequestStats struct {
 	Served, Misaddressed, Unknown uint64
 	Refused                       [wire.Refusal_BUSY + 1]uint64
 	Shared                        SharedStats
+	Combined                      CombinedStats
 }
 
 func (s *server) newCall(from Client, req *wire.Request) *call {
@@ -221,8 +226,13 @@ func (s *server) admit(g *group, c *call) {
 		return
 	}
 	c.admitter = g.table.admission
+	c.combines = !c.leftCrowd && combines(g, c.req)
+	g.lead.writes.crowds.price(c)
 	d := c.admitter.Admit(s.now, &c.ticket, c.req)
-	s.sharing.offered(g, c)
+	if !c.combines { // or else its entry will count
+		c.paced = c.ticket.Units
+		s.sharing.offered(g, c.req, float64(c.paced))
+	}
 	s.decided(c, d)
 }
 
@@ -273,7 +283,10 @@ func (s *server) decided(c *call, d admission.Decision) {
 	case admission.Refused:
 		c.admitter = nil
 		s.stats.Refused[d.Cause]++
-		s.reply(c, &wire.Reply{Status: wire.Reply_REFUSED, Refusal: d.Cause, RetryAfterMs: uint32(d.RetryAfter.Milliseconds()), Least: d.Least}, 0)
+		s.reply(c, &wire.Reply{
+			Status: wire.Reply_REFUSED, Refusal: d.Cause, RetryAfterMs: uint32(d.RetryAfter.Milliseconds()), Least: d.Least,
+			TagWouldHelp: d.Cause == wire.Refusal_HOT_KEY && d.AtCeiling && s.sharing.tagWouldHelp(c.req),
+		}, 0)
 	case admission.NotLed:
 		c.admitter = nil
 		s.reply(c, &wire.Reply{Status: wire.Reply_MISADDRESSED}, 0)

@@ -133,6 +133,11 @@ var refusalMessages = [...]string{
 	wire.Refusal_BUSY:              "The router or the storage node is too busy just now",
 }
 
+var (
+	adviseSharing   = refusalMessages[wire.Refusal_HOT_KEY] + ". If the table had the tag " + wire.ShareReadsTag + "=on, one read would answer all who ask the same"
+	adviseCombining = refusalMessages[wire.Refusal_HOT_KEY] + ". If the table had the tag " + wire.CombineWritesTag + "=on, the key could take many times as many small writes"
+)
+
 const retryAfterField = "X-Amz-Retry-After"
 
 // defaultRetryAfterMs goes with a 500 or 503 that has no better advice. Without any, the

@@ -5,6 +5,7 @@ import (
 
 	"heatsink/internal/fairness/heat"
 	"heatsink/internal/fairness/queue"
+	"heatsink/internal/fairness/share"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -174,9 +175,10 @@ func (r *Router) conclude(c *call, reply *wire.Reply) {
 }
 
 func (r *Router) finish(c *call, reply *wire.Reply) {
-	if c.req.Kind == wire.Request_GET && (reply.GatherNs != 0 || !c.table.sharing.Empty()) {
+	if share.Sharable(c.req) && (reply.GatherNs != 0 || !c.table.sharing.Empty()) {
 		c.table.sharing.Hear(r.now, c.req, reply)
 	}
+	c.table.advice.hear(r.now, c.outcome.write, reply)
 	switch {
 	case c.group != nil:
 		r.spread(c.group, reply)

@@ -573,6 +573,7 @@ type Settings struct {
 	Deleted       bool                   `protobuf:"varint,8,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	Restoring     bool                   `protobuf:"varint,70,opt,name=restoring,proto3" json:"restoring,omitempty"` // it takes LoadCommands, and no client can reach it
 	ShareReads    bool                   `protobuf:"varint,20,opt,name=share_reads,json=shareReads,proto3" json:"share_reads,omitempty"`
+	CombineWrites bool                   `protobuf:"varint,270,opt,name=combine_writes,json=combineWrites,proto3" json:"combine_writes,omitempty"`
 	Indexed       *IndexedTable          `protobuf:"bytes,150,opt,name=indexed,proto3" json:"indexed,omitempty"` // absent if it has no index
 	Preparation   *Preparation           `protobuf:"bytes,140,opt,name=preparation,proto3" json:"preparation,omitempty"`
 	IndexOf       uint64                 `protobuf:"fixed64,240,opt,name=index_of,json=indexOf,proto3" json:"index_of,omitempty"` // if not zero, this is the hidden table of a global index of that one
@@ -683,6 +684,13 @@ func (x *Settings) GetRestoring() bool {
 func (x *Settings) GetShareReads() bool {
 	if x != nil {
 		return x.ShareReads
+	}
+	return false
+}
+
+func (x *Settings) GetCombineWrites() bool {
+	if x != nil {
+		return x.CombineWrites
 	}
 	return false
 }
@@ -1843,6 +1851,10 @@ type WriteCommand struct {
 	SignedAheadMs uint32 `protobuf:"varint,15,opt,name=signed_ahead_ms,json=signedAheadMs,proto3" json:"signed_ahead_ms,omitempty"` // how far that was ahead of the group's clocks; the record is kept so much longer
 	Bar           bool   `protobuf:"varint,16,opt,name=bar,proto3" json:"bar,omitempty"`                                            // the record is a bar, and has no digest: see package partition
 	RandomId      bool   `protobuf:"varint,17,opt,name=random_id,json=randomId,proto3" json:"random_id,omitempty"`                  // as in Request
+	// Of writes that share a log entry (partition.Combine):
+	Combined      uint32          `protobuf:"varint,270,opt,name=combined,proto3" json:"combined,omitempty"`                      // how many writes to the item the change stands for
+	Records       []byte          `protobuf:"bytes,271,opt,name=records,proto3" json:"records,omitempty"`                         // of their IDs, in place of the fields above
+	OtherItems    []*WriteCommand `protobuf:"bytes,272,rep,name=other_items,json=otherItems,proto3" json:"other_items,omitempty"` // of the same hash and fence, which take effect with this one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1959,6 +1971,27 @@ func (x *WriteCommand) GetRandomId() bool {
 		return x.RandomId
 	}
 	return false
+}
+
+func (x *WriteCommand) GetCombined() uint32 {
+	if x != nil {
+		return x.Combined
+	}
+	return 0
+}
+
+func (x *WriteCommand) GetRecords() []byte {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *WriteCommand) GetOtherItems() []*WriteCommand {
+	if x != nil {
+		return x.OtherItems
+	}
+	return nil
 }
 
 // A Change replaces an item, and all that is derived from it. It follows from the item before and after alone, whatever writes led
@@ -2769,7 +2802,7 @@ const file_partition_proto_rawDesc = "" +
 	"\x05VOTER\x10\x00\x12\v\n" +
 	"\aLEARNER\x10\x01\x12\f\n" +
 	"\bINCOMING\x10\x02\x12\f\n" +
-	"\bOUTGOING\x10\x03\"\xf3\x03\n" +
+	"\bOUTGOING\x10\x03\"\x9b\x04\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12 \n" +
 	"\vdescription\x18d \x01(\fR\vdescription\x12\x1f\n" +
@@ -2785,7 +2818,8 @@ const file_partition_proto_rawDesc = "" +
 	"\adeleted\x18\b \x01(\bR\adeleted\x12\x1c\n" +
 	"\trestoring\x18F \x01(\bR\trestoring\x12\x1f\n" +
 	"\vshare_reads\x18\x14 \x01(\bR\n" +
-	"shareReads\x124\n" +
+	"shareReads\x12&\n" +
+	"\x0ecombine_writes\x18\x8e\x02 \x01(\bR\rcombineWrites\x124\n" +
 	"\aindexed\x18\x96\x01 \x01(\v2\x19.heatsink.v1.IndexedTableR\aindexed\x12;\n" +
 	"\vpreparation\x18\x8c\x01 \x01(\v2\x18.heatsink.v1.PreparationR\vpreparation\x12\x1a\n" +
 	"\bindex_of\x18\xf0\x01 \x01(\x06R\aindexOf\"\xa8\x01\n" +
@@ -2883,7 +2917,7 @@ const file_partition_proto_rawDesc = "" +
 	"\x04load\x18F \x01(\v2\x18.heatsink.v1.LoadCommandH\x00R\x04load\x12/\n" +
 	"\x04feed\x18\xf0\x01 \x01(\v2\x18.heatsink.v1.FeedCommandH\x00R\x04feed\x128\n" +
 	"\aentries\x18\xf1\x01 \x01(\v2\x1b.heatsink.v1.EntriesCommandH\x00R\aentriesB\x06\n" +
-	"\x04kind\"\xd6\x02\n" +
+	"\x04kind\"\xcb\x03\n" +
 	"\fWriteCommand\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -2898,7 +2932,11 @@ const file_partition_proto_rawDesc = "" +
 	"\tsigned_ms\x18\x0e \x01(\x03R\bsignedMs\x12&\n" +
 	"\x0fsigned_ahead_ms\x18\x0f \x01(\rR\rsignedAheadMs\x12\x10\n" +
 	"\x03bar\x18\x10 \x01(\bR\x03bar\x12\x1b\n" +
-	"\trandom_id\x18\x11 \x01(\bR\brandomIdJ\x04\b\x04\x10\t\"\xe2\x01\n" +
+	"\trandom_id\x18\x11 \x01(\bR\brandomId\x12\x1b\n" +
+	"\bcombined\x18\x8e\x02 \x01(\rR\bcombined\x12\x19\n" +
+	"\arecords\x18\x8f\x02 \x01(\fR\arecords\x12;\n" +
+	"\vother_items\x18\x90\x02 \x03(\v2\x19.heatsink.v1.WriteCommandR\n" +
+	"otherItemsJ\x04\b\x04\x10\t\"\xe2\x01\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12\x19\n" +
 	"\bold_size\x18\x02 \x01(\rR\aoldSize\x12\x1d\n" +
@@ -3048,26 +3086,27 @@ var file_partition_proto_depIdxs = []int32{
 	35, // 29: heatsink.v1.Command.feed:type_name -> heatsink.v1.FeedCommand
 	36, // 30: heatsink.v1.Command.entries:type_name -> heatsink.v1.EntriesCommand
 	21, // 31: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
-	37, // 32: heatsink.v1.Change.entries:type_name -> heatsink.v1.EntryChange
-	37, // 33: heatsink.v1.Change.global_entries:type_name -> heatsink.v1.EntryChange
-	2,  // 34: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
-	1,  // 35: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
-	3,  // 36: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
-	4,  // 37: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
-	15, // 38: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
-	28, // 39: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
-	29, // 40: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
-	37, // 41: heatsink.v1.SweptItem.entries:type_name -> heatsink.v1.EntryChange
-	37, // 42: heatsink.v1.SweptItem.global_entries:type_name -> heatsink.v1.EntryChange
-	27, // 43: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
-	33, // 44: heatsink.v1.CensusStep.indexes:type_name -> heatsink.v1.IndexCount
-	27, // 45: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
-	16, // 46: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	20, // 32: heatsink.v1.WriteCommand.other_items:type_name -> heatsink.v1.WriteCommand
+	37, // 33: heatsink.v1.Change.entries:type_name -> heatsink.v1.EntryChange
+	37, // 34: heatsink.v1.Change.global_entries:type_name -> heatsink.v1.EntryChange
+	2,  // 35: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
+	1,  // 36: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
+	3,  // 37: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
+	4,  // 38: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
+	15, // 39: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
+	28, // 40: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
+	29, // 41: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
+	37, // 42: heatsink.v1.SweptItem.entries:type_name -> heatsink.v1.EntryChange
+	37, // 43: heatsink.v1.SweptItem.global_entries:type_name -> heatsink.v1.EntryChange
+	27, // 44: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
+	33, // 45: heatsink.v1.CensusStep.indexes:type_name -> heatsink.v1.IndexCount
+	27, // 46: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
+	16, // 47: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }
