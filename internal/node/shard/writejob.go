@@ -199,9 +199,11 @@ func (j *writeJob) discard() {
 	}
 }
 
-// redo puts the job's calls back at the head of their queues, and reports true, if a sweep may have deleted an item that it started from.
+// redo puts the job's calls back at the head of their queues, and reports true, if a sweep may have deleted
+// an item that it started from, or if one of them has had its reply meanwhile.
 func (j *writeJob) redo() bool {
-	if !slices.ContainsFunc(j.items, func(it itemWrites) bool { return it.queue.overtaken }) {
+	told := func(c *call) bool { return c.told }
+	if !slices.ContainsFunc(j.items, func(it itemWrites) bool { return it.queue.overtaken || slices.ContainsFunc(it.calls, told) }) {
 		return false
 	}
 	for _, it := range j.items {
@@ -290,6 +292,7 @@ func (j *writeJob) logged(commands []*wire.Command) []*wire.Command {
 			if own == 0 || !j.combined {
 				own++
 			}
+			c.enterLog()
 			l.impatience.begin(c)
 			c.watch.enterWrite(l.s)
 			it.queue.unapplied = append(it.queue.unapplied, e.Command)
