@@ -7,8 +7,36 @@ import (
 	"heatsink/internal/fairness/heat"
 )
 
+// A key is crowded once one burst has asked for crowdShare of a second of the ceiling.
+const crowdShare = 0.08
+
+// Crowded reports whether a key's requests are to be served together, if its table allows that: it is hot, or is turning hot faster than evidence can show.
+// By the time that a flood of queries had proved hot, they would have taken most of what the ceiling has saved.
+func Crowded(now time.Duration, t *Table, hash uint64) bool {
+	if t.live == nil {
+		return false
+	}
+	k := t.live.keys.Find(hash)
+	return k != nil && (k.Hot(now) || k.Stampedes(now, crowdShare*float64(t.settings.Ceiling)))
+}
+
 // onCeiling returns the ceiling's part of so many of the ticket's units.
 func (tk *Ticket) onCeiling(units float64) float64 { return units * (1 - tk.Deferred) }
+
+// pacedLife is for how long after a crowd was served its partition counts as paced.
+const pacedLife = time.Second
+
+// paced returns the ticket's watermark at the ceiling, given its key's. Shared reads and combined writes are spaced so as to fit under it, but each
+// comes in a lump, and a hot key's watermark leaves room for few. So while they go on, all hot keys' are lowered, in the same order, to just above any suspect's.
+func (tk *Ticket) paced(now time.Duration, watermark float64) float64 {
+	if tk.Readers > 1 || tk.Deferred > 0 {
+		tk.partition.pacedUntil = now + pacedLife
+	}
+	if now >= tk.partition.pacedUntil {
+		return watermark
+	}
+	return min(watermark, heat.HotWatermark+(watermark-heat.HotWatermark)/4)
+}
 
 // PayForEntry settles with the ceiling for admitted writes to one key, which are about to share a log entry of so many units.
 // They never pay more than they would have paid apart. If the ceiling has no room for what they still owe, it takes nothing and reports false.

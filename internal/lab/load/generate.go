@@ -334,7 +334,7 @@ func (w *worker) compose(s *Sample, size int) *Request {
 	if s.Kind.Writes() {
 		r.ID = appendRequestID(r.ID, uint64(w.Start.UnixNano()), s.Version)
 	}
-	if s.Kind == Write {
+	if s.Kind == Write || s.Kind == Score {
 		r.Value, r.IndexKeys = appendValue(r.Value, s, size), w.dealer.appendIndexKeys(nil, s)
 	}
 	return r

@@ -23,12 +23,17 @@ const (
 func (c *control) addCrowdedTable() {
 	w := c.w
 	t := c.addTable(crowdedTable, pick(w, 900.0, 900, 150), 0)
+	w.tagForCrowds(t)
+	c.flickTag(t, wire.ShareReadsTag)
+	c.flickTag(t, wire.CombineWritesTag)
+}
+
+// tagForCrowds comes before the table's creation is first tried.
+func (w *world) tagForCrowds(t *table) {
 	t.spec.Tags[wire.ShareReadsTag], t.spec.Tags[wire.CombineWritesTag] = "on", "on"
 	budget := w.history.Budgets[t.name]
 	budget.SharedReads, budget.CombinedWrites = true, true
 	w.history.Budgets[t.name] = budget
-	c.flickTag(t, wire.ShareReadsTag)
-	c.flickTag(t, wire.CombineWritesTag)
 }
 
 // itemName gives the crowded table one item that has a key to itself, and puts the others under a second key.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"heatsink/internal/fairness/admission"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/level"
 )
@@ -35,7 +36,7 @@ type crowds []*crowd
 // combines reports whether a request that is about to be admitted is a write that is to share a log entry.
 func combines(g *group, req *wire.Request) bool {
 	wanted := req.Kind == wire.Request_WRITE && (g.replica.State().Settings.CombineWrites || req.Announced)
-	return wanted && g.s.cfg.Level.Allows(level.CombinedWrites) && (req.PaysFirst() || g.table.admission.Hot(g.s.now, req.Hash))
+	return wanted && g.s.cfg.Level.Allows(level.CombinedWrites) && (req.PaysFirst() || admission.Crowded(g.s.now, g.table.admission, req.Hash))
 }
 
 // price says how much of the ceiling's part a call defers. The write that starts a crowd may stay alone, and defers nothing.

@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"heatsink/internal/fairness/admission"
 	"heatsink/internal/fairness/heat"
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/fairness/share"
@@ -54,7 +55,7 @@ func (h *sharing) gathers(g *group, c *call) bool {
 		c.req.Readers = 0 // the router will send the others by themselves
 		return false
 	}
-	if c.req.Readers <= 1 && !g.table.admission.Hot(h.s.now, c.req.Hash) {
+	if c.req.Readers <= 1 && !admission.Crowded(h.s.now, g.table.admission, c.req.Hash) {
 		c.req.Readers = 0 // it has cooled
 		return false
 	}

@@ -269,3 +269,22 @@ func TestATagIsAdvisedOnlyIfItWouldHelp(t *testing.T) {
 		}
 	}
 }
+
+// The page is so large that its readers want more than the whole ceiling, however long they wait.
+func TestSharedQueriesThatDoNotFitLeaveTheKeysWritesTheirShare(t *testing.T) {
+	t.Parallel()
+	st := newStage(t, "a", "b", "c")
+	for range 100 {
+		st.do(st.putOwn(800))
+	}
+	st.shareReads(true, 200_000)
+	var writes flow
+	for range 100 {
+		st.flood(20*time.Millisecond, 1, func() *wire.Request { return topOf(100) })
+		writes = append(writes, st.send("a", st.putOwn(800)))
+	}
+	if st.run(time.Second); writes.served() < len(writes)/2 {
+		t.Errorf("%d of %d writes were served", writes.served(), len(writes))
+	}
+	t.Log(writes.served())
+}
