@@ -283,8 +283,7 @@ func TestSharedQueriesThatDoNotFitLeaveTheKeysWritesTheirShare(t *testing.T) {
 		st.flood(20*time.Millisecond, 1, func() *wire.Request { return topOf(100) })
 		writes = append(writes, st.send("a", st.putOwn(800)))
 	}
-	if st.run(time.Second); writes.served() < len(writes)/2 {
+	if st.run(time.Second); writes.served() < len(writes) {
 		t.Errorf("%d of %d writes were served", writes.served(), len(writes))
 	}
-	t.Log(writes.served())
 }
