@@ -182,14 +182,25 @@ func (p *pager) readOn() error {
 	if err != nil {
 		return err
 	}
+	count := func(result *wire.ReadResult) {
+		if !result.Unpaid {
+			p.table.Counter().CountReply(compiled, reply)
+		}
+	}
+	slot := p.sharedSlot(reply)
+	if slot != nil && p.takeShared(slot, reply) {
+		count(p.latest)
+		return nil
+	}
 	result := new(wire.ReadResult)
 	if err := p.read(&p.table, reply, result); err != nil {
 		return err
 	}
-	if !result.Unpaid {
-		p.table.Counter().CountReply(compiled, reply)
+	count(result)
+	if err = p.accept(result, len(reply.Body)); err == nil && slot != nil {
+		p.keepShared(slot, reply)
 	}
-	return p.accept(result, len(reply.Body))
+	return err
 }
 
 // accept adds a read to the page. Its reply had so many bytes.

@@ -113,7 +113,8 @@ type Server struct {
 	views    map[string]func(*call) error // the operations that change nothing
 	pages    http.Handler
 
-	unfinished unfinishedPages
+	unfinished  unfinishedPages
+	sharedPages sharedPages
 
 	certificate *reload.Value[tls.Certificate] // nil without TLS
 	private     bool                           // nobody can capture a request on its way here
