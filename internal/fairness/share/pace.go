@@ -59,8 +59,8 @@ func (p *Pace) Count(now time.Duration, req *wire.Request, units float64, r keys
 }
 
 // Gap returns how long to leave between the reads, or the entries, of an item of this price.
-func (p *Pace) Gap(units uint32, ceiling uint64) time.Duration {
-	seconds := float64(units) / (p.itemShare() * float64(ceiling))
+func (p *Pace) Gap(units float64, ceiling uint64) time.Duration {
+	seconds := max(units/p.itemShare(), 1/fullShareAlone) / float64(ceiling) // none costs less than a unit
 	return time.Duration(min(seconds, longestGap.Seconds()) * float64(time.Second))
 }
 

@@ -153,7 +153,7 @@ func TestSharedReadsTakeWhatOthersLeave(t *testing.T) {
 			}
 			if now >= due {
 				p.Count(now, get("k", 9), float64(c.items*c.units), keyspace.All, ceiling)
-				due = now + p.Gap(uint32(c.units), ceiling)
+				due = now + p.Gap(float64(c.units), ceiling)
 				if now >= time.Second {
 					taken += c.items * c.units / 2
 				}

@@ -23,13 +23,13 @@ const (
 func (c *control) addCrowdedTable() {
 	w := c.w
 	t := c.addTable(crowdedTable, pick(w, 900.0, 900, 150), 0)
-	w.tagForCrowds(t)
+	t.tagForCrowds(w)
 	c.flickTag(t, wire.ShareReadsTag)
 	c.flickTag(t, wire.CombineWritesTag)
 }
 
 // tagForCrowds comes before the table's creation is first tried.
-func (w *world) tagForCrowds(t *table) {
+func (t *table) tagForCrowds(w *world) {
 	t.spec.Tags[wire.ShareReadsTag], t.spec.Tags[wire.CombineWritesTag] = "on", "on"
 	budget := w.history.Budgets[t.name]
 	budget.SharedReads, budget.CombinedWrites = true, true

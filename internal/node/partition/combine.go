@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"bytes"
 	"encoding/binary"
 	"iter"
 
@@ -12,13 +13,13 @@ import (
 func (b Basis) Combine(stored []byte, writes []*wire.WriteCommand) *wire.WriteCommand {
 	all := &wire.WriteCommand{Hash: writes[0].Hash, Key: writes[0].Key, Fence: b.Fence, Combined: uint32(len(writes))}
 	var last *wire.Change
-	var before recordFigures
+	var records packer
 	for _, w := range writes {
 		if w.Change != nil {
 			last = w.Change
 		}
 		for r := range recordsIn(w) {
-			all.Records, before = appendRecord(all.Records, before, r), r.figures()
+			all.Records = records.pack(all.Records, r)
 		}
 	}
 	if last != nil {
@@ -27,50 +28,88 @@ func (b Basis) Combine(stored []byte, writes []*wire.WriteCommand) *wire.WriteCo
 	return all
 }
 
-// Records are most of a combined entry, and so most of what it costs the ceiling. They are packed as
-//
-//	name (16 bytes), mask (1 byte), a varint for each bit of the mask, result
-//
-// The mask says which figures differ from those of the record before, and the varints by how much.
-// A crowd sends the same request in the same second, so as a rule a record takes 17 bytes besides its result.
-type recordFigures [6]uint64
-
-func (r record) figures() recordFigures {
-	return recordFigures{r.digest, r.markedUnits, uint64(r.signedMs), uint64(r.signedAheadMs), r.uuidMs, uint64(len(r.result))}
-}
-
-func appendRecord(packed []byte, before recordFigures, r record) []byte {
-	packed = append(append(packed, r.name[:]...), 0)
-	mask := len(packed) - 1
-	for i, figure := range r.figures() {
-		if figure != before[i] {
-			packed[mask] |= 1 << i
-			packed = binary.AppendVarint(packed, int64(figure-before[i]))
-		}
-	}
-	return append(packed, r.result...)
-}
-
 // recordsIn yields the records of one item's command: that of a lone write, or those that Combine has packed.
 func recordsIn(cmd *wire.WriteCommand) iter.Seq[record] {
 	return func(yield func(record) bool) {
 		if len(cmd.RequestId) > 0 && !yield(recordOf(cmd)) {
 			return
 		}
-		var f recordFigures
+		var records packer
 		for rest := cmd.Records; len(rest) > 0; {
-			name, mask := [nameBytes]byte(rest), rest[nameBytes]
-			rest = rest[nameBytes+1:]
-			for i := range f {
-				if mask&(1<<i) != 0 {
-					difference, n := binary.Varint(rest)
-					f[i], rest = f[i]+uint64(difference), rest[n:]
-				}
-			}
-			r := record{request{cmd.Hash, name, f[0]}, f[1], int64(f[2]), uint32(f[3]), f[4], rest[:f[5]]}
-			if rest = rest[len(r.result):]; !yield(r) {
+			var r record
+			r, rest = records.unpack(rest, cmd.Hash)
+			if !yield(r) {
 				return
 			}
 		}
 	}
+}
+
+// A packer writes or reads the records of a combined entry. They are most of it, and so most of what it costs the ceiling. Each is
+//
+//	name (16 bytes), mask (1 byte), a varint for each bit of the mask, result
+//
+// The mask says which figures differ from those of the record before, and the varints by how much. A result that is much like the
+// last is given as patches to that, each an offset and a byte. A crowd asks the same in the same second, so as a rule a record takes 19 bytes.
+type packer struct {
+	figures figures
+	result  []byte
+}
+
+// The figures of a record: its own five, the length of what stands for its result, and 1 if that is patches.
+type figures [7]uint64
+
+// maxPatched keeps what replicas store in proportion to what is logged. Up to this size, a record costs a store about the same whatever it holds.
+const maxPatched = 128
+
+func (p *packer) pack(packed []byte, r record) []byte {
+	result, patched := r.result, uint64(0)
+	if patches, ok := patchesFrom(p.result, r.result); ok {
+		result, patched = patches, 1
+	}
+	next := figures{r.digest, r.markedUnits, uint64(r.signedMs), uint64(r.signedAheadMs), r.uuidMs, uint64(len(result)), patched}
+	packed = append(append(packed, r.name[:]...), 0)
+	mask := len(packed) - 1
+	for i, figure := range next {
+		if figure != p.figures[i] {
+			packed[mask] |= 1 << i
+			packed = binary.AppendVarint(packed, int64(figure-p.figures[i]))
+		}
+	}
+	*p = packer{next, r.result}
+	return append(packed, result...)
+}
+
+// patchesFrom reports false if patches can't be used, or would save nothing.
+func patchesFrom(last, next []byte) (patches []byte, ok bool) {
+	if len(next) != len(last) || len(next) > maxPatched {
+		return nil, false
+	}
+	for i := range next {
+		if next[i] != last[i] {
+			patches = append(patches, byte(i), next[i])
+		}
+	}
+	return patches, len(patches) < len(next)
+}
+
+func (p *packer) unpack(packed []byte, hash uint64) (r record, rest []byte) {
+	name, mask, f := [nameBytes]byte(packed), packed[nameBytes], &p.figures
+	rest = packed[nameBytes+1:]
+	for i := range f {
+		if mask&(1<<i) != 0 {
+			difference, n := binary.Varint(rest)
+			f[i], rest = f[i]+uint64(difference), rest[n:]
+		}
+	}
+	given, patched := rest[:f[5]], f[6] == 1
+	if patched {
+		p.result = bytes.Clone(p.result)
+		for i := 0; i < len(given); i += 2 {
+			p.result[given[i]] = given[i+1]
+		}
+	} else {
+		p.result = given
+	}
+	return record{request{hash, name, f[0]}, f[1], int64(f[2]), uint32(f[3]), f[4], p.result}, rest[len(given):]
 }

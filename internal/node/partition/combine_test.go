@@ -61,15 +61,17 @@ func TestCombinedWritesLeaveWhatTheyWouldOneByOne(t *testing.T) {
 	})
 }
 
-func TestARecordOfACrowdTakesLittleMoreThanItsResult(t *testing.T) {
-	tb := newTable()
+func TestASeatInACrowdTakesAboutTwentyBytes(t *testing.T) {
+	p := newTable().parts[0]
+	basis := BasisOf(p.state, epoch.UnixMilli())
 	var commands []*wire.WriteCommand
-	for i := range 100 {
+	var row []byte
+	for i := range 1000 {
 		w := increment(keyOf(1, 1)).as(fmt.Sprintf("%036d", i)).signed(epoch)
-		commands = append(commands, tb.evaluate(w.request(), unlimited, unlimited).Command)
+		commands = append(commands, basis.Evaluate(p.disk, w.request(), row, unlimited, unlimited).Command)
+		row = commands[i].Change.Row
 	}
-	each := BasisOf(tb.parts[0].state, 0).Combine(nil, commands).SizeVT() / len(commands)
-	if result := len(commands[0].Result); each > result+18 {
-		t.Errorf("%d bytes for a result of %d", each, result)
+	if each := basis.Combine(nil, commands).SizeVT() / len(commands); each > 20 {
+		t.Errorf("each takes %d bytes", each)
 	}
 }

@@ -1,9 +1,11 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"heatsink/internal/data/item"
 	"heatsink/internal/fairness/admission"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/level"
@@ -27,6 +29,8 @@ type crowd struct {
 	// share is what its last entry cost beyond the first unit, as a part of its writes' prices. The next writes pay as much
 	// on admission, so that those for which there is no room are refused before they are evaluated.
 	share float64
+	// overhead is the units that would have been saved had its last entry's writes been added to the entry before.
+	overhead float64
 }
 
 // crowds are those of one leader. Each is forgotten as soon as it is due and nobody waits.
@@ -66,6 +70,14 @@ func (cs *crowds) of(hash uint64) *crowd {
 	return k
 }
 
+// learn takes an entry of so many units, which holds writes of these prices in all.
+func (k *crowd) learn(entry *wire.WriteCommand, units, prices float64) {
+	k.share, k.overhead = (units-1)/prices, max(0, 1-units)
+	if entry != nil { // each repeats its item in full
+		k.overhead += float64(len(entry.Key)+entry.Change.SizeVT()) / item.WriteUnitBytes
+	}
+}
+
 // excuse keeps the wait for the crowd from using up a call's patience.
 func (k *crowd) excuse(now time.Duration, c *call) {
 	if c.patience != 0 {
@@ -88,7 +100,7 @@ func (cs *crowds) review(s *server) (next time.Duration) {
 	return next
 }
 
-// evaluate makes a job of all who wait. Each entry repeats its items in full, so the larger they are, the longer the next one waits.
+// evaluate makes a job of all who wait. The more there is to save by fewer entries, the longer the next one waits.
 func (k *crowd) evaluate() {
 	if len(k.queues) == 0 {
 		return
@@ -99,6 +111,7 @@ func (k *crowd) evaluate() {
 	for _, q := range queues {
 		j.take(q)
 	}
-	k.due = l.s.now + l.pace.Gap(max(1, j.dearest), l.g.replica.State().GetSettings().GetCeiling())
+	j.gap = l.pace.Gap(cmp.Or(k.overhead, float64(j.dearest)), l.g.replica.State().GetSettings().GetCeiling())
+	k.due = l.s.now + j.gap
 	j.handOut()
 }

@@ -42,15 +42,16 @@ type call struct {
 	// The table that admitted it, while it holds a ticket that must be finished.
 	admitter  *admission.Table
 	ticket    admission.Ticket
-	result    *result    // of a read that is waiting to pay its true price
-	bulk      uint32     // the units that it has of the shard's
-	among     *bars      // that count it, if any
-	paced     uint32     // the units that its partition's pace has counted for it
-	combines  bool       // it is a write that joins its key's crowd
-	leftCrowd bool       // it joins none, since the ceiling had no room for the last one's entry
-	recalled  bool       // its request ID has been looked for in vain
-	fellows   fellows    // of a write
-	watch     *stopwatch // nil unless the request is timed
+	result    *result       // of a read that is waiting to pay its true price
+	bulk      uint32        // the units that it has of the shard's
+	among     *bars         // that count it, if any
+	paced     uint32        // the units that its partition's pace has counted for it
+	combines  bool          // it is a write that joins its key's crowd
+	crowdGap  time.Duration // between that crowd's entries, once it is in one
+	leftCrowd bool          // it joins none, since the ceiling had no room for the last one's entry
+	recalled  bool          // its request ID has been looked for in vain
+	fellows   fellows       // of a write
+	watch     *stopwatch    // nil unless the request is timed
 
 	standing standing // of a write
 	inLog    bool     // its entry has been proposed, and has yet to be applied
@@ -319,7 +320,7 @@ func (s *server) answer(c *call, r result) {
 		used = 0
 	}
 	s.stats.Served++
-	reply := &wire.Reply{Status: wire.Reply_DONE, Body: r.outcome.Body, Partition: r.partition, Units: r.outcome.Units}
+	reply := &wire.Reply{Status: wire.Reply_DONE, Body: r.outcome.Body, Partition: r.partition, Units: r.outcome.Units, GatherNs: int64(c.crowdGap)}
 	if c.req.Readers > 1 {
 		reply.Readers = c.ticket.Readers
 	}

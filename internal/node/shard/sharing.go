@@ -99,7 +99,7 @@ func (r *sharedRead) Reply(reply *wire.Reply, flow queue.Flow) {
 		if reply.Status == wire.Reply_DONE && reply.Units != r.call.paced { // a Query's price is known only now
 			r.offered(g, r.call.req, float64(reply.Units)-float64(r.call.paced))
 		}
-		gap = g.lead.pace.Gap(max(1, reply.Units, r.call.ticket.Units), g.replica.State().Settings.Ceiling)
+		gap = g.lead.pace.Gap(float64(max(1, reply.Units, r.call.ticket.Units)), g.replica.State().Settings.Ceiling)
 		if reply.Readers > 1 {
 			g.table.shared.add(reply.Readers)
 			r.s.stats.Shared.add(reply.Readers)

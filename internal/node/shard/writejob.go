@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"heatsink/internal/data/item"
 	"heatsink/internal/fairness/admission"
@@ -29,7 +30,8 @@ type writeJob struct {
 	items    []itemWrites
 	first    [1]itemWrites // spares most jobs an allocation
 	writes   int
-	dearest  uint32 // price among them
+	dearest  uint32        // price among them
+	gap      time.Duration // until its crowd's next job
 
 	ran   bool
 	entry *wire.WriteCommand // that they share; nil if there is nothing to log
@@ -232,8 +234,9 @@ func (j *writeJob) payForEntry() bool {
 	if len(tickets) == 0 {
 		return true
 	}
-	req, units := tickets[0].Handle.(*call).req, max(1, units)
-	l.writes.crowds.of(req.Hash).share = (units - 1) / prices
+	req := tickets[0].Handle.(*call).req
+	l.writes.crowds.of(req.Hash).learn(j.entry, units, prices)
+	units = max(1, units)
 	if admission.PayForEntry(l.s.now, l.g.table.admission, req.Hash, tickets, units) {
 		l.s.sharing.offered(l.g, req, units)
 		return true
@@ -293,6 +296,7 @@ func (j *writeJob) logged(commands []*wire.Command) []*wire.Command {
 				own++
 			}
 			c.enterLog()
+			c.crowdGap = j.gap
 			l.impatience.begin(c)
 			c.watch.enterWrite(l.s)
 			it.queue.unapplied = append(it.queue.unapplied, e.Command)

@@ -196,6 +196,6 @@ func (r *Router) finish(c *call, reply *wire.Reply) {
 
 func (r *Router) answer(c *call, reply *wire.Reply) {
 	r.capacity.leave(c.weight)
-	c.table.flights.leave(r.now, c, reply.Status == wire.Reply_DONE)
+	c.table.flights.leave(r.now, c, reply)
 	r.env.Answer(c.answer, reply)
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"heatsink/internal/fairness/queue"
+	"heatsink/internal/rpc/wire"
 )
 
 // maxStalled is how many of a hot key's writes a router leaves with a leader that has stopped finishing them.
@@ -18,7 +19,7 @@ type flights map[uint64]*flight
 // A flight is the writes of one hot key that have been sent and not yet answered.
 type flight struct {
 	writes   int
-	progress time.Duration // when the latest was answered, or the first sent
+	progress time.Duration // when the first was sent, or the latest answered. If they are combined, when the next entry is due
 }
 
 // full reports whether the call is a hot key's write that must not be sent.
@@ -43,12 +44,12 @@ func (f flights) enter(now time.Duration, c *call) {
 }
 
 // leave takes a call that is being answered.
-func (f flights) leave(now time.Duration, c *call, done bool) {
+func (f flights) leave(now time.Duration, c *call, reply *wire.Reply) {
 	if c.flight == nil {
 		return
 	}
-	if done {
-		c.flight.progress = now
+	if reply.Status == wire.Reply_DONE {
+		c.flight.progress = now + time.Duration(reply.GatherNs)
 	}
 	if c.flight.writes--; c.flight.writes == 0 {
 		delete(f, c.req.Hash)
