@@ -197,7 +197,7 @@ func (r *Rig) Verdict(ctx context.Context) (*history.Report, error) {
 	h := r.History()
 	h.Seed, h.Ceiling, h.Budgets = r.seed, r.ceiling, map[string]history.Budget{}
 	for _, table := range r.tables {
-		h.Budgets[table.Name] = history.Budget{Read: table.ReadBudget, Write: table.WriteBudget, SharedReads: table.ShareReads}
+		h.Budgets[table.Name] = history.Budget{Read: table.ReadBudget, Write: table.WriteBudget, SharedReads: table.ShareReads, CombinedWrites: table.CombineWrites}
 	}
 	err := r.addCircumstances(ctx, h)
 	err = errors.Join(err, h.Save(filepath.Join(r.dir, historyName)))

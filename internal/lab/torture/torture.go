@@ -50,7 +50,7 @@ type Config struct {
 	Faults   []string      `placeholder:"NAME" help:"Only these faults. A wrong name lists the right ones."`
 	Dir      string        `help:"A new folder for the history, logs and data. By default a temporary one."`
 	Nodes    int           `default:"6" help:"Storage nodes."`
-	Ceiling  int           `default:"500" help:"A partition's ceiling. The load is about seven times this many requests a second."`
+	Ceiling  int           `default:"500" help:"A partition's ceiling. The load is about eight times this many requests a second."`
 
 	Cluster     string        `type:"existingfile" placeholder:"cluster.json" help:"Load and check this running cluster, and leave the faults to you. It drains its nodes in turn, to keep replicas moving."`
 	RoutersFail bool          `help:"With --cluster: your faults hit routers too, so they need not answer."`
@@ -199,15 +199,18 @@ func (r *Rig) deal(ctx context.Context, deck []string, duration time.Duration) e
 	return nil
 }
 
-// tournament makes three tables and the crowds that use them. On one the ceilings are the limit, so it splits.
-// The next is asked for twice its budget, so it borrows. The last shares the reads of a key that would pass its ceiling.
+// tournament makes four tables and the crowds that use them. On one the ceilings are the limit, so it splits.
+// The next is asked for twice its budget, so it borrows. The third shares the reads of a key that would pass its ceiling.
+// The last also combines that key's writes, and its clients query it and retry ten times.
 func (r *Rig) tournament(ctx context.Context) ([]workload.Crowd, error) {
 	c := r.ceiling
 	matches, lobby, stands := fmt.Sprint("matches-", r.seed), fmt.Sprint("lobby-", r.seed), fmt.Sprint("stands-", r.seed)
+	cups := fmt.Sprint("cups-", r.seed)
 	err := errors.Join(
 		r.AddTable(ctx, client.Table{Name: matches, ReadBudget: 3 * c, WriteBudget: 3 * c}),
 		r.AddTable(ctx, client.Table{Name: lobby, ReadBudget: c * 2 / 5, WriteBudget: c * 2 / 5, Partitions: 6}),
 		r.AddTable(ctx, client.Table{Name: stands, ReadBudget: 2 * c, WriteBudget: c / 2, ShareReads: true}),
+		r.AddTable(ctx, client.Table{Name: cups, ReadBudget: c, WriteBudget: c, ShareReads: true, CombineWrites: true}),
 	)
 	rate := func(ceilings float64) float64 { return ceilings * float64(c) }
 	return []workload.Crowd{
@@ -219,5 +222,6 @@ func (r *Rig) tournament(ctx context.Context) ([]workload.Crowd, error) {
 		{Table: lobby, Keys: workload.Keys("queue", 10), Rate: rate(1.45), Mix: workload.Scores, After: opening},
 		{Table: stands, Keys: workload.Keys("fan", c), Rate: rate(0.1), Mix: workload.Sessions, Bystander: true},
 		{Table: stands, Keys: workload.Keys("scoreboard", 1), Rate: rate(1.6), Mix: workload.Spectators, After: opening},
+		{Table: cups, Keys: workload.Keys("cup", 1), Rate: rate(1.2), Mix: workload.Scores, After: opening, Queries: true, Attempts: 10},
 	}, err
 }

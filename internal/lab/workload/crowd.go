@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -22,6 +23,8 @@ type Crowd struct {
 	Mix       []history.Kind // drawn from evenly
 	Padding   int
 	Bystander bool
+	Queries   bool // half of its reads are a Query of the key
+	Attempts  int  // if over rawAttempts, a client that isn't an SDK gives up only after so many
 }
 
 // Mixes of requests. One write in eight empties the list, which keeps items small.
@@ -90,21 +93,22 @@ func (rec *Recorder) play(ctx context.Context, rng *rand.Rand, c Crowd) {
 		if r.Kind.Writes() && own.IntN(conditional) == 0 {
 			r.IfLast = lastSeen[key].Load()
 		}
+		r.ByQuery = c.Queries && !r.Kind.Writes() && own.IntN(2) == 0
 		inFlight.Add(1)
 		requests.Go(func() {
 			defer inFlight.Add(-1)
-			rec.pursue(ctx, own, r, &lastSeen[key])
+			rec.pursue(ctx, own, r, cmp.Or(c.Attempts, rawAttempts), &lastSeen[key])
 		})
 	}
 }
 
 // pursue sends one request as one of several kinds of client would.
-func (rec *Recorder) pursue(ctx context.Context, rng *rand.Rand, r Request, lastSeen *atomic.Uint64) {
+func (rec *Recorder) pursue(ctx context.Context, rng *rand.Rand, r Request, attempts int, lastSeen *atomic.Uint64) {
 	router := rng.IntN(max(1, len(rec.routers)-1))
 	if rng.IntN(viaQuietRouter) == 0 {
 		router = len(rec.routers) - 1
 	}
-	if rng.IntN(viaSDK) == 0 {
+	if rng.IntN(viaSDK) == 0 && !r.ByQuery {
 		rec.SendWithSDK(ctx, r, router, rng.IntN(replayed) == 0)
 		return
 	}
@@ -114,7 +118,7 @@ func (rec *Recorder) pursue(ctx context.Context, rng *rand.Rand, r Request, last
 		twin.Go(func() { rec.Send(r, router+1) })
 	}
 	a := rec.Send(r, router)
-	for try := 1; try < rawAttempts && !a.Outcome.Decided() && rng.IntN(abandoned) != 0 && wait.For(ctx, retryPause); try++ {
+	for try := 1; try < attempts && !a.Outcome.Decided() && (attempts > rawAttempts || rng.IntN(abandoned) != 0) && wait.For(ctx, retryPause); try++ {
 		a = rec.Send(r, router+try)
 	}
 	if a.Outcome == history.Done && r.Kind.Writes() && r.Kind != history.Delete {

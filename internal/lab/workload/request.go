@@ -15,7 +15,8 @@ import (
 // A Request is one operation on an item, which may be sent any number of times.
 type Request struct {
 	history.Request
-	Padding int // bytes that a write stores besides the list and the counter
+	Padding int  // bytes that a write stores besides the list and the counter
+	ByQuery bool // it is a read that is made as a Query
 }
 
 // NewRequest numbers a request.
@@ -37,11 +38,12 @@ type attributes map[string]attribute
 
 func number(n uint64) attribute { return attribute{N: strconv.FormatUint(n, 10)} }
 
-// An input holds the parameters of any of the four calls on an item.
+// An input holds the parameters of any of the calls on an item.
 type input struct {
 	TableName                           string
 	Key, Item                           attributes `json:",omitempty"`
 	ConsistentRead                      bool       `json:",omitempty"`
+	KeyConditionExpression              string     `json:",omitempty"`
 	UpdateExpression                    *string    `json:",omitempty"`
 	ConditionExpression                 *string    `json:",omitempty"`
 	ExpressionAttributeValues           attributes `json:",omitempty"`
@@ -54,6 +56,10 @@ func (r Request) call() (string, input) {
 	in := input{TableName: r.Table, Key: attributes{"pk": {S: r.Key}}}
 	if !r.Kind.Writes() {
 		in.ConsistentRead = r.Kind == history.StrongRead
+		if r.ByQuery {
+			in.Key, in.KeyConditionExpression, in.ExpressionAttributeValues = nil, "pk = :key", attributes{":key": {S: r.Key}}
+			return "Query", in
+		}
 		return "GetItem", in
 	}
 	in.ReturnValues, in.ExpressionAttributeValues = "ALL_OLD", attributes{}
@@ -97,13 +103,14 @@ func judge(a *history.Attempt, response *http.Response, body []byte) {
 	var answer struct {
 		Type             string `json:"__type"`
 		Item, Attributes attributes
+		Items            []attributes
 	}
 	err := json.Unmarshal(body, &answer)
 	kind := answer.Type[strings.LastIndexByte(answer.Type, '#')+1:]
 	is := func(status int, name string) bool { return err == nil && response.StatusCode == status && kind == name }
 	a.Partition, a.Detail = response.Header.Get("X-Heatsink-Partition"), response.Header.Get("X-Heatsink-Refusal")
 	switch {
-	case is(200, "") && a.Partition != "":
+	case is(200, "") && (a.Partition != "" || answer.Items != nil && len(answer.Items) <= 1):
 		a.Outcome = history.Done
 	case is(400, "ConditionalCheckFailedException") && a.Partition != "":
 		a.Outcome = history.ConditionFailed
@@ -115,7 +122,9 @@ func judge(a *history.Attempt, response *http.Response, body []byte) {
 		a.Outcome = history.Unknown
 	}
 	item, sound := answer.Item, true
-	if item == nil {
+	if len(answer.Items) == 1 {
+		item = answer.Items[0]
+	} else if item == nil {
 		item = answer.Attributes
 	}
 	if a.Outcome.Decided() && item != nil {
