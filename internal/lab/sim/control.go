@@ -123,6 +123,7 @@ func (c *control) nudge() {
 func (c *control) flush() {
 	out := c.Flush(c.now())
 	c.nudged = false
+	c.w.guilds.followCatalog()
 	for key, value := range out.Records {
 		c.catalog[key] = value
 		if value == nil {

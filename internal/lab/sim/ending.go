@@ -17,7 +17,7 @@ import (
 
 // checkEnding waits for the cluster to be whole, reads everything back, and looks inside.
 func (w *world) checkEnding() {
-	if !w.await(Recovers, w.unsettled) || !w.readBack() {
+	if !w.await(Recovers, w.unsettled) || !w.readBack() || !w.guilds.checkEnding() {
 		return
 	}
 	w.control.restrained = true // it may have many partitions still to spread, and a group that is being moved is not idle
@@ -158,6 +158,9 @@ func (w *world) untidy() string {
 func (w *world) readBack() bool {
 	var reads []*operation
 	for _, t := range w.control.tables {
+		if t.spec.Hidden() {
+			continue
+		}
 		for key := range keysPerTable {
 			reads = append(reads, w.clients.newOperation(t, key, history.StrongRead))
 		}
@@ -194,6 +197,12 @@ func describeMessage(m *wire.PeerMessage) string {
 	if r := m.GetRaft(); r != nil {
 		return text + fmt.Sprintf("%v term %d at %d/%d +%d commit %d reject %v",
 			raftpb.MessageType(r.Type), r.Term, r.LogTerm, r.Index, len(r.Entries), r.Commit, r.Reject)
+	}
+	if b := m.GetFeedBatch(); b != nil {
+		return fmt.Sprintf("FeedBatch %04x for %04x, epoch %d, %d parts", uint16(b.Id), m.Table>>48, b.Epoch, len(b.Parts))
+	}
+	if r := m.GetFeedReceipt(); r != nil {
+		return fmt.Sprintf("FeedReceipt %04x, epoch %d, %v, %d routes", uint16(r.Id), r.Epoch, r.Parts, len(r.Routes))
 	}
 	if entry := m.GetCommitted(); entry != nil {
 		return text + fmt.Sprintf("Committed %d/%d", entry.Term, entry.Index)

@@ -56,7 +56,7 @@ func newProcess(m *machine, self *wire.Identity, run *incarnation.Incarnation) *
 		k := &worker{process: p, view: peers.NewView(self), requests: intake.NewRequests(), sampler: intake.Sampler{Congestion: &p.congestion, Clock: p.now}}
 		p.workers = append(p.workers, k)
 		k.shard = shard.Open(p.now(), shard.Config{
-			Self: self, FirstBoot: run.First, Index: i, Count: count, Engine: m.disk.Engine, Env: k, Hints: &p.hints, LogLimits: m.logLimits,
+			Self: self, FirstBoot: run.First, Index: i, Count: count, Engine: watchedDisk{m.disk.Engine, p}, Env: k, Hints: &p.hints, LogLimits: m.logLimits,
 			ItemCache: m.itemCache, Minted: p.minted, Level: w.level, TombstoneReview: pick(w, ms, 3*time.Second),
 			Rand: rand.New(rand.NewPCG(w.id(), 0)), Log: slog.New(slog.DiscardHandler),
 		})

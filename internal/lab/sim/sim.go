@@ -96,7 +96,8 @@ type world struct {
 	clients   *clients
 	troubles  troubles
 	faults    *faults
-	owner     *owner // nil unless the catalog goes back
+	owner     *owner  // nil unless the catalog goes back
+	guilds    *guilds // nil unless a table has global indexes
 
 	lastKnown []*wire.Descriptor // when the machines that stay down went down
 	swapped   *machine           // the last to be given an old or empty disk
@@ -154,7 +155,7 @@ func Run(seed uint64, trace io.Writer) Result {
 		return play(s, trace).Result
 	}
 	w := newWorld(seed, trace)
-	w.extremes, w.sharesReads = true, seed >= firstSharingSeed
+	w.extremes, w.sharesReads = true, seed >= firstSharingSeed && !among(seed, firstGlobalIndexSeed)
 	return w.judge(w.play)
 }
 
@@ -192,7 +193,7 @@ func (w *world) survive(play func()) {
 
 func (w *world) play() {
 	// A leader panics on a command that its level doesn't allow, so these runs find one that lacks its gate.
-	if seed := w.history.Seed; seed%2 == 0 && !among(seed, firstIndexSeed) {
+	if seed := w.history.Seed; seed%2 == 0 && !among(seed, firstIndexSeed) && !among(seed, firstGlobalIndexSeed) {
 		w.level = level.NewGate(level.Oldest)
 	}
 	// The ceiling is low enough for the busiest keys to cause splits.
@@ -212,6 +213,9 @@ func (w *world) play() {
 	}
 	if among(w.history.Seed, firstOldCatalogSeed) || among(w.history.Seed, firstCellSeed) && w.history.Seed%3 == 0 {
 		w.goBackNowAndThen()
+	}
+	if among(w.history.Seed, firstGlobalIndexSeed) {
+		w.playGuilds()
 	}
 	w.meddle()
 	w.clients.start()
