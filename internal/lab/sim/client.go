@@ -167,15 +167,19 @@ func (c *clients) try(o *operation) {
 	}
 }
 
-// aim returns one of the machines that believe they lead the key, or now and then any.
-func (c *clients) aim(o *operation) *machine {
-	w := c.w
-	var leaders []*machine
+// claimants returns the machines that believe they lead a hash.
+func (w *world) claimants(t *table, hash uint64) (leaders []*machine) {
 	for _, m := range w.machines {
-		if m.process != nil && m.process.workerOf(o.table.id).shard.Leads(o.table.id, o.wire.Hash) {
+		if m.process != nil && m.process.workerOf(t.id).shard.Leads(t.id, hash) {
 			leaders = append(leaders, m)
 		}
 	}
+	return leaders
+}
+
+// aim returns one of the machines that believe they lead the key, or now and then any.
+func (c *clients) aim(o *operation) *machine {
+	w, leaders := c.w, c.w.claimants(o.table, o.wire.Hash)
 	if len(leaders) == 0 || w.oneIn(10) {
 		return pick(w, w.machines...)
 	}

@@ -78,7 +78,7 @@ func (g *guilds) writeAtRandom() {
 	}
 	it := g.player(player, fmt.Sprint("guild", w.rng.IntN(1+w.rng.IntN(6))), w.rng.Int64N(8))
 	write := &wire.Write{Kind: wire.Write_PUT, Item: with(it, "padding", item.String(strings.Repeat("x", padding)))}
-	update := func(action expr.Node) *wire.Write {
+	update := func(action expr.Expr) *wire.Write {
 		actions := expr.New(expr.Actions, expr.New(expr.Set, expr.Attr("serial"), expr.Const(item.Int(g.serial))), action)
 		return &wire.Write{Kind: wire.Write_UPDATE, Item: with(nil, "pk", item.String(player)), Update: actions.Compile()}
 	}
@@ -111,10 +111,11 @@ func (g *guilds) send(player string, write *wire.Write, then func(*wire.Reply)) 
 		Table: g.table.id, Kind: wire.Request_WRITE, Key: encoded(player), Hash: hashOf(g.table, player), Body: body,
 		Units: item.WriteUnits(item.Item(write.Item).Size()), TimeoutMs: uint32(tryLimit / ms),
 	}
-	p := w.clients.aim(&operation{table: g.table, wire: req}).process
-	if p == nil {
+	leaders := w.claimants(g.table, req.Hash)
+	if leaders == nil {
 		return
 	}
+	p := pick(w, leaders...).process
 	p.after(w.network.latency(), func() {
 		p.offer(req, func(reply *wire.Reply, _ queue.Flow) {
 			if reply.Status == wire.Reply_REFUSED {

@@ -1,0 +1,139 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"heatsink/internal/data/item"
+	"heatsink/internal/rpc/wire"
+)
+
+func TestSeedsWithGlobalIndexes(t *testing.T) {
+	runSeeds(t, firstGlobalIndexSeed+*first, (*seeds+3)/4, "global entries checked", "entries backfilled", "late batches of changes")
+}
+
+// A league is a calm cluster with production's settings, and a table whose index has each guild's players by score.
+type league struct {
+	*guilds
+	writers map[string]*writers
+}
+
+// writers are those of the guilds whose names have one prefix.
+type writers struct {
+	sent, served int
+	refused      map[wire.Refusal]int // for the index's sake
+	lags         []time.Duration
+}
+
+func (ws *writers) lag(quantile float64) time.Duration {
+	slices.Sort(ws.lags)
+	return ws.lags[int(quantile*float64(len(ws.lags)-1))]
+}
+
+func (ws *writers) String() string {
+	return fmt.Sprintf("%d sent, %d served, %v refused; %d entries, %v behind at p99 and %v at most", ws.sent, ws.served, ws.refused, len(ws.lags), ws.lag(0.99), ws.lag(1))
+}
+
+// playLeague runs the traffic for so long, and then wants the index to equal its table.
+func playLeague(t *testing.T, indexBudget uint64, length time.Duration, traffic func(*league)) map[string]*writers {
+	t.Parallel()
+	w, l := newWorld(*first, nil), &league{writers: map[string]*writers{}}
+	w.workLimit = 1 << 40
+	w.judge(func() {
+		w.build(Cluster{Nodes: 6, Ceiling: 500}, usualPolicy)
+		w.faults = &faults{w: w}
+		w.runFor(2 * reportEvery)
+		spec := specOf("league", 1, 40_000, 0, true)
+		delete(spec.Tags, partitionsTag)
+		l.guilds = w.addGuilds(spec, indexBudget)
+		l.watch.arrived = func(it item.Item, lag time.Duration) {
+			prefix, _, _ := strings.Cut(it.Get("guild").Text(), "-")
+			l.writers[prefix].lags = append(l.writers[prefix].lags, lag)
+		}
+		if !l.checkEnding() {
+			return
+		}
+		w.runFor(idleBefore)
+		traffic(l)
+		w.runFor(length)
+		w.clients.stop()
+		w.faults.end()
+		l.checkEnding()
+	}).check(t)
+	for prefix, ws := range l.writers {
+		t.Logf("%s: %v", prefix, ws)
+	}
+	return l.writers
+}
+
+// play has players set new scores. Each stays in one of so many guilds.
+func (l *league) play(prefix string, perSecond float64, players, guilds int) {
+	w, ws := l.w, &writers{refused: map[wire.Refusal]int{}}
+	l.writers[prefix] = ws
+	w.every(func() time.Duration { return time.Duration(w.rng.ExpFloat64() / perSecond * float64(time.Second)) }, func() bool {
+		player := w.rng.IntN(players)
+		name := fmt.Sprint(prefix, player)
+		ws.sent++
+		l.send(name, &wire.Write{Item: l.player(name, fmt.Sprint(prefix, "-", player%guilds), w.rng.Int64N(1_000_000))}, func(r *wire.Reply) {
+			if r.Status == wire.Reply_DONE {
+				ws.served++
+			} else if r.Index == guildIndexes[0].Name {
+				ws.refused[r.Refusal]++
+			}
+		})
+		return !w.clients.stopped
+	})
+}
+
+func wantServed(t *testing.T, ws *writers, quantile float64, lag time.Duration) {
+	t.Helper()
+	if ws.served != ws.sent || ws.lag(quantile) > lag {
+		t.Errorf("want all served, and %v of them at most %v behind: %v", quantile, lag, ws)
+	}
+}
+
+func TestAGlobalIndexKeepsUpInCalm(t *testing.T) {
+	got := playLeague(t, 4000, 5*time.Second, func(l *league) { l.play("cold", 1000, 5000, 1000) })
+	wantServed(t, got["cold"], 0.99, 50*ms)
+}
+
+func TestOneIndexKeyTakesFiveCeilingsOfUpdates(t *testing.T) {
+	got := playLeague(t, 8000, 10*time.Second, func(l *league) {
+		l.play("cold", 200, 5000, 1000)
+		l.play("hot", 2500, 10_000, 1)
+	})
+	wantServed(t, got["hot"], 1, time.Second)
+	wantServed(t, got["cold"], 0.99, 50*ms)
+}
+
+func TestAnIndexKeyThatFallsBehindCostsOnlyItsWriters(t *testing.T) {
+	got := playLeague(t, 8000, 5*time.Second, func(l *league) {
+		l.play("cold", 200, 5000, 1000)
+		l.play("hot", 25_000, 1_000_000, 1)
+	})
+	wantServed(t, got["cold"], 0.99, 100*ms)
+	if hot := got["hot"]; hot.refused[wire.Refusal_HOT_KEY] < hot.sent/2 || len(hot.refused) > 1 || hot.served < 5*2500 || hot.lag(1) > 5*time.Second {
+		t.Errorf("want most refused as hot-key, at least 2,500 a second served, and none over 5 s behind: %v", hot)
+	}
+}
+
+func TestAnIndexOverItsBudgetRefusesItsHottestFeedersFirst(t *testing.T) {
+	got := playLeague(t, 300, 20*time.Second, func(l *league) {
+		l.play("cold", 50, 1_000_000, 1_000_000)
+		l.play("hot", 1000, 1_000_000, 20)
+	})
+	wantServed(t, got["cold"], 0.99, time.Second)
+	if hot := got["hot"]; hot.served > 300*(20+10) || hot.served < 200*20 {
+		t.Errorf("want the rest of the budget served, and at most 10 s of it waiting: %v", hot)
+	}
+}
+
+func TestAnIndexOverItsBudgetSaysSo(t *testing.T) {
+	got := playLeague(t, 300, 20*time.Second, func(l *league) { l.play("cold", 1000, 1_000_000, 1_000_000) })
+	if ws := got["cold"]; ws.refused[wire.Refusal_TABLE_BUDGET] < (ws.sent-ws.served)*9/10 || ws.served > 300*(20+15) || ws.served < 270*20 {
+		t.Errorf("want the budget served, at most 15 s of it waiting, and the rest refused for it: %v", ws)
+	}
+}
