@@ -4,8 +4,12 @@ import (
 	"cmp"
 	"maps"
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"heatsink/internal/control/placement"
 	"heatsink/internal/fairness/budget"
@@ -44,14 +48,34 @@ type lifecycle struct {
 	due       map[*table]struct{} // to be looked at by the next flush
 	nextRetry time.Duration
 
-	policy     Policy
-	founding   uint64
-	tables     *tableSet
-	partitions *partitionMap
-	nodes      *nodeSet
-	earlier    *earlierWrites
-	leftovers  *leftovers
-	out        *outbox
+	policy      Policy
+	founding    uint64
+	random      *rand.Rand
+	tables      *tableSet
+	partitions  *partitionMap
+	nodes       *nodeSet
+	directories *directories
+	earlier     *earlierWrites
+	leftovers   *leftovers
+	out         *outbox
+	advanced    func(*table) // hears of each table that has been looked at, or is gone
+}
+
+// newTable returns a table that has yet to be placed.
+func (l *lifecycle) newTable(meta *wire.Table) *table {
+	return &table{TableRecord: &wire.TableRecord{Table: meta, Settings: l.record(nil, meta), CurrentFounding: l.founding}}
+}
+
+// place puts a new table, which is to hold so many bytes, into the catalog.
+func (l *lifecycle) place(t *table, bytes int64) error {
+	if err := l.partitions.place(t, bytes, l.nodes, l.random); err != nil {
+		return status.Error(codes.Unavailable, err.Error())
+	}
+	t.Directory = l.directories.build(t, 1)
+	l.tables.add(t)
+	l.out.weighCopies(t)
+	l.adopt(t)
+	return nil
 }
 
 // adopt takes charge of a table that is new, or has been read from the records.
@@ -71,6 +95,7 @@ func (l *lifecycle) flush(now time.Duration) {
 	}
 	for t := range l.due {
 		l.advance(now, t)
+		l.advanced(t)
 	}
 	l.due = map[*table]struct{}{} // not clear: a map that was once large stays slow to walk
 }
@@ -138,7 +163,7 @@ func (l *lifecycle) advance(now time.Duration, t *table) {
 		meta.Status = wire.Table_DELETING
 		l.revise(t, meta)
 	}
-	if _, unsettled := l.unsettled[t]; unsettled && l.arrived(now, t) {
+	if _, unsettled := l.unsettled[t]; unsettled && l.arrived(now, t) && !l.tables.awaitsIndexes(t) {
 		if t.Table.Status == wire.Table_DELETING {
 			l.finishDeleting(now, t)
 			return
@@ -203,6 +228,7 @@ func (t *table) oldTokensExpired(now time.Duration) bool {
 func (l *lifecycle) settle(t *table) {
 	delete(l.unsettled, t)
 	l.out.settle(t.Table.Id)
+	l.advanced(t)
 }
 
 func (p *partition) quorate() bool { return bits.OnesCount8(p.created) > placement.Replicas/2 }
@@ -310,6 +336,17 @@ func (l *lifecycle) askFor(now time.Duration, p *partition, op *wire.AdminOp, th
 		p.tried(now)
 		l.wake(p.table)
 	})
+}
+
+// beginDeleting may be repeated.
+func (l *lifecycle) beginDeleting(now time.Duration, t *table) {
+	if was := t.Table.Status; was != wire.Table_DELETING {
+		meta := t.Table.CloneVT()
+		meta.Status = wire.Table_DELETING
+		if l.revise(t, meta); was == wire.Table_CREATING {
+			l.abandon(now, t)
+		}
+	}
 }
 
 // abandon ends the deletion of a table that was still being created, if some partition may never have a leader to log it.
