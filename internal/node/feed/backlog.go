@@ -52,7 +52,7 @@ type lane struct {
 	place   int
 	readyAt time.Duration
 
-	rest   time.Duration // after its last refusal
+	rest   time.Duration // zero unless it was last refused as a hot key
 	window int           // the most changes to send at once, since more were refused; zero for no limit
 	credit uint32        // units that its index has been paid in advance
 }

@@ -21,7 +21,7 @@ const (
 
 	// An index that is at its budget or a ceiling may fall behind by indexLag, or by leastRoom if that is more.
 	indexLag  = 10 * time.Second
-	leastRoom = 512
+	leastRoom = 4 * shortQueue
 
 	// Whatever holds it up, it may fall behind by roomBytes. Beyond that, only its partitions that keep up are fed, and beyond twice that, none.
 	roomBytes = 32 << 20
@@ -41,19 +41,14 @@ func (a *average) read(now time.Duration) float64 {
 
 func (a *average) add(now time.Duration, n int) { a.sum, a.at = a.read(now)+float64(n), now }
 
-// A trouble is the limit of its own at which an index has lately refused changes.
-type trouble struct {
-	cause wire.Refusal
-	until time.Duration
-}
-
 // limits decides which writes are refused for the sake of one index.
 type limits struct {
 	refused *refusals // nil if none are
 
-	reviewAt     time.Duration
-	delivered    average
-	limitedUntil time.Duration // it has lately refused changes for being over a limit
+	reviewAt        time.Duration
+	delivered       average
+	limitedUntil    time.Duration // it has lately refused changes for being over a limit
+	overBudgetUntil time.Duration // and that was its budget
 }
 
 // note takes what a partition of the index has done with one key's changes.
@@ -62,9 +57,12 @@ func (ls *limits) note(now time.Duration, o *outlet, delivered int, refusal wire
 	ls.delivered.add(now, delivered)
 	if refusal.OverALimit() {
 		ls.limitedUntil = now + keyLag
-		if refusal != wire.Refusal_HOT_KEY {
-			o.trouble = trouble{refusal, now + keyLag}
-		}
+	}
+	switch refusal {
+	case wire.Refusal_TABLE_BUDGET:
+		ls.overBudgetUntil = now + keyLag
+	case wire.Refusal_PARTITION_CEILING:
+		o.atCeilingUntil = now + keyLag
 	}
 }
 
@@ -88,10 +86,14 @@ func (l *lane) isLate(now time.Duration) bool {
 	return l.changes.Len() > 0 && now-l.oldest().queued >= lateAfter
 }
 
-// cause says why the outlet's writers are refused, if their key isn't to blame.
-func (o *outlet) cause(now time.Duration) wire.Refusal {
-	if now < o.trouble.until {
-		return o.trouble.cause
+// cause says why an outlet's writers are refused, if their key isn't to blame.
+func (ls *limits) cause(now time.Duration, o *outlet) wire.Refusal {
+	switch {
+	case o.leader == "":
+	case now < ls.overBudgetUntil:
+		return wire.Refusal_TABLE_BUDGET
+	case now < o.atCeilingUntil:
+		return wire.Refusal_PARTITION_CEILING
 	}
 	return wire.Refusal_BUSY
 }
@@ -111,14 +113,17 @@ func (ls *limits) review(now time.Duration, index uint64, b *backlog) {
 		case !l.isLate(now):
 		case l.weight > shortQueue && float64(l.weight*longQueues[o]) > o.delivered.read(now):
 			r.keys[l.key] = wire.Refusal_HOT_KEY
-		case float64(min(l.weight, shortQueue)) > 2*shortQueue*(1-full): // from half full on, ever shorter queues
-			r.keys[l.key] = o.cause(now)
+		case float64(min(l.weight, shortQueue)) <= 2*shortQueue*(1-full): // from half full on, ever shorter queues are refused
+		case l.rest > 0:
+			r.keys[l.key] = wire.Refusal_HOT_KEY
+		default:
+			r.keys[l.key] = ls.cause(now, o)
 		}
 	}
 	if full >= 1 {
 		for hashes, o := range b.outlets.byHash.Overlapping(keyspace.All) {
 			if _, late := longQueues[o]; late || b.bytes >= 2*roomBytes {
-				r.partitions.Set(hashes, o.cause(now))
+				r.partitions.Set(hashes, ls.cause(now, o))
 			}
 		}
 	}

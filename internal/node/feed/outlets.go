@@ -27,9 +27,12 @@ type outlet struct {
 	listed   bool // in outlets.busy
 	flights  int
 	patience time.Duration // with a batch
+	// After it has refused keys that aren't hot, it rests, and is then sent only so many at a time. Zero is no limit.
+	window    int
+	restUntil time.Duration
 
-	delivered average
-	trouble   trouble
+	delivered      average
+	atCeilingUntil time.Duration
 }
 
 func (o *outlet) hashes() keyspace.Range {

@@ -12,6 +12,8 @@ const (
 	// A batch ends with the change that takes it past maxBatchBytes, and a partition of an index is sent maxFlights at a time.
 	maxBatchBytes = 24 << 10
 	maxFlights    = 8
+	// A window that refusals have narrowed doubles with each batch that has none, and beyond widestWindow it is no limit.
+	widestWindow = 256
 
 	// A batch is given up after leastPatience, which is about as long as it takes to replace a silent leader.
 	// That doubles for a partition that is only slow, or none of its receipts would ever be in time.
@@ -65,7 +67,7 @@ func (x *sender) turn(now time.Duration) {
 		return late
 	})
 	for _, o := range x.outlets.withLanes() {
-		for o.leader != "" && o.flights < maxFlights && x.send(now, o) {
+		for o.takesMore(now) && x.send(now, o) {
 		}
 	}
 	x.outlets.seekLeaders(now, x.f.host.Hosts(x.feed.Table), func(address string, hashes keyspace.Range) {
@@ -74,10 +76,14 @@ func (x *sender) turn(now time.Duration) {
 	x.limits.review(now, x.feed.Table, &x.backlog)
 }
 
+func (o *outlet) takesMore(now time.Duration) bool {
+	return o.leader != "" && now >= o.restUntil && (o.flights == 0 || o.window == 0 && o.flights < maxFlights)
+}
+
 // send makes a batch of the lanes that have been ready longest, and reports whether there was anything to send.
 func (x *sender) send(now time.Duration, o *outlet) bool {
 	var cargoes []cargo
-	for room := maxBatchBytes; room > 0 && len(o.lanes) > 0 && o.lanes[0].readyAt <= now; {
+	for room := maxBatchBytes; room > 0 && len(o.lanes) > 0 && o.lanes[0].readyAt <= now && (o.window == 0 || len(cargoes) < o.window); {
 		l := o.lanes[0]
 		o.remove(l)
 		if c := load(l, room); c.changes != nil {
@@ -148,30 +154,58 @@ func (x *sender) receive(now time.Duration, from string, r *wire.FeedReceipt) {
 }
 
 // land ends a flight, with an answer for each of its parts or with none.
+//
+// A hot key that is refused rests by itself. If others are, the whole partition is short of something, and so that
+// rests. Its keys keep their places until they have had a turn, which shares what it takes equally among them.
 func (x *sender) land(now time.Duration, fl *flight, answers []*wire.FeedReceipt_Part) {
-	fl.outlet.flights--
+	o, served, short := fl.outlet, 0, false
 	for i, c := range fl.cargo {
+		readyAt := c.lane.readyAt
 		if i < len(answers) {
-			x.unload(now, c, answers[i])
+			advanced := x.unload(now, c, answers[i])
+			if advanced {
+				served++
+			}
+			if advanced || c.lane.rest > 0 {
+				readyAt = now + c.lane.rest
+			}
+			short = short || answers[i].Refusal != 0 && c.lane.rest == 0
 		}
-		x.backlog.land(c.lane, now+c.lane.rest)
+		x.backlog.land(c.lane, readyAt)
+	}
+	o.flights, o.window = o.flights-1, nextWindow(o.window, served, short)
+	if short {
+		o.restUntil = now + firstPause
 	}
 }
 
-func (x *sender) unload(now time.Duration, c cargo, answer *wire.FeedReceipt_Part) {
+// unload reports whether the lane has got any further.
+func (x *sender) unload(now time.Duration, c cargo, answer *wire.FeedReceipt_Part) (advanced bool) {
 	l, weight := c.lane, 0
 	for i, sent := range c.part.Changes[:answer.Taken] {
 		x.backlog.delivered(now, c.changes[i], sent)
 		weight += weightOf(sent)
 	}
 	x.limits.note(now, x.outlets.at(l.hash), weight, answer.Refusal)
+	advanced = answer.Taken > 0 || answer.Credit > l.credit
+	l.credit, l.window = answer.Credit, nextWindow(l.window, int(answer.Taken), answer.Refusal != 0)
 	switch {
-	case answer.Refusal == 0:
-		l.rest, l.window = 0, min(2*l.window, maxBatchBytes)
-	case answer.Taken > 0 || answer.Credit > l.credit:
-		l.rest, l.window = firstPause, 2*int(answer.Taken)+1
+	case answer.Refusal != wire.Refusal_HOT_KEY:
+		l.rest = 0
+	case advanced:
+		l.rest = firstPause
 	default:
-		l.rest, l.window = longer(l.rest), max(len(c.changes)/2, 1)
+		l.rest = longer(l.rest)
 	}
-	l.credit = answer.Credit
+	return advanced
+}
+
+func nextWindow(window, taken int, refused bool) int {
+	switch {
+	case refused:
+		return 2 * (taken + 1)
+	case window > widestWindow:
+		return 0
+	}
+	return 2 * window
 }
