@@ -104,14 +104,14 @@ func (ls *limits) review(now time.Duration, index uint64, b *backlog) {
 	}
 	// A review looks at every lane, and must stay a small part of the shard's time.
 	ls.reviewAt = now + max(reviewEvery, time.Duration(len(b.lanes))*5*time.Microsecond)
-	longQueues, full := ls.survey(now, b)
+	late, full := ls.survey(now, b)
 	r := &refusals{index: index, seed: b.seed, keys: map[string]wire.Refusal{}}
 	for _, l := range b.lanes {
 		switch o := b.outlets.at(l.hash); {
 		case l.bytes > max((roomBytes-b.bytes)/2, leastKeyBytes):
 			r.keys[l.key] = wire.Refusal_HOT_KEY
 		case !l.isLate(now):
-		case l.weight > shortQueue && float64(l.weight*longQueues[o]) > o.delivered.read(now):
+		case l.weight > shortQueue && float64(l.weight*late[o].longQueues) > o.delivered.read(now):
 			r.keys[l.key] = wire.Refusal_HOT_KEY
 		case float64(min(l.weight, shortQueue)) <= 2*shortQueue*(1-full): // from half full on, ever shorter queues are refused
 		case l.rest > 0:
@@ -122,7 +122,7 @@ func (ls *limits) review(now time.Duration, index uint64, b *backlog) {
 	}
 	if full >= 1 {
 		for hashes, o := range b.outlets.byHash.Overlapping(keyspace.All) {
-			if _, late := longQueues[o]; late || b.bytes >= 2*roomBytes {
+			if keys, some := late[o]; keys.ordinary || some && b.bytes >= roomBytes || b.bytes >= 2*roomBytes {
 				r.partitions.Set(hashes, ls.cause(now, o))
 			}
 		}
@@ -132,19 +132,30 @@ func (ls *limits) review(now time.Duration, index uint64, b *backlog) {
 	}
 }
 
-// survey returns the outlets that have late keys, with how many of those have long queues, and the part of the index's room that is taken.
+// lateKeys describes those of one outlet.
+type lateKeys struct {
+	longQueues int
+	ordinary   bool // some aren't hot, so the next key would be late too
+}
+
+// survey returns the outlets that have late keys, and the part of the index's room that is taken.
 // No key counts for more than a short queue, so a few hot ones can't fill that room.
-func (ls *limits) survey(now time.Duration, b *backlog) (longQueues map[*outlet]int, full float64) {
-	longQueues = map[*outlet]int{}
+func (ls *limits) survey(now time.Duration, b *backlog) (late map[*outlet]lateKeys, full float64) {
+	late = map[*outlet]lateKeys{}
 	behind := 0
 	for _, l := range b.lanes {
 		if l.isLate(now) {
 			behind += min(l.weight, shortQueue)
-			longQueues[b.outlets.at(l.hash)] += min(l.weight/(shortQueue+1), 1)
+			o := b.outlets.at(l.hash)
+			keys := lateKeys{late[o].longQueues, late[o].ordinary || l.rest == 0}
+			if l.weight > shortQueue {
+				keys.longQueues++
+			}
+			late[o] = keys
 		}
 	}
 	if full = float64(b.bytes) / roomBytes; now < ls.limitedUntil {
 		full = max(full, float64(behind)/max(leastRoom, ls.delivered.read(now)*float64(indexLag/keyLag)))
 	}
-	return longQueues, full
+	return late, full
 }

@@ -203,7 +203,7 @@ func (x *sender) unload(now time.Duration, c cargo, answer *wire.FeedReceipt_Par
 func nextWindow(window, taken int, refused bool) int {
 	switch {
 	case refused:
-		return 2 * (taken + 1)
+		return taken + 2
 	case window > widestWindow:
 		return 0
 	}
