@@ -52,9 +52,10 @@ type lane struct {
 	place   int
 	readyAt time.Duration
 
-	rest   time.Duration // zero unless it was last refused as a hot key
-	window int           // the most changes to send at once, since more were refused; zero for no limit
-	credit uint32        // units that its index has been paid in advance
+	rest    time.Duration // zero unless it has been refused as a hot key, and ever since
+	window  int           // the most changes to send at once, since more were refused; zero for no limit
+	refused bool          // its first change was
+	credit  uint32        // units that its index has been paid in advance
 }
 
 func (l *lane) oldest() *change { return l.changes.Front().Value.(*change) }

@@ -24,6 +24,7 @@
 package feed
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -47,8 +48,9 @@ type Host interface {
 
 // A Feeder feeds a table's global indexes from all its partitions that one node leads.
 type Feeder struct {
-	host  Host
-	table uint64
+	host   Host
+	table  uint64
+	random *rand.Rand
 	// epoch is the one under which batches are sent. A Source's changes wait until it has logged that.
 	epoch     uint64
 	lastBatch uint64
@@ -59,8 +61,13 @@ type Feeder struct {
 }
 
 // New returns a Feeder. Its batches are numbered from a random start, so that no receipt for an earlier run's is taken for one of its own.
-func New(host Host, table, random uint64) *Feeder {
-	return &Feeder{host: host, table: table, lastBatch: random >> 1}
+func New(host Host, table uint64, random *rand.Rand) *Feeder {
+	return &Feeder{host: host, table: table, random: random, lastBatch: random.Uint64() >> 1}
+}
+
+// about returns a rest that is so long on average. Nodes that all rested alike would keep their order, and the last would always find the tokens gone.
+func (f *Feeder) about(rest time.Duration) time.Duration {
+	return time.Duration(2 * f.random.Float64() * float64(rest))
 }
 
 // sender returns an index's, or nil.

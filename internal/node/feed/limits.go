@@ -135,7 +135,7 @@ func (ls *limits) review(now time.Duration, index uint64, b *backlog) {
 // lateKeys describes those of one outlet.
 type lateKeys struct {
 	longQueues int
-	ordinary   bool // some aren't hot, so the next key would be late too
+	ordinary   bool // some aren't hot and have next to no queue, so any other key would be late too
 }
 
 // survey returns the outlets that have late keys, and the part of the index's room that is taken.
@@ -147,7 +147,7 @@ func (ls *limits) survey(now time.Duration, b *backlog) (late map[*outlet]lateKe
 		if l.isLate(now) {
 			behind += min(l.weight, shortQueue)
 			o := b.outlets.at(l.hash)
-			keys := lateKeys{late[o].longQueues, late[o].ordinary || l.rest == 0}
+			keys := lateKeys{late[o].longQueues, late[o].ordinary || l.weight <= maxWeight && l.rest == 0}
 			if l.weight > shortQueue {
 				keys.longQueues++
 			}

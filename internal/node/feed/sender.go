@@ -109,7 +109,7 @@ func (x *sender) send(now time.Duration, o *outlet) bool {
 
 // load takes a lane's oldest changes that may be sent.
 func load(l *lane, room int) cargo {
-	loaded := cargo{lane: l, part: &wire.FeedPart{Hash: l.hash, Key: []byte(l.key), Credit: l.credit}}
+	loaded := cargo{lane: l, part: &wire.FeedPart{Hash: l.hash, Key: []byte(l.key), Credit: l.credit, Again: l.refused}}
 	for e := l.changes.Front(); e != nil && room > 0 && (l.window == 0 || len(loaded.changes) < l.window); e = e.Next() {
 		if c := e.Value.(*change); c.source.maySend() {
 			c.exposed, c.renewed = true, 0
@@ -167,7 +167,7 @@ func (x *sender) land(now time.Duration, fl *flight, answers []*wire.FeedReceipt
 				served++
 			}
 			if advanced || c.lane.rest > 0 {
-				readyAt = now + c.lane.rest
+				readyAt = now + x.f.about(c.lane.rest)
 			}
 			short = short || answers[i].Refusal != 0 && c.lane.rest == 0
 		}
@@ -175,7 +175,7 @@ func (x *sender) land(now time.Duration, fl *flight, answers []*wire.FeedReceipt
 	}
 	o.flights, o.window = o.flights-1, nextWindow(o.window, served, short)
 	if short {
-		o.restUntil = now + firstPause
+		o.restUntil = now + x.f.about(firstPause)
 	}
 }
 
@@ -188,9 +188,10 @@ func (x *sender) unload(now time.Duration, c cargo, answer *wire.FeedReceipt_Par
 	}
 	x.limits.note(now, x.outlets.at(l.hash), weight, answer.Refusal)
 	advanced = answer.Taken > 0 || answer.Credit > l.credit
-	l.credit, l.window = answer.Credit, nextWindow(l.window, int(answer.Taken), answer.Refusal != 0)
+	l.credit, l.refused = answer.Credit, answer.Refusal != 0
+	l.window = nextWindow(l.window, int(answer.Taken), l.refused)
 	switch {
-	case answer.Refusal != wire.Refusal_HOT_KEY:
+	case !l.refused, l.rest == 0 && answer.Refusal != wire.Refusal_HOT_KEY:
 		l.rest = 0
 	case advanced:
 		l.rest = firstPause

@@ -77,7 +77,7 @@ func (f *feeding) review() {
 	}
 	if t := l.g.table; wanted && f.source == nil {
 		if t.feeder == nil {
-			t.feeder = feed.New(&feeder{s: l.s, table: t}, t.id, l.s.host.Rand().Uint64())
+			t.feeder = feed.New(&feeder{s: l.s, table: t}, t.id, l.s.host.Rand())
 		}
 		f.source = t.feeder.Open(f)
 	}

@@ -123,6 +123,7 @@ type FeedPart struct {
 	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Changes       []*FeedChange          `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
 	Credit        uint32                 `protobuf:"varint,4,opt,name=credit,proto3" json:"credit,omitempty"` // units that have been paid already
+	Again         bool                   `protobuf:"varint,5,opt,name=again,proto3" json:"again,omitempty"`   // its first change has been refused before
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -183,6 +184,13 @@ func (x *FeedPart) GetCredit() uint32 {
 		return x.Credit
 	}
 	return 0
+}
+
+func (x *FeedPart) GetAgain() bool {
+	if x != nil {
+		return x.Again
+	}
+	return false
 }
 
 // A FeedChange says what entry an item has under its part's key, in place of any that it had there.
@@ -475,12 +483,13 @@ const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x06 \x01(\x04R\n" +
 	"generation\x12+\n" +
-	"\x05parts\x18\a \x03(\v2\x15.heatsink.v1.FeedPartR\x05parts\"{\n" +
+	"\x05parts\x18\a \x03(\v2\x15.heatsink.v1.FeedPartR\x05parts\"\x91\x01\n" +
 	"\bFeedPart\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x121\n" +
 	"\achanges\x18\x03 \x03(\v2\x17.heatsink.v1.FeedChangeR\achanges\x12\x16\n" +
-	"\x06credit\x18\x04 \x01(\rR\x06credit\"^\n" +
+	"\x06credit\x18\x04 \x01(\rR\x06credit\x12\x14\n" +
+	"\x05again\x18\x05 \x01(\bR\x05again\"^\n" +
 	"\n" +
 	"FeedChange\x12\x12\n" +
 	"\x04item\x18\x01 \x01(\fR\x04item\x12\x14\n" +
