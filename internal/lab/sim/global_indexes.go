@@ -48,6 +48,7 @@ func globalIndex(definition *wire.Index, budget uint64) *wire.GlobalIndex {
 func (w *world) playGuilds() {
 	spec := specOf("guilds", 10, 400, 1+w.rng.IntN(2), !w.oneIn(3))
 	spec.TtlAttribute = "expires"
+	spec.Tags[wire.CombineWritesTag] = pick(w, "on", "off")
 	budget := pick[uint64](w, 200, 600)
 	g := w.addGuilds(spec, budget)
 	w.every(w.around(25*ms), func() bool {
@@ -69,13 +70,23 @@ func (w *world) playGuilds() {
 	})
 }
 
-// writeAtRandom keeps a few players busy. The others are large and seldom change, so a backfill takes several steps and has something to do.
+// writeAtRandom keeps a few players busy, one of them in bursts. The others are large and seldom change, so a backfill takes several steps and has something to do.
 func (g *guilds) writeAtRandom() {
 	w := g.w
-	player, padding := fmt.Sprint("busy", w.rng.IntN(1+w.rng.IntN(8))), 0
-	if w.oneIn(4) {
-		player, padding = fmt.Sprint("quiet", w.rng.IntN(120)), w.rng.IntN(12<<10)
+	switch {
+	case w.oneIn(4):
+		g.write(fmt.Sprint("quiet", w.rng.IntN(120)), w.rng.IntN(12<<10))
+	case w.oneIn(6):
+		for range 6 {
+			g.write("busy0", 0)
+		}
+	default:
+		g.write(fmt.Sprint("busy", w.rng.IntN(8)), 0)
 	}
+}
+
+func (g *guilds) write(player string, padding int) {
+	w := g.w
 	it := g.player(player, fmt.Sprint("guild", w.rng.IntN(1+w.rng.IntN(6))), w.rng.Int64N(8))
 	write := &wire.Write{Kind: wire.Write_PUT, Item: with(it, "padding", item.String(strings.Repeat("x", padding)))}
 	update := func(action expr.Expr) *wire.Write {

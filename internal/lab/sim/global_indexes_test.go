@@ -38,7 +38,7 @@ func (ws *writers) String() string {
 }
 
 // playLeague runs the traffic for so long, and then wants the index to equal its table.
-func playLeague(t *testing.T, indexBudget uint64, length time.Duration, traffic func(*league)) map[string]*writers {
+func playLeague(t *testing.T, tableBudget float64, indexBudget uint64, length time.Duration, traffic func(*league)) map[string]*writers {
 	t.Parallel()
 	w, l := newWorld(*first, nil), &league{writers: map[string]*writers{}}
 	w.workLimit = 1 << 40
@@ -46,7 +46,7 @@ func playLeague(t *testing.T, indexBudget uint64, length time.Duration, traffic 
 		w.build(Cluster{Nodes: 6, Ceiling: 500}, usualPolicy)
 		w.faults = &faults{w: w}
 		w.runFor(2 * reportEvery)
-		spec := specOf("league", 1, 40_000, 0, true)
+		spec := specOf("league", 1, tableBudget, 0, true)
 		delete(spec.Tags, partitionsTag)
 		l.guilds = w.addGuilds(spec, indexBudget)
 		l.watch.arrived = func(it item.Item, lag time.Duration) {
@@ -96,12 +96,12 @@ func wantServed(t *testing.T, ws *writers, quantile float64, lag time.Duration) 
 }
 
 func TestAGlobalIndexKeepsUpInCalm(t *testing.T) {
-	got := playLeague(t, 4000, 5*time.Second, func(l *league) { l.play("cold", 1000, 5000, 1000) })
+	got := playLeague(t, 4000, 4000, 5*time.Second, func(l *league) { l.play("cold", 1000, 5000, 1000) })
 	wantServed(t, got["cold"], 0.99, 50*ms)
 }
 
 func TestOneIndexKeyTakesFiveCeilingsOfUpdates(t *testing.T) {
-	got := playLeague(t, 8000, 10*time.Second, func(l *league) {
+	got := playLeague(t, 40_000, 8000, 6*time.Second, func(l *league) {
 		l.play("cold", 200, 5000, 1000)
 		l.play("hot", 2500, 10_000, 1)
 	})
@@ -110,18 +110,18 @@ func TestOneIndexKeyTakesFiveCeilingsOfUpdates(t *testing.T) {
 }
 
 func TestAnIndexKeyThatFallsBehindCostsOnlyItsWriters(t *testing.T) {
-	got := playLeague(t, 8000, 5*time.Second, func(l *league) {
+	got := playLeague(t, 40_000, 8000, 4*time.Second, func(l *league) {
 		l.play("cold", 200, 5000, 1000)
 		l.play("hot", 25_000, 1_000_000, 1)
 	})
 	wantServed(t, got["cold"], 0.99, 100*ms)
-	if hot := got["hot"]; hot.refused[wire.Refusal_HOT_KEY] < hot.sent/2 || len(hot.refused) > 1 || hot.served < 5*2500 || hot.lag(1) > 5*time.Second {
+	if hot := got["hot"]; hot.refused[wire.Refusal_HOT_KEY] < hot.sent/2 || len(hot.refused) > 1 || hot.served < 4*2500 || hot.lag(1) > 5*time.Second {
 		t.Errorf("want most refused as hot-key, at least 2,500 a second served, and none over 5 s behind: %v", hot)
 	}
 }
 
 func TestAnIndexOverItsBudgetRefusesItsHottestFeedersFirst(t *testing.T) {
-	got := playLeague(t, 300, 20*time.Second, func(l *league) {
+	got := playLeague(t, 2000, 300, 20*time.Second, func(l *league) {
 		l.play("cold", 50, 1_000_000, 1_000_000)
 		l.play("hot", 1000, 1_000_000, 20)
 	})
@@ -132,8 +132,38 @@ func TestAnIndexOverItsBudgetRefusesItsHottestFeedersFirst(t *testing.T) {
 }
 
 func TestAnIndexOverItsBudgetSaysSo(t *testing.T) {
-	got := playLeague(t, 300, 20*time.Second, func(l *league) { l.play("cold", 1000, 1_000_000, 1_000_000) })
+	got := playLeague(t, 2000, 300, 20*time.Second, func(l *league) { l.play("cold", 1000, 1_000_000, 1_000_000) })
 	if ws := got["cold"]; ws.refused[wire.Refusal_TABLE_BUDGET] < (ws.sent-ws.served)*9/10 || ws.served > 300*(20+15) || ws.served < 270*20 {
 		t.Errorf("want the budget served, at most 15 s of it waiting, and the rest refused for it: %v", ws)
+	}
+}
+
+func TestAnIndexWithNoMajorityRefusesOnlyItsHotFeeders(t *testing.T) {
+	got := playLeague(t, 4000, 300, 12*time.Second, func(l *league) {
+		w := l.w
+		l.play("cold", 50, 1_000_000, 1_000_000)
+		l.play("hot", 200, 1_000_000, 1)
+		for _, m := range w.leaders(w.control.tables[1])[0].Route.Desc.Members[:2] {
+			w.after(8*time.Second, w.faults.pause(w.machine(m.Address)))
+		}
+	})
+	if cold, hot := got["cold"], got["hot"]; len(cold.refused) > 0 || cold.lag(1) < 7*time.Second || hot.refused[wire.Refusal_HOT_KEY] == 0 {
+		t.Errorf("want cold keys' changes to wait out the outage, and the hot key's writers refused:\ncold: %v\nhot: %v", cold, hot)
+	}
+}
+
+func TestAGlobalIndexIsFedThroughRestartsWithControlDown(t *testing.T) {
+	got := playLeague(t, 1000, 1000, 8*time.Second, func(l *league) {
+		w := l.w
+		l.play("cold", 300, 5000, 1000)
+		for _, m := range w.machines {
+			w.faults.cutBothWays(m.host, w.control.host) // for good
+			w.after(2*time.Second, func() { m.crash(false) })
+			w.after(3*time.Second, m.start)
+		}
+		w.troubles.add(w.machines...)
+	})
+	if ws := got["cold"]; ws.served < ws.sent*2/3 || ws.lag(1) > 4*time.Second {
+		t.Errorf("want service and the index back within 3 s of the restart: %v", ws)
 	}
 }

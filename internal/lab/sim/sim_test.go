@@ -41,6 +41,10 @@ func TestSeedsThatShareReads(t *testing.T) {
 	runSeeds(t, firstSharingSeed+*first, *seeds/4, "readers shared at routers", "readers shared at leaders")
 }
 
+func TestSeedsThatCombineWrites(t *testing.T) {
+	runSeeds(t, firstCrowdSeed+*first, (*seeds+7)/8, "writes combined", "attempts condition-failed", "request IDs inquired about")
+}
+
 func TestSeedsWithLargePartitions(t *testing.T) { runSeeds(t, firstLargeSeed+*first, *seeds/10) }
 
 func TestSeedsWithALongOutage(t *testing.T) {
@@ -61,6 +65,10 @@ func TestSeedsWithLocalIndexes(t *testing.T) {
 
 func TestSeedsWithAnOldCatalog(t *testing.T) {
 	runSeeds(t, firstOldCatalogSeed+*first, (*seeds+3)/4, "old catalogs", "changes logged")
+}
+
+func TestSeedsWithClientsThatHangUp(t *testing.T) {
+	runSeeds(t, firstImpatientSeed+*first, *seeds/10, "hang-ups")
 }
 
 // runSeeds also wants the runs to have met each of the extra things, as often as there are seeds.

@@ -104,25 +104,27 @@ func (ls *limits) review(now time.Duration, index uint64, b *backlog) {
 	}
 	// A review looks at every lane, and must stay a small part of the shard's time.
 	ls.reviewAt = now + max(reviewEvery, time.Duration(len(b.lanes))*5*time.Microsecond)
-	late, full := ls.survey(now, b)
+	late := survey(now, b)
 	r := &refusals{index: index, seed: b.seed, keys: map[string]wire.Refusal{}}
+	longestAllowed := 2 * shortQueue * (1 - ls.fullness(now, b, late.weight)) // from half full on, that is ever shorter
 	for _, l := range b.lanes {
 		switch o := b.outlets.at(l.hash); {
 		case l.bytes > max((roomBytes-b.bytes)/2, leastKeyBytes):
 			r.keys[l.key] = wire.Refusal_HOT_KEY
 		case !l.isLate(now):
-		case l.weight > shortQueue && float64(l.weight*late[o].longQueues) > o.delivered.read(now):
+		case l.weight > shortQueue && float64(l.weight*late.longQueues[o]) > o.delivered.read(now):
 			r.keys[l.key] = wire.Refusal_HOT_KEY
-		case float64(min(l.weight, shortQueue)) <= 2*shortQueue*(1-full): // from half full on, ever shorter queues are refused
+		case float64(min(l.weight, shortQueue)) <= longestAllowed:
 		case l.rest > 0:
 			r.keys[l.key] = wire.Refusal_HOT_KEY
 		default:
 			r.keys[l.key] = ls.cause(now, o)
 		}
 	}
-	if full >= 1 {
+	// A key that has nothing waiting is refused only once keys like it have taken all the room.
+	if ls.fullness(now, b, late.coldWeight) >= 1 {
 		for hashes, o := range b.outlets.byHash.Overlapping(keyspace.All) {
-			if keys, some := late[o]; keys.ordinary || some && b.bytes >= roomBytes || b.bytes >= 2*roomBytes {
+			if _, isLate := late.longQueues[o]; isLate || b.bytes >= 2*roomBytes {
 				r.partitions.Set(hashes, ls.cause(now, o))
 			}
 		}
@@ -132,30 +134,36 @@ func (ls *limits) review(now time.Duration, index uint64, b *backlog) {
 	}
 }
 
-// lateKeys describes those of one outlet.
-type lateKeys struct {
-	longQueues int
-	ordinary   bool // some aren't hot and have next to no queue, so any other key would be late too
+// fullness returns the part of the index's room that is taken, if so much is late.
+func (ls *limits) fullness(now time.Duration, b *backlog, lateWeight int) float64 {
+	full := float64(b.bytes) / roomBytes
+	if now < ls.limitedUntil {
+		full = max(full, float64(lateWeight)/max(leastRoom, ls.delivered.read(now)*float64(indexLag/keyLag)))
+	}
+	return full
 }
 
-// survey returns the outlets that have late keys, and the part of the index's room that is taken.
-// No key counts for more than a short queue, so a few hot ones can't fill that room.
-func (ls *limits) survey(now time.Duration, b *backlog) (late map[*outlet]lateKeys, full float64) {
-	late = map[*outlet]lateKeys{}
-	behind := 0
+// lateKeys sums up those of an index.
+type lateKeys struct {
+	longQueues map[*outlet]int // for each outlet that has any late key
+	weight     int             // in which none counts for more than a short queue
+	coldWeight int             // of those that aren't hot, and have next to no queue
+}
+
+func survey(now time.Duration, b *backlog) lateKeys {
+	late := lateKeys{longQueues: map[*outlet]int{}}
 	for _, l := range b.lanes {
-		if l.isLate(now) {
-			behind += min(l.weight, shortQueue)
-			o := b.outlets.at(l.hash)
-			keys := lateKeys{late[o].longQueues, late[o].ordinary || l.weight <= maxWeight && l.rest == 0}
-			if l.weight > shortQueue {
-				keys.longQueues++
-			}
-			late[o] = keys
+		if !l.isLate(now) {
+			continue
 		}
+		long := 0
+		if l.weight > shortQueue {
+			long = 1
+		} else if l.weight <= maxWeight && l.rest == 0 {
+			late.coldWeight += l.weight
+		}
+		late.weight += min(l.weight, shortQueue)
+		late.longQueues[b.outlets.at(l.hash)] += long
 	}
-	if full = float64(b.bytes) / roomBytes; now < ls.limitedUntil {
-		full = max(full, float64(behind)/max(leastRoom, ls.delivered.read(now)*float64(indexLag/keyLag)))
-	}
-	return late, full
+	return late
 }

@@ -34,7 +34,6 @@ const (
 	Ring           Level = 3 // a node keeps a log of its own, and Pebble none
 	GlobalIndexes  Level = 3
 	CombinedWrites Level = 3
-	SharedQueries  Level = 3
 
 	latest Level = 3
 )
@@ -63,6 +62,8 @@ var introduced = map[Level][]string{
 		"Spread.index_keys", "ClusterStatus.lagging",
 
 		// Combined writes and shared queries.
+		"Settings.combine_writes", "WriteCommand.combined", "WriteCommand.records", "WriteCommand.other_items",
+		"Reply.tag_would_help", "BusyKey.sharing_would_help", "BusyKey.combining_would_help",
 
 		// Inquiries.
 
