@@ -29,7 +29,7 @@ func Join(w store.Writer, left, right *wire.PartitionState, joined *wire.Descrip
 	}
 	left.Desc, left.Items, left.Bytes = joined, left.Items+right.Items, left.Bytes+right.Bytes
 	left.Indexes = wire.AddCounts(left.Indexes, right.Indexes)
-	left.Level = max(left.Level, right.Level)
+	left.Level, left.FedEpoch = max(left.Level, right.Level), max(left.FedEpoch, right.FedEpoch)
 	left.Pledge = wire.JoinPledges(left.Pledge, right.Pledge)
 }
 
