@@ -103,3 +103,21 @@ func TestWhatAnIndexLetsIntoItsTable(t *testing.T) {
 		}
 	}
 }
+
+func TestAGlobalEntrysKeyComesApartAgain(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		x := indexOn(item.B)
+		x.Global, x.Key = true, item.Schema{Partition: x.Key.Sort}
+		if rapid.Bool().Draw(t, "sorted") {
+			x.Key.Sort = x.Table.Partition
+		}
+		p, s, v := awkward.Draw(t, "p"), awkward.Draw(t, "s"), awkward.Draw(t, "x")
+		entry := x.EntryKey(item.NewKey(p, s), itemOf(p, s, v))
+		if key, order, rest := Cut(entry); !bytes.Equal(key, item.NewKey(v, item.Value{})) || len(order) == 0 || !bytes.Equal(rest, item.NewKey(p, s)) {
+			t.Fatalf("%x comes apart as %x, %x and %x", entry, key, order, rest)
+		}
+		if got, err := x.KeyAt(x.Position(itemOf(p, s, v))); err != nil || !bytes.Equal(got, entry) {
+			t.Fatalf("the position of %x leads to %x: %v", entry, got, err)
+		}
+	})
+}

@@ -180,8 +180,8 @@ func (c *clients) try(o *operation) {
 }
 
 // claimants returns the machines that believe they lead a hash.
-func (w *world) claimants(t *table, hash uint64) (leaders []*machine) {
-	for _, m := range w.machines {
+func (c *clients) claimants(t *table, hash uint64) (leaders []*machine) {
+	for _, m := range c.w.machines {
 		if m.process != nil && m.process.workerOf(t.id).shard.Leads(t.id, hash) {
 			leaders = append(leaders, m)
 		}
@@ -191,7 +191,7 @@ func (w *world) claimants(t *table, hash uint64) (leaders []*machine) {
 
 // aim returns one of the machines that believe they lead the key, or now and then any.
 func (c *clients) aim(o *operation) *machine {
-	w, leaders := c.w, c.w.claimants(o.table, o.wire.Hash)
+	w, leaders := c.w, c.claimants(o.table, o.wire.Hash)
 	if len(leaders) == 0 || w.oneIn(10) {
 		return pick(w, w.machines...)
 	}

@@ -32,7 +32,7 @@ type guilds struct {
 }
 
 // addGuilds asks for the table, with the first index.
-func (w *world) addGuilds(spec *wire.Table, indexBudget uint64) *guilds {
+func addGuilds(w *world, spec *wire.Table, indexBudget uint64) *guilds {
 	spec.GlobalIndexes = []*wire.GlobalIndex{globalIndex(guildIndexes[0], indexBudget)}
 	g := &guilds{w: w, table: w.control.create(spec, 0)}
 	g.watch = newIndexWatch(w, g.table)
@@ -45,12 +45,12 @@ func globalIndex(definition *wire.Index, budget uint64) *wire.GlobalIndex {
 }
 
 // playGuilds adds the table to a run with faults.
-func (w *world) playGuilds() {
+func playGuilds(w *world) {
 	spec := specOf("guilds", 10, 400, 1+w.rng.IntN(2), !w.oneIn(3))
 	spec.TtlAttribute = "expires"
 	spec.Tags[wire.CombineWritesTag] = pick(w, "on", "off")
 	budget := pick[uint64](w, 200, 600)
-	g := w.addGuilds(spec, budget)
+	g := addGuilds(w, spec, budget)
 	w.every(w.around(25*ms), func() bool {
 		if g.table.active && !w.clients.stopped {
 			g.writeAtRandom()
@@ -122,7 +122,7 @@ func (g *guilds) send(player string, write *wire.Write, then func(*wire.Reply)) 
 		Table: g.table.id, Kind: wire.Request_WRITE, Key: encoded(player), Hash: hashOf(g.table, player), Body: body,
 		Units: item.WriteUnits(item.Item(write.Item).Size()), TimeoutMs: uint32(tryLimit / ms),
 	}
-	leaders := w.claimants(g.table, req.Hash)
+	leaders := w.clients.claimants(g.table, req.Hash)
 	if leaders == nil {
 		return
 	}

@@ -48,7 +48,7 @@ func playLeague(t *testing.T, tableBudget float64, indexBudget uint64, length ti
 		w.runFor(2 * reportEvery)
 		spec := specOf("league", 1, tableBudget, 0, true)
 		delete(spec.Tags, partitionsTag)
-		l.guilds = w.addGuilds(spec, indexBudget)
+		l.guilds = addGuilds(w, spec, indexBudget)
 		l.watch.arrived = func(it item.Item, lag time.Duration) {
 			prefix, _, _ := strings.Cut(it.Get("guild").Text(), "-")
 			l.writers[prefix].lags = append(l.writers[prefix].lags, lag)

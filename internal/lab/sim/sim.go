@@ -215,7 +215,7 @@ func (w *world) play() {
 		w.goBackNowAndThen()
 	}
 	if among(w.history.Seed, firstGlobalIndexSeed) {
-		w.playGuilds()
+		playGuilds(w)
 	}
 	w.meddle()
 	w.clients.start()

@@ -7,6 +7,7 @@ import (
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/invariant"
 )
 
 const (
@@ -93,9 +94,7 @@ func (b *backlog) add(now time.Duration, s *Source, r partition.Record) *change 
 		c = &change{source: s, since: now, exposed: !r.Arrives}
 		b.changes[at], s.waiting[c] = c, struct{}{}
 	} else {
-		if c.source != s {
-			panic("two partitions feed one item")
-		}
+		invariant.Hold(c.source == s, "one partition at a time feeds an item")
 		s.spend(c.Record)
 		b.count(c, -1)
 	}
@@ -123,9 +122,8 @@ func (b *backlog) count(c *change, sign int) {
 		it.removals += sign
 	case sign < 0:
 		it.entry = nil
-	case it.entry != nil:
-		panic("an item is to have two entries in one index")
 	default:
+		invariant.Hold(it.entry == nil, "an item is to have one entry in an index")
 		it.entry = c
 	}
 	if it == (itemChanges{}) {

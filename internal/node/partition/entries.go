@@ -7,6 +7,7 @@ import (
 
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/invariant"
 )
 
 // The items of a global index's hidden table are its entries. A change says only what entry an item now has under a key,
@@ -81,9 +82,7 @@ func applyEntries(w store.Writer, st *wire.PartitionState, cmd *wire.EntriesComm
 	if cmd.Generation != st.Desc.Generation {
 		return false
 	}
-	if cmd.Epoch < st.FedEpoch {
-		panic("an index has logged a batch after one of a later epoch")
-	}
+	invariant.Hold(cmd.Epoch >= st.FedEpoch, "an index logs no batch after one of a later epoch")
 	st.FedEpoch = cmd.Epoch
 	table := st.Desc.Table
 	for _, g := range cmd.Groups {
