@@ -21,7 +21,7 @@ const (
 
 	// An index that is at its budget or a ceiling may fall behind by indexLag, or by leastRoom if that is more.
 	indexLag  = 10 * time.Second
-	leastRoom = 512
+	leastRoom = 4 * shortQueue
 
 	// Whatever holds it up, it may fall behind by roomBytes. Beyond that, only its partitions that keep up are fed, and beyond twice that, none.
 	roomBytes = 32 << 20
@@ -41,19 +41,14 @@ func (a *average) read(now time.Duration) float64 {
 
 func (a *average) add(now time.Duration, n int) { a.sum, a.at = a.read(now)+float64(n), now }
 
-// A trouble is the limit of its own at which an index has lately refused changes.
-type trouble struct {
-	cause wire.Refusal
-	until time.Duration
-}
-
 // limits decides which writes are refused for the sake of one index.
 type limits struct {
 	refused *refusals // nil if none are
 
-	reviewAt     time.Duration
-	delivered    average
-	limitedUntil time.Duration // it has lately refused changes for being over a limit
+	reviewAt        time.Duration
+	delivered       average
+	limitedUntil    time.Duration // it has lately refused changes for being over a limit
+	overBudgetUntil time.Duration // and that was its budget
 }
 
 // note takes what a partition of the index has done with one key's changes.
@@ -62,9 +57,12 @@ func (ls *limits) note(now time.Duration, o *outlet, delivered int, refusal wire
 	ls.delivered.add(now, delivered)
 	if refusal.OverALimit() {
 		ls.limitedUntil = now + keyLag
-		if refusal != wire.Refusal_HOT_KEY {
-			o.trouble = trouble{refusal, now + keyLag}
-		}
+	}
+	switch refusal {
+	case wire.Refusal_TABLE_BUDGET:
+		ls.overBudgetUntil = now + keyLag
+	case wire.Refusal_PARTITION_CEILING:
+		o.atCeilingUntil = now + keyLag
 	}
 }
 
@@ -88,10 +86,14 @@ func (l *lane) isLate(now time.Duration) bool {
 	return l.changes.Len() > 0 && now-l.oldest().queued >= lateAfter
 }
 
-// cause says why the outlet's writers are refused, if their key isn't to blame.
-func (o *outlet) cause(now time.Duration) wire.Refusal {
-	if now < o.trouble.until {
-		return o.trouble.cause
+// cause says why an outlet's writers are refused, if their key isn't to blame.
+func (ls *limits) cause(now time.Duration, o *outlet) wire.Refusal {
+	switch {
+	case o.leader == "":
+	case now < ls.overBudgetUntil:
+		return wire.Refusal_TABLE_BUDGET
+	case now < o.atCeilingUntil:
+		return wire.Refusal_PARTITION_CEILING
 	}
 	return wire.Refusal_BUSY
 }
@@ -102,23 +104,28 @@ func (ls *limits) review(now time.Duration, index uint64, b *backlog) {
 	}
 	// A review looks at every lane, and must stay a small part of the shard's time.
 	ls.reviewAt = now + max(reviewEvery, time.Duration(len(b.lanes))*5*time.Microsecond)
-	longQueues, full := ls.survey(now, b)
+	late := survey(now, b)
 	r := &refusals{index: index, seed: b.seed, keys: map[string]wire.Refusal{}}
+	longestAllowed := 2 * shortQueue * (1 - ls.fullness(now, b, late.weight)) // from half full on, that is ever shorter
 	for _, l := range b.lanes {
 		switch o := b.outlets.at(l.hash); {
 		case l.bytes > max((roomBytes-b.bytes)/2, leastKeyBytes):
 			r.keys[l.key] = wire.Refusal_HOT_KEY
 		case !l.isLate(now):
-		case l.weight > shortQueue && float64(l.weight*longQueues[o]) > o.delivered.read(now):
+		case l.weight > shortQueue && float64(l.weight*late.longQueues[o]) > o.delivered.read(now):
 			r.keys[l.key] = wire.Refusal_HOT_KEY
-		case float64(min(l.weight, shortQueue)) > 2*shortQueue*(1-full): // from half full on, ever shorter queues
-			r.keys[l.key] = o.cause(now)
+		case float64(min(l.weight, shortQueue)) <= longestAllowed:
+		case l.rest > 0:
+			r.keys[l.key] = wire.Refusal_HOT_KEY
+		default:
+			r.keys[l.key] = ls.cause(now, o)
 		}
 	}
-	if full >= 1 {
+	// A key that has nothing waiting is refused only once keys like it have taken all the room.
+	if ls.fullness(now, b, late.coldWeight) >= 1 {
 		for hashes, o := range b.outlets.byHash.Overlapping(keyspace.All) {
-			if _, late := longQueues[o]; late || b.bytes >= 2*roomBytes {
-				r.partitions.Set(hashes, o.cause(now))
+			if _, isLate := late.longQueues[o]; isLate || b.bytes >= 2*roomBytes {
+				r.partitions.Set(hashes, ls.cause(now, o))
 			}
 		}
 	}
@@ -127,19 +134,36 @@ func (ls *limits) review(now time.Duration, index uint64, b *backlog) {
 	}
 }
 
-// survey returns the outlets that have late keys, with how many of those have long queues, and the part of the index's room that is taken.
-// No key counts for more than a short queue, so a few hot ones can't fill that room.
-func (ls *limits) survey(now time.Duration, b *backlog) (longQueues map[*outlet]int, full float64) {
-	longQueues = map[*outlet]int{}
-	behind := 0
+// fullness returns the part of the index's room that is taken, if so much is late.
+func (ls *limits) fullness(now time.Duration, b *backlog, lateWeight int) float64 {
+	full := float64(b.bytes) / roomBytes
+	if now < ls.limitedUntil {
+		full = max(full, float64(lateWeight)/max(leastRoom, ls.delivered.read(now)*float64(indexLag/keyLag)))
+	}
+	return full
+}
+
+// lateKeys sums up those of an index.
+type lateKeys struct {
+	longQueues map[*outlet]int // for each outlet that has any late key
+	weight     int             // in which none counts for more than a short queue
+	coldWeight int             // of those that aren't hot, and have next to no queue
+}
+
+func survey(now time.Duration, b *backlog) lateKeys {
+	late := lateKeys{longQueues: map[*outlet]int{}}
 	for _, l := range b.lanes {
-		if l.isLate(now) {
-			behind += min(l.weight, shortQueue)
-			longQueues[b.outlets.at(l.hash)] += min(l.weight/(shortQueue+1), 1)
+		if !l.isLate(now) {
+			continue
 		}
+		long := 0
+		if l.weight > shortQueue {
+			long = 1
+		} else if l.weight <= maxWeight && l.rest == 0 {
+			late.coldWeight += l.weight
+		}
+		late.weight += min(l.weight, shortQueue)
+		late.longQueues[b.outlets.at(l.hash)] += long
 	}
-	if full = float64(b.bytes) / roomBytes; now < ls.limitedUntil {
-		full = max(full, float64(behind)/max(leastRoom, ls.delivered.read(now)*float64(indexLag/keyLag)))
-	}
-	return longQueues, full
+	return late
 }
