@@ -236,3 +236,12 @@ func TestTheDiskBenchmarkGivesItsFigures(t *testing.T) {
 		}
 	}
 }
+
+func TestTheCrowdsBenchmarkChecksSeatsAndPages(t *testing.T) {
+	t.Parallel()
+	const flags = "--sign-ups=300 --scores=30 --queries=300 --runs=1 --nodes=3 --routers=1 --controls=1 --other-rate=50 --warm-up=0s --calm=1s --surge=2s --pin=cluster"
+	out := start(t, nil, strings.Fields("bench crowd "+flags)...).mustSucceed(t)
+	if !regexp.MustCompile(`sign-ups_a_second=[1-9].* queries_a_second=[1-9].* wrong=0`).MatchString(out) {
+		t.Errorf("it printed\n%s", out)
+	}
+}

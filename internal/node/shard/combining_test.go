@@ -44,11 +44,13 @@ func (st *stage) takeSeat(seats int) *wire.Request {
 	})
 }
 
+func asPut(w *wire.Write, bytes int) {
+	w.Kind, w.Update, w.Item = wire.Write_PUT, nil, item.Item(w.Item).With(item.Attribute{Name: "x", Value: item.String(strings.Repeat("x", bytes))})
+}
+
 // putOwn returns a write of a new item under the same key.
 func (st *stage) putOwn(bytes int) *wire.Request {
-	req := st.writeWith(func(w *wire.Write) {
-		w.Kind, w.Update, w.Item = wire.Write_PUT, nil, item.Item(w.Item).With(item.Attribute{Name: "x", Value: item.String(strings.Repeat("x", bytes))})
-	})
+	req := st.writeWith(func(w *wire.Write) { asPut(w, bytes) })
 	req.Key, req.Units = item.NewKey(item.String("k"), item.String(fmt.Sprint(st.ids))), item.WriteUnits(bytes)
 	return req
 }
@@ -192,4 +194,26 @@ func TestAnInquiryFindsACombinedWriteWhereverItIs(t *testing.T) {
 	st.kill("a")
 	st.wantCount(1, 103, "a")
 	wantSeen(st.leader(1))
+}
+
+func TestACrowdsEntryStaysSmallUnderAnyCeiling(t *testing.T) {
+	t.Parallel()
+	st := combining(t, func(s *wire.Settings) { s.Ceiling, s.WriteBudget = 1e7, 1e6 })
+	largest := 0
+	st.actors["a"].holdsJob = func(j *Job) bool { _, is := j.task.(*writeJob); return is }
+	writes := st.flood(time.Millisecond, 500, func() *wire.Request {
+		req := st.writeWith(func(w *wire.Write) { asPut(w, 12_000); w.Returns = wire.Write_ALL_OLD })
+		req.Units, req.Heat = 12, 1
+		return req
+	})
+	for a := st.actors["a"]; len(a.jobs) > 0; st.run(100 * time.Microsecond) {
+		j := a.jobs[0]
+		a.jobs = a.jobs[1:]
+		a.runJob(j)
+		largest = max(largest, j.task.(*writeJob).entry.SizeVT())
+		a.do(func() { a.shard.JobDone(st.now, j) })
+	}
+	if writes.served() != len(writes) || largest < maxEntryBytes/2 || largest > 2*maxEntryBytes {
+		t.Errorf("%d were served, in entries of up to %d bytes", writes.served(), largest)
+	}
 }

@@ -17,6 +17,8 @@ const (
 	maxWritesPerJob = 16
 	// A crowd's job may do crowdFactor times as much, which takes a few milliseconds.
 	crowdFactor = 64
+	// It takes no more writes once its entry has about maxEntryBytes. So under any ceiling, no entry is much larger than a lone write's can be.
+	maxEntryBytes = 256 << 10
 )
 
 // A writeJob evaluates the first writes to one item, or a crowd's writes to the items of one key.
@@ -100,7 +102,7 @@ func (j *writeJob) handOut() {
 // run goes on until the job has done its share of work. Only the first write may take it beyond that.
 func (j *writeJob) run(disk store.Reader, effort int) bool {
 	share := j.scale() * shortEffort
-	work := allowance{next: effort, left: min(effort, share)}
+	work := allowance{next: effort, left: min(effort, share), bytes: maxEntryBytes}
 	whole := true
 	for i := range j.items {
 		whole = j.items[i].evaluate(disk, &j.basis, &work) && whole
@@ -115,26 +117,33 @@ func (j *writeJob) run(disk store.Reader, effort int) bool {
 	return true
 }
 
-// An allowance is the effort that a job may yet spend: on its next write, and on all of them.
-type allowance struct{ next, left int }
+// An allowance is what a job may yet do.
+type allowance struct {
+	next, left int // effort: on its next write, and on all of them
+	bytes      int // to log
+}
+
+func (a *allowance) spent() bool { return a.left <= 0 || a.bytes <= 0 }
 
 // evaluate reports whether the allowance covered all the writes.
 func (it *itemWrites) evaluate(disk store.Reader, basis *partition.Basis, work *allowance) bool {
-	if it.evaluations = it.evaluations[:0]; work.left <= 0 {
+	if it.evaluations = it.evaluations[:0]; work.spent() {
 		return false
 	}
 	it.before = it.item.From(disk)
-	row := it.before
+	row, changeBytes := it.before, 0
 	for i, c := range it.calls {
 		e := basis.Evaluate(disk, c.req, row, it.paid[i], work.next)
 		if e.Effort > work.next {
 			break
 		}
 		if change := e.Command.GetChange(); change != nil {
-			row = change.Row
+			size := change.SizeVT() // only the last is logged
+			row, changeBytes, work.bytes = change.Row, size, work.bytes+changeBytes-size
 		}
 		it.evaluations = append(it.evaluations, e)
-		if work.left -= e.Effort; work.left <= 0 {
+		work.left, work.bytes = work.left-e.Effort, work.bytes-len(e.Command.GetResult())
+		if work.spent() {
 			break
 		}
 		work.next = work.left
