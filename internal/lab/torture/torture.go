@@ -82,7 +82,11 @@ func Run(ctx context.Context, cfg Config, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	others := []func(context.Context){ladders, rig.Splitter(splitInterval), rig.Merger(mergeInterval), rig.Mover(drainPeriod)}
+	leagues, err := rig.Leagues(ctx)
+	if err != nil {
+		return err
+	}
+	others := []func(context.Context){ladders, leagues, rig.Splitter(splitInterval), rig.Merger(mergeInterval), rig.Mover(drainPeriod)}
 	if cfg.Cluster == "" { // somebody else's may have nowhere to keep backups
 		others = append(others, rig.Archivist(backupInterval))
 		for _, table := range rig.tables {

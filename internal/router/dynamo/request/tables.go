@@ -235,9 +235,6 @@ func (r *CreateTable) Table() (string, error) {
 
 // Build returns the table that is asked for.
 func (r *CreateTable) Build() (*wire.Table, error) {
-	if len(r.GlobalSecondaryIndexes) > 0 && globalIndexes == "" {
-		return nil, Unsupported("global indexes (GlobalSecondaryIndexes)")
-	}
 	name, err := r.Table()
 	if err := cmp.Or(err, r.constrain(), r.supported()); err != nil {
 		return nil, err
@@ -325,9 +322,6 @@ func (r *UpdateTable) Check() error {
 	var broken violations
 	r.constrain(&broken)
 	constrainAttributes(&broken, r.AttributeDefinitions)
-	if len(r.GlobalSecondaryIndexUpdates) > 0 && globalIndexes == "" {
-		return Unsupported("indexes (GlobalSecondaryIndexUpdates)")
-	}
 	if err := cmp.Or(broken.err(), r.supported(), r.checkIndexUpdates()); err != nil {
 		return err
 	}
@@ -344,9 +338,6 @@ func (r *UpdateTable) changesBilling() bool {
 func (r *UpdateTable) changesMore() bool {
 	return r.DeletionProtectionEnabled != nil || len(r.GlobalSecondaryIndexUpdates) > 0
 }
-
-// globalIndexes is set by the linker in the builds that test them. They are rejected until they have passed those tests.
-var globalIndexes string
 
 // Build returns the change that is asked of the table.
 func (r *UpdateTable) Build(table *wire.Table) (_ *wire.TableUpdate, err error) {
