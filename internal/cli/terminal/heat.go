@@ -112,6 +112,12 @@ func showKeys(p *page, keys []heatmap.Key) {
 	for _, k := range keys {
 		p.row(k.Hash, k.Hot, k.Demand, k.Served, k.Name)
 	}
+	if advised := slices.IndexFunc(keys, func(k heatmap.Key) bool { return slices.Contains(k.WouldHelp, wire.ShareReadsTag) }); advised >= 0 {
+		p.line("The ceiling refuses reads of %s. With the tag %s=on, one read would answer all who ask the same.", keys[advised].Hash, wire.ShareReadsTag)
+	}
+	if advised := slices.IndexFunc(keys, func(k heatmap.Key) bool { return slices.Contains(k.WouldHelp, wire.CombineWritesTag) }); advised >= 0 {
+		p.line("The ceiling refuses writes to %s. With the tag %s=on, many small writes would count as one.", keys[advised].Hash, wire.CombineWritesTag)
+	}
 	if !slices.ContainsFunc(keys, func(k heatmap.Key) bool { return k.Name != "" }) {
 		p.line("A name is shown once its key is asked for again, and only to an access key that may read the table.")
 	}

@@ -1,4 +1,4 @@
-// Package share lets one read of an item answer many clients.
+// Package share lets one read of an item, or of a Query's range of items, answer many clients.
 //
 // Readers of a hot item gather in a [Group]: first at their [Router], and then, group by group,
 // at the [Leader]. A group takes members until its read begins, and never after. So the read lies
@@ -62,12 +62,23 @@ func (g *Group[W]) Grants(reply *wire.Reply) iter.Seq2[W, uint32] {
 	}
 }
 
-type item struct {
-	table, hash uint64
-	key         string
+// Sharable reports whether one answer to the request can serve all who make the same. A page's payment is each client's own.
+func Sharable(req *wire.Request) bool {
+	return req.Kind == wire.Request_GET || req.Kind == wire.Request_QUERY && req.PageStep != wire.PageStep_PAYMENT
 }
 
-func itemOf(req *wire.Request) item { return item{req.Table, req.Hash, string(req.Key)} }
+// An item is all that a read's answer depends on. For a Query that includes its range, index and limit, and how far
+// its page has got. Filters and projections are left to each client's router, so they needn't be the same.
+type item struct {
+	table, hash uint64
+	kind        wire.Request_Kind
+	step        wire.PageStep
+	key, body   string
+}
+
+func itemOf(req *wire.Request) item {
+	return item{req.Table, req.Hash, req.Kind, req.PageStep, string(req.Key), string(req.Body)}
+}
 
 // A line is where the readers of one item gather.
 type line[W any] struct {
@@ -87,6 +98,7 @@ func (l *line[W]) join(req *wire.Request, who W) *Group[W] {
 	g.request.Readers += Readers(req)
 	g.request.Strong = g.request.Strong || req.Strong
 	g.request.Timed = g.request.Timed || req.Timed
+	g.request.PageAgeNs = max(g.request.PageAgeNs, req.PageAgeNs)
 	g.request.Generation = min(g.request.Generation, req.Generation) // so that the reply corrects the stalest
 	g.request.TimeoutMs = max(g.request.TimeoutMs, req.TimeoutMs)    // nobody is refused for another's haste
 	return g

@@ -27,7 +27,7 @@ type routerLine[W any] struct {
 	gap time.Duration
 }
 
-// Join adds a GET to its item's next read, or returns nil if the item isn't shared.
+// Join adds a Sharable request to its item's next read, or returns nil if the item isn't shared.
 // The group's first member must see that Begin is called, at the given time or later.
 func (r *Router[W]) Join(now time.Duration, req *wire.Request, who W) (g *Group[W], first bool, at time.Duration) {
 	if now-r.swept >= forgetAfter {
@@ -53,7 +53,7 @@ func (r *Router[W]) Begin(now time.Duration, g *Group[W]) *wire.Request {
 	return g.close()
 }
 
-// Hear takes the reply to a GET, shared or not.
+// Hear takes the reply to a Sharable request, shared or not.
 func (r *Router[W]) Hear(now time.Duration, req *wire.Request, reply *wire.Reply) {
 	l, gap := r.lines[itemOf(req)], time.Duration(reply.GatherNs)
 	switch {

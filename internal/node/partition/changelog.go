@@ -69,7 +69,9 @@ func Filed(st *wire.PartitionState, cmd *wire.Command) (records []Record) {
 		}
 	}
 	if w := cmd.GetWrite(); w != nil {
-		add(w.Hash, w.Change)
+		for it := range w.Items {
+			add(it.Hash, it.Change)
+		}
 	}
 	for _, it := range cmd.GetSweep().GetPass().GetDue() {
 		add(place(it.Place).hash(), deletionOf(it))

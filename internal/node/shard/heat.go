@@ -85,7 +85,7 @@ func (g *group) record(c *call, r *wire.Reply, used uint32) {
 	arrived := c.deadline - time.Duration(c.req.TimeoutMs)*time.Millisecond
 	g.table.recorder.Record(g.s.now, heatmap.Event{
 		Request: c.req, Partition: g.replica.State().Desc, Refused: refused, Units: used, Readers: r.Readers, Took: g.s.now - arrived,
-		Hot: c.ticket.Hot || c.req.PaysFirst() || r.Refusal == wire.Refusal_HOT_KEY,
+		TagWouldHelp: r.TagWouldHelp, Hot: c.ticket.Hot || c.req.PaysFirst() || r.Refusal == wire.Refusal_HOT_KEY,
 	})
 }
 

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"sync/atomic"
 	"time"
 
 	"heatsink/internal/fairness/share"
@@ -14,9 +15,9 @@ const leastToShare = 2 * time.Second
 // A group is the calls that one read will answer. Each holds its part of the router's capacity until then.
 type group = share.Group[*call]
 
-// gather takes a call if it is a GET for an item whose leader has asked for that, and reports whether it did.
+// gather takes a call if it is a read whose leader has asked for that, and reports whether it did.
 func (r *Router) gather(c *call) bool {
-	if c.table.sharing.Empty() || c.req.Kind != wire.Request_GET || c.deadline-r.now < leastToShare {
+	if c.table.sharing.Empty() || !share.Sharable(c.req) || c.deadline-r.now < leastToShare {
 		return false
 	}
 	g, first, at := c.table.sharing.Join(r.now, c.req, c)
@@ -60,4 +61,33 @@ func (r *Router) spread(g *group, reply *wire.Reply) {
 			r.route(c)
 		}
 	}
+}
+
+// adviceLife outlasts the gaps between the refusals that one router gets from a leader while it sheds for it.
+const adviceLife = 3 * time.Second
+
+// advice remembers until when a table's shed reads, and its shed writes, are to be told what its leaders tell those that they refuse: that a tag would help.
+type advice struct{ reads, writes atomic.Int64 }
+
+var hotKeyWithAdvice = &wire.Reply{Status: hotKey.Status, Refusal: hotKey.Refusal, RetryAfterMs: hotKey.RetryAfterMs, TagWouldHelp: true}
+
+func (a *advice) until(write bool) *atomic.Int64 {
+	if write {
+		return &a.writes
+	}
+	return &a.reads
+}
+
+func (a *advice) hear(now time.Duration, write bool, reply *wire.Reply) {
+	if reply.TagWouldHelp {
+		a.until(write).Store(int64(now + adviceLife))
+	}
+}
+
+// ShedReply is the refusal of a request that its key's leader would refuse anyway.
+func (t *Table) ShedReply(now time.Duration, write bool) *wire.Reply {
+	if int64(now) < t.advice.until(write).Load() {
+		return hotKeyWithAdvice
+	}
+	return hotKey
 }

@@ -19,13 +19,14 @@ const (
 )
 
 // A Table is what a router knows of one. While no request comes, it costs no timer or connection.
-// It is part of its Router's state, and only Drop and Dropped may be called concurrently with that.
+// It is part of its Router's state, and only Drop, Dropped and ShedReply may be called concurrently with that.
 type Table struct {
 	Handle any // the Env's
 
 	id      uint64
 	routes  routes
 	sharing share.Router[*call]
+	advice  advice
 	flights flights
 	dropped atomic.Bool
 
