@@ -32,6 +32,8 @@ type leadership struct {
 	g     *group
 	term  uint64
 	since time.Duration
+	// Since then, only this shard has answered inquiries about the partition's hashes.
+	soleSince time.Duration
 
 	admitting     bool   // the table's admission knows of it
 	generation    uint64 // of the descriptor that admission knows
@@ -70,7 +72,7 @@ type pendingRead struct {
 }
 
 func newLeadership(g *group, term uint64) *leadership {
-	l := &leadership{g: g, s: g.s.server, term: term, since: g.s.now}
+	l := &leadership{g: g, s: g.s.server, term: term, since: g.s.now, soleSince: g.s.now}
 	l.writes.l, l.sweep.l, l.impatience.l, l.room.l = l, l, l, l
 	l.feeding.l, l.entries.l = l, l
 	return l
@@ -195,6 +197,7 @@ func (l *leadership) divided(cmd *wire.SplitCommand, children []*group) {
 	for i, child := range children {
 		if desc := cmd.Pieces[i+1]; child != nil && child.lead != nil {
 			child.lead.admitting, child.lead.generation, child.lead.splitReason = true, desc.Generation, cmd.Reason
+			child.lead.soleSince = l.soleSince
 			child.lead.maintainAt(l.s.now + maintenanceDelay)
 		} else {
 			admission.Resign(l.s.now, desc.Id)
@@ -281,6 +284,7 @@ func (l *leadership) end() {
 		l.passOnSavings()
 		l.g.table.admission.Resign(l.s.now, l.g.name.Partition)
 	}
+	redirectStrays(l.s, l.g.name.Table)
 }
 
 // tenure names the leader of a term, if the partition was then as admission now knows it.

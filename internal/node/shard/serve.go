@@ -12,6 +12,7 @@ import (
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/replica"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/invariant"
 )
 
 // How long a client is asked to wait when a queue is full, when the disks are, and when its date is barred.
@@ -50,12 +51,17 @@ type call struct {
 	recalled  bool       // its request ID has been looked for in vain
 	fellows   fellows    // of a write
 	watch     *stopwatch // nil unless the request is timed
+
+	standing standing // of a write
+	inLog    bool     // its entry has been proposed, and has yet to be applied
+	told     bool     // its router has had the reply
+	ended    bool     // it holds nothing any more
 }
 
 // expired reports whether the call may wait no longer.
 // A write that came too late gets no time at all: its retry may have been told that no attempt was under way.
 func (c *call) expired(now time.Duration) bool {
-	return c.giveUp() != 0 && now > c.giveUp() || c.req.Kind == wire.Request_WRITE && c.req.TimeoutMs == wire.TimedOut
+	return c.told || c.giveUp() != 0 && now > c.giveUp() || c.req.Kind == wire.Request_WRITE && c.req.TimeoutMs == wire.TimedOut
 }
 
 func (c *call) giveUp() time.Duration {
@@ -63,6 +69,13 @@ func (c *call) giveUp() time.Duration {
 		return c.patience
 	}
 	return earliest(cmp.Or(c.evaluateBy, c.deadline), c.patience)
+}
+
+// enterLog takes a call whose entry has been proposed.
+func (c *call) enterLog() {
+	invariant.Hold(!c.told, "no write is logged after its reply")
+	invariant.Hold(c.standing == wanted, "no attempt is logged after its retry may have been throttled")
+	c.inLog = true
 }
 
 // flow is that of the call in a queue that tables share. Until admission has seen it, the router's word counts.
@@ -96,6 +109,8 @@ type server struct {
 	bulk         bulk
 	catchUps     catchUps
 	unanswered   unanswered
+	unseen       unseenIDs
+	overdue      overdue
 	feeders      feeders
 	jobs         []*Job                    // to be handed out at the end of this Flush
 	runnable     []interface{ evaluate() } // queues and crowds, whose jobs are made then
@@ -122,9 +137,15 @@ func (s *server) newCall(from Client, req *wire.Request) *call {
 }
 
 func (s *server) request(from Client, req *wire.Request) {
-	c := s.newCall(from, req)
-	s.unanswered.add(c)
-	if g := s.tables.holder(req.Table, req.Hash); g != nil {
+	c, g := s.newCall(from, req), s.tables.holder(req.Table, req.Hash)
+	if req.Kind == wire.Request_WRITE {
+		s.unanswered.add(c)
+		s.overdue.watch(c)
+		if g.leads() {
+			c.standing = s.unseen.judge(c, g.lead.soleSince)
+		}
+	}
+	if g != nil {
 		s.host.peers.noteRequest(s.now, g)
 		event := g.replica.State().GetSettings().GetPreparation()
 		req.Announced = event != nil && event.Names(s.host.localWallClock(), req)
@@ -160,6 +181,8 @@ func (s *server) route(c *call) {
 		s.reply(c, &wire.Reply{Status: wire.Reply_DONE}, 0)
 	case c.expired(s.now):
 		s.turnAway(c)
+	case c.standing == unconfirmed:
+		s.reply(c, askAgain(), 0)
 	case !g.lead.open() && !g.lead.readsWithoutCommit(c.req):
 		s.holdOrRefuse(g, c)
 	case c.req.Bar != 0:
@@ -192,6 +215,10 @@ func (s *server) admit(g *group, c *call) {
 		s.recall(g, c)
 		return
 	}
+	if c.standing == superseded {
+		s.refuse(c, wire.Refusal_BUSY, busyRetry)
+		return
+	}
 	if c.req.Kind == wire.Request_WRITE && !hasRoom(g.replica.AsLeader(), c.req) {
 		if !g.lead.room.holds(c) {
 			s.refuseForRoom(g, c)
@@ -211,6 +238,7 @@ func (s *server) admit(g *group, c *call) {
 
 func (s *server) write(g *group, c *call) {
 	c.evaluateBy = cmp.Or(c.evaluateBy, c.deadline-(c.deadline-s.now)/4)
+	s.overdue.watch(c)
 	if !hasRoom(g.replica.AsLeader(), c.req) { // the disks have filled while it waited
 		s.refuseForRoom(g, c)
 	} else if c.ticket.Hot && g.replica.AsLeader().SlowsHotKeys(s.now) {
@@ -270,7 +298,7 @@ func (s *server) decided(c *call, d admission.Decision) {
 
 // written carries on a write whose entry has been applied, or that needs none.
 func (s *server) written(c *call, took bool, r result) {
-	switch {
+	switch c.inLog = false; {
 	case !took:
 		s.route(c)
 	case r.outcome.Index != "":
@@ -310,8 +338,17 @@ func (s *server) turnAway(calls ...*call) {
 }
 
 func (s *server) refuse(c *call, cause wire.Refusal, retryAfter time.Duration) {
-	s.stats.Refused[cause]++
-	s.reply(c, &wire.Reply{Status: wire.Reply_REFUSED, Refusal: cause, RetryAfterMs: uint32(retryAfter.Milliseconds())}, 0)
+	if c.told {
+		s.release(c, 0)
+	} else {
+		s.reply(c, s.stats.refusal(cause, retryAfter), 0)
+	}
+}
+
+// refusal counts one, and returns its reply.
+func (s *RequestStats) refusal(cause wire.Refusal, retryAfter time.Duration) *wire.Reply {
+	s.Refused[cause]++
+	return &wire.Reply{Status: wire.Reply_REFUSED, Refusal: cause, RetryAfterMs: uint32(retryAfter.Milliseconds())}
 }
 
 // leaveInDoubt ends a write that is in the log, and may yet apply.
@@ -322,13 +359,31 @@ func (s *server) leaveInDoubt(c *call) {
 
 // reply ends a call, which has cost the budget this many units.
 func (s *server) reply(c *call, r *wire.Reply, used uint32) {
+	s.release(c, used)
+	if !c.told {
+		s.tell(c, r, used)
+	}
+}
+
+// release gives back all that a call holds.
+func (s *server) release(c *call, used uint32) {
+	invariant.Hold(!c.ended, "a call ends once")
+	c.ended = true
 	if c.admitter != nil {
 		c.admitter.Finish(s.now, &c.ticket, used)
 	}
 	s.bulk.count(c, 0)
 	c.leaveBars()
-	lost := r.Status == wire.Reply_MISADDRESSED || r.Status == wire.Reply_UNKNOWN
-	if r.Status == wire.Reply_MISADDRESSED {
+	s.stats.InFlight--
+}
+
+// tell sends a call's one reply.
+func (s *server) tell(c *call, r *wire.Reply, used uint32) {
+	invariant.Hold(!c.inLog || r.Status == wire.Reply_UNKNOWN, "a write whose entry may yet apply is neither done nor refused")
+	c.told = true
+	misaddressed := r.Status == wire.Reply_MISADDRESSED && !r.SendAgain
+	lost := misaddressed || r.Status == wire.Reply_UNKNOWN
+	if misaddressed {
 		s.stats.Misaddressed++
 	}
 	g := s.tables.holder(c.req.Table, c.req.Hash)
@@ -339,7 +394,6 @@ func (s *server) reply(c *call, r *wire.Reply, used uint32) {
 		g.record(c, r, used)
 	}
 	r.Id, r.Timing, r.OwnNs = c.req.Id, c.watch.stop(s.now), int64(s.ownUntil(c)-c.arrived)
-	s.stats.InFlight--
 	s.unanswered.remove(c)
 	c.client.Reply(r, c.flow())
 }

@@ -1,6 +1,11 @@
 package shard
 
-import "heatsink/internal/rpc/wire"
+import (
+	"cmp"
+	"slices"
+
+	"heatsink/internal/rpc/wire"
+)
 
 // unanswered is the writes that a shard has been sent and has yet to answer, wherever they wait: for their leader, for tokens or for the log.
 // Any of them may still take effect, even if its client has given up on it and sent it again.
@@ -13,13 +18,17 @@ type tableHash struct{ table, hash uint64 }
 // fellows is a write's place among the unanswered.
 type fellows struct {
 	newer, older *call
-	name         [16]byte // zero until an inquiry has needed it
+	name         [16]byte // zero until it is needed
+}
+
+func (c *call) writeName() [16]byte {
+	if c.fellows.name == [16]byte{} {
+		c.fellows.name = wire.WriteName(c.req.Key, c.req.RequestId)
+	}
+	return c.fellows.name
 }
 
 func (u *unanswered) add(c *call) {
-	if c.req.Kind != wire.Request_WRITE {
-		return
-	}
 	if *u == nil {
 		*u = unanswered{}
 	}
@@ -49,13 +58,35 @@ func (u unanswered) remove(c *call) {
 	}
 }
 
+// pick returns the writes that pass the test, in an order that a simulation can replay. They are tested in no order.
+func (u unanswered) pick(test func(*call) bool) (picked []*call) {
+	for _, c := range u {
+		for ; c != nil; c = c.fellows.older {
+			if test(c) {
+				picked = append(picked, c)
+			}
+		}
+	}
+	slices.SortStableFunc(picked, func(a, b *call) int {
+		return cmp.Or(cmp.Compare(a.req.Table, b.req.Table), cmp.Compare(a.req.Hash, b.req.Hash))
+	})
+	return picked
+}
+
+// redirectStrays follows the loss of any of a table's hashes. Their writes that are still with a job are sent to the next leader now, and not when it ends.
+func redirectStrays(s *server, table uint64) {
+	stray := func(c *call) bool {
+		return c.req.Table == table && !c.inLog && !s.tables.holder(table, c.req.Hash).leads()
+	}
+	for _, c := range s.unanswered.pick(stray) {
+		s.tell(c, &wire.Reply{Status: wire.Reply_MISADDRESSED}, 0)
+	}
+}
+
 // has takes a wire.WriteName.
 func (u unanswered) has(table, hash uint64, name [16]byte) bool {
 	for c := u[tableHash{table, hash}]; c != nil; c = c.fellows.older {
-		if c.fellows.name == [16]byte{} {
-			c.fellows.name = wire.WriteName(c.req.Key, c.req.RequestId)
-		}
-		if c.fellows.name == name {
+		if c.writeName() == name {
 			return true
 		}
 	}
