@@ -37,6 +37,20 @@ resource "aws_dynamodb_table" "matches" {
     name = "round"
     type = "N"
   }
+  attribute {
+    name = "winner"
+    type = "S"
+  }
+  dynamic "global_secondary_index" {
+    for_each = var.event ? { wins = "KEYS_ONLY", highlights = "ALL" } : { wins = "KEYS_ONLY" }
+    content {
+      name            = global_secondary_index.key
+      projection_type = global_secondary_index.value
+      hash_key        = "winner"
+      read_capacity   = var.event ? 400 : 100
+      write_capacity  = var.event ? 200 : 50
+    }
+  }
 }
 
 resource "aws_dynamodb_table" "logins" {

@@ -307,15 +307,23 @@ type RebuildMap struct {
 
 // Help is shown by --help.
 func (*RebuildMap) Help() string {
-	return "Use it if the catalog names partitions or nodes that the table doesn't have. It moves no data, and every partition needs a leader. " +
+	return "Use it if the catalog names partitions or nodes that the table doesn't have. It mends the maps of the table's global indexes too. It moves no data, and every partition needs a leader. " +
 		"If a node's certificate was stolen, rotate first."
 }
 
 // Run runs the command.
 func (c *RebuildMap) Run(ctx context.Context) error {
-	var answer struct{ Partitions int }
-	if err := c.call(ctx, client.Operator+"RebuildMap", object{"TableName": c.Table}, &answer); err != nil {
+	var answer struct {
+		Partitions    int
+		GlobalIndexes []string `json:",omitempty"`
+	}
+	if err := c.call(ctx, client.Operator+"RebuildMap", client.About(c.Table, object{}), &answer); err != nil {
 		return fmt.Errorf("not rebuilt: %w", err)
+	}
+	for _, index := range answer.GlobalIndexes {
+		if err := c.call(ctx, client.Operator+"RebuildMap", object{"TableName": c.Table, "IndexName": index}, nil); err != nil {
+			return fmt.Errorf("the table's map was rebuilt, but not that of its index %s: %w", index, err)
+		}
 	}
 	return c.say(answer, "The map of %s now has the %d partitions that its nodes lead.", c.Table, answer.Partitions)
 }

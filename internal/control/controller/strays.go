@@ -163,7 +163,7 @@ func (ss *strays) flush(now time.Duration) {
 		}
 		delete(ss.adopting, s)
 		ss.displace(s)
-		if s.ready = s.Believed && s.meta != nil && s.whole(); s.ready && ss.tables.byName[s.meta.Name] == nil {
+		if s.ready = s.Believed && s.meta != nil && s.whole(); s.ready && ss.tables.byName[s.meta.Name] == nil && !ss.mayBeUnfinished(now, s) {
 			ss.forget(s)
 			ss.adopt(now, s)
 		}
@@ -259,12 +259,19 @@ func (s *stray) whole() bool {
 }
 
 // unfinished reports whether its creation was cut short: a partition in its first generation has no leader, and lacks a replica.
-func (s *stray) unfinished() bool {
+func (s *stray) unfinished() bool { return s.lacksReplicaOn(s.heardFrom) }
+
+// mayBeUnfinished reports whether only a node that is up, and whose answer was lost, could show that it is. Taken for finished, it would never get its replicas.
+func (ss *strays) mayBeUnfinished(now time.Duration, s *stray) bool {
+	return !s.unfinished() && s.lacksReplicaOn(func(address string) bool { return ss.nodes.byAddress[address].up(now) })
+}
+
+func (s *stray) lacksReplicaOn(counts func(address string) bool) bool {
 	for _, status := range newest(s.replicas()).Overlapping(keyspace.All) {
 		desc := status.Route.Desc
 		same := func(other *wire.PartitionStatus) bool { return other.Route.Desc.Id == desc.Id }
 		lacksIt := func(m *wire.Member) bool {
-			return s.heardFrom(m.Address) && !slices.ContainsFunc(s.answers[m.Address], same)
+			return counts(m.Address) && !slices.ContainsFunc(s.answers[m.Address], same)
 		}
 		if desc.Generation == firstGeneration && !status.Healthy && slices.ContainsFunc(desc.Members, lacksIt) {
 			return true

@@ -272,6 +272,17 @@ func TestACreationThatTheCatalogHasMissedIsFinished(t *testing.T) {
 	w.wantSettings("", 500)
 }
 
+func TestAMissedCreationIsFinishedThoughAnswersAreLost(t *testing.T) {
+	w := newWorld(t, 3)
+	w.losing(func() {
+		w.deliver = func(c Command) bool { return c.Address == "n0" || w.cfg.Founding > 1 && w.clock > 2*time.Second }
+		w.must(w.CreateTable(w.clock, w.call(), 0, spec("players", 500)))
+		w.run(time.Second)
+	})
+	w.wantSettings("", 500)
+	w.update(budgets(400))
+}
+
 // The router's second try of a call reaches the old catalog, and the first has left a replica on the one node that is away.
 func TestTwoTriesOfACreationNeverMakeTwoTablesWithOneID(t *testing.T) {
 	w := newWorld(t, 4)

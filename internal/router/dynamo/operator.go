@@ -206,7 +206,13 @@ func (o operatorCalls) rebuildMap(ctx context.Context, scope Scope, _ *request.O
 	if err != nil {
 		return nil, err
 	}
-	return Object{"Partitions": table.Partitions}, nil
+	indexes := []string{} // each has a map of its own
+	for _, g := range table.GlobalIndexes {
+		if g.Fed() {
+			indexes = append(indexes, g.Definition.Name)
+		}
+	}
+	return Object{"Partitions": table.Partitions, "GlobalIndexes": indexes}, nil
 }
 
 func (o operatorCalls) changeNode(ctx context.Context, change *wire.NodeChange) (any, error) {
