@@ -100,6 +100,7 @@ func wantAllServed(t *testing.T, h *history.History) {
 // features are calls that need the newest level.
 var features = map[string]Fields{
 	client.Dynamo + "TagResource": {"ResourceArn": "arn:aws:dynamodb:local:000000000000:table/" + Table, "Tags": []Fields{{"Key": "heatsink:combine-writes", "Value": "on"}}},
+	client.Dynamo + "UpdateTable": client.Index{Name: "by-guild", PartitionKey: "guild"}.Creation(Table, 100, 100),
 }
 
 // wantFeatures makes each of those calls, which must work, or else say what the operator has to do.

@@ -72,13 +72,18 @@ func tryMisfitFirst(c *call, parts []*part) error {
 	return nil
 }
 
-func firstMisfit(p *part) *entry {
-	var indexes []index.Index
-	for _, g := range p.table.GlobalIndexes() {
+// globalIndexes returns those that the table's leaders check items against, as far as the router knows.
+func (t *table) globalIndexes() (indexes []index.Index) {
+	for _, g := range t.GlobalIndexes() {
 		if g.Stage != wire.GlobalIndex_DROPPING {
-			indexes = append(indexes, g.Definition.On(p.table.schema))
+			indexes = append(indexes, g.Definition.On(t.schema))
 		}
 	}
+	return indexes
+}
+
+func firstMisfit(p *part) *entry {
+	indexes := p.table.globalIndexes()
 	for _, e := range p.entries {
 		var write wire.Write
 		if len(indexes) > 0 && write.UnmarshalVT(e.compiled.Body) == nil && write.Kind == wire.Write_PUT && index.CheckPut(indexes, write.Item) != nil {
