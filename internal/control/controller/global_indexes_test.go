@@ -250,7 +250,7 @@ func TestIndexesComeToRestWhateverBefallsControl(t *testing.T) {
 func shakeIndexes(t *testing.T, seed uint64) {
 	w, rng := newWorld(t, 5), rand.New(rand.NewPCG(seed, 0))
 	copies, everFed := []map[string][]byte{maps.Clone(w.catalog)}, map[[2]uint64]bool{}
-	w.deliver = func(Command) bool { return rng.IntN(4) > 0 }
+	w.deliver = func(c Command) bool { return rng.IntN(4) > 0 || c.Op.GetSetDirectory() != nil } // those go with the answers to reports
 	for step := range 300 {
 		switch rng.IntN(100) { // a call may well be refused
 		case 0, 1, 2:

@@ -95,7 +95,7 @@ func firstMisfit(p *part) *entry {
 
 // indexRefusalMessages are for reads of a global index, and for the writes that feed it.
 var indexRefusalMessages = [...]string{
-	wire.Refusal_HOT_KEY:           "This key of a global secondary index is getting more requests than it can be served. Its other keys are not affected",
+	wire.Refusal_HOT_KEY:           "This key of a global secondary index is getting more requests than the index's budget and ceiling leave room for. Its other keys are not affected",
 	wire.Refusal_PARTITION_CEILING: "This key's partition of a global secondary index is at its ceiling",
 	wire.Refusal_TABLE_BUDGET:      "The level of configured provisioned throughput for one or more global secondary indexes of the table was exceeded",
 	wire.Refusal_UNREACHABLE:       "This key's partition of a global secondary index can't be reached just now",
