@@ -7,6 +7,7 @@ import (
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/invariant"
 )
 
 const (
@@ -52,9 +53,10 @@ type lane struct {
 	place   int
 	readyAt time.Duration
 
-	rest   time.Duration // after its last refusal
-	window int           // the most changes to send at once, since more were refused; zero for no limit
-	credit uint32        // units that its index has been paid in advance
+	rest    time.Duration // zero unless it has been refused as a hot key, and ever since
+	window  int           // the most changes to send at once, since more were refused; zero for no limit
+	refused bool          // its first change was
+	credit  uint32        // units that its index has been paid in advance
 }
 
 func (l *lane) oldest() *change { return l.changes.Front().Value.(*change) }
@@ -92,9 +94,7 @@ func (b *backlog) add(now time.Duration, s *Source, r partition.Record) *change 
 		c = &change{source: s, since: now, exposed: !r.Arrives}
 		b.changes[at], s.waiting[c] = c, struct{}{}
 	} else {
-		if c.source != s {
-			panic("two partitions feed one item")
-		}
+		invariant.Hold(c.source == s, "one partition at a time feeds an item")
 		s.spend(c.Record)
 		b.count(c, -1)
 	}
@@ -122,9 +122,8 @@ func (b *backlog) count(c *change, sign int) {
 		it.removals += sign
 	case sign < 0:
 		it.entry = nil
-	case it.entry != nil:
-		panic("an item is to have two entries in one index")
 	default:
+		invariant.Hold(it.entry == nil, "an item is to have one entry in an index")
 		it.entry = c
 	}
 	if it == (itemChanges{}) {
