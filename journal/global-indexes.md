@@ -1,6 +1,6 @@
 # A global index in the catalog and at the routers
 
-**Problem.** A global index is a hidden table that its owner's leaders feed. Nodes' part of that is in [feeding-indexes](feeding-indexes.md).
+**Problem.** A global index is a hidden table that its owner's leaders feed.
 Control has to make, change and delete two tables as one, through its own crashes, and when the catalog goes back to an old copy. That copy may lack either table, or have one that has since been deleted, and each of them catches up by itself.
 
 ## One record is the truth
@@ -45,11 +45,9 @@ But a batch must be rejected whole. So the router sends the item that it suspect
 
 The controller's test mixes calls, lost commands, crashes and returns to any earlier copy, 300 steps for each seed. Over 10,000 seeds it found:
 
-| first at seed | what |
-|--:|---|
-| 1 | A hidden table was marked as deleting while the catalog was unsure of it. No record is issued then, so its partitions were never told. |
-| 27 | A table that was deleted while it was being created left its hidden table behind for good. |
-| 547 | An older bug, of any table: if its creation was cut short, the catalog missed it, and one node's answer was lost, it was adopted as finished and never got its replicas. Adoption now waits for such a node if that is up. |
+- A hidden table was marked as deleting while the catalog was unsure of it. No record is issued then, so its partitions were never told.
+- A table that was deleted while it was being created left its hidden table behind for good.
+- In a few seeds, an older bug, of any table: if its creation was cut short, the catalog missed it, and one node's answer was lost, it was adopted as finished and never got its replicas. Adoption now waits for such a node if that is up.
 
 On real processes, a third of all changes were never delivered. A node handed a message for its own address to the shard that had sent it, and no table had ever sent to another before.
 

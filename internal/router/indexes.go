@@ -22,8 +22,12 @@ func (t *table) GlobalIndexes() []*wire.GlobalIndex { return t.latest.Load().Glo
 func (ts *tables) loadIndexes(ctx context.Context, owner *wire.Table) bool {
 	var names []string
 	for _, g := range owner.GetGlobalIndexes() {
+		name := wire.HiddenName(owner.Name, g.Definition.Name)
+		if earlier := ts.KnownIndex(name); earlier != nil && earlier.Meta().Id != g.Table {
+			ts.Forget(name, earlier.Meta().Id)
+		}
 		if g.Stage == wire.GlobalIndex_READY {
-			names = append(names, wire.HiddenName(owner.Name, g.Definition.Name))
+			names = append(names, name)
 		}
 	}
 	return ts.loadAll(ctx, names)

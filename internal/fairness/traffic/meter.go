@@ -75,7 +75,7 @@ func (c *Counter) CountReply(req *wire.Request, reply *wire.Reply) {
 	case reply.Status != wire.Reply_DONE && outcome == wire.Refusal_NOT_REFUSED:
 		outcome = wire.Refusal_UNREACHABLE
 	}
-	if req.Kind != wire.Request_SCAN && (req.Heat > 0 || outcome == wire.Refusal_HOT_KEY) {
+	if req.Kind != wire.Request_SCAN && (req.Heat > 0 || outcome == wire.Refusal_HOT_KEY && reply.Index == "") { // else it is a key of the index that is hot
 		c.CountHot(outcome, req.Hash, req.Key)
 	} else {
 		c.Count(outcome)

@@ -34,7 +34,7 @@ type account struct {
 
 // note takes the reply to a costly request, or to a part of one.
 func (w *waste) note(now time.Time, a account, reply *wire.Reply, bytes int) {
-	if reply.Refusal != wire.Refusal_TABLE_BUDGET || reply == overBudget {
+	if reply.Refusal != wire.Refusal_TABLE_BUDGET || reply == overBudget || reply.Index != "" { // an index's budget says nothing of the writes that don't feed it
 		return
 	}
 	w.mu.Lock()

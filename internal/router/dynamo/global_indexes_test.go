@@ -1,0 +1,88 @@
+package dynamo
+
+import (
+	"strings"
+	"testing"
+
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/rpc/wire"
+)
+
+// openGuilds tells the router that players has a global index. Its leaders know of that only if it is fed.
+func openGuilds(t *testing.T, fed bool) *door {
+	d := openDoor(t)
+	d.with(func() {
+		players := d.tables["players"]
+		definition := &wire.Index{Name: "by-guild", PartitionKey: &wire.KeyAttribute{Name: "guild", Type: "S"}}
+		players.meta.GlobalIndexes = []*wire.GlobalIndex{{Definition: definition, Table: 7, Stage: wire.GlobalIndex_READY}}
+		for _, state := range players.partitions.Overlapping(keyspace.All) {
+			if fed {
+				state.Settings.Indexed = players.meta.Indexed()
+			}
+		}
+	})
+	return d
+}
+
+func TestLeadersDecideWhetherABatchFitsAGlobalIndex(t *testing.T) {
+	const batch = `{'RequestItems':{'players':[{'PutRequest':{'Item':{'pk':{'S':'ann'}}}},{'PutRequest':{'Item':{'pk':{'S':'bob'},'guild':{'N':'7'}}}}]}}`
+	const count = `{'TableName':'players','Select':'COUNT'}`
+	t.Run("it is fed", func(t *testing.T) {
+		d := openGuilds(t, true)
+		d.call("BatchWriteItem", batch).fails(400, "ValidationException", "IndexName: by-guild")
+		d.call("Scan", count).is(`{'Count':0,'ScannedCount':0}`)
+	})
+	t.Run("it has been deleted, and the router has not heard", func(t *testing.T) {
+		d := openGuilds(t, false)
+		d.call("BatchWriteItem", batch).is(`{'UnprocessedItems':{}}`)
+		d.call("Scan", count).is(`{'Count':2,'ScannedCount':2}`)
+	})
+}
+
+func TestAnIndexThatIsOverItsBudgetCostsOnlyTheWritesThatFeedIt(t *testing.T) {
+	d := openGuilds(t, true)
+	d.with(func() {
+		d.intercept = func(r *wire.Request) *wire.Reply {
+			if r.Hash == hashOf("member") {
+				return &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_TABLE_BUDGET, Index: "by-guild"}
+			}
+			return nil
+		}
+	})
+	put := func(pk string) string {
+		return `{'TableName':'players','Item':{'pk':{'S':'` + pk + `'},'bio':{'S':'` + strings.Repeat("x", 390_000) + `'}}}`
+	}
+	for range 60 {
+		a := d.call("PutItem", put("member"))
+		if a.fails(400, "ProvisionedThroughputExceededException", "Index: by-guild"); !strings.Contains(a.body, `"IndexWriteProvisionedThroughputExceeded","resource":"arn:aws:dynamodb:local:000000000000:table/players/index/by-guild"`) {
+			t.Fatal(a.body)
+		}
+	}
+	d.call("PutItem", put("loner")).is(`{}`)
+}
+
+func TestGlobalIndexesAreCheckedAsInDynamoDB(t *testing.T) {
+	const (
+		budget   = `'ProvisionedThroughput':{'ReadCapacityUnits':1,'WriteCapacityUnits':1}`
+		onDemand = `'BillingMode':'PAY_PER_REQUEST'`
+		index    = `'IndexName':'by-pk','KeySchema':[{'AttributeName':'pk','KeyType':'HASH'}],'Projection':{'ProjectionType':'ALL'}`
+		deletion = `{'Delete':{'IndexName':'by-pk'}}`
+	)
+	d := openDoor(t)
+	for params, want := range map[string]string{
+		budget + `,'GlobalSecondaryIndexes':[{` + index + `}]`:                  "ProvisionedThroughput must be specified for index: by-pk",
+		onDemand + `,'GlobalSecondaryIndexes':[{` + index + `,` + budget + `}]`: "should not be specified for index: by-pk",
+		onDemand + `,'GlobalSecondaryIndexes':[null]`:                           "globalSecondaryIndexes.1.member.indexName",
+	} {
+		d.call("CreateTable", `{'TableName':'new','KeySchema':[{'AttributeName':'pk','KeyType':'HASH'}],'AttributeDefinitions':[{'AttributeName':'pk','AttributeType':'S'}],`+params+`}`).
+			fails(400, "ValidationException", want)
+	}
+	for updates, want := range map[string]string{
+		`{}`:                               "exactly one of Create, Update and Delete",
+		`{'Create':{}}`:                    "create.keySchema",
+		`{'Update':{'IndexName':'by-pk'}}`: "update.provisionedThroughput",
+		deletion + `,` + deletion:          "Only one global secondary index update per index",
+	} {
+		d.call("UpdateTable", `{'TableName':'players','GlobalSecondaryIndexUpdates':[`+updates+`]}`).fails(400, "ValidationException", want)
+	}
+}
