@@ -30,8 +30,9 @@ const (
 const (
 	calmLagMs, leaderboardLagMs                      = 50, 1000
 	indexedSlowdown, floodSlowdown, backfillSlowdown = 1.1, 1.2, 2
-	// heapGrowth bounds the nodes' heap in the second half of a backfill, against the first.
-	heapGrowth = 1.25
+	// heapGrowthMB is from the first half of a backfill to the second. Keeping a million items would add four times that, at least.
+	// A ratio would say nothing, since most of a node's heap is ballast.
+	heapGrowthMB = 15
 )
 
 const (
@@ -196,7 +197,7 @@ func (b *Index) judge(r *report.Report, all []*trial) {
 			r.Describe("A backfill of %v items took %v s.", b.Items, fact(backfillFact))
 			checkOrdinary("requests beside a backfill", backfillSlowdown)
 			early, late := fact(earlyHeapFact), fact(lateHeapFact)
-			r.Check(late.median() <= heapGrowth*early.median(), "The nodes' heap doesn't grow as a backfill goes on", "%v MB in its first half, and %v in its second", early, late)
+			r.Check(late.median()-early.median() <= heapGrowthMB, "The nodes' heap doesn't grow as a backfill goes on", "%v MB in its first half, and %v in its second", early, late)
 		}
 	}
 	if len(compared) > 0 {

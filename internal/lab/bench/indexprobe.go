@@ -103,10 +103,11 @@ func (p indexProbe) backfill(ctx context.Context, r *rig) error {
 	return err
 }
 
+// nodesHeapMB goes by the collectors' goals, which follow what is live and leave out the ups and downs of garbage.
 func nodesHeapMB(ctx context.Context, r *rig) (sum float64) {
 	for _, p := range r.Processes {
 		if p.Role == cluster.Node {
-			bytes, _ := (&cluster.Member{Metrics: p.Metrics}).Metric(ctx, "go_memstats_heap_inuse_bytes") // a crash is reported at the end
+			bytes, _ := (&cluster.Member{Metrics: p.Metrics}).Metric(ctx, "go_memstats_next_gc_bytes") // a crash is reported at the end
 			sum += bytes / 1e6
 		}
 	}
