@@ -86,7 +86,7 @@ func (l *Leagues) Play(ctx context.Context, seed uint64, pause time.Duration, bu
 			}
 		})
 	}
-	for wait.For(ctx, pause) {
+	for ; ctx.Err() == nil; wait.For(ctx, pause) {
 		l.note(ctx, l.addAndDelete(ctx, 4*pause, budget))
 	}
 }
