@@ -67,6 +67,7 @@ func (n *node) readRequests(stream requestStream, r *routerStream) error {
 		}
 		now := n.now()
 		r.echo.Hear(now, batch)
+		n.losses.Hear(now, batch)
 		n.mesh.routerEchoed(batch.EchoNs)
 		if batch.Ping && !n.silent(frozenToRouters) {
 			r.replies.Wake()
@@ -100,6 +101,7 @@ func (n *node) writeReplies(stream requestStream, r *routerStream) error {
 			return nil
 		}
 		pace := r.echo.Stamp(n.now(), &batch)
+		n.losses.Tell(&batch)
 		batch.Hints = n.hints.Since(n.now(), &cursor)
 		batch.GapNs, batch.LatenessNs = int64(n.gap()), int64(n.mesh.lateness())
 		if err := stream.Send(&batch); err != nil {

@@ -78,6 +78,9 @@ func (s *Shedder) Stamp(now time.Duration, req *wire.Request) Rank {
 		}
 		req.Heat, req.Shed = p.hint.Heat, share/(1-share)
 		rank = Rank{min(max(p.hint.Line, wire.Line_ORDINARY), wire.Line_MILDLY_HOT), p.hint.Asked}
+		if now-p.at > rankRepeat+hintRepeat { // its leader has not said so again, so it may be a player's that has long gone quiet
+			rank.Line = min(rank.Line, wire.Line_SUSPECTS)
+		}
 	}
 	if req.Announced {
 		rank = Rank{max(rank.Line, wire.Line_SUSPECTS), max(1, rank.Asked)}

@@ -26,6 +26,7 @@ type process struct {
 	tracker     *peers.Tracker
 	workers     []*worker
 	hints       heat.Bulletin
+	losses      intake.Losses
 	hintsTold   uint64        // the cursor of the clients that come directly
 	echoed      time.Duration // the latest stamp that a router has
 	congestion  intake.Congestion

@@ -278,6 +278,7 @@ func (s *stream) packRequests(ids []uint64, large bool) (write, time.Duration) {
 func (s *stream) takeRequests(batch *wire.RequestBatch) {
 	p := s.process
 	s.echo.Hear(p.now(), batch)
+	p.losses.Hear(p.now(), batch)
 	p.echoed = max(p.echoed, time.Duration(batch.EchoNs))
 	if batch.Ping && !p.tracker.Stuck() {
 		s.replies.Wake()
@@ -308,6 +309,7 @@ func (s *stream) packReplies(queued []*wire.Reply, large bool) (write, time.Dura
 	gap := p.gap()
 	if !large {
 		gap = max(gap, s.echo.Stamp(p.now(), batch))
+		p.losses.Tell(batch)
 		batch.Hints = p.hints.Since(p.now(), &s.cursor)
 	}
 	return write{bytes: frameBytes + batch.SizeVT(), lose: s.fail, arrive: func() {

@@ -44,6 +44,9 @@ func (e *Echo) Hear(now time.Duration, batch *wire.RequestBatch) {
 			req.TimeoutMs = uint32(max(int64(req.TimeoutMs)-late, min(int64(req.TimeoutMs), wire.TimedOut)))
 			req.QueuedMs += uint32(late)
 		}
+		for _, notice := range batch.Notices {
+			notice.QueuedMs += uint32(late)
+		}
 	}
 	for _, req := range batch.Requests {
 		if batch.ClientsWait && req.Kind == wire.Request_WRITE {

@@ -62,6 +62,14 @@ func (c *call) waited() time.Duration {
 	return c.unread + c.at - c.began
 }
 
+// queuedFor is the rest of a client's request's age. Without it, one burst that a paced link carries in two batches would look like two visits.
+func (c *call) queuedFor(now time.Duration) time.Duration {
+	if c.answer == nil {
+		return 0
+	}
+	return max(now-c.arrived-c.waited(), 0)
+}
+
 func (c *call) probe() bool { return c.answer == nil && c.req.Kind == wire.Request_PROBE }
 
 func (c *call) flow() queue.Flow { return queue.Flow{ID: c.req.Table, Hot: c.req.PaysFirst()} }

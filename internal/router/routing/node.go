@@ -59,10 +59,17 @@ type Stream struct {
 	dialled   time.Duration  // when it began
 	opened    time.Duration  // when it asked for its first batch, or zero
 	quietFrom time.Duration  // its last word, or when it came to have tries if that is later
-	notices   []*wire.Notice // for the next batch
+	notices   []notice       // for the next batch
 	ping      bool           // one is to be sent
 	stamp     int64          // the node's latest, to be echoed
 	gap       time.Duration  // what the node last asked for between batches
+	losing    bool           // the node's latest word on whether any router is losing packets
+}
+
+// A notice tells of a call that waits, and that reached the router at that time.
+type notice struct {
+	*wire.Notice
+	arrived time.Duration
 }
 
 // Address returns where the stream leads.
@@ -177,7 +184,7 @@ func (n *node) aim(now time.Duration) aim {
 	if n.link.Strained(now) {
 		a.growth = strainedGrowth
 	}
-	if n.link.Overflows(now) {
+	if n.link.Overflows(now) || n.stream != nil && n.stream.losing && n.link.Strained(now) {
 		a.queued, a.growth = overflowDelay, overflowGrowth
 	}
 	a.queued = max(a.queued, n.trial.tolerated()-a.path-a.paced)
@@ -240,7 +247,7 @@ func (n *node) sparePlaces(c *call) int {
 // announce has the next batch tell of a call that must wait, unless it tells of so many already. It causes no batch of its own, and accepts a nil stream.
 func (s *Stream) announce(c *call, most int) {
 	if s != nil && c.waited() == 0 && !c.req.Noticed && c.req.Kind != wire.Request_SCAN && c.req.PageStep == wire.PageStep_FIRST_READ && len(s.notices) < most {
-		s.notices = append(s.notices, &wire.Notice{Table: c.req.Table, Hash: c.req.Hash, Write: c.outcome.write, Units: c.req.Units})
+		s.notices = append(s.notices, notice{&wire.Notice{Table: c.req.Table, Hash: c.req.Hash, Write: c.outcome.write, Units: c.req.Units}, c.arrived})
 		c.req.Noticed = true
 	}
 }
@@ -347,9 +354,7 @@ func (r *Router) Pack(now time.Duration, s *Stream, ids []uint64) (batch *wire.R
 			s.count(c, +1)
 			c.behind = max(0, s.node.underWay()-1)
 			c.req.WaitedMs, c.req.TimeoutMs = uint32(c.waited().Milliseconds()), uint32(max((c.lastMoment()-now).Milliseconds(), wire.TimedOut))
-			if c.outcome.write {
-				c.req.QueuedMs, batch.ClientsWait = uint32(max(now-c.arrived-c.waited(), 0).Milliseconds()), true
-			}
+			c.req.QueuedMs, batch.ClientsWait = uint32(c.queuedFor(now).Milliseconds()), batch.ClientsWait || c.outcome.write
 			batch.Requests = append(batch.Requests, c.req)
 		}
 	}
@@ -357,7 +362,11 @@ func (r *Router) Pack(now time.Duration, s *Stream, ids []uint64) (batch *wire.R
 		r.now, s.opened = now, max(now, 1)
 		r.at(s.quietFrom+idleAfter, func() { r.closeWhenIdle(s) })
 	}
-	batch.Notices, s.notices, s.ping = s.notices, nil, false
+	for _, n := range s.notices {
+		n.QueuedMs = uint32((now - n.arrived).Milliseconds())
+		batch.Notices = append(batch.Notices, n.Notice)
+	}
+	batch.Losing, s.notices, s.ping = s.node.link.Overflows(now), nil, false
 	return batch, max(s.gap, s.node.link.Pace())
 }
 
@@ -391,7 +400,9 @@ func (r *Router) Receive(now time.Duration, s *Stream, batch *wire.ReplyBatch) {
 	}
 	r.now = now
 	n.broken, s.quietFrom, s.gap = false, now, time.Duration(batch.GapNs)
-	s.stamp = max(s.stamp, batch.StampNs)
+	if batch.StampNs > s.stamp {
+		s.stamp, s.losing = batch.StampNs, batch.Losing
+	}
 	returned, suspected := n.link.Silence(now) >= liveness.DeadAfter, n.silent(now, false)
 	n.link.Hear(now, time.Duration(batch.LatenessNs))
 	if batch.EchoNs != 0 {

@@ -202,6 +202,7 @@ type RequestBatch struct {
 	Notices       []*Notice              `protobuf:"bytes,6,rep,name=notices,proto3" json:"notices,omitempty"`
 	EchoNs        int64                  `protobuf:"varint,7,opt,name=echo_ns,json=echoNs,proto3" json:"echo_ns,omitempty"`                  // the latest ReplyBatch.stamp_ns
 	ClientsWait   bool                   `protobuf:"varint,280,opt,name=clients_wait,json=clientsWait,proto3" json:"clients_wait,omitempty"` // since it heard that stamp, the router has seen that the clients of these writes still wait
+	Losing        bool                   `protobuf:"varint,281,opt,name=losing,proto3" json:"losing,omitempty"`                              // this link is strained, and the router has lately lost a packet
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -306,6 +307,13 @@ func (x *RequestBatch) GetClientsWait() bool {
 	return false
 }
 
+func (x *RequestBatch) GetLosing() bool {
+	if x != nil {
+		return x.Losing
+	}
+	return false
+}
+
 // A Notice tells of a request that waits at the router because its node is overloaded. It gets no reply.
 // Without it the leader would see only a part of a surge, and be slowest to find the hot keys just when that matters most.
 type Notice struct {
@@ -313,7 +321,8 @@ type Notice struct {
 	Table         uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
 	Hash          uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
 	Write         bool                   `protobuf:"varint,3,opt,name=write,proto3" json:"write,omitempty"`
-	Units         uint32                 `protobuf:"varint,4,opt,name=units,proto3" json:"units,omitempty"` // as in the Request
+	Units         uint32                 `protobuf:"varint,4,opt,name=units,proto3" json:"units,omitempty"`                         // as in the Request
+	QueuedMs      uint32                 `protobuf:"varint,280,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"` // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +385,13 @@ func (x *Notice) GetUnits() uint32 {
 	return 0
 }
 
+func (x *Notice) GetQueuedMs() uint32 {
+	if x != nil {
+		return x.QueuedMs
+	}
+	return 0
+}
+
 type ReplyBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Replies       []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
@@ -384,6 +400,7 @@ type ReplyBatch struct {
 	HeldNs        int64                  `protobuf:"varint,5,opt,name=held_ns,json=heldNs,proto3" json:"held_ns,omitempty"`             // since it arrived
 	StampNs       int64                  `protobuf:"varint,7,opt,name=stamp_ns,json=stampNs,proto3" json:"stamp_ns,omitempty"`          // the node's clock
 	LatenessNs    int64                  `protobuf:"varint,6,opt,name=lateness_ns,json=latenessNs,proto3" json:"lateness_ns,omitempty"` // the node's; see package liveness
+	Losing        bool                   `protobuf:"varint,280,opt,name=losing,proto3" json:"losing,omitempty"`                         // some router has just said that it is
 	GapNs         int64                  `protobuf:"varint,4,opt,name=gap_ns,json=gapNs,proto3" json:"gap_ns,omitempty"`                // the node is congested, and asks for this long between small batches
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -461,6 +478,13 @@ func (x *ReplyBatch) GetLatenessNs() int64 {
 	return 0
 }
 
+func (x *ReplyBatch) GetLosing() bool {
+	if x != nil {
+		return x.Losing
+	}
+	return false
+}
+
 func (x *ReplyBatch) GetGapNs() int64 {
 	if x != nil {
 		return x.GapNs
@@ -491,7 +515,7 @@ type Request struct {
 	Generation         uint64   `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`                                           // of the router's descriptor; if it is old, the reply corrects it
 	TimeoutMs          uint32   `protobuf:"varint,11,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`                            // how long the router will still wait
 	WaitedMs           uint32   `protobuf:"varint,15,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`                               // how long ago it arose, if a failover, a pause or an earlier try has held it up
-	QueuedMs           uint32   `protobuf:"varint,280,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`                              // of a write: the rest of its age, which it has spent in queues and sockets
+	QueuedMs           uint32   `protobuf:"varint,280,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`                              // the rest of its age, which it has spent in queues and sockets
 	WantedNs           int64    `protobuf:"varint,281,opt,name=wanted_ns,json=wantedNs,proto3" json:"wanted_ns,omitempty"`                              // of a write: a time on the node's clock after which its client was still waiting, or zero. The node fills it in
 	Stale              bool     `protobuf:"varint,32,opt,name=stale,proto3" json:"stale,omitempty"`                                                     // it was caught in an outage that lasted longer than a failover
 	Retry              bool     `protobuf:"varint,12,opt,name=retry,proto3" json:"retry,omitempty"`                                                     // an earlier attempt may have applied, so its result is to be looked for before admission
@@ -1095,7 +1119,7 @@ var File_request_proto protoreflect.FileDescriptor
 
 const file_request_proto_rawDesc = "" +
 	"\n" +
-	"\rrequest.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x0fadmission.proto\"\xd0\x02\n" +
+	"\rrequest.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x0fadmission.proto\"\xe9\x02\n" +
 	"\fRequestBatch\x12\x15\n" +
 	"\x05level\x18\x82\x01 \x01(\rR\x05level\x12\"\n" +
 	"\fnewest_level\x18\x83\x01 \x01(\rR\vnewestLevel\x120\n" +
@@ -1107,12 +1131,14 @@ const file_request_proto_rawDesc = "" +
 	"latenessNs\x12-\n" +
 	"\anotices\x18\x06 \x03(\v2\x13.heatsink.v1.NoticeR\anotices\x12\x17\n" +
 	"\aecho_ns\x18\a \x01(\x03R\x06echoNs\x12\"\n" +
-	"\fclients_wait\x18\x98\x02 \x01(\bR\vclientsWait\"^\n" +
+	"\fclients_wait\x18\x98\x02 \x01(\bR\vclientsWait\x12\x17\n" +
+	"\x06losing\x18\x99\x02 \x01(\bR\x06losing\"|\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x14\n" +
 	"\x05write\x18\x03 \x01(\bR\x05write\x12\x14\n" +
-	"\x05units\x18\x04 \x01(\rR\x05units\"\xec\x01\n" +
+	"\x05units\x18\x04 \x01(\rR\x05units\x12\x1c\n" +
+	"\tqueued_ms\x18\x98\x02 \x01(\rR\bqueuedMs\"\x85\x02\n" +
 	"\n" +
 	"ReplyBatch\x12,\n" +
 	"\areplies\x18\x01 \x03(\v2\x12.heatsink.v1.ReplyR\areplies\x12+\n" +
@@ -1121,7 +1147,8 @@ const file_request_proto_rawDesc = "" +
 	"\aheld_ns\x18\x05 \x01(\x03R\x06heldNs\x12\x19\n" +
 	"\bstamp_ns\x18\a \x01(\x03R\astampNs\x12\x1f\n" +
 	"\vlateness_ns\x18\x06 \x01(\x03R\n" +
-	"latenessNs\x12\x15\n" +
+	"latenessNs\x12\x17\n" +
+	"\x06losing\x18\x98\x02 \x01(\bR\x06losing\x12\x15\n" +
 	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\x9c\b\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +

@@ -34,6 +34,7 @@ func (m *RequestBatch) CloneVT() *RequestBatch {
 	r.LatenessNs = m.LatenessNs
 	r.EchoNs = m.EchoNs
 	r.ClientsWait = m.ClientsWait
+	r.Losing = m.Losing
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Request, len(rhs))
 		for k, v := range rhs {
@@ -68,6 +69,7 @@ func (m *Notice) CloneVT() *Notice {
 	r.Hash = m.Hash
 	r.Write = m.Write
 	r.Units = m.Units
+	r.QueuedMs = m.QueuedMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -88,6 +90,7 @@ func (m *ReplyBatch) CloneVT() *ReplyBatch {
 	r.HeldNs = m.HeldNs
 	r.StampNs = m.StampNs
 	r.LatenessNs = m.LatenessNs
+	r.Losing = m.Losing
 	r.GapNs = m.GapNs
 	if rhs := m.Replies; rhs != nil {
 		tmpContainer := make([]*Reply, len(rhs))
@@ -323,6 +326,9 @@ func (this *RequestBatch) EqualVT(that *RequestBatch) bool {
 	if this.ClientsWait != that.ClientsWait {
 		return false
 	}
+	if this.Losing != that.Losing {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -349,6 +355,9 @@ func (this *Notice) EqualVT(that *Notice) bool {
 		return false
 	}
 	if this.Units != that.Units {
+		return false
+	}
+	if this.QueuedMs != that.QueuedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -414,6 +423,9 @@ func (this *ReplyBatch) EqualVT(that *ReplyBatch) bool {
 		return false
 	}
 	if this.StampNs != that.StampNs {
+		return false
+	}
+	if this.Losing != that.Losing {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -711,6 +723,18 @@ func (m *RequestBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Losing {
+		i--
+		if m.Losing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.ClientsWait {
 		i--
 		if m.ClientsWait {
@@ -826,6 +850,13 @@ func (m *Notice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QueuedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueuedMs))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Units != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Units))
 		i--
@@ -885,6 +916,18 @@ func (m *ReplyBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Losing {
+		i--
+		if m.Losing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.StampNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StampNs))
@@ -1562,6 +1605,9 @@ func (m *RequestBatch) SizeVT() (n int) {
 	if m.ClientsWait {
 		n += 3
 	}
+	if m.Losing {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1583,6 +1629,9 @@ func (m *Notice) SizeVT() (n int) {
 	}
 	if m.Units != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Units))
+	}
+	if m.QueuedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueuedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1620,6 +1669,9 @@ func (m *ReplyBatch) SizeVT() (n int) {
 	}
 	if m.StampNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StampNs))
+	}
+	if m.Losing {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2103,6 +2155,26 @@ func (m *RequestBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ClientsWait = bool(v != 0)
+		case 281:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Losing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Losing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2209,6 +2281,25 @@ func (m *Notice) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Units |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuedMs", wireType)
+			}
+			m.QueuedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueuedMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2427,6 +2518,26 @@ func (m *ReplyBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Losing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Losing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
