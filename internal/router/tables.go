@@ -16,6 +16,7 @@ import (
 	"heatsink/internal/fairness/traffic"
 	"heatsink/internal/router/dispatch"
 	"heatsink/internal/router/dynamo"
+	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/clock"
 	"heatsink/internal/sys/wait"
@@ -293,9 +294,9 @@ func (t *table) inherit(earlier *wire.EarlierWrites) {
 	}
 	t.earlier.Store(earlier)
 	forgettable := weak.Make(t) // a table that is loaded again and again must not leave a list behind each time
-	time.AfterFunc(wire.LateCopyLife, func() {
+	time.AfterFunc(latecopy.Life, func() {
 		if t := forgettable.Value(); t != nil {
-			t.earlier.Store(t.earlier.Load().Aged())
+			t.earlier.Store(latecopy.Aged(t.earlier.Load()))
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"heatsink/internal/data/keyspace"
+	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -30,7 +31,7 @@ const (
 // Rejections count too: a DeleteTable that was told "not found" must not find the next table of that name.
 //
 // A call is known by its request ID. One whose ID can't be relied on is also known by its contents, and is
-// barred if it was signed no later than the last call with those contents. After wire.LateCopyLife only the dates are kept.
+// barred if it was signed no later than the last call with those contents. After latecopy.Life only the dates are kept.
 type decisions struct {
 	byName    map[string]*wire.Decision
 	batches   []*wire.DecisionBatch // oldest first. Each is a record, of the decisions between two flushes
@@ -159,13 +160,13 @@ func decisionOf(origin *wire.Origin, answer any, err error) *wire.Decision {
 
 // outlasts reports whether a copy of this attempt could still pass for new once what is known of the first has been forgotten.
 func (d *decisions) outlasts(origin *wire.Origin, first *wire.Decision) bool {
-	return origin.SignedMs > first.SignedMs+wire.RetrySpanMs ||
+	return origin.SignedMs > first.SignedMs+latecopy.RetrySpanMs ||
 		origin.Contents != nil && origin.SignedMs > d.byName[string(origin.Contents)].GetSignedMs()
 }
 
 // checkLate is for a call whose ID isn't known.
 func (d *decisions) checkLate(now time.Duration, origin *wire.Origin) error {
-	if wire.BarsDate(d.forgotten.Signed, origin.SignedMs, d.date()) {
+	if latecopy.BarsDate(d.forgotten.Signed, origin.SignedMs, d.date()) {
 		return invalid("the call was signed at about the time of changes whose IDs have been forgotten, so it may be a late copy of one. This attempt had no effect; an earlier one may have")
 	}
 	last := d.byName[string(origin.Contents)]
@@ -182,7 +183,7 @@ func (d *decisions) checkLate(now time.Duration, origin *wire.Origin) error {
 // checkRoom lets an access key hold less than is free. So one key gets half of the room, and the next half of the rest.
 func (d *decisions) checkRoom(by string) error {
 	if held := d.held[by]; held >= assuredBytes && held >= decisionBytes-d.total {
-		return status.Errorf(codes.ResourceExhausted, "this access key has made too many changes in the last %.0f minutes; wait, and try again", wire.LateCopyLife.Minutes())
+		return status.Errorf(codes.ResourceExhausted, "this access key has made too many changes in the last %.0f minutes; wait, and try again", latecopy.Life.Minutes())
 	}
 	return nil
 }
@@ -238,7 +239,7 @@ func (d *decisions) flush(now time.Duration) {
 			return
 		}
 		oldest := d.batches[0]
-		if d.age(now, oldest.Decisions[len(oldest.Decisions)-1]) < wire.LateCopyLife {
+		if d.age(now, oldest.Decisions[len(oldest.Decisions)-1]) < latecopy.Life {
 			return
 		}
 		d.batches[0], d.batches = nil, d.batches[1:]
@@ -260,6 +261,6 @@ func (d *decisions) forget(decision *wire.Decision) {
 		delete(d.held, decision.By)
 	}
 	if decision.SignedMs != 0 {
-		d.forgotten.Signed = wire.AddDates(d.forgotten.Signed, decision.SignedMs, decision.SignedMs)
+		d.forgotten.Signed = latecopy.AddDates(d.forgotten.Signed, decision.SignedMs, decision.SignedMs)
 	}
 }

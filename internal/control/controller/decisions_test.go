@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -122,8 +123,8 @@ func TestOneKeysChangesLeaveRoomForAnothers(t *testing.T) {
 		}
 	}
 	w.wantAttempt("another key's change", &wire.Origin{By: "other"}, true, codes.OK)
-	w.pass(wire.LateCopyLife)
-	w.wantAttempt("the first key's, later", signedAt("later", wire.LateCopyLife), true, codes.OK)
+	w.pass(latecopy.Life)
+	w.wantAttempt("the first key's, later", signedAt("later", latecopy.Life), true, codes.OK)
 }
 
 func TestAnAttemptThatWasCutShortDecidesNothing(t *testing.T) {
@@ -193,7 +194,7 @@ func TestALateCopyOfASplitOfNoTableIsRefusedByTheNext(t *testing.T) {
 	wantCode(t, "with no table", w.RejectSplit(w.clock, origin, call), codes.NotFound)
 	w.activeTable("players", 1)
 	earlier := w.Routes("players").Earlier
-	if !earlier.BarsCopy(probe) || earlier.BarsCopy(&wire.Request{RequestId: []byte("another"), SignedMs: origin.SignedMs}) {
+	if !latecopy.BarsCopy(earlier, probe) || latecopy.BarsCopy(earlier, &wire.Request{RequestId: []byte("another"), SignedMs: origin.SignedMs}) {
 		t.Errorf("the table refuses %v", earlier)
 	}
 	wantCode(t, "with the table made meanwhile", w.RejectSplit(w.clock, signedAt("next", 0), call), codes.OK)

@@ -2,12 +2,12 @@ package controller
 
 import (
 	"cmp"
-	"slices"
 	"strconv"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -25,10 +25,6 @@ const (
 
 // earlierWrites remembers, by name, the last writes of tables that have been deleted. A client's write names its table
 // only by name, so a late copy of one would find the next table of that name, which has no record of its ID.
-//
-// Routers refuse such copies. Dates alone would also shut out a client whose clock is slow, so the writes are listed.
-// If there are too many, the dates up to the deletion's are barred, and only the writes of fast clocks are listed.
-// Only if those too are too many are their dates barred, and the next table then waits until they have passed.
 //
 // Once the signatures have expired, only their dates are kept, as the old partitions would have kept them. Names are
 // without number, so they share records. Those have only dates that clients wrote, and bar nothing unless the clocks are set back.
@@ -48,19 +44,7 @@ func (t *table) take(writes *wire.RecentWrites) {
 	if t.recent == nil {
 		t.recent = new(wire.RecentWrites)
 	}
-	r := t.recent
-	r.LatestSignedMs, r.AheadMs = max(r.LatestSignedMs, writes.LatestSignedMs), max(r.AheadMs, writes.AheadMs)
-	r.Signed, r.Forgotten = wire.JoinDates(r.Signed, writes.Signed), wire.JoinDates(r.Forgotten, writes.Forgotten)
-	r.Fingerprints = append(r.Fingerprints, writes.Fingerprints...)
-	if r.TooMany || writes.TooMany || len(r.Fingerprints) > maxListedWrites {
-		r.Fingerprints, r.TooMany = nil, true
-	}
-	r.LatestOtherMs = max(r.LatestOtherMs, cmp.Or(writes.LatestOtherMs, writes.LatestSignedMs))
-	r.NewestUuidMs = max(r.NewestUuidMs, writes.NewestUuidMs)
-	r.Fast = append(r.Fast, writes.Fast...)
-	if r.TooManyFast || writes.TooManyFast || len(r.Fast) > maxListedWrites {
-		r.Fast, r.TooManyFast = nil, true
-	}
+	latecopy.Gather(t.recent, writes, maxListedWrites)
 }
 
 // listingLimit returns how many writes one partition may list: twice its share.
@@ -74,28 +58,10 @@ func (e *earlierWrites) add(now time.Duration, name string, writes *wire.RecentW
 	if len(writes.GetFingerprints()) == 0 && !writes.GetTooMany() {
 		return
 	}
-	before, date := e.byName[name], e.date()
-	if writes.LatestSignedMs != 0 { // no retry is signed later than this, so a wrong date can't bar more
-		date = min(date, writes.LatestSignedMs+wire.RetrySpanMs)
-	}
-	next := &wire.EarlierWrites{
-		StampMs:        e.uptime.stamp(now),
-		Signed:         wire.JoinDates(before.GetSigned(), writes.Signed),
-		AllUntilMs:     before.GetAllUntilMs(),
-		RetriesUntilMs: before.GetRetriesUntilMs(),
-		CopiesUntilMs:  before.GetCopiesUntilMs(),
-		NewestUuidMs:   max(before.GetNewestUuidMs(), writes.NewestUuidMs),
-		ListedUntilMs:  max(before.GetListedUntilMs(), writes.LatestSignedMs, date+int64(writes.AheadMs)), // a retry is signed anew
-	}
+	before := e.byName[name]
 	e.drop(name)
-	if all, fits := e.joined(before, writes.Fingerprints); fits && !writes.TooMany {
-		next.Fingerprints = all
-	} else if fast, fits := e.joined(before, writes.Fast); fits && !writes.TooManyFast {
-		next.Fingerprints = fast
-		next.AllUntilMs = max(next.AllUntilMs, writes.LatestOtherMs, date+int64(min(writes.AheadMs, wire.FastMs)))
-	} else {
-		next.AllUntilMs = max(next.AllUntilMs, next.ListedUntilMs)
-	}
+	next := latecopy.AfterDeletion(before, writes, e.date(), min(maxListedWrites, maxListedInAll-e.listed))
+	next.StampMs = e.uptime.stamp(now)
 	e.load(name, next)
 	e.out.put(earlierWritesPrefix+name, next)
 }
@@ -129,23 +95,12 @@ func (e *earlierWrites) barUntil(now time.Duration, name string, dateMs int64) {
 }
 
 // barRetries is for a table that is restored with the effects of writes up to a date, and without their request IDs.
-// Unless those are all listed, nothing tells their retries from other writes' until the IDs have run out.
-// If not even the writes of fast clocks are, any may have been dated as far ahead as routers allow.
 func (e *earlierWrites) barRetries(name string, unrecordedMs int64, fastOnesListed bool) {
 	writes := e.byName[name]
 	if writes.GetAllUntilMs() == 0 {
 		return
 	}
-	writes = writes.CloneVT()
-	lastSignedMs := unrecordedMs + wire.FastMs
-	for _, dates := range writes.Signed { // release 0.2 marked none as fast, so a later date may be that of an earlier write
-		lastSignedMs = max(lastSignedMs, min(dates.LastMs, unrecordedMs+wire.MaxSkewMs))
-	}
-	if !fastOnesListed {
-		lastSignedMs = unrecordedMs + wire.MaxSkewMs
-		writes.CopiesUntilMs = max(writes.CopiesUntilMs, lastSignedMs)
-	}
-	writes.RetriesUntilMs = max(writes.RetriesUntilMs, lastSignedMs+wire.RetrySpanMs)
+	writes = latecopy.AfterRestore(writes, unrecordedMs, fastOnesListed)
 	e.byName[name] = writes
 	e.out.put(earlierWritesPrefix+name, writes)
 }
@@ -153,7 +108,7 @@ func (e *earlierWrites) barRetries(name string, unrecordedMs int64, fastOnesList
 // latestUUID returns the latest date of a UUIDv7 that a write to the name can have had, if it took effect by then.
 // Such an ID is safe for ever, so the restored table must count it as forgotten.
 func (e *earlierWrites) latestUUID(name string, tookEffectMs int64) uint64 {
-	latest := tookEffectMs + wire.MaxUUIDLeadMs
+	latest := tookEffectMs + latecopy.MaxUUIDLeadMs
 	if writes := e.byName[name]; writes.GetRetriesUntilMs() == 0 { // the table will serve such IDs at once, and their dates were listed
 		latest = min(latest, max(e.date(), writes.GetListedUntilMs(), int64(writes.GetNewestUuidMs())))
 	}
@@ -163,18 +118,10 @@ func (e *earlierWrites) latestUUID(name string, tookEffectMs int64) uint64 {
 // notice tells an operator which writes a restored table refuses for now, if any.
 func (e *earlierWrites) notice(meta *wire.Table) string {
 	writes := e.byName[meta.Name]
-	if meta.Restore.GetUnrecordedMs() == 0 || !writes.BarsRetriesAt(e.date()) {
+	if meta.Restore.GetUnrecordedMs() == 0 || !latecopy.BarsRetriesAt(writes, e.date()) {
 		return ""
 	}
-	return writes.WhyRetriesAreBarred()
-}
-
-// joined returns a name's list with more writes in it, and whether there is room for that.
-func (e *earlierWrites) joined(before *wire.EarlierWrites, more []uint64) (list []uint64, fits bool) {
-	list = slices.Concat(before.GetFingerprints(), more)
-	slices.Sort(list)
-	list = slices.Compact(list)
-	return list, len(list) <= maxListedWrites && e.listed+len(list) <= maxListedInAll
+	return latecopy.WhyRetriesAreBarred(writes)
 }
 
 func shelfOf(name string) string { return strconv.FormatUint(xxhash.Sum64String(name)%shelves, 10) }
@@ -184,7 +131,7 @@ func (e *earlierWrites) keepDates(name string, signed []*wire.DateRange) {
 		return
 	}
 	shelf := shelfOf(name)
-	e.forgotten[shelf] = &wire.ForgottenDates{Signed: wire.JoinDates(e.forgotten[shelf].GetSigned(), signed)}
+	e.forgotten[shelf] = &wire.ForgottenDates{Signed: latecopy.JoinDates(e.forgotten[shelf].GetSigned(), signed)}
 	e.out.put(earlierDatesPrefix+shelf, e.forgotten[shelf])
 }
 
@@ -211,7 +158,7 @@ func (e *earlierWrites) barredIn(meta *wire.Table) *wire.EarlierWrites {
 		Signed: writes.GetSigned(), Forgotten: forgotten.GetSigned(),
 	}
 	if writes != nil && meta.Restore != nil {
-		barred.ListedUntilMs += wire.RetrySpanMs
+		barred.ListedUntilMs += latecopy.RetrySpanMs
 	}
 	if meta.Restore.GetUnrecordedMs() != 0 {
 		barred.RetriesUntilMs, barred.CopiesUntilMs = writes.GetRetriesUntilMs(), writes.GetCopiesUntilMs()
@@ -232,7 +179,7 @@ func (e *earlierWrites) review(now time.Duration) {
 	}
 	e.nextForget = now + forgetNamesEvery
 	for name, writes := range e.byName {
-		if e.uptime.since(now, writes.StampMs) >= wire.LateCopyLife {
+		if e.uptime.since(now, writes.StampMs) >= latecopy.Life {
 			e.keepDates(name, writes.Signed)
 			e.drop(name)
 			e.out.delete(earlierWritesPrefix + name)

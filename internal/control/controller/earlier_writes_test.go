@@ -8,6 +8,7 @@ import (
 
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/lab/knownbug"
+	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -55,7 +56,7 @@ func (w *world) moveDate(to time.Duration) {
 func (w *world) wantBarred(want bool, writes ...*wire.Request) {
 	w.t.Helper()
 	for _, write := range writes {
-		if w.Routes("players").Earlier.Bars(write) != want {
+		if barsRetry(w.Routes("players").Earlier, write) != want {
 			w.t.Errorf("%s, signed at %d ms: want barred to be %v", write.RequestId, write.SignedMs-someDateMs, want)
 		}
 	}
@@ -71,7 +72,7 @@ func TestANameBarsTheWritesOfAllItsEarlierTables(t *testing.T) {
 		w.wantBarred(true, writeAt("lower", -time.Second), writeAt("upper", -time.Minute), writeAt("upper", 0))
 		w.wantBarred(false, writeAt("a slow client's", -time.Minute), writeAt("lower", time.Second))
 	}
-	w.pass(wire.LateCopyLife + forgetNamesEvery)
+	w.pass(latecopy.Life + forgetNamesEvery)
 	for key := range w.catalog {
 		if strings.HasPrefix(key, earlierWritesPrefix) || w.earlier.listed != 0 {
 			t.Errorf("%s is never forgotten", key)
@@ -163,7 +164,7 @@ func TestATableThatIsDeletedWhileCreatingPassesItsWritesOn(t *testing.T) {
 		w.run(time.Second)
 		w.wantStatus("players", wire.Table_CREATING)
 		w.must(w.DeleteTable(w.clock, w.call(), "players"))
-		if !w.earlier.byName["players"].Bars(writeAt("early", 0)) {
+		if !barsRetry(w.earlier.byName["players"], writeAt("early", 0)) {
 			t.Error("a copy of a write to the partition that served would apply again")
 		}
 	})
@@ -220,7 +221,7 @@ func TestARestoredTableTakesNoNewWriteForAListedOne(t *testing.T) {
 	w.wantBarred(true, writeAt("old 0", time.Minute))
 	earlier := w.Routes("players").Earlier
 	for i := range 1_000_000 {
-		if write := writeAt(fmt.Sprint("new ", i), time.Minute); earlier.Bars(write) {
+		if write := writeAt(fmt.Sprint("new ", i), time.Minute); barsRetry(earlier, write) {
 			t.Errorf("%q is refused", write.RequestId)
 		}
 	}
@@ -319,7 +320,7 @@ func TestABusyTablesOldBackupCostsOnlyRetriesAndOnlyTenMinutes(t *testing.T) {
 		g.signedMs = someDateMs - 60_000 // a write that is dated after the backup's end could be a fast clock's, and in the backup
 	}
 	w.restoreBackup(&wire.Backup{Id: "b", Table: w.deleted("players"), EndedMs: someDateMs - 60_000})
-	if w.Routes("players").Earlier.BarsCopy(writeAt("a first attempt", barredDatesWait)) {
+	if latecopy.BarsCopy(w.Routes("players").Earlier, writeAt("a first attempt", barredDatesWait)) {
 		t.Error("a first attempt is refused")
 	}
 	w.wantBarred(false, writeAt("any", 9*time.Minute+3*time.Second))
@@ -332,7 +333,7 @@ func TestAFastClocksCopySparesAnOldBackupOfAnotherCluster(t *testing.T) {
 	w := writtenWorld(t, 0)
 	w.deleted("players")
 	w.restoreBackup(&wire.Backup{Id: "b", Table: spec("players", 1), EndedMs: someDateMs})
-	if !w.Routes("players").Earlier.BarsCopy(writeAt("an SDK's first attempt", 5*time.Minute)) {
+	if !latecopy.BarsCopy(w.Routes("players").Earlier, writeAt("an SDK's first attempt", 5*time.Minute)) {
 		t.Error("a copy of the write would apply again")
 	}
 	w.wantBarred(true, writeAt("its retry, 9 minutes later", 14*time.Minute))
@@ -343,13 +344,13 @@ func TestACopySparesTheNextTableHoweverLateItComes(t *testing.T) {
 	w := writtenWorld(t, 0)
 	w.remake("players")
 	atRouter := w.Routes("players").Earlier
-	w.pass(wire.LateCopyLife + forgetNamesEvery)
+	w.pass(latecopy.Life + forgetNamesEvery)
 	w.wantBarred(true, writeAt("lower", -time.Second))
 	w.failOver()
 	w.run(5 * time.Second)
 	w.wantBarred(true, writeAt("lower", -time.Second))
-	w.wantBarred(false, writeAt("a new write, from the slowest clock that a router accepts", wire.LateCopyLife-15*time.Minute))
-	if !atRouter.Aged().Bars(writeAt("lower", -time.Second)) {
+	w.wantBarred(false, writeAt("a new write, from the slowest clock that a router accepts", latecopy.Life-15*time.Minute))
+	if !barsRetry(latecopy.Aged(atRouter), writeAt("lower", -time.Second)) {
 		t.Error("a router that has had the table all along lets the copy in")
 	}
 }
@@ -358,7 +359,7 @@ func TestTheNextTableBarsTheDatesThatTheOldOneHadForgotten(t *testing.T) {
 	w := writtenWorld(t, 0)
 	old := writeAt("old", -2*time.Hour)
 	w.amendListing = func(writes *wire.RecentWrites) {
-		writes.Fingerprints, writes.Forgotten = nil, wire.AddDates(nil, old.SignedMs, old.SignedMs)
+		writes.Fingerprints, writes.Forgotten = nil, latecopy.AddDates(nil, old.SignedMs, old.SignedMs)
 	}
 	w.remake("players")
 	w.wantBarred(true, old)
@@ -371,7 +372,7 @@ func TestATableRestoredFromAnotherClusterBarsEarlierDates(t *testing.T) {
 	w.failOver()
 	w.run(5 * time.Second)
 	w.must(w.RestoreTable(w.clock, w.call(), 0, &wire.RestoreRequest{Table: "players"}, &wire.Backup{Id: "b", Table: spec("players", 1), HasRequestIds: true}))
-	if earlier := w.earlier.byName["players"]; !earlier.Bars(writeAt("any", -time.Minute)) || earlier.Bars(writeAt("any", time.Second)) {
+	if earlier := w.earlier.byName["players"]; !barsRetry(earlier, writeAt("any", -time.Minute)) || barsRetry(earlier, writeAt("any", time.Second)) {
 		t.Errorf("it bars %v", earlier)
 	}
 }
@@ -447,7 +448,7 @@ func TestARestoreThatRelease02BeganBarsCopiesAndRetries(t *testing.T) {
 			w.Backups.Finish(job)
 			w.run(time.Second)
 			w.wantStatus("players", wire.Table_ACTIVE)
-			if !w.Routes("players").Earlier.BarsCopy(writeAt("a fast clock's first attempt", 15*time.Minute)) {
+			if !latecopy.BarsCopy(w.Routes("players").Earlier, writeAt("a fast clock's first attempt", 15*time.Minute)) {
 				t.Error("a copy of a write that the backup holds would apply again")
 			}
 			w.wantBarred(true, writeAt("lower", -time.Second), writeAt("its retry", 25*time.Minute-time.Second))
@@ -466,4 +467,9 @@ func TestARestoreThatRelease02BeganUnderAnotherNameBarsNothing(t *testing.T) {
 	w.run(time.Second)
 	w.wantStatus("players", wire.Table_ACTIVE)
 	w.wantBarred(false, writeAt("any", 0))
+}
+
+// barsRetry is a router's check of a write that may be a retry.
+func barsRetry(earlier *wire.EarlierWrites, write *wire.Request) bool {
+	return latecopy.BarsCopy(earlier, write) || latecopy.BarsRetriesAt(earlier, write.SignedMs)
 }

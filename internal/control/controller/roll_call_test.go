@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -83,7 +84,7 @@ func TestLateCopiesAreRefusedIfTheCatalogHasMissedATablesWholeLife(t *testing.T)
 		w.must(w.CreateTable(w.clock, w.call(), 0, spec(name, 1)))
 		w.run(5 * time.Second)
 		earlier := w.Routes(name).Earlier
-		if earlier.BarsCopy(&wire.Request{SignedMs: someDateMs + signed}) != barred || earlier.BarsCopy(&wire.Request{SignedMs: began + 1000}) {
+		if latecopy.BarsCopy(earlier, &wire.Request{SignedMs: someDateMs + signed}) != barred || latecopy.BarsCopy(earlier, &wire.Request{SignedMs: began + 1000}) {
 			t.Errorf("%s, the next table refuses %v", when, earlier)
 		}
 	}

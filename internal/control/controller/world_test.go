@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -236,7 +237,7 @@ func (w *world) perform(h *host, op *wire.AdminOp) *wire.AdminResult {
 		if result.Partitions = append(result.Partitions, w.status(g, address)); g.settings.Deleted {
 			result.Writes = &wire.RecentWrites{First: g.desc.First, Last: g.desc.Last, Fingerprints: g.fingerprints, LatestSignedMs: g.signedMs}
 			if g.signedMs != 0 {
-				result.Writes.Signed = wire.AddDates(nil, g.signedMs, g.signedMs)
+				result.Writes.Signed = latecopy.AddDates(nil, g.signedMs, g.signedMs)
 			}
 			if w.amendListing != nil {
 				w.amendListing(result.Writes)

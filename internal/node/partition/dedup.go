@@ -4,10 +4,9 @@ import (
 	"encoding/binary"
 	"time"
 
-	"github.com/google/uuid"
-
 	"heatsink/internal/data/item"
 	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -23,18 +22,14 @@ const (
 	nameBytes = 16
 
 	// promisedMs is how long clients are told that an ID is remembered.
-	promisedMs = wire.RetrySpanMs
+	promisedMs = latecopy.RetrySpanMs
 	// Records are kept longer than promised. A write may take effect half a minute after its date, by the partition's clock,
 	// which then stops to wait for it. The rest is for clocks' rates, and for a retry that arrives in time to be evaluated.
 	keepMs = promisedMs + 60_000
 
 	// maxSkewMs is how far from the true time a router lets a signature be dated (sigv4.MaxSkew). A signed write's record
 	// is kept this much longer, so that the dates that are barred when it goes are ones that routers reject anyway.
-	maxSkewMs = wire.MaxSkewMs
-
-	// maxUUIDLeadMs is how far ahead a UUIDv7 may be dated. It is less than keepMs,
-	// so by the time one is forgotten, and earlier dates are barred, they are in the past.
-	maxUUIDLeadMs = wire.MaxUUIDLeadMs
+	maxSkewMs = latecopy.MaxSkewMs
 )
 
 // IDLife is how long a signed write's record is kept if no later one shares its volume. A test of outages must outlast it.
@@ -115,7 +110,7 @@ func (q request) recall(r store.Reader, b Basis) (first Outcome, found bool, bar
 	return Outcome{}, false, barred
 }
 
-// fastMark is set in a record, above the 32 bits of its units, if the write was dated over wire.FastMs ahead.
+// fastMark is set in a record, above the 32 bits of its units, if the write was dated over latecopy.FastMs ahead.
 const fastMark = 1 << 32
 
 func marked(record []byte, mark uint64) bool {
@@ -140,8 +135,8 @@ func recordOf(cmd *wire.WriteCommand) record {
 		request: identify(cmd.Hash, cmd.Key, cmd.RequestId, cmd.Digest), markedUnits: uint64(cmd.Units),
 		signedMs: cmd.SignedMs, signedAheadMs: cmd.SignedAheadMs, result: cmd.Result,
 	}
-	r.uuidMs, _ = uuidDate(cmd.RequestId, cmd.RandomId)
-	if cmd.SignedAheadMs > wire.FastMs {
+	r.uuidMs, _ = latecopy.UUIDDate(cmd.RequestId, cmd.RandomId)
+	if cmd.SignedAheadMs > latecopy.FastMs {
 		r.markedUnits |= fastMark
 	}
 	if cmd.Bar {
@@ -163,7 +158,7 @@ func (r record) store(w store.Writer, st *wire.PartitionState) {
 		if r.markedUnits&fastMark == 0 {
 			volume.LatestOtherMs = max(volume.LatestOtherMs, r.signedMs)
 		}
-		volume.Signed = wire.AddDates(volume.Signed, r.signedMs, r.signedMs)
+		volume.Signed = latecopy.AddDates(volume.Signed, r.signedMs, r.signedMs)
 		volume.SignedAheadMs = max(volume.SignedAheadMs, r.signedAheadMs)
 	}
 	volume.KeepUntilMs = max(volume.KeepUntilMs, keepUntil)
@@ -190,24 +185,11 @@ func forgetOldRecords(w store.Writer, st *wire.PartitionState) {
 		if volume.KeepUntilMs != 0 && st.ClockMs >= volume.KeepUntilMs {
 			w.DeleteSpan(volumeSpan(st.Desc, uint32(i)))
 			st.Dedup.ForgottenUuidMs = max(st.Dedup.ForgottenUuidMs, volume.NewestUuidMs)
-			st.Dedup.ForgottenSigned = wire.JoinDates(st.Dedup.ForgottenSigned, volume.Signed)
+			st.Dedup.ForgottenSigned = latecopy.JoinDates(st.Dedup.ForgottenSigned, volume.Signed)
 			volume.KeepUntilMs, volume.NewestUuidMs, volume.Signed, volume.SignedAheadMs, volume.LatestOtherMs = 0, 0, nil, 0, 0
 			st.Fence++ // a search that began before now may miss its record, and not know that its date is barred
 		}
 	}
-}
-
-// uuidDate returns the Unix milliseconds of an ID that is a UUIDv7. It is never zero, which stands for none.
-func uuidDate(text []byte, random bool) (ms uint64, ok bool) {
-	const hyphenated = 36 // in bare hex, one random ID in 64 would pass for a UUIDv7
-	if random || len(text) != hyphenated {
-		return 0, false
-	}
-	id, err := uuid.ParseBytes(text)
-	if err != nil || id.Version() != 7 || id.Variant() != uuid.RFC4122 {
-		return 0, false
-	}
-	return max(1, binary.BigEndian.Uint64(id[:])>>16), true
 }
 
 // checkDate bars a UUIDv7 without a record if it might once have had one. That
@@ -215,12 +197,12 @@ func uuidDate(text []byte, random bool) (ms uint64, ok bool) {
 // The wall clock merely keeps a date far ahead from barring everybody's IDs later on.
 // The signature's date, which a router has checked, stands in for a voter whose clock is unknown.
 func (b Basis) checkDate(req *wire.Request) error {
-	switch date, ok := uuidDate(req.RequestId, req.RandomId); {
+	switch date, ok := latecopy.UUIDDate(req.RequestId, req.RandomId); {
 	case !ok:
 		return nil
 	case date <= b.forgottenUUIDMs:
 		return errForgotten
-	case int64(date)-maxUUIDLeadMs > max(b.wallMs, min(b.LatestWallMs, req.SignedMs)):
+	case int64(date)-latecopy.MaxUUIDLeadMs > max(b.wallMs, min(b.LatestWallMs, req.SignedMs)):
 		return errFuture
 	}
 	return nil

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -52,7 +53,7 @@ func joinDedup(left, right *wire.PartitionState) {
 
 func inheritForgotten(ours, theirs *wire.Dedup) {
 	ours.ForgottenUuidMs = max(ours.ForgottenUuidMs, theirs.ForgottenUuidMs)
-	ours.ForgottenSigned = wire.JoinDates(ours.ForgottenSigned, theirs.ForgottenSigned)
+	ours.ForgottenSigned = latecopy.JoinDates(ours.ForgottenSigned, theirs.ForgottenSigned)
 }
 
 func joinVolume(ours, theirs *wire.Dedup_Volume, keepUntilMs uint64) {
@@ -60,5 +61,5 @@ func joinVolume(ours, theirs *wire.Dedup_Volume, keepUntilMs uint64) {
 	ours.NewestUuidMs = max(ours.NewestUuidMs, theirs.NewestUuidMs)
 	ours.SignedAheadMs = max(ours.SignedAheadMs, theirs.SignedAheadMs)
 	ours.LatestOtherMs = max(latestOther(ours), latestOther(theirs))
-	ours.Signed = wire.JoinDates(ours.Signed, theirs.Signed)
+	ours.Signed = latecopy.JoinDates(ours.Signed, theirs.Signed)
 }

@@ -5,19 +5,20 @@ import (
 	"slices"
 
 	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 )
 
 // checkSigned bars a write without a record if it might once have had one.
 func (b Basis) checkSigned(signedMs int64) error {
-	if wire.BarsDate(b.forgottenSigned, signedMs, b.wallMs) {
+	if latecopy.BarsDate(b.forgottenSigned, signedMs, b.wallMs) {
 		return errStale
 	}
 	return nil
 }
 
 // signedDates is a copy of a volume's ranges of dates, which change in place.
-type signedDates [wire.MaxDateRanges]struct{ firstMs, lastMs int64 }
+type signedDates [latecopy.MaxDateRanges]struct{ firstMs, lastMs int64 }
 
 func copyDates(list []*wire.DateRange) (dates signedDates) {
 	for i, r := range list {
@@ -69,7 +70,7 @@ type Listing struct {
 
 // ListWrites takes what it needs of the state.
 func ListWrites(st *wire.PartitionState) Listing {
-	l := Listing{writes: &wire.RecentWrites{First: st.Desc.First, Last: st.Desc.Last, Forgotten: wire.JoinDates(st.Dedup.GetForgottenSigned(), nil)}}
+	l := Listing{writes: &wire.RecentWrites{First: st.Desc.First, Last: st.Desc.Last, Forgotten: latecopy.JoinDates(st.Dedup.GetForgottenSigned(), nil)}}
 	for i, volume := range st.Dedup.GetVolumes() {
 		if volume.KeepUntilMs != 0 {
 			l.spans = append(l.spans, volumeSpan(st.Desc, uint32(i)))
@@ -77,7 +78,7 @@ func ListWrites(st *wire.PartitionState) Listing {
 			l.writes.NewestUuidMs = max(l.writes.NewestUuidMs, volume.NewestUuidMs)
 			l.writes.LatestOtherMs = max(l.writes.LatestOtherMs, latestOther(volume))
 		}
-		l.writes.Signed = wire.JoinDates(l.writes.Signed, volume.Signed)
+		l.writes.Signed = latecopy.JoinDates(l.writes.Signed, volume.Signed)
 		for _, r := range volume.Signed {
 			l.writes.LatestSignedMs = max(l.writes.LatestSignedMs, r.LastMs)
 		}
@@ -90,7 +91,7 @@ func ListWrites(st *wire.PartitionState) Listing {
 func (l Listing) Read(r store.Reader, limit, maxEffort int) *wire.RecentWrites {
 	const effortEach = 50
 	writes, effort, bytesRead := l.writes.CloneVT(), 0, 0
-	anyFast := writes.AheadMs > wire.FastMs
+	anyFast := writes.AheadMs > latecopy.FastMs
 	wantsMore := func() bool { return effort <= maxEffort && (!writes.TooMany || anyFast && !writes.TooManyFast) }
 	for _, span := range l.spans {
 		r.Scan(span, false, func(key, value []byte) bool {

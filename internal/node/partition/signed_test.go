@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/sigv4"
 	"heatsink/internal/rpc/wire"
 )
@@ -66,7 +67,7 @@ func TestNoSignatureThatARouterAcceptsIsBarred(t *testing.T) {
 		tb.wait(time.Duration(burst) * 30 * time.Second)
 		dedup := tb.parts[0].state.Dedup
 		for _, list := range [][]*wire.DateRange{dedup.ForgottenSigned, dedup.Volumes[0].Signed, dedup.Volumes[1].Signed} {
-			if len(list) > wire.MaxDateRanges {
+			if len(list) > latecopy.MaxDateRanges {
 				t.Fatalf("%d ranges of dates are kept", len(list))
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -176,7 +177,7 @@ func TestDisksThatAreTooFullForDeletesForgetRequestIDsInTime(t *testing.T) {
 	st := newStage(t, "a", "b", "c")
 	st.write(10)
 	st.tell(Conditions{Disk: wire.Fullness_SPENT}, "a", "b", "c")
-	if st.run(wire.RetrySpanMs * time.Millisecond); st.stored("a", store.Requests) != 10 {
+	if st.run(latecopy.RetrySpanMs * time.Millisecond); st.stored("a", store.Requests) != 10 {
 		t.Fatal("they were forgotten too soon")
 	}
 	st.run(partition.IDLife)

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"heatsink/internal/data/item"
+	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/clock"
 	"heatsink/internal/sys/wait"
@@ -46,11 +47,11 @@ func checkEarlier(c *call, earlier *wire.EarlierWrites, write *wire.Request) err
 	if earlier.GetRetriesUntilMs() != 0 {
 		// The signature's date gives away a retry that was held up, and the present date one from a fast clock.
 		now := c.server.backend.Clock().Read(clock.At(c.start))
-		if earlier.BarsRetriesAt(min(write.SignedMs, now.Best.UnixMilli())) && (mayBeRetry(c) || write.SignedMs <= earlier.CopiesUntilMs) {
-			return &refusal{reason: wire.Refusal_UNREACHABLE, retryAfterMs: uint32(dateStep.Milliseconds()), detail: earlier.WhyRetriesAreBarred()}
+		if latecopy.BarsRetriesAt(earlier, min(write.SignedMs, now.Best.UnixMilli())) && (mayBeRetry(c) || write.SignedMs <= earlier.CopiesUntilMs) {
+			return &refusal{reason: wire.Refusal_UNREACHABLE, retryAfterMs: uint32(dateStep.Milliseconds()), detail: latecopy.WhyRetriesAreBarred(earlier)}
 		}
 	}
-	if earlier.BarsCopy(write) {
+	if latecopy.BarsCopy(earlier, write) {
 		return errEarlierTable
 	}
 	return nil
@@ -112,7 +113,7 @@ func onceAt(ctx context.Context, table Table, hash uint64, origin *wire.Origin, 
 	if probe.RequestId == nil {
 		return change(func() error { return nil })
 	}
-	if table.EarlierWrites().BarsCopy(probe) { // a backup holds no effect of such a call
+	if latecopy.BarsCopy(table.EarlierWrites(), probe) { // a backup holds no effect of such a call
 		return status.Error(codes.Aborted, "the call may be a late copy of one for an earlier table of this name. This attempt had no effect; sign it anew")
 	}
 	switch known, err := insist(ctx, table, probe); {
