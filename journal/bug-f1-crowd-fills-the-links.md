@@ -178,3 +178,31 @@ On cores that weren't full the longest answer took 3.99 s, and service was whole
 
 **One run with that change and one without showed no gain:** 25 bystanders were refused against 23, and 432 waited over a second against 389.
 With 900 slow keys, 6,900 of the surge's requests waited over a second against 2,800. That lasted for all 20 s of the surge, and not for 6. A line's age is reset as keys are moved, which may renew the 6 s again and again (reasoned).
+
+## Only the router that lost a packet backed off
+
+The tests of full links still failed after about one unrelated change in three. Fresh seeds showed where: one in 96 of the surge on 300 keys had a wait of over 1.5 s, and the tests run 33. The test with returning players refused one in 5 of 20 runs of the same traffic.
+
+We had taken both for trouble at the onset. But the long wait came 15 s into the surge. A trace of all windows showed one router with 40 tries under way, 30 of them for hot keys, while the other two had 10 each and up to 47 bystanders waiting.
+A router that loses a packet aims at a queue of 100 ms for the next seconds, and one that hasn't aims at 175. They share the link, so the lucky one took what the others gave up, and kept the link so full that they lost more.
+Now a router tells the node of its loss, and the node tells all. A router passes on only its own losses, so the news can't keep itself alive.
+
+The refused players had two causes of their own.
+
+- **A paced link made two visits of one burst.** Requests within 30 ms are one visit, but batches were 50 ms apart, and a leader dated each request by its arrival. Requests and notices now say how long they have been on their way.
+- **A rank outlived its reason.** A player who had just reached the rank of mildly hot was refused 5 s later, having sent nothing since. A leader repeats a rank every 3 s, so one that is 4 s old now counts only as a suspect's.
+
+Each row is the same 20 seeds. The longest wait is a bystander's, from 6 s into the surge, in the median seed and in the worst.
+
+| | 300 keys: longest wait, ms | waited over 1 s | packets dropped | hot keys served | players: runs with a refusal | waited over 1 s |
+|---|--:|--:|--:|--:|--:|--:|
+| before | 721, 1,228 | 81 | 420 | 109,100 | 5 | 1,135 |
+| losses are shared | 571, 692 | 12 | 316 | 102,900 | 1 | 1,005 |
+| requests are dated | 736, 1,230 | 90 | 387 | 109,400 | 2 | 791 |
+| both | 599, 667 | 11 | 256 | 102,700 | 3 | 713 |
+| in place of either, ranked keys always aim at 100 ms on a paced link | 401, 491 | 31 | 67 | 97,400 | 4 | 998 |
+
+The last row needs no message and looks best. But on a network that is only late it refused 79% of such keys' requests, where 15% had been, so it lost.
+The three refusals under *both* were the old rank's. With that mended too, there were none in 32 runs.
+
+**The cost** is 6% of what hot keys are served at full links. **What is left:** with fresh traffic, 4 runs of 32 still refuse a player who comes five to seven times in two or three seconds, as 3 of 24 did before. Returning players still wait over 2 s at the onset. All of this was only simulated.

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"heatsink/internal/sys/invariant"
 )
 
 // reads tracks the rounds in which a leader checks with a majority that it still leads.
@@ -73,6 +75,7 @@ func (q *reads) confirm(term, applied uint64, states []raft.ReadState) (round ui
 	for _, s := range states {
 		if binary.BigEndian.Uint64(s.RequestCtx) == term {
 			q.confirmed, q.owedSince = binary.BigEndian.Uint64(s.RequestCtx[8:]), 0
+			invariant.Hold(q.confirmed <= q.started, "only a round that this leader began is confirmed")
 			q.unapplied = append(q.unapplied, readRound{q.confirmed, s.Index})
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/invariant"
 	"heatsink/internal/sys/level"
 )
 
@@ -235,6 +236,7 @@ func (r *Replica) handleReady(now time.Duration, rd raft.Ready) {
 		r.lead.lease.wholeAt = now
 	}
 	if rd.HardState != nil {
+		invariant.Hold(rd.GetTerm() >= r.term, "a replica's term never falls")
 		r.term, r.commit = rd.GetTerm(), rd.GetCommit()
 	}
 	if rd.SoftState != nil {
@@ -276,6 +278,7 @@ func (r *Replica) handleReady(now time.Duration, rd raft.Ready) {
 }
 
 func (r *Replica) becomeLeader(now time.Duration) {
+	invariant.Hold(!r.recovery.blocks(), "a replica whose disk may be old doesn't lead")
 	r.lead = newLeader(now, r.election.win(now), r.core)
 	r.lead.HandedOver = r.election.offeredTerm == r.raft.BasicStatus().GetTerm()
 }

@@ -9,6 +9,7 @@ import (
 	"heatsink/internal/node/replica"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/invariant"
 )
 
 // A group ties one replica into the shard: its range, its peers, its turns, and its requests while it leads.
@@ -129,6 +130,9 @@ func (g *group) hold(r *keyspace.Range) {
 		g.table.ranges.Delete(*g.held)
 	}
 	if g.held = r; r != nil {
+		for _, other := range g.table.ranges.Overlapping(*r) {
+			invariant.Hold(other == g, "no two groups on a store hold the same hash")
+		}
 		g.table.ranges.Set(*r, g)
 	}
 }

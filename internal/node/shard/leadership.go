@@ -12,6 +12,7 @@ import (
 	"heatsink/internal/node/merge"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/invariant"
 )
 
 const (
@@ -149,6 +150,7 @@ func (l *leadership) await(id uint64, done func(took bool)) {
 }
 
 func (l *leadership) applied(cmd *wire.Command, took bool) {
+	invariant.Hold(len(l.proposed) == 0 || l.proposed[0].id >= cmd.Proposal, "no proposal is passed over")
 	l.feeding.applied(cmd, took)
 	if cmd.GetSettings() != nil {
 		l.g.table.admission.Configure(l.s.now, l.g.replica.State().Settings)
