@@ -25,3 +25,6 @@ Now a router counts the tries that are in doubt, and a late answer that one had 
 With the timer and the count, none of the 90 seeds leaves a write unknown.
 
 **Tests.** `TestAWriteIsRefusedInTimeHoweverLongItsJobTakes`, `TestALateAnswerFromTheLastLeaderEndsAWritesDoubt` and `TestALeaderThatHandsOverDoesNotKeepAWriteForItsJob` need no seed.
+
+**What is left.** In 7 of those seeds a flooding key waited up to half a second, and in 4 before, which is a case of [F10](bug-f10-hot-keys-wait.md). In the one that we traced, a new leader had inherited the evidence against the key, and yet admitted its first writes as not hot.
+We think that it passed for the mildest of the hot keys. `TestAFloodingKeyIsNotKeptWaitingByANewLeaderWithASlowDisk` shows it.

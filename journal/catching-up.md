@@ -96,3 +96,9 @@ What can still be lost is a change whose table never became `ACTIVE` again. With
 
 The controller's are in `catch_up_test.go` and `strays_test.go`. `TestSeedsWithAnOldCatalog` goes back about eight times a run, to any earlier copy or to none, amid all the simulation's other faults.
 `e2e/old_catalog_test.go` and `TestARestoreOutlivesOldCatalogs` do it on real processes. The tests that expected later changes to be lost now expect them to be kept.
+
+## Two seeds that blamed routers
+
+In seeds 21000000165 and 21000001081, bystanders waited for seconds or were refused. A router had first used a table just after the catalog had gone back to a copy without it.
+The simulated router then opened the table with an empty map, and asked control again every second or two. A real one can't open a table that control doesn't have, and asks the nodes if it loses one that it had.
+So the fault was the simulation's. Its router now starts from control's last map, and both seeds pass with no other change.
