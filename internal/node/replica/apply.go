@@ -17,7 +17,6 @@ import (
 func (r *Replica) apply(now time.Duration, entries []*raftpb.Entry) {
 	for _, e := range entries {
 		invariant.Hold(e.GetIndex() == r.state.Applied+1 && e.GetTerm() >= r.state.AppliedTerm, "entries are applied in order, each once")
-		invariant.Hold(e.GetIndex() <= r.commit, "only committed entries are applied")
 		r.state.Applied, r.state.AppliedTerm = e.GetIndex(), e.GetTerm()
 		own := r.lead != nil && e.GetTerm() == r.term
 		switch {

@@ -257,6 +257,7 @@ func (r *Replica) handleReady(now time.Duration, rd raft.Ready) {
 		case raftpb.MsgStorageAppend:
 			r.persist(now, m, rd.MustSync)
 		case raftpb.MsgStorageApply:
+			invariant.Hold(m.Entries[len(m.Entries)-1].GetIndex() <= r.commit, "only committed entries are applied")
 			r.apply(now, m.Entries)
 			r.deliver(now, m.Responses)
 		case raftpb.MsgSnap:
