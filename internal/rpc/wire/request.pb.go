@@ -812,7 +812,7 @@ type Reply struct {
 	TagWouldHelp bool                   `protobuf:"varint,270,opt,name=tag_would_help,json=tagWouldHelp,proto3" json:"tag_would_help,omitempty"` // the ceiling refused it, and its table doesn't share such reads, or combine such writes
 	Least        uint32                 `protobuf:"varint,16,opt,name=least,proto3" json:"least,omitempty"`                                      // if not zero, it was refused since no smaller budget, or ceiling, could ever hold it
 	Readers      uint32                 `protobuf:"varint,30,opt,name=readers,proto3" json:"readers,omitempty"`                                  // how many of the request's readers were paid for and may have the body; zero means one
-	GatherNs     int64                  `protobuf:"varint,31,opt,name=gather_ns,json=gatherNs,proto3" json:"gather_ns,omitempty"`                // if not zero, reads of this item are shared: send one for all, at most this often
+	GatherNs     int64                  `protobuf:"varint,31,opt,name=gather_ns,json=gatherNs,proto3" json:"gather_ns,omitempty"`                // if not zero, reads of this item are shared: send one for all, at most this often. For a combined write: the gap between its key's entries
 	Timing       *Timing                `protobuf:"bytes,40,opt,name=timing,proto3" json:"timing,omitempty"`                                     // if the request was timed
 	// Its time in the node that says nothing of overload: the waits of its own table or item, such as for tokens, and the disk's.
 	OwnNs         int64 `protobuf:"varint,41,opt,name=own_ns,json=ownNs,proto3" json:"own_ns,omitempty"`
