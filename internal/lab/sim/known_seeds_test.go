@@ -20,9 +20,7 @@ type knownFailure struct {
 
 // knownSeeds are those that fail for a bug in docs/known-issues.md. Nearly any change to the store
 // reshuffles what a seed does, and a mark that no longer holds fails the run.
-var knownSeeds = map[uint64]knownFailure{
-	31: {"F9", StaysUp}, // one follower takes a second to miss its leader, and a key's write then waits 0.55 s behind the backlog at the ceiling
-}
+var knownSeeds = map[uint64]knownFailure{}
 
 // markable are the promises of prompt service. No mark covers lost data or a wrong answer.
 var markable = []history.Promise{StaysUp, MajorityHasTokens, NotKeptWaiting, history.NotRefused}
