@@ -66,6 +66,7 @@ type Controller struct {
 	cells         *cellSet
 	catchUp       *catchUp
 	strays        *strays
+	indexes       *globalIndexes
 	credit        *splitCredit
 	merger        *merger
 	preparations  *preparations
@@ -105,7 +106,8 @@ func newController(cfg Config) *Controller {
 	s.directories = &directories{stale: map[*table]struct{}{}, tables: s.tables, nodes: s.nodes, placement: s.placement, levels: s.Levels}
 	s.lifecycle = &lifecycle{
 		unsettled: map[*table]struct{}{}, due: map[*table]struct{}{},
-		policy: cfg.Policy, founding: cfg.Founding, tables: s.tables, partitions: s.partitions, nodes: s.nodes, earlier: s.earlier, leftovers: s.leftovers, out: s.out,
+		policy: cfg.Policy, founding: cfg.Founding, random: cfg.Rand, directories: s.directories,
+		tables: s.tables, partitions: s.partitions, nodes: s.nodes, earlier: s.earlier, leftovers: s.leftovers, out: s.out,
 	}
 	s.credit = &splitCredit{wanting: map[*table]struct{}{}, tables: s.tables, ask: s.lifecycle.ask}
 	s.merger = &merger{surplus: map[*table]struct{}{}, after: cfg.MergeAfter, tables: s.tables, placement: s.placement, out: s.out, take: s.takeStep}
@@ -125,6 +127,11 @@ func newController(cfg Config) *Controller {
 		byID: map[uint64]*stray{}, byName: map[string][]*stray{}, due: map[*stray]struct{}{}, adopting: map[*stray]struct{}{}, awaited: map[*node]map[*stray]struct{}{},
 		tables: s.tables, nodes: s.nodes, partitions: s.partitions, directories: s.directories, earlier: s.earlier, roll: s.roll, catchUp: s.catchUp, out: s.out, log: cfg.Log,
 	}
+	s.indexes = &globalIndexes{
+		pending: map[*table]struct{}{}, due: map[*table]struct{}{}, policy: cfg.Policy, random: cfg.Rand, date: s.date,
+		tables: s.tables, nodes: s.nodes, lifecycle: s.lifecycle, strays: s.strays, directories: s.directories, log: cfg.Log, levels: s.Levels, limits: s.Limits, reconsider: s.reconsider,
+	}
+	s.lifecycle.advanced = s.indexes.consider
 	s.tables.checkFree, s.tables.checkAllKnown = s.strays.checkFree, s.strays.checkAllKnown
 	return s
 }
@@ -143,6 +150,7 @@ func (s *Controller) Flush(now time.Duration) Output {
 	}
 	s.directories.flush(now)
 	s.lifecycle.flush(now)
+	s.indexes.flush(now)
 	s.decisions.flush(now)
 	out := s.out.take()
 	out.Level = s.Levels.current
@@ -158,6 +166,7 @@ func (s *Controller) review(now time.Duration) {
 	s.cells.review(now)
 	s.strays.review()
 	s.catchUp.review()
+	s.indexes.review(now)
 	s.leftovers.review(now)
 	s.Limits.review(now)
 	s.recordOutages(now)
@@ -176,6 +185,7 @@ func (s *Controller) review(now time.Duration) {
 func (s *Controller) reconsider(t *table) {
 	s.merger.consider(t)
 	s.preparations.consider(t)
+	s.indexes.consider(t)
 }
 
 func (s *Controller) date() int64 {

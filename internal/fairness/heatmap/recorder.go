@@ -7,6 +7,7 @@ package heatmap
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -30,6 +31,8 @@ const (
 	// bystanders for exposure, whatever splits follow. Fewer happen in any calm, at the tail of a burst.
 	surgeRequests = 50
 	exposure      = time.Minute
+	// adviceLife is for how long after a refusal its key is shown as one that a tag would help.
+	adviceLife = 5 * time.Second
 
 	// MaxKeys is how many of the busiest keys a node reports, at most.
 	MaxKeys = 1000
@@ -59,6 +62,15 @@ type Event struct {
 	Units     uint32 // what it cost each reader, or would have
 	Readers   uint32 // of a shared read, those that were served
 	Took      time.Duration
+
+	TagWouldHelp bool // as in its reply
+}
+
+func (e Event) kind() heat.Kind {
+	if e.Request.Kind == wire.Request_WRITE {
+		return heat.Write
+	}
+	return heat.Read
 }
 
 // clients returns how many the event served, and how many it stands for that were refused, here or by routers.
@@ -80,13 +92,15 @@ type Recorder struct {
 	partial bool   // recording began within it
 	closed  []*wire.HeatSecond
 
-	exposed keyspace.Map[time.Duration] // until when
-	names   map[uint64]string           // empty for a name that is wanted and hasn't been seen
+	exposed keyspace.Map[time.Duration]          // until when
+	names   map[uint64]string                    // empty for a name that is wanted and hasn't been seen
+	advised map[uint64][heat.Kinds]time.Duration // until when a key is shown as one that a tag would help
 }
 
 // NewRecorder starts recording because of this question.
 func NewRecorder(now time.Duration, q *wire.HeatQuestion) *Recorder {
 	r := &Recorder{offset: time.Duration(q.WallMs)*time.Millisecond - now, until: now + linger, partial: true, names: map[uint64]string{}}
+	r.advised = map[uint64][heat.Kinds]time.Duration{}
 	r.second = r.secondAt(now)
 	return r
 }
@@ -102,6 +116,11 @@ func (r *Recorder) Record(now time.Duration, e Event) {
 	r.open.add(e, r.crowd(now, e))
 	if e.Request.Kind != wire.Request_SCAN {
 		r.learnName(e)
+	}
+	if e.TagWouldHelp && len(r.advised) < maxNames {
+		until := r.advised[e.Request.Hash]
+		until[e.kind()] = now + adviceLife
+		r.advised[e.Request.Hash] = until
 	}
 }
 
@@ -162,8 +181,10 @@ func (r *Recorder) Report(now time.Duration, q *wire.HeatQuestion, budgets *wire
 	for _, k := range keys {
 		k.Name = r.names[k.Hash]
 		names[k.Hash] = k.Name
+		k.SharingWouldHelp, k.CombiningWouldHelp = now < r.advised[k.Hash][heat.Read], now < r.advised[k.Hash][heat.Write]
 	}
 	r.names = names
+	maps.DeleteFunc(r.advised, func(_ uint64, until [heat.Kinds]time.Duration) bool { return slices.Max(until[:]) <= now })
 
 	skew := (time.Duration(q.WallMs)*time.Millisecond - now - r.offset).Round(time.Second)
 	until := r.second + int64(skew/time.Second)
@@ -195,11 +216,7 @@ type usage struct {
 func newTally() *tally { return &tally{partitions: map[uint64]*usage{}} }
 
 func (t *tally) add(e Event, crowd Crowd) {
-	kind := heat.Read
-	if e.Request.Kind == wire.Request_WRITE {
-		kind = heat.Write
-	}
-	band, units := e.Request.Hash>>(64-bandBits), float32(e.Units)
+	kind, band, units := e.kind(), e.Request.Hash>>(64-bandBits), float32(e.Units)
 	served, refusals := e.clients()
 	t.demand[band] += units * (served + refusals)
 	if !e.Refused {

@@ -20,6 +20,7 @@ type Plan struct {
 	Streams  []Stream
 	Duration time.Duration
 	Seed     uint64
+	Sorted   bool // the tables have the SortKey
 
 	// If there are GameServers, each request is sent by one of them, and waits for one of its PoolSize connections.
 	// Streams with no Retries of their own then retry as the AWS SDKs do.
@@ -55,6 +56,9 @@ type Stream struct {
 	Reads float64 // the share of requests that are strong reads
 	Rest  Kind    // what the other requests are, if not Write
 	List  int     // so many NULLs, in a list, are part of each item
+
+	// If Boards isn't zero, each item also has the keys of a global index: a board, which is one of so many, and a score, which every write changes.
+	FirstBoard, Boards uint32
 
 	Rate    Ramp          // open loop: requests arrive at random, at this rate
 	Burst   int           // if over 1, they come in runs of so many for one key
@@ -119,16 +123,24 @@ const (
 	HugeDelete    // has 2 MB of values in a condition that fails
 	BatchRead     // of 100 keys
 	Scan          // one page, strongly consistent
+
+	// These are a crowd's, and need a Sorted plan.
+	Join  // adds one to a counter, under a condition, and is told the sum
+	Score // puts a new item under the key, whose sort key is its version
+	Top   // queries the highest of those, strongly consistent
 )
 
 // Writes reports whether requests of the kind come out of the write budget.
-func (k Kind) Writes() bool { return !k.gets() && k != BatchRead && k != Scan }
+func (k Kind) Writes() bool { return !k.gets() && k != BatchRead && k != Scan && k != Top }
 
 func (k Kind) gets() bool { return k == Read || k == EventualRead }
 
 // Units returns what DynamoDB's rules charge for an item of this size.
 // It is worked out here, so that a store that undercharges is caught.
 func (k Kind) Units(size int) int {
+	if k == Top {
+		size *= TopEntries
+	}
 	unit := 1 << 10
 	if !k.Writes() {
 		unit = 4 << 10
@@ -172,6 +184,17 @@ func (s *Sample) Admitted() int {
 
 // MaxKey is the largest key, so that every key's name has the same length.
 const MaxKey = 99_999_999
+
+// BoardName returns a board as the store sees it.
+func BoardName(board uint32) string { return fmt.Sprint("b", board) }
+
+// appendIndexKeys adds the attributes that a write has for the stream's Boards, if it has any.
+func (st *Stream) appendIndexKeys(b []byte, s *Sample) []byte {
+	if st.Boards == 0 {
+		return b
+	}
+	return fmt.Appendf(b, `"board":{"S":"%s"},"score":{"N":"%d"},`, BoardName(st.FirstBoard+s.Key%st.Boards), scramble(s.Version^uint64(s.Key))%1e6)
+}
 
 // KeyName returns a key as the store sees it.
 func KeyName(key uint32) string { return string(appendKeyName(nil, key)) }

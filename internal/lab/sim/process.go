@@ -26,6 +26,7 @@ type process struct {
 	tracker     *peers.Tracker
 	workers     []*worker
 	hints       heat.Bulletin
+	losses      intake.Losses
 	hintsTold   uint64        // the cursor of the clients that come directly
 	echoed      time.Duration // the latest stamp that a router has
 	congestion  intake.Congestion
@@ -56,7 +57,7 @@ func newProcess(m *machine, self *wire.Identity, run *incarnation.Incarnation) *
 		k := &worker{process: p, view: peers.NewView(self), requests: intake.NewRequests(), sampler: intake.Sampler{Congestion: &p.congestion, Clock: p.now}}
 		p.workers = append(p.workers, k)
 		k.shard = shard.Open(p.now(), shard.Config{
-			Self: self, FirstBoot: run.First, Index: i, Count: count, Engine: m.disk.Engine, Env: k, Hints: &p.hints, LogLimits: m.logLimits,
+			Self: self, FirstBoot: run.First, Index: i, Count: count, Engine: watchedDisk{m.disk.Engine, p}, Env: k, Hints: &p.hints, LogLimits: m.logLimits,
 			ItemCache: m.itemCache, Minted: p.minted, Level: w.level, TombstoneReview: pick(w, ms, 3*time.Second),
 			Rand: rand.New(rand.NewPCG(w.id(), 0)), Log: slog.New(slog.DiscardHandler),
 		})
@@ -81,6 +82,7 @@ func (p *process) countStats() {
 		p.w.counts["replicas that yielded"] += int(s.Yields)
 		p.w.counts["snapshots"] += int(s.Snapshots)
 		p.w.counts["readers shared at leaders"] += int(s.Shared.Readers)
+		p.w.counts["writes combined"] += int(s.Combined.Writes)
 		p.w.counts["units borrowed"] += int(s.Admission.Borrowed)
 	}
 }

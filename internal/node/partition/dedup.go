@@ -4,10 +4,9 @@ import (
 	"encoding/binary"
 	"time"
 
-	"github.com/google/uuid"
-
 	"heatsink/internal/data/item"
 	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -23,18 +22,14 @@ const (
 	nameBytes = 16
 
 	// promisedMs is how long clients are told that an ID is remembered.
-	promisedMs = wire.RetrySpanMs
+	promisedMs = latecopy.RetrySpanMs
 	// Records are kept longer than promised. A write may take effect half a minute after its date, by the partition's clock,
 	// which then stops to wait for it. The rest is for clocks' rates, and for a retry that arrives in time to be evaluated.
 	keepMs = promisedMs + 60_000
 
 	// maxSkewMs is how far from the true time a router lets a signature be dated (sigv4.MaxSkew). A signed write's record
 	// is kept this much longer, so that the dates that are barred when it goes are ones that routers reject anyway.
-	maxSkewMs = wire.MaxSkewMs
-
-	// maxUUIDLeadMs is how far ahead a UUIDv7 may be dated. It is less than keepMs,
-	// so by the time one is forgotten, and earlier dates are barred, they are in the past.
-	maxUUIDLeadMs = wire.MaxUUIDLeadMs
+	maxSkewMs = latecopy.MaxSkewMs
 )
 
 // IDLife is how long a signed write's record is kept if no later one shares its volume. A test of outages must outlast it.
@@ -115,7 +110,7 @@ func (q request) recall(r store.Reader, b Basis) (first Outcome, found bool, bar
 	return Outcome{}, false, barred
 }
 
-// fastMark is set in a record, above the 32 bits of its units, if the write was dated over wire.FastMs ahead.
+// fastMark is set in a record, above the 32 bits of its units, if the write was dated over latecopy.FastMs ahead.
 const fastMark = 1 << 32
 
 func marked(record []byte, mark uint64) bool {
@@ -123,38 +118,51 @@ func marked(record []byte, mark uint64) bool {
 	return units&mark != 0
 }
 
-// record stores a result. That holds an item only if the client asked for one,
+// A record is what is kept of a write. Its result holds an item only if the client asked for one,
 // and the write was then priced by its size, so budgets bound the records too.
-func record(w store.Writer, st *wire.PartitionState, cmd *wire.WriteCommand) {
-	if len(cmd.RequestId) == 0 {
-		return
+type record struct {
+	request
+	markedUnits   uint64
+	signedMs      int64
+	signedAheadMs uint32
+	uuidMs        uint64 // the date of its ID, if that has one
+	result        []byte
+}
+
+// recordOf returns that of a lone write.
+func recordOf(cmd *wire.WriteCommand) record {
+	r := record{
+		request: identify(cmd.Hash, cmd.Key, cmd.RequestId, cmd.Digest), markedUnits: uint64(cmd.Units),
+		signedMs: cmd.SignedMs, signedAheadMs: cmd.SignedAheadMs, result: cmd.Result,
 	}
-	q, open := identify(cmd.Hash, cmd.Key, cmd.RequestId, cmd.Digest), openVolume(st)
-	value := make([]byte, 0, 8+binary.MaxVarintLen32+len(cmd.Result))
-	units, fast := uint64(cmd.Units), cmd.SignedAheadMs > wire.FastMs
-	if fast {
-		units |= fastMark
+	r.uuidMs, _ = latecopy.UUIDDate(cmd.RequestId, cmd.RandomId)
+	if cmd.SignedAheadMs > latecopy.FastMs {
+		r.markedUnits |= fastMark
 	}
 	if cmd.Bar {
-		units |= barMark
+		r.markedUnits |= barMark
 	}
-	value = binary.AppendUvarint(binary.BigEndian.AppendUint64(value, q.digest), units)
-	w.Set(q.keyIn(st.Desc.Table, open), append(value, cmd.Result...))
+	return r
+}
+
+func (r record) store(w store.Writer, st *wire.PartitionState) {
+	open := openVolume(st)
+	value := make([]byte, 0, 8+binary.MaxVarintLen32+len(r.result))
+	value = binary.AppendUvarint(binary.BigEndian.AppendUint64(value, r.digest), r.markedUnits)
+	w.Set(r.keyIn(st.Desc.Table, open), append(value, r.result...))
 
 	volume, keepUntil := st.Dedup.Volumes[open], st.ClockMs+keepMs
-	if cmd.SignedMs != 0 {
-		keepUntil += maxSkewMs + uint64(cmd.SignedAheadMs)
+	if r.signedMs != 0 {
+		keepUntil += maxSkewMs + uint64(r.signedAheadMs)
 		volume.LatestOtherMs = latestOther(volume)
-		if !fast {
-			volume.LatestOtherMs = max(volume.LatestOtherMs, cmd.SignedMs)
+		if r.markedUnits&fastMark == 0 {
+			volume.LatestOtherMs = max(volume.LatestOtherMs, r.signedMs)
 		}
-		volume.Signed = wire.AddDates(volume.Signed, cmd.SignedMs, cmd.SignedMs)
-		volume.SignedAheadMs = max(volume.SignedAheadMs, cmd.SignedAheadMs)
+		volume.Signed = latecopy.AddDates(volume.Signed, r.signedMs, r.signedMs)
+		volume.SignedAheadMs = max(volume.SignedAheadMs, r.signedAheadMs)
 	}
 	volume.KeepUntilMs = max(volume.KeepUntilMs, keepUntil)
-	if date, ok := uuidDate(cmd.RequestId, cmd.RandomId); ok {
-		volume.NewestUuidMs = max(volume.NewestUuidMs, date)
-	}
+	volume.NewestUuidMs = max(volume.NewestUuidMs, r.uuidMs)
 }
 
 // openVolume returns the volume for a new record. It moves on to the other one
@@ -177,24 +185,11 @@ func forgetOldRecords(w store.Writer, st *wire.PartitionState) {
 		if volume.KeepUntilMs != 0 && st.ClockMs >= volume.KeepUntilMs {
 			w.DeleteSpan(volumeSpan(st.Desc, uint32(i)))
 			st.Dedup.ForgottenUuidMs = max(st.Dedup.ForgottenUuidMs, volume.NewestUuidMs)
-			st.Dedup.ForgottenSigned = wire.JoinDates(st.Dedup.ForgottenSigned, volume.Signed)
+			st.Dedup.ForgottenSigned = latecopy.JoinDates(st.Dedup.ForgottenSigned, volume.Signed)
 			volume.KeepUntilMs, volume.NewestUuidMs, volume.Signed, volume.SignedAheadMs, volume.LatestOtherMs = 0, 0, nil, 0, 0
 			st.Fence++ // a search that began before now may miss its record, and not know that its date is barred
 		}
 	}
-}
-
-// uuidDate returns the Unix milliseconds of an ID that is a UUIDv7. It is never zero, which stands for none.
-func uuidDate(text []byte, random bool) (ms uint64, ok bool) {
-	const hyphenated = 36 // in bare hex, one random ID in 64 would pass for a UUIDv7
-	if random || len(text) != hyphenated {
-		return 0, false
-	}
-	id, err := uuid.ParseBytes(text)
-	if err != nil || id.Version() != 7 || id.Variant() != uuid.RFC4122 {
-		return 0, false
-	}
-	return max(1, binary.BigEndian.Uint64(id[:])>>16), true
 }
 
 // checkDate bars a UUIDv7 without a record if it might once have had one. That
@@ -202,12 +197,12 @@ func uuidDate(text []byte, random bool) (ms uint64, ok bool) {
 // The wall clock merely keeps a date far ahead from barring everybody's IDs later on.
 // The signature's date, which a router has checked, stands in for a voter whose clock is unknown.
 func (b Basis) checkDate(req *wire.Request) error {
-	switch date, ok := uuidDate(req.RequestId, req.RandomId); {
+	switch date, ok := latecopy.UUIDDate(req.RequestId, req.RandomId); {
 	case !ok:
 		return nil
 	case date <= b.forgottenUUIDMs:
 		return errForgotten
-	case int64(date)-maxUUIDLeadMs > max(b.wallMs, min(b.LatestWallMs, req.SignedMs)):
+	case int64(date)-latecopy.MaxUUIDLeadMs > max(b.wallMs, min(b.LatestWallMs, req.SignedMs)):
 		return errFuture
 	}
 	return nil

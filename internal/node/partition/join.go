@@ -2,6 +2,7 @@ package partition
 
 import (
 	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -18,6 +19,7 @@ func Join(w store.Writer, left, right *wire.PartitionState, joined *wire.Descrip
 	followTTLSetting(w, left)
 	followTTLSetting(w, right)
 
+	joinFeeds(left, right)
 	joinDedup(left, right)
 	if x := left.Expiry; x != nil { // a pass that was under way starts again
 		left.Expiry = &wire.Expiry{Attribute: x.Attribute, Earliest: earlier(x.Earliest, right.Expiry.Earliest), RestUntilMs: x.RestUntilMs}
@@ -28,7 +30,7 @@ func Join(w store.Writer, left, right *wire.PartitionState, joined *wire.Descrip
 	}
 	left.Desc, left.Items, left.Bytes = joined, left.Items+right.Items, left.Bytes+right.Bytes
 	left.Indexes = wire.AddCounts(left.Indexes, right.Indexes)
-	left.Level = max(left.Level, right.Level)
+	left.Level, left.FedEpoch = max(left.Level, right.Level), max(left.FedEpoch, right.FedEpoch)
 	left.Pledge = wire.JoinPledges(left.Pledge, right.Pledge)
 }
 
@@ -51,7 +53,7 @@ func joinDedup(left, right *wire.PartitionState) {
 
 func inheritForgotten(ours, theirs *wire.Dedup) {
 	ours.ForgottenUuidMs = max(ours.ForgottenUuidMs, theirs.ForgottenUuidMs)
-	ours.ForgottenSigned = wire.JoinDates(ours.ForgottenSigned, theirs.ForgottenSigned)
+	ours.ForgottenSigned = latecopy.JoinDates(ours.ForgottenSigned, theirs.ForgottenSigned)
 }
 
 func joinVolume(ours, theirs *wire.Dedup_Volume, keepUntilMs uint64) {
@@ -59,5 +61,5 @@ func joinVolume(ours, theirs *wire.Dedup_Volume, keepUntilMs uint64) {
 	ours.NewestUuidMs = max(ours.NewestUuidMs, theirs.NewestUuidMs)
 	ours.SignedAheadMs = max(ours.SignedAheadMs, theirs.SignedAheadMs)
 	ours.LatestOtherMs = max(latestOther(ours), latestOther(theirs))
-	ours.Signed = wire.JoinDates(ours.Signed, theirs.Signed)
+	ours.Signed = latecopy.JoinDates(ours.Signed, theirs.Signed)
 }

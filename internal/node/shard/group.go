@@ -9,6 +9,7 @@ import (
 	"heatsink/internal/node/replica"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/invariant"
 )
 
 // A group ties one replica into the shard: its range, its peers, its turns, and its requests while it leads.
@@ -97,6 +98,7 @@ func (g *group) flush() {
 		g.lead.review()
 		g.lead.readLog()
 		due = earliest(earliest(due, g.lead.maintenanceDue), g.lead.impatience.due)
+		due = earliest(due, g.lead.writes.crowds.review(g.s.server))
 	}
 	g.s.runQueue.schedule(g, earliest(due, g.merger.review()))
 	g.s.reports.note(g.s.now, g)
@@ -128,6 +130,9 @@ func (g *group) hold(r *keyspace.Range) {
 		g.table.ranges.Delete(*g.held)
 	}
 	if g.held = r; r != nil {
+		for _, other := range g.table.ranges.Overlapping(*r) {
+			invariant.Hold(other == g, "no two groups on a store hold the same hash")
+		}
 		g.table.ranges.Set(*r, g)
 	}
 }
@@ -279,4 +284,5 @@ func (g *group) Divided(cmd *wire.SplitCommand, pieces []*wire.PartitionState) {
 		g.s.cfg.Log.Info("split", append(g.logAttrs(), "pieces", len(cmd.Pieces), "reason", cmd.Reason)...)
 		g.lead.divided(cmd, children)
 	}
+	redirectStrays(g.s.server, g.name.Table)
 }

@@ -8,9 +8,11 @@ import (
 	"heatsink/internal/fairness/heat"
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/fairness/split"
+	"heatsink/internal/node/feed"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/replica"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/invariant"
 )
 
 // How long a client is asked to wait when a queue is full, when the disks are, and when its date is barred.
@@ -38,20 +40,29 @@ type call struct {
 	evaluateBy  time.Duration // when an admitted write is refused, since it might otherwise end as unknown; or zero
 	patience    time.Duration // when a hot key's call gives up on the queue that it is in, or zero
 	// The table that admitted it, while it holds a ticket that must be finished.
-	admitter *admission.Table
-	ticket   admission.Ticket
-	result   *result    // of a read that is waiting to pay its true price
-	bulk     uint32     // the units that it has of the shard's
-	among    *bars      // that count it, if any
-	recalled bool       // its request ID has been looked for in vain
-	fellows  fellows    // of a write
-	watch    *stopwatch // nil unless the request is timed
+	admitter  *admission.Table
+	ticket    admission.Ticket
+	result    *result       // of a read that is waiting to pay its true price
+	bulk      uint32        // the units that it has of the shard's
+	among     *bars         // that count it, if any
+	paced     uint32        // the units that its partition's pace has counted for it
+	combines  bool          // it is a write that joins its key's crowd
+	crowdGap  time.Duration // between that crowd's entries, once it is in one
+	leftCrowd bool          // it joins none, since the ceiling had no room for the last one's entry
+	recalled  bool          // its request ID has been looked for in vain
+	fellows   fellows       // of a write
+	watch     *stopwatch    // nil unless the request is timed
+
+	standing standing // of a write
+	inLog    bool     // its entry has been proposed, and has yet to be applied
+	told     bool     // its router has had the reply
+	ended    bool     // it holds nothing any more
 }
 
 // expired reports whether the call may wait no longer.
 // A write that came too late gets no time at all: its retry may have been told that no attempt was under way.
 func (c *call) expired(now time.Duration) bool {
-	return c.giveUp() != 0 && now > c.giveUp() || c.req.Kind == wire.Request_WRITE && c.req.TimeoutMs == wire.TimedOut
+	return c.told || c.giveUp() != 0 && now > c.giveUp() || c.req.Kind == wire.Request_WRITE && c.req.TimeoutMs == wire.TimedOut
 }
 
 func (c *call) giveUp() time.Duration {
@@ -59,6 +70,13 @@ func (c *call) giveUp() time.Duration {
 		return c.patience
 	}
 	return earliest(cmp.Or(c.evaluateBy, c.deadline), c.patience)
+}
+
+// enterLog takes a call whose entry has been proposed.
+func (c *call) enterLog() {
+	invariant.Hold(!c.told, "no write is logged after its reply")
+	invariant.Hold(c.standing == wanted, "no attempt is logged after its retry may have been throttled")
+	c.inLog = true
 }
 
 // flow is that of the call in a queue that tables share. Until admission has seen it, the router's word counts.
@@ -92,9 +110,12 @@ type server struct {
 	bulk         bulk
 	catchUps     catchUps
 	unanswered   unanswered
-	jobs         []*Job       // to be handed out at the end of this Flush
-	runnable     []*itemQueue // likewise, once they have been given one
-	recalls      int          // jobs for calls that admission has yet to see
+	unseen       unseenIDs
+	overdue      overdue
+	feeders      feeders
+	jobs         []*Job                    // to be handed out at the end of this Flush
+	runnable     []interface{ evaluate() } // queues and crowds, whose jobs are made then
+	recalls      int                       // jobs for calls that admission has yet to see
 	lastProposal uint64
 	stats        RequestStats
 }
@@ -105,6 +126,7 @@ type RequestStats struct {
 	Served, Misaddressed, Unknown uint64
 	Refused                       [wire.Refusal_BUSY + 1]uint64
 	Shared                        SharedStats
+	Combined                      CombinedStats
 }
 
 func (s *server) newCall(from Client, req *wire.Request) *call {
@@ -116,9 +138,15 @@ func (s *server) newCall(from Client, req *wire.Request) *call {
 }
 
 func (s *server) request(from Client, req *wire.Request) {
-	c := s.newCall(from, req)
-	s.unanswered.add(c)
-	if g := s.tables.holder(req.Table, req.Hash); g != nil {
+	c, g := s.newCall(from, req), s.tables.holder(req.Table, req.Hash)
+	if req.Kind == wire.Request_WRITE {
+		s.unanswered.add(c)
+		s.overdue.watch(c)
+		if g.leads() {
+			c.standing = s.unseen.judge(c, g.lead.soleSince)
+		}
+	}
+	if g != nil {
 		s.host.peers.noteRequest(s.now, g)
 		event := g.replica.State().GetSettings().GetPreparation()
 		req.Announced = event != nil && event.Names(s.host.localWallClock(), req)
@@ -140,6 +168,8 @@ func (s *server) route(c *call) {
 	switch {
 	case g == nil && s.tables.dropped(c.req.Table), g != nil && g.replica.State().Settings.Deleted:
 		s.reply(c, &wire.Reply{Status: wire.Reply_NO_TABLE}, 0)
+	case g != nil && c.req.Kind == wire.Request_WRITE && g.replica.State().Settings.IndexOf != 0: // only its table's leaders write to an index
+		s.reply(c, &wire.Reply{Status: wire.Reply_NO_TABLE}, 0)
 	case c.req.Kind == wire.Request_INQUIRY:
 		inquire(s, c)
 	case !g.leads():
@@ -152,6 +182,8 @@ func (s *server) route(c *call) {
 		s.reply(c, &wire.Reply{Status: wire.Reply_DONE}, 0)
 	case c.expired(s.now):
 		s.turnAway(c)
+	case c.standing == unconfirmed:
+		s.reply(c, askAgain(), 0)
 	case !g.lead.open() && !g.lead.readsWithoutCommit(c.req):
 		s.holdOrRefuse(g, c)
 	case c.req.Bar != 0:
@@ -184,6 +216,10 @@ func (s *server) admit(g *group, c *call) {
 		s.recall(g, c)
 		return
 	}
+	if c.standing == superseded {
+		s.refuse(c, wire.Refusal_BUSY, busyRetry)
+		return
+	}
 	if c.req.Kind == wire.Request_WRITE && !hasRoom(g.replica.AsLeader(), c.req) {
 		if !g.lead.room.holds(c) {
 			s.refuseForRoom(g, c)
@@ -191,13 +227,19 @@ func (s *server) admit(g *group, c *call) {
 		return
 	}
 	c.admitter = g.table.admission
+	c.combines = !c.leftCrowd && combines(g, c.req)
+	g.lead.writes.crowds.price(c)
 	d := c.admitter.Admit(s.now, &c.ticket, c.req)
-	s.sharing.offered(g, c)
+	if !c.combines { // or else its entry will count
+		c.paced = c.ticket.Units
+		s.sharing.offered(g, c.req, float64(c.paced))
+	}
 	s.decided(c, d)
 }
 
 func (s *server) write(g *group, c *call) {
 	c.evaluateBy = cmp.Or(c.evaluateBy, c.deadline-(c.deadline-s.now)/4)
+	s.overdue.watch(c)
 	if !hasRoom(g.replica.AsLeader(), c.req) { // the disks have filled while it waited
 		s.refuseForRoom(g, c)
 	} else if c.ticket.Hot && g.replica.AsLeader().SlowsHotKeys(s.now) {
@@ -242,7 +284,10 @@ func (s *server) decided(c *call, d admission.Decision) {
 	case admission.Refused:
 		c.admitter = nil
 		s.stats.Refused[d.Cause]++
-		s.reply(c, &wire.Reply{Status: wire.Reply_REFUSED, Refusal: d.Cause, RetryAfterMs: uint32(d.RetryAfter.Milliseconds()), Least: d.Least}, 0)
+		s.reply(c, &wire.Reply{
+			Status: wire.Reply_REFUSED, Refusal: d.Cause, RetryAfterMs: uint32(d.RetryAfter.Milliseconds()), Least: d.Least,
+			TagWouldHelp: d.Cause == wire.Refusal_HOT_KEY && d.AtCeiling && s.sharing.tagWouldHelp(c.req),
+		}, 0)
 	case admission.NotLed:
 		c.admitter = nil
 		s.reply(c, &wire.Reply{Status: wire.Reply_MISADDRESSED}, 0)
@@ -254,9 +299,12 @@ func (s *server) decided(c *call, d admission.Decision) {
 
 // written carries on a write whose entry has been applied, or that needs none.
 func (s *server) written(c *call, took bool, r result) {
-	switch {
+	switch c.inLog = false; {
 	case !took:
 		s.route(c)
+	case r.outcome.Index != "":
+		s.stats.Refused[r.outcome.Refusal]++
+		s.reply(c, &wire.Reply{Status: wire.Reply_REFUSED, Refusal: r.outcome.Refusal, RetryAfterMs: uint32(heat.RetryAfter.Milliseconds()), Index: r.outcome.Index}, 0)
 	case r.outcome.Refusal != 0:
 		s.refuse(c, r.outcome.Refusal, barRetry)
 	case r.outcome.Underpaid:
@@ -272,7 +320,7 @@ func (s *server) answer(c *call, r result) {
 		used = 0
 	}
 	s.stats.Served++
-	reply := &wire.Reply{Status: wire.Reply_DONE, Body: r.outcome.Body, Partition: r.partition, Units: r.outcome.Units}
+	reply := &wire.Reply{Status: wire.Reply_DONE, Body: r.outcome.Body, Partition: r.partition, Units: r.outcome.Units, GatherNs: int64(c.crowdGap)}
 	if c.req.Readers > 1 {
 		reply.Readers = c.ticket.Readers
 	}
@@ -291,8 +339,17 @@ func (s *server) turnAway(calls ...*call) {
 }
 
 func (s *server) refuse(c *call, cause wire.Refusal, retryAfter time.Duration) {
-	s.stats.Refused[cause]++
-	s.reply(c, &wire.Reply{Status: wire.Reply_REFUSED, Refusal: cause, RetryAfterMs: uint32(retryAfter.Milliseconds())}, 0)
+	if c.told {
+		s.release(c, 0)
+	} else {
+		s.reply(c, s.stats.refusal(cause, retryAfter), 0)
+	}
+}
+
+// refusal counts one, and returns its reply.
+func (s *RequestStats) refusal(cause wire.Refusal, retryAfter time.Duration) *wire.Reply {
+	s.Refused[cause]++
+	return &wire.Reply{Status: wire.Reply_REFUSED, Refusal: cause, RetryAfterMs: uint32(retryAfter.Milliseconds())}
 }
 
 // leaveInDoubt ends a write that is in the log, and may yet apply.
@@ -303,13 +360,31 @@ func (s *server) leaveInDoubt(c *call) {
 
 // reply ends a call, which has cost the budget this many units.
 func (s *server) reply(c *call, r *wire.Reply, used uint32) {
+	s.release(c, used)
+	if !c.told {
+		s.tell(c, r, used)
+	}
+}
+
+// release gives back all that a call holds.
+func (s *server) release(c *call, used uint32) {
+	invariant.Hold(!c.ended, "a call ends once")
+	c.ended = true
 	if c.admitter != nil {
 		c.admitter.Finish(s.now, &c.ticket, used)
 	}
 	s.bulk.count(c, 0)
 	c.leaveBars()
-	lost := r.Status == wire.Reply_MISADDRESSED || r.Status == wire.Reply_UNKNOWN
-	if r.Status == wire.Reply_MISADDRESSED {
+	s.stats.InFlight--
+}
+
+// tell sends a call's one reply.
+func (s *server) tell(c *call, r *wire.Reply, used uint32) {
+	invariant.Hold(!c.inLog || r.Status == wire.Reply_UNKNOWN, "a write whose entry may yet apply is neither done nor refused")
+	c.told = true
+	misaddressed := r.Status == wire.Reply_MISADDRESSED && !r.SendAgain
+	lost := misaddressed || r.Status == wire.Reply_UNKNOWN
+	if misaddressed {
 		s.stats.Misaddressed++
 	}
 	g := s.tables.holder(c.req.Table, c.req.Hash)
@@ -320,7 +395,6 @@ func (s *server) reply(c *call, r *wire.Reply, used uint32) {
 		g.record(c, r, used)
 	}
 	r.Id, r.Timing, r.OwnNs = c.req.Id, c.watch.stop(s.now), int64(s.ownUntil(c)-c.arrived)
-	s.stats.InFlight--
 	s.unanswered.remove(c)
 	c.client.Reply(r, c.flow())
 }
@@ -353,7 +427,11 @@ func (k gatekeeper) Send(address string, table uint64, m *wire.AdmissionMessage)
 }
 
 func (k gatekeeper) Resolve(t *admission.Ticket, d admission.Decision) {
-	k.s.decided(t.Handle.(*call), d)
+	if p, ok := t.Handle.(*feed.Payment); ok {
+		p.Decided(k.s.now, d)
+	} else {
+		k.s.decided(t.Handle.(*call), d)
+	}
 }
 
 func (k gatekeeper) pledge(table, partition uint64, pledge *wire.Pledge, logged func()) {

@@ -138,7 +138,7 @@ func (c *call) misfit(t *table, invalid error) error {
 	c.leaveLane()
 	replies := make(chan *wire.Reply, 1)
 	probe := &wire.Request{Kind: wire.Request_PROBE, Hash: mathrand.Uint64()} // any partition knows
-	t.Send(probe, c.deadline(), func(reply *wire.Reply) { replies <- reply })
+	t.Send(probe, c.deadline(), nil, func(reply *wire.Reply) { replies <- reply })
 	return cmp.Or(c.undone(t, <-replies, false), invalid)
 }
 
@@ -158,9 +158,16 @@ func (c *call) undone(t *table, reply *wire.Reply, write bool) error {
 
 func (t *table) refusal(reply *wire.Reply, write bool) refusal {
 	r := refusal{reason: cmp.Or(reply.Refusal, wire.Refusal_UNREACHABLE), retryAfterMs: reply.RetryAfterMs, table: t.name, write: write}
+	if reply.Index != "" {
+		r.table = wire.HiddenName(t.name, reply.Index)
+	}
 	switch {
 	case reply.DiskFull:
 		r.detail = "The disks that hold this key's partition are full"
+	case reply.TagWouldHelp && write:
+		r.detail = adviseCombining
+	case reply.TagWouldHelp:
+		r.detail = adviseSharing
 	case reply.Least == 0: // the others' first words are documented, so that clients can stop retrying
 	case r.reason == wire.Refusal_PARTITION_CEILING:
 		r.detail = fmt.Sprintf("This item is too large for the cluster's ceiling ever to serve. The least ceiling that would is %d units a second", reply.Least)
@@ -254,6 +261,7 @@ func (c *call) writeItem(kind wire.Write_Kind) error {
 	c.metrics = write.Metrics && indexes != nil
 	compiled, err := write.Compile(c.table.schema, indexes)
 	if err != nil {
+		_, err = write.Compile(c.table.schema, append(c.table.globalIndexes(), indexes...)) // DynamoDB blames a global index first
 		return c.misfit(&c.table, err)
 	}
 	if compiled.RequestId, err = c.requestID(); err != nil {
@@ -285,7 +293,7 @@ func (c *call) wroteItem() error {
 	if c.metrics {
 		c.out = c.table.appendCollection(append(c.out, `"ItemCollectionMetrics":`...), c.sent.Key, &result)
 	}
-	c.finish(c.capacity, &c.table, priceOf(c.reply.Units, result.IndexUnits))
+	c.finish(c.capacity, &c.table, priceOf(c.reply.Units, result.IndexUnits, result.FeedUnits...))
 	return nil
 }
 

@@ -79,7 +79,10 @@ func (c *call) readPage(kind wire.Request_Kind) error {
 	if err := c.opened(err); err != nil {
 		return err
 	}
-	if p.cursor, err = p.page.Start(p.table.schema, p.table.indexes(), p.table.seed); err != nil {
+	if err := p.openIndex(); err != nil {
+		return err
+	}
+	if p.cursor, err = p.page.Start(p.table.Meta()); err != nil {
 		return c.misfit(&c.table, err)
 	}
 	if kind == wire.Request_QUERY && !c.screened {
@@ -179,14 +182,25 @@ func (p *pager) readOn() error {
 	if err != nil {
 		return err
 	}
+	count := func(result *wire.ReadResult) {
+		if !result.Unpaid {
+			p.table.Counter().CountReply(compiled, reply)
+		}
+	}
+	slot := p.sharedSlot(reply)
+	if slot != nil && p.takeShared(slot, reply) {
+		count(p.latest)
+		return nil
+	}
 	result := new(wire.ReadResult)
 	if err := p.read(&p.table, reply, result); err != nil {
 		return err
 	}
-	if !result.Unpaid {
-		p.table.Counter().CountReply(compiled, reply)
+	count(result)
+	if err = p.accept(result, len(reply.Body)); err == nil && slot != nil {
+		p.keepShared(slot, reply)
 	}
-	return p.accept(result, len(reply.Body))
+	return err
 }
 
 // accept adds a read to the page. Its reply had so many bytes.
@@ -223,7 +237,7 @@ func (p *pager) await(compiled *wire.Request, deadline time.Time) (*wire.Reply, 
 	for replies := make(chan *wire.Reply, 1); ; {
 		sent := compiled.CloneVT() // Send keeps what it is given
 		sent.PageAgeNs = int64(time.Since(p.began))
-		p.table.Send(sent, deadline, func(reply *wire.Reply) { replies <- reply })
+		p.table.Send(sent, deadline, nil, func(reply *wire.Reply) { replies <- reply })
 		reply := <-replies
 		pause := max(leastPause, time.Duration(reply.RetryAfterMs)*time.Millisecond)
 		if compiled.PageStep == wire.PageStep_LATER_READ && lacksTokens(reply) && pause+lastRead < time.Until(deadline) {

@@ -45,7 +45,8 @@ type Stream struct {
 	node   *node
 	outbox Outbox
 
-	tries     map[uint64]*call // under way, by ID
+	tries     map[uint64]*call    // under way, by ID
+	recalled  map[uint64]*outcome // of the writes that it has sent, and that have gone on without its answer
 	lastID    uint64
 	hot       int            // of the tries
 	hotWrites int            // of those, which are waited for once they have left
@@ -58,10 +59,17 @@ type Stream struct {
 	dialled   time.Duration  // when it began
 	opened    time.Duration  // when it asked for its first batch, or zero
 	quietFrom time.Duration  // its last word, or when it came to have tries if that is later
-	notices   []*wire.Notice // for the next batch
+	notices   []notice       // for the next batch
 	ping      bool           // one is to be sent
 	stamp     int64          // the node's latest, to be echoed
 	gap       time.Duration  // what the node last asked for between batches
+	losing    bool           // the node's latest word on whether any router is losing packets
+}
+
+// A notice tells of a call that waits, and that reached the router at that time.
+type notice struct {
+	*wire.Notice
+	arrived time.Duration
 }
 
 // Address returns where the stream leads.
@@ -176,7 +184,7 @@ func (n *node) aim(now time.Duration) aim {
 	if n.link.Strained(now) {
 		a.growth = strainedGrowth
 	}
-	if n.link.Overflows(now) {
+	if n.link.Overflows(now) || n.stream != nil && n.stream.losing && n.link.Strained(now) {
 		a.queued, a.growth = overflowDelay, overflowGrowth
 	}
 	a.queued = max(a.queued, n.trial.tolerated()-a.path-a.paced)
@@ -189,7 +197,7 @@ func (r *Router) offer(n *node, c *call) {
 	switch size := n.windowSize(r.now); {
 	case n.tooLateFor(r.now, c):
 		r.turnAway(n, c)
-	case c.outcome.doubt: // it can no longer be refused, and has just given up a place in some window
+	case c.outcome.inDoubt(): // it can no longer be refused, and has just given up a place in some window
 		r.transmit(n, c)
 	case c.table.flights.full(r.now, c):
 		r.shedder.Refused(r.now, c.req.Table, c.req.Hash)
@@ -210,7 +218,7 @@ func (r *Router) offer(n *node, c *call) {
 // tooLateFor reports whether the call is a write that can still be refused, and that lost packets could keep from its answer.
 // One that has not waited is let through, however short its time.
 func (n *node) tooLateFor(now time.Duration, c *call) bool {
-	return c.outcome.write && !c.outcome.doubt && c.deadline-now < lastCongestedTry && now-c.began > lastCongestedTry && n.link.Congested()
+	return c.outcome.write && !c.outcome.inDoubt() && c.deadline-now < lastCongestedTry && now-c.began > lastCongestedTry && n.link.Congested()
 }
 
 // shutsOut reports whether the call gets only a hot key's share of the window, and no place in a line.
@@ -239,7 +247,7 @@ func (n *node) sparePlaces(c *call) int {
 // announce has the next batch tell of a call that must wait, unless it tells of so many already. It causes no batch of its own, and accepts a nil stream.
 func (s *Stream) announce(c *call, most int) {
 	if s != nil && c.waited() == 0 && !c.req.Noticed && c.req.Kind != wire.Request_SCAN && c.req.PageStep == wire.PageStep_FIRST_READ && len(s.notices) < most {
-		s.notices = append(s.notices, &wire.Notice{Table: c.req.Table, Hash: c.req.Hash, Write: c.outcome.write, Units: c.req.Units})
+		s.notices = append(s.notices, notice{&wire.Notice{Table: c.req.Table, Hash: c.req.Hash, Write: c.outcome.write, Units: c.req.Units}, c.arrived})
 		c.req.Noticed = true
 	}
 }
@@ -315,6 +323,9 @@ func (r *Router) recall(s *Stream, test func(*call) bool) {
 			continue
 		}
 		if c := s.take(id); c.sent {
+			if c.outcome.write && r.now < c.deadline-lastTry {
+				s.recalled[id] = &c.outcome
+			}
 			r.conclude(c, unanswered)
 		} else {
 			r.conclude(c, unsent)
@@ -323,7 +334,7 @@ func (r *Router) recall(s *Stream, test func(*call) bool) {
 }
 
 func (r *Router) dial(n *node) {
-	s := &Stream{node: n, tries: map[uint64]*call{}, overdueOf: map[uint64]int{}, dialled: r.now, quietFrom: r.now}
+	s := &Stream{node: n, tries: map[uint64]*call{}, recalled: map[uint64]*outcome{}, overdueOf: map[uint64]int{}, dialled: r.now, quietFrom: r.now}
 	n.stream, s.outbox = s, r.env.Dial(s)
 }
 
@@ -332,13 +343,18 @@ func (r *Router) dial(n *node) {
 func (r *Router) Pack(now time.Duration, s *Stream, ids []uint64) (batch *wire.RequestBatch, gap time.Duration) {
 	batch = &wire.RequestBatch{Requests: make([]*wire.Request, 0, len(ids)), StampNs: int64(now), EchoNs: s.stamp, Ping: s.ping, LatenessNs: int64(r.account.Lateness())}
 	for _, id := range ids {
-		if c := s.tries[id]; c != nil {
+		if c := s.tries[id]; c != nil && c.outcome.write && c.gone != nil && c.gone() {
+			// Its client may have retried elsewhere, and been told that nothing was stored.
+			r.now = now
+			r.finish(s.take(id), c.outcome.instead(busy))
+		} else if c != nil {
 			// It is under way with all of its batch. Counting only those ahead of it would halve the window on a paced link.
 			s.count(c, -1)
 			c.sent = true
 			s.count(c, +1)
 			c.behind = max(0, s.node.underWay()-1)
 			c.req.WaitedMs, c.req.TimeoutMs = uint32(c.waited().Milliseconds()), uint32(max((c.lastMoment()-now).Milliseconds(), wire.TimedOut))
+			c.req.QueuedMs, batch.ClientsWait = uint32(c.queuedFor(now).Milliseconds()), batch.ClientsWait || c.outcome.write
 			batch.Requests = append(batch.Requests, c.req)
 		}
 	}
@@ -346,7 +362,11 @@ func (r *Router) Pack(now time.Duration, s *Stream, ids []uint64) (batch *wire.R
 		r.now, s.opened = now, max(now, 1)
 		r.at(s.quietFrom+idleAfter, func() { r.closeWhenIdle(s) })
 	}
-	batch.Notices, s.notices, s.ping = s.notices, nil, false
+	for _, n := range s.notices {
+		n.QueuedMs = uint32((now - n.arrived).Milliseconds())
+		batch.Notices = append(batch.Notices, n.Notice)
+	}
+	batch.Losing, s.notices, s.ping = s.node.link.Overflows(now), nil, false
 	return batch, max(s.gap, s.node.link.Pace())
 }
 
@@ -380,7 +400,9 @@ func (r *Router) Receive(now time.Duration, s *Stream, batch *wire.ReplyBatch) {
 	}
 	r.now = now
 	n.broken, s.quietFrom, s.gap = false, now, time.Duration(batch.GapNs)
-	s.stamp = max(s.stamp, batch.StampNs)
+	if batch.StampNs > s.stamp {
+		s.stamp, s.losing = batch.StampNs, batch.Losing
+	}
 	returned, suspected := n.link.Silence(now) >= liveness.DeadAfter, n.silent(now, false)
 	n.link.Hear(now, time.Duration(batch.LatenessNs))
 	if batch.EchoNs != 0 {
@@ -390,6 +412,10 @@ func (r *Router) Receive(now time.Duration, s *Stream, batch *wire.ReplyBatch) {
 	for _, reply := range batch.Replies {
 		c := s.take(reply.Id)
 		if c == nil {
+			if o := s.recalled[reply.Id]; o != nil {
+				delete(s.recalled, reply.Id)
+				o.afterAll(reply)
+			}
 			continue
 		}
 		if !c.probe() {

@@ -33,6 +33,8 @@ func (m *RequestBatch) CloneVT() *RequestBatch {
 	r.Ping = m.Ping
 	r.LatenessNs = m.LatenessNs
 	r.EchoNs = m.EchoNs
+	r.ClientsWait = m.ClientsWait
+	r.Losing = m.Losing
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Request, len(rhs))
 		for k, v := range rhs {
@@ -67,6 +69,7 @@ func (m *Notice) CloneVT() *Notice {
 	r.Hash = m.Hash
 	r.Write = m.Write
 	r.Units = m.Units
+	r.QueuedMs = m.QueuedMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -87,6 +90,7 @@ func (m *ReplyBatch) CloneVT() *ReplyBatch {
 	r.HeldNs = m.HeldNs
 	r.StampNs = m.StampNs
 	r.LatenessNs = m.LatenessNs
+	r.Losing = m.Losing
 	r.GapNs = m.GapNs
 	if rhs := m.Replies; rhs != nil {
 		tmpContainer := make([]*Reply, len(rhs))
@@ -132,6 +136,8 @@ func (m *Request) CloneVT() *Request {
 	r.Generation = m.Generation
 	r.TimeoutMs = m.TimeoutMs
 	r.WaitedMs = m.WaitedMs
+	r.QueuedMs = m.QueuedMs
+	r.WantedNs = m.WantedNs
 	r.Stale = m.Stale
 	r.Retry = m.Retry
 	r.MayRepeat = m.MayRepeat
@@ -183,7 +189,10 @@ func (m *Reply) CloneVT() *Reply {
 	r.Units = m.Units
 	r.Refusal = m.Refusal
 	r.RetryAfterMs = m.RetryAfterMs
+	r.SendAgain = m.SendAgain
 	r.DiskFull = m.DiskFull
+	r.Index = m.Index
+	r.TagWouldHelp = m.TagWouldHelp
 	r.Least = m.Least
 	r.Readers = m.Readers
 	r.GatherNs = m.GatherNs
@@ -314,6 +323,12 @@ func (this *RequestBatch) EqualVT(that *RequestBatch) bool {
 	if this.NewestLevel != that.NewestLevel {
 		return false
 	}
+	if this.ClientsWait != that.ClientsWait {
+		return false
+	}
+	if this.Losing != that.Losing {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -340,6 +355,9 @@ func (this *Notice) EqualVT(that *Notice) bool {
 		return false
 	}
 	if this.Units != that.Units {
+		return false
+	}
+	if this.QueuedMs != that.QueuedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -405,6 +423,9 @@ func (this *ReplyBatch) EqualVT(that *ReplyBatch) bool {
 		return false
 	}
 	if this.StampNs != that.StampNs {
+		return false
+	}
+	if this.Losing != that.Losing {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -516,6 +537,12 @@ func (this *Request) EqualVT(that *Request) bool {
 	if this.Announced != that.Announced {
 		return false
 	}
+	if this.QueuedMs != that.QueuedMs {
+		return false
+	}
+	if this.WantedNs != that.WantedNs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -586,6 +613,15 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.OwnNs != that.OwnNs {
+		return false
+	}
+	if this.Index != that.Index {
+		return false
+	}
+	if this.TagWouldHelp != that.TagWouldHelp {
+		return false
+	}
+	if this.SendAgain != that.SendAgain {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -686,6 +722,30 @@ func (m *RequestBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Losing {
+		i--
+		if m.Losing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.ClientsWait {
+		i--
+		if m.ClientsWait {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.NewestLevel != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestLevel))
@@ -790,6 +850,13 @@ func (m *Notice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QueuedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueuedMs))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Units != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Units))
 		i--
@@ -849,6 +916,18 @@ func (m *ReplyBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Losing {
+		i--
+		if m.Losing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.StampNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StampNs))
@@ -931,6 +1010,20 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WantedNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WantedNs))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.QueuedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueuedMs))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Announced {
 		i--
@@ -1218,6 +1311,39 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SendAgain {
+		i--
+		if m.SendAgain {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.TagWouldHelp {
+		i--
+		if m.TagWouldHelp {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xf0
+	}
+	if len(m.Index) > 0 {
+		i -= len(m.Index)
+		copy(dAtA[i:], m.Index)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Index)))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.OwnNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwnNs))
 		i--
@@ -1476,6 +1602,12 @@ func (m *RequestBatch) SizeVT() (n int) {
 	if m.NewestLevel != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NewestLevel))
 	}
+	if m.ClientsWait {
+		n += 3
+	}
+	if m.Losing {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1497,6 +1629,9 @@ func (m *Notice) SizeVT() (n int) {
 	}
 	if m.Units != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Units))
+	}
+	if m.QueuedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueuedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1534,6 +1669,9 @@ func (m *ReplyBatch) SizeVT() (n int) {
 	}
 	if m.StampNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StampNs))
+	}
+	if m.Losing {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1641,6 +1779,12 @@ func (m *Request) SizeVT() (n int) {
 	if m.Announced {
 		n += 3
 	}
+	if m.QueuedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueuedMs))
+	}
+	if m.WantedNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WantedNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1697,6 +1841,16 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.OwnNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OwnNs))
+	}
+	l = len(m.Index)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TagWouldHelp {
+		n += 3
+	}
+	if m.SendAgain {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1981,6 +2135,46 @@ func (m *RequestBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientsWait", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ClientsWait = bool(v != 0)
+		case 281:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Losing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Losing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2087,6 +2281,25 @@ func (m *Notice) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Units |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuedMs", wireType)
+			}
+			m.QueuedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueuedMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2305,6 +2518,26 @@ func (m *ReplyBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Losing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Losing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2958,6 +3191,44 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Announced = bool(v != 0)
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuedMs", wireType)
+			}
+			m.QueuedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueuedMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 281:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WantedNs", wireType)
+			}
+			m.WantedNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WantedNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3314,6 +3585,78 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 240:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Index", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Index = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 270:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TagWouldHelp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TagWouldHelp = bool(v != 0)
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendAgain", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SendAgain = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
