@@ -160,8 +160,9 @@ func TestRequestsThatAnOutagePiledUpCountAsTheyArose(t *testing.T) {
 		return class
 	}
 	for count := 1; count <= 12; count++ {
-		if class := release(count, 1100*time.Millisecond, 40*time.Millisecond); class.Suspect() {
-			t.Fatalf("a player's %d requests: %+v", count, class)
+		const gap = 1100 * time.Millisecond
+		if class, onTime := release(count, gap, 40*time.Millisecond), release(count, gap, gap); class != onTime || class.Busy {
+			t.Fatalf("a player's %d requests: %+v, and had they come on time: %+v", count, class, onTime)
 		}
 	}
 	if class := release(12, 100*time.Millisecond, 0); !class.Hot {

@@ -36,8 +36,12 @@ func Play(t Tester, s Scenario, excuses ...Excuse) *Record {
 	return r
 }
 
-// Observe is Play for a caller that judges the record itself, its broken promises included.
-func Observe(s Scenario) *Record { return play(s, nil) }
+// Observe is Play for a caller that judges the record itself, its broken promises included. It also checks FirstVisitsSpared.
+func Observe(s Scenario) *Record {
+	r := play(s, nil)
+	r.checkFirstVisits()
+	return r
+}
 
 func (r Result) check(t Tester, excuses ...Excuse) {
 	t.Helper()

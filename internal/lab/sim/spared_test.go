@@ -1,0 +1,50 @@
+//go:build !race
+
+package sim
+
+import (
+	"math/rand/v2"
+	"testing"
+)
+
+// Each seed draws a surge of two to five times a limit, on 5 to 300 keys that come smoothly or in ticks.
+func TestNoSurgeGetsAFirstVisitRefused(t *testing.T) {
+	t.Parallel()
+	var runs, covered int
+	for seed := *first; seed < *first+*seeds/8; seed++ {
+		w := &world{rng: rand.New(rand.NewPCG(seed, 4))}
+		s := slowCrowd(pick(w, 5, 40, 150, 300))
+		s.Seed, s.WriteBudget, s.Partitions = seed, 400, pick(w, 1, 4)
+		if w.oneIn(3) {
+			s.WriteBudget, s.Ceiling, s.Partitions = 2000, 400, 1
+		}
+		tr := &s.Traffic
+		tr.SurgeAt, tr.Duration, tr.Hot, tr.Skew, tr.Returning = 4*second, 11*second, pick(w, 800.0, 2000), pick(w, 0.0, 1), 0.3
+		tr.SteadyKeys, tr.BurstSize, tr.ColdUnits, tr.HotUnits = 3, pick(w, 3, 16), []uint32{1, 1, 1, 1, 1, 1, 1, 1, 2, 8}, pick[uint32](w, 1, 1, 4)
+		if w.oneIn(3) {
+			tr.Tick = w.between(300*ms, 1500*ms)
+		}
+		r := Observe(s)
+		r.check(t, NoBystanders) // the others are for the scorecard to count
+		runs++
+		if visits := r.FirstVisits(); len(visits) > 0 && visits[len(visits)-1].At > tr.Duration-second {
+			covered++
+		}
+	}
+	if 3*covered < runs {
+		t.Errorf("the promise covered only %d of %d surges", covered, runs)
+	}
+}
+
+func TestARefusedFirstVisitBreaksThePromiseOnlyWithinItsProviso(t *testing.T) {
+	for rate, want := range map[float64]bool{90: true, 110: false} {
+		r := Observe(scriptedTable(100, 1, second))
+		for _, request := range scriptedWrites(rand.New(rand.NewPCG(1, 1)), 0, 5*second, rate, 0, 1, Cold) {
+			r.Outcomes = append(r.Outcomes, Outcome{Request: request, Decided: request.At})
+		}
+		r.checkFirstVisits()
+		if broken := len(r.Violations[FirstVisitsSpared]) > 0; broken != want {
+			t.Errorf("%v new keys a second were refused on a budget of 100, and the promise was broken: %v", rate, broken)
+		}
+	}
+}
