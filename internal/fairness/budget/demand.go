@@ -136,7 +136,8 @@ func (d *demand) excess(limit float64) Excess {
 			continue
 		}
 		e.cutoff, e.cutoffUntil = i, d.at+b.overFor(limit)
-		if i > 1 && over > demandMemory+onset { // the band below may only just fit, and would keep a queue. By now it holds few bystanders
+		if i > 1 && over > demandMemory+onset && all.rate > 2*limit {
+			// The band below may only just fit, and would keep a queue. So far into so large a surge, it holds few bystanders.
 			e.cutoff--
 		}
 		break

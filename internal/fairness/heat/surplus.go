@@ -24,7 +24,7 @@ const (
 func (v *visits) countSurplus(n float64, since time.Duration) {
 	span := v.surplusSpan().Seconds()
 	kept := math.Exp(-since.Seconds() / span)
-	v.surplus = (v.surplus+n)*kept - v.usual()*span*(1-kept)
+	v.surplus = (v.surplus+n)*kept - max(coldRate, v.usual())*span*(1-kept)
 }
 
 func (v *visits) surplusSpan() time.Duration {
@@ -34,7 +34,7 @@ func (v *visits) surplusSpan() time.Duration {
 	return surplusMemory
 }
 
-// usual is the visits a second that add nothing to the surplus. A surge's first visits may find calm, so a moment's past excuses none.
+// usual is its baseline, or zero if that is too short to go by: a surge's first visits may find calm.
 func (v *visits) usual() float64 {
 	if v.past.visits > 2 || v.past.seconds > 3 {
 		return v.expected()

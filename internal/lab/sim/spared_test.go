@@ -20,6 +20,7 @@ func TestNoSurgeGetsAFirstVisitRefused(t *testing.T) {
 		}
 		tr := &s.Traffic
 		tr.SurgeAt, tr.Duration, tr.Hot, tr.Skew, tr.Returning = 4*second, 11*second, pick(w, 800.0, 2000), pick(w, 0.0, 1), 0.3
+		tr.Cold = 30
 		tr.SteadyKeys, tr.BurstSize, tr.ColdUnits, tr.HotUnits = 3, pick(w, 3, 16), []uint32{1, 1, 1, 1, 1, 1, 1, 1, 2, 8}, pick[uint32](w, 1, 1, 4)
 		if w.oneIn(3) {
 			tr.Tick = w.between(300*ms, 1500*ms)
