@@ -33,7 +33,7 @@ type fakeControl struct {
 func withBackend(t *testing.T, story func(t *testing.T, b *backend, c *fakeControl)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &fakeControl{changes: make(chan *wire.Changes), tables: map[string]*wire.Table{}}
-		story(t, newBackend(t.Context(), c, dispatch.New(t.Context(), nil, nil)), c)
+		story(t, newBackend(t.Context(), c, dispatch.New(t.Context(), nil, dispatch.Options{})), c)
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync"
 
 	"heatsink/internal/control/client"
@@ -17,6 +18,7 @@ import (
 	"heatsink/internal/router/dynamo"
 	"heatsink/internal/router/inspect"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/evloop"
 	"heatsink/internal/sys/observe"
 	"heatsink/internal/sys/secrets"
 )
@@ -54,7 +56,13 @@ func Run(ctx context.Context, cfg Config) error {
 	defer stop()
 	go cluster.Follow(behind)
 	keeper := client.KeepLevel(nil)
-	dispatcher := dispatch.New(behind, levelled{dispatch.NewNetwork(behind, cluster.TLS(secrets.Node)), keeper}, obs.Registry)
+	cores := cmp.Or(cfg.Door.Cores, runtime.GOMAXPROCS(0))
+	if cfg.Door.Loops, err = evloop.Start(cores - cores/4); err != nil { // the rest are for new connections
+		return err
+	}
+	defer cfg.Door.Loops.Close()
+	network := levelled{dispatch.NewNetwork(behind, cluster.TLS(secrets.Node)), keeper}
+	dispatcher := dispatch.New(behind, network, dispatch.Options{Loops: cfg.Door.Loops, Gate: keeper.Gate, Registry: obs.Registry})
 	backend := newBackend(behind, control, dispatcher)
 	backend.keys.explain = control.Explain
 	go backend.preload(behind)

@@ -55,7 +55,7 @@ func BenchmarkHop(b *testing.B) {
 	server := link.NewStreamServer(cluster.TLS(secrets.Router), link.Requests.Handle(node.serve))
 	go server.Serve(listener)
 	defer server.Stop()
-	d := New(b.Context(), NewNetwork(b.Context(), cluster.TLS(secrets.Router)), nil)
+	d := New(b.Context(), NewNetwork(b.Context(), cluster.TLS(secrets.Router)), Options{})
 	table := d.NewTable(tableID, []*wire.Route{route(1, keyspace.All, 1, listener.Addr().String())}, nil)
 
 	for _, callers := range []int{1, 16, 512} {

@@ -67,7 +67,7 @@ func inWorld(t *testing.T, story func(w *world)) {
 		w := &world{t: t, state: map[string]nodeState{}, streams: map[string][]*fakeStream{}}
 		first := route(1, keyspace.All, 1, "a", "b", "c")
 		w.truth.Set(keyspace.All, first)
-		w.Table = New(t.Context(), w, nil).NewTable(tableID, []*wire.Route{first}, w.fetch)
+		w.Table = New(t.Context(), w, Options{}).NewTable(tableID, []*wire.Route{first}, w.fetch)
 		story(w)
 		time.Sleep(patience) // for probes and refreshes to end
 	})

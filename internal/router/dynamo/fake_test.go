@@ -29,6 +29,7 @@ import (
 	"heatsink/internal/rpc/sigv4"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/clock"
+	"heatsink/internal/sys/evloop"
 )
 
 // A fakeCluster is a Backend with the real state machine, and no replication or admission.
@@ -268,6 +269,10 @@ func startDoor(t testing.TB, config Config, prepare func(*Server)) *door {
 func startDoorAsGiven(t testing.TB, config Config, prepare func(*Server)) *door {
 	d := &door{fakeCluster: newFakeCluster(), t: t, scheme: "http", signer: sigv4.NewSigner("root", "root-secret")}
 	var err error
+	if config.Loops, err = evloop.Start(3); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(config.Loops.Close)
 	if d.server, err = NewServer(config, d.fakeCluster, prometheus.NewRegistry()); err != nil {
 		t.Fatal(err)
 	}

@@ -31,6 +31,7 @@ import (
 	"heatsink/internal/router/httpd"
 	"heatsink/internal/rpc/sigv4"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/evloop"
 	"heatsink/internal/sys/reload"
 )
 
@@ -78,8 +79,10 @@ type Config struct {
 	// clients' own addresses. See journal/client-limits.md.
 	ClientConnections int `help:"The most connections from one IP address (default: no limit, since a load balancer has only one)." placeholder:"N"`
 
-	// Cores are divided between the event loops and costly requests. The default is GOMAXPROCS.
+	// Cores bound the costly requests and new connections that are worked on at once. The default is GOMAXPROCS.
 	Cores int `kong:"-"`
+	// Loops serve the connections that have proved themselves. With none, each has a goroutine.
+	Loops *evloop.Loops `kong:"-"`
 }
 
 func (c Config) load() (*reload.Value[tls.Certificate], error) {
@@ -136,7 +139,7 @@ func NewServer(config Config, backend Backend, registry prometheus.Registerer) (
 		routes: map[string]*route{}, views: map[string]func(*call) error{},
 		auditor: newAuditor(), private: config.PrivateNetwork || config.TLSCert != "",
 	}
-	s.http = httpd.Server{Handler: s.handle, Screen: s.screen, Limits: limits, Loops: (cores + 1) / 2}
+	s.http = httpd.Server{Handler: s.handle, Screen: s.screen, Limits: limits, Loops: config.Loops}
 	s.http.Limits.Turns = cores / 4
 	s.http.Limits.ConnectionsPerClient = config.ClientConnections
 	if config.TLSCert != "" || config.TLSKey != "" {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"heatsink/internal/sys/evloop"
 	"heatsink/internal/sys/wait"
 )
 
@@ -233,7 +234,7 @@ func (c *conn) step() (whole bool) {
 		x.Body, x.taken = text[head:head+body], head+body
 		x.Arrived = time.Now()
 		return true
-	case f != unusual && head+body <= BufferBytes && err == errWouldWait:
+	case f != unusual && head+body <= BufferBytes && err == evloop.ErrWouldWait:
 		c.park()
 	default:
 		go c.attend()
@@ -268,7 +269,7 @@ func (c *conn) reply() {
 // rest leaves the connection to the loops, between requests.
 func (c *conn) rest() {
 	switch _, err := c.x.in.Peek(1); err { // TLS may have read ahead
-	case errWouldWait:
+	case evloop.ErrWouldWait:
 		c.park()
 	case nil:
 		go c.stepInTurn()
@@ -292,12 +293,3 @@ func (c *conn) stepAside() {
 		c.reply()
 	}
 }
-
-// errWouldWait is temporary, so that TLS lets the read be tried again.
-var errWouldWait net.Error = wouldWait{}
-
-type wouldWait struct{}
-
-func (wouldWait) Error() string   { return "nothing to read yet" }
-func (wouldWait) Timeout() bool   { return false }
-func (wouldWait) Temporary() bool { return true }

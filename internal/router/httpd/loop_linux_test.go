@@ -4,15 +4,17 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"heatsink/internal/sys/evloop"
 )
 
 func TestARequestIsSentOnBeforeEarlierRefusalsAreWritten(t *testing.T) {
 	t.Parallel()
-	const storm = readsPerRound / 2
+	const storm = evloop.EventsPerRound / 2
 	var refused []*conn
 	var unwritten atomic.Int32
 	stalled, proceed := make(chan struct{}), make(chan struct{})
-	s := open(t, &Server{Limits: roomy, Loops: 1, Handler: func(x *Exchange) bool {
+	s := open(t, &Server{Limits: roomy, Loops: startLoops(t, 1), Handler: func(x *Exchange) bool {
 		switch string(x.Body) {
 		case "stall":
 			stalled <- struct{}{}

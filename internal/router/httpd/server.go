@@ -2,7 +2,7 @@
 //
 // It schedules. With a goroutine for each connection, an ordinary request waits behind every hot one that
 // came just before it. Here an event loop reads all the sockets that are ready and shows each request to the
-// handler, which sends the ordinary ones on. Those that it refuses are answered afterwards (loop_linux.go).
+// handler, which sends the ordinary ones on. Those that it refuses are answered afterwards (loop.go, backlog.go).
 //
 // And no client can use it up. When connections or memory run short, the clients that have kept the
 // router waiting longest are told so and cut off, and the newcomer is served (roster.go).
@@ -23,6 +23,7 @@ import (
 	"sync"
 	"time"
 
+	"heatsink/internal/sys/evloop"
 	"heatsink/internal/sys/fdtable"
 	"heatsink/internal/sys/wait"
 )
@@ -72,11 +73,11 @@ type Server struct {
 
 	TLS    *tls.Config // nil for plain HTTP
 	Limits Limits
-	// Loops is the most event loops that may run at once. With none, each connection has a goroutine.
-	// GOMAXPROCS should be greater, since the first keeps its thread even while it sleeps.
-	Loops int
+	// Loops serve the connections that have proved themselves. With none, each has a goroutine.
+	Loops *evloop.Loops
 
-	roster *roster
+	backlog backlog
+	roster  *roster
 }
 
 // Serve answers clients until the context ends, and returns once their requests have been answered.
@@ -85,13 +86,11 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	limitUnsent(listener)
 	s.roster = newRoster(s.Limits, fdtable.Reserve(s.Limits.Connections+spareFiles))
-	loops, err := startLoops(s.roster, s.Loops)
-	if err != nil {
-		return err
+	if s.Loops != evloop.None {
+		s.Loops.Add(&s.backlog)
 	}
-	defer loops.stop()
 	defer s.roster.drain()
-	lobby := newLobby(s.roster, func(n newcomer) { s.admit(n, loops) })
+	lobby := newLobby(s.roster, s.admit)
 	defer lobby.clear()
 	var background sync.WaitGroup
 	defer background.Wait()
@@ -123,9 +122,9 @@ func clientOf(socket net.Conn) netip.Addr {
 	return address.AddrPort().Addr() // which is the zero address if that is nil
 }
 
-func (s *Server) admit(n newcomer, loops *loops) {
+func (s *Server) admit(n newcomer) {
 	c := &conn{server: s, slot: n.slot, client: clientOf(n.socket), socket: n.socket, finished: make(chan struct{}, 1), interrupt: make(chan struct{}, 1)}
-	if err := loops.adopt(c); err != nil {
+	if err := c.adopt(); err != nil {
 		slog.Debug("can't accept a connection", "err", err)
 		s.roster.free <- n.slot
 		return
@@ -136,7 +135,7 @@ func (s *Server) admit(n newcomer, loops *loops) {
 	}
 	c.enter(idle)
 	s.roster.add(c)
-	if loops.watch(c) != nil {
+	if c.polled != nil && c.polled.Watch(c) != nil {
 		c.evict(ErrCrowded) // the kernel's limit on watches is the only likely cause
 	}
 	go c.attend()

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"heatsink/internal/rpc/sigv4"
+	"heatsink/internal/sys/evloop"
 )
 
 // patience is for what should happen at once.
@@ -75,7 +76,7 @@ func eachWay(t *testing.T, limits Limits, handler Handler, begin func(*testing.T
 		for _, secure := range []bool{false, true} {
 			t.Run(fmt.Sprintf("loops=%d,tls=%t", loops, secure), func(t *testing.T) {
 				begin(t)
-				s := &Server{Handler: handler, Limits: limits, Loops: loops}
+				s := &Server{Handler: handler, Limits: limits, Loops: startLoops(t, loops)}
 				if secure {
 					s.TLS = &tls.Config{Certificates: certificates()}
 				}
@@ -83,6 +84,15 @@ func eachWay(t *testing.T, limits Limits, handler Handler, begin func(*testing.T
 			})
 		}
 	}
+}
+
+func startLoops(t *testing.T, most int) *evloop.Loops {
+	loops, err := evloop.Start(most)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(loops.Close)
+	return loops
 }
 
 type watchedListener struct {
@@ -407,7 +417,7 @@ func TestAClientThatBlocksAWriteInMidRequestIsCutOff(t *testing.T) {
 	go s.roster.watch(t.Context())
 	near, far := net.Pipe() // which has no room for what isn't being read
 	defer far.Close()
-	s.admit(newcomer{near, <-s.roster.free}, nil)
+	s.admit(newcomer{near, <-s.roster.free})
 	io.WriteString(far, post("a", "Expect: 100-continue"))
 	far.SetWriteDeadline(time.Now().Add(patience))
 	if _, err := io.WriteString(far, "more"); err != io.ErrClosedPipe {

@@ -3,7 +3,6 @@ package httpd
 import (
 	"cmp"
 	"errors"
-	"io"
 	"net"
 	"os"
 	"sync/atomic"
@@ -12,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"heatsink/internal/sys/evloop"
 	"heatsink/internal/sys/wait"
 )
 
@@ -21,9 +21,6 @@ const (
 	owned                  // and nothing has happened since it was last read
 	signalled              // it is owned, and something has
 )
-
-// pieceBytes bounds one system call, since the collector can't stop the world until it returns.
-const pieceBytes = 128 << 10
 
 // maxUnsent is more than any response that is written without waiting. But TLS also
 // writes while it reads, to answer a key update, and a client can ask for those without end.
@@ -36,11 +33,11 @@ var errUnread = errors.New("the client doesn't read what it is sent")
 //
 // Only its owner may read, write or close it.
 type polled struct {
-	fd            int
+	evloop.Socket
 	local, remote net.Addr
 
 	waits   bool   // in Read and Write, as a net.Conn should. Otherwise:
-	mayRead bool   // Read makes one system call at most, if this allows it, and fails with errWouldWait;
+	mayRead bool   // Read makes one system call at most, if this allows it, and fails with evloop.ErrWouldWait;
 	unsent  []byte // Write keeps here what doesn't fit, since TLS can't try again.
 	broken  error  // of a write
 	filled  bool   // the last read filled its buffer, so there may be more
@@ -70,22 +67,22 @@ func (p *polled) Read(into []byte) (int, error) {
 	if p.broken != nil {
 		return 0, p.broken
 	}
-	into = into[:min(len(into), pieceBytes)]
+	into = into[:min(len(into), evloop.PieceBytes)]
 	for !p.readDeadline.passed() {
 		if (p.waits || p.mayRead) && (p.state.Swap(owned) == signalled || p.filled || p.hungUp.Load()) {
-			n, err := transfer(false, p.fd, into)
+			n, err := evloop.Read(p.FD(), into)
 			switch p.mayRead, p.filled = false, n == len(into); {
 			case n > 0:
 				return n, nil
-			case err != unix.EAGAIN:
+			case err != evloop.ErrWouldWait:
 				p.hungUp.Store(true)
-				return 0, cmp.Or(err, io.EOF)
+				return 0, err
 			}
 			p.hungUp.Store(false) // that was news of the slot's last connection
 			continue
 		}
 		if !p.waits {
-			return 0, errWouldWait
+			return 0, evloop.ErrWouldWait
 		}
 		p.await(&p.readDeadline)
 	}
@@ -113,10 +110,10 @@ func (p *polled) Write(data []byte) (int, error) {
 // write returns what it couldn't send.
 func (p *polled) write(data []byte) []byte {
 	for len(data) > 0 && p.broken == nil {
-		n, err := transfer(true, p.fd, data[:min(len(data), pieceBytes)])
+		n, err := evloop.Write(p.FD(), data)
 		switch data = data[n:]; {
 		case err == nil:
-		case err != unix.EAGAIN:
+		case err != evloop.ErrWouldWait:
 			p.broken = err
 		case !p.waits:
 			return data
@@ -147,7 +144,6 @@ func (p *polled) await(until *deadline) {
 	}
 }
 
-func (p *polled) Close() error         { return unix.Close(p.fd) }
 func (p *polled) LocalAddr() net.Addr  { return p.local }
 func (p *polled) RemoteAddr() net.Addr { return p.remote }
 
@@ -180,16 +176,8 @@ func (d *deadline) passed() bool {
 func limitUnsent(listener net.Listener) {
 	const unsentBytes = 64 << 10
 	if socket, ok := listener.(syscall.Conn); ok {
-		_ = control(socket, func(fd int) error { // the kernel has limits of its own
+		_ = evloop.Control(socket, func(fd int) error { // the kernel has limits of its own
 			return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
 		})
 	}
-}
-
-func control(socket syscall.Conn, use func(fd int) error) (err error) {
-	raw, failure := socket.SyscallConn()
-	if failure == nil {
-		failure = raw.Control(func(fd uintptr) { err = use(int(fd)) })
-	}
-	return cmp.Or(failure, err)
 }

@@ -53,7 +53,7 @@ func (s *sealer) updates() (records []byte) {
 func TestAnswersToKeyUpdatesDoNotPileUp(t *testing.T) {
 	limits := roomy
 	limits.Transfer, limits.Idle = 3*time.Second, time.Hour
-	s := open(t, &Server{Handler: echo, Limits: limits, Loops: 1, TLS: &tls.Config{Certificates: certificates()}})
+	s := open(t, &Server{Handler: echo, Limits: limits, Loops: startLoops(t, 1), TLS: &tls.Config{Certificates: certificates()}})
 	for _, trusted := range []bool{false, true} {
 		socket, err := net.Dial("tcp", s.address)
 		if err != nil {

@@ -31,7 +31,7 @@ func TestStrangersHandshakesTakeTurnsAndHoldUpNoTrustedClient(t *testing.T) {
 	}}
 	limits := roomy
 	limits.Turns = turns
-	s := open(t, &Server{Handler: echo, Limits: limits, Loops: 1, TLS: config})
+	s := open(t, &Server{Handler: echo, Limits: limits, Loops: startLoops(t, 1), TLS: config})
 	trusted := s.dial()
 	trusted.send(post("hello")).expect(200, "hello")
 
@@ -88,7 +88,7 @@ func TestPagesAndPipelinedRequestsTakeTurnsThoughTheyAreTrusted(t *testing.T) {
 	t.Parallel()
 	var handled atomic.Int32
 	var turns atomic.Pointer[lane.Lane]
-	s := open(t, &Server{Limits: roomy, Loops: 1, Handler: func(x *Exchange) bool {
+	s := open(t, &Server{Limits: roomy, Loops: startLoops(t, 1), Handler: func(x *Exchange) bool {
 		turns.Store(x.conn.server.roster.turns)
 		if x.Page != nil || string(x.Body) == "second" {
 			handled.Add(1)
@@ -137,7 +137,7 @@ func TestNewcomersWhoWaitForATurnAreNotEvictedForOthers(t *testing.T) {
 	var turns atomic.Pointer[lane.Lane]
 	limits := roomy
 	limits.Strangers, limits.FirstRequest = 8, 2*time.Second
-	s := open(t, &Server{Limits: limits, Loops: 1, TLS: &tls.Config{Certificates: certificates()}, Handler: func(x *Exchange) bool {
+	s := open(t, &Server{Limits: limits, Loops: startLoops(t, 1), TLS: &tls.Config{Certificates: certificates()}, Handler: func(x *Exchange) bool {
 		turns.Store(x.conn.server.roster.turns)
 		return echo(x)
 	}})
@@ -157,7 +157,7 @@ func TestAConnectionThatHasBegunGoesBeforeThoseThatHaveNot(t *testing.T) {
 	const newcomers = 20
 	var turns atomic.Pointer[lane.Lane]
 	var served, place atomic.Int32
-	s := open(t, &Server{Limits: roomy, Loops: 1, Handler: func(x *Exchange) bool {
+	s := open(t, &Server{Limits: roomy, Loops: startLoops(t, 1), Handler: func(x *Exchange) bool {
 		turns.Store(x.conn.server.roster.turns)
 		if n := served.Add(1); string(x.Body) == "begun" {
 			place.Store(n)
@@ -213,7 +213,7 @@ func floodBesideAnotherAddress(t *testing.T, connections int) {
 	var served, place atomic.Int32
 	limits := roomy
 	limits.Connections, limits.Strangers, limits.FirstRequest = connections, 8, time.Hour
-	s := open(t, &Server{Limits: limits, Loops: 1, Handler: func(x *Exchange) bool {
+	s := open(t, &Server{Limits: limits, Loops: startLoops(t, 1), Handler: func(x *Exchange) bool {
 		turns.Store(x.conn.server.roster.turns)
 		if n := served.Add(1); string(x.Body) == "other" {
 			place.Store(n)

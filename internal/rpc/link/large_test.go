@@ -30,7 +30,7 @@ type slowLink struct {
 
 func newSlowLink(t *testing.T, ordered bool) slowLink {
 	near, far := net.Pipe()
-	out := newFrames[wire.ReplyBatch, wire.RequestBatch](slowConn{near})
+	out := newFrames[wire.ReplyBatch, wire.RequestBatch](slowConn{near}, &socket{})
 	o := NewOutbox[*wire.Reply](outbox.Limits{Count: 100, Bytes: 4 << 20, BatchBytes: 1 << 20, Ordered: ordered})
 	send := func(replies []*wire.Reply) error { return out.Send(&wire.ReplyBatch{Replies: replies}) }
 	go o.SendLarge(t.Context(), send)
@@ -43,7 +43,7 @@ func newSlowLink(t *testing.T, ordered bool) slowLink {
 		near.Close()
 		time.Sleep(time.Minute)
 	})
-	return slowLink{o, newFrames[wire.RequestBatch, wire.ReplyBatch](far)}
+	return slowLink{o, newFrames[wire.RequestBatch, wire.ReplyBatch](far, &socket{})}
 }
 
 func (l slowLink) put(flow, id uint64, size int) (dropped bool) {

@@ -156,6 +156,9 @@ func Trust(socket net.Conn) {
 	}
 }
 
+// NetConn returns the bare connection. Closing that leaves this one counted.
+func (c *conn) NetConn() net.Conn { return c.TCPConn }
+
 func (c *conn) unlistLocked() {
 	c.timeout.Stop()
 	c.listener.unauthenticated.Remove(c.place) // a second time does nothing

@@ -27,27 +27,41 @@ type backlog struct {
 	len     atomic.Int32
 }
 
-// trade adds connections, and returns in their place a round's work.
-func (b *backlog) trade(conns []*conn) []*conn {
-	if len(conns) == 0 && b.len.Load() == 0 {
-		return conns
+// add is for a loop.
+func (b *backlog) add(c *conn) {
+	r := queue.Request{Cost: smallWork}
+	if size := len(c.x.Body); !c.answered() {
+		r = queue.Request{Flow: queue.Flow{ID: uint64(bits.Len(uint(size)))}, Cost: int64(size)}
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for _, c := range conns {
-		r := queue.Request{Cost: smallWork}
-		if size := len(c.x.Body); !c.answered() {
-			r = queue.Request{Flow: queue.Flow{ID: uint64(bits.Len(uint(size)))}, Cost: int64(size)}
-		}
-		b.waiting.Push(r, c)
-	}
-	conns = conns[:0]
+	b.waiting.Push(r, c)
+	b.len.Add(1)
+}
+
+// take appends a round's work.
+func (b *backlog) take(conns []*conn) []*conn {
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	for enough := max(0, b.waiting.Cost()-workPerRound); b.waiting.Cost() > enough; {
 		c, _ := b.waiting.Pop()
 		conns = append(conns, c)
 	}
 	b.len.Store(int32(b.waiting.Len()))
 	return conns
+}
+
+// Len implements evloop.Backlog.
+func (b *backlog) Len() int { return int(b.len.Load()) }
+
+// Work implements evloop.Backlog.
+func (b *backlog) Work() {
+	var room [workPerRound / smallWork]*conn
+	for _, c := range b.take(room[:0]) {
+		if c.answered() || c.handle() {
+			c.reply()
+		}
+	}
 }
 
 // answered reports whether a connection in the backlog has only its response to be written.

@@ -1,0 +1,92 @@
+package dispatch
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/evloop"
+)
+
+// An answer is the end of a request, which has yet to be given to its sender. As a rule that writes a response, which takes 10 µs or more.
+type answer struct {
+	to    func(*wire.Reply)
+	reply *wire.Reply
+}
+
+func give(answers []answer) {
+	for _, a := range answers {
+		a.to(a.reply)
+	}
+}
+
+// An answerer has the event loops give answers. One batch from a node may hold hundreds, so they are
+// shared among the loops, which go on reading meanwhile. Those that were served don't wait behind a storm's refusals.
+type answerer struct {
+	loops           *evloop.Loops
+	served, refused answerQueue
+}
+
+func (a *answerer) start(loops *evloop.Loops) {
+	// Served requests get as long as a round takes to read, so that they don't pile up.
+	a.served.turn, a.refused.turn = 400*time.Microsecond, 100*time.Microsecond
+	if a.loops = loops; loops != evloop.None {
+		loops.Add(&a.served)
+		loops.Add(&a.refused)
+	}
+}
+
+// take reports false if there are no loops, and the caller must give the answers.
+func (a *answerer) take(answers []answer) bool {
+	if a.loops == evloop.None || len(answers) == 0 {
+		return len(answers) == 0
+	}
+	a.served.add(answers, true)
+	a.refused.add(answers, false)
+	a.loops.Notify()
+	return true
+}
+
+// An answerQueue is an evloop.Backlog. It needs no bound of its own, since each answer has a client that waits for it.
+type answerQueue struct {
+	turn time.Duration // for how long a loop works on it in a round
+	len  atomic.Int32
+
+	mu      sync.Mutex
+	answers []answer
+	given   int // of those
+}
+
+func (q *answerQueue) add(answers []answer, served bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, a := range answers {
+		if (a.reply.Status == wire.Reply_DONE) == served {
+			q.answers = append(q.answers, a)
+		}
+	}
+	q.len.Store(int32(len(q.answers) - q.given))
+}
+
+// take fills as much of the room as it can, with the oldest.
+func (q *answerQueue) take(room []answer) []answer {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	n := copy(room, q.answers[q.given:])
+	if q.given += n; 2*q.given >= len(q.answers) {
+		q.answers, q.given = slices.Delete(q.answers, 0, q.given), 0
+	}
+	q.len.Add(int32(-n))
+	return room[:n]
+}
+
+func (q *answerQueue) Len() int { return int(q.len.Load()) }
+
+func (q *answerQueue) Work() {
+	var room [4]answer
+	for began := time.Now(); q.Len() > 0 && time.Since(began) < q.turn; {
+		give(q.take(room[:]))
+	}
+}

@@ -1,0 +1,197 @@
+// Package evloop has the event loops of a process: threads that wait for its busy sockets, and do at once whatever short work follows.
+//
+// At production's rates, most of a request's CPU goes on waking threads. Go wakes one whenever a goroutine makes another ready, so
+// a message that passes a reader, a worker and a writer wakes three. Here those are [Task]s, which take turns on the thread that the packet woke.
+//
+// Nothing on a loop may wait or compute for long, since it would hold up every socket. A task that has to do either first steps [Task.Aside].
+//
+// Where there is no epoll there are [None]. Tasks are then goroutines, so their code is the same either way.
+// See journal/event-loops.md.
+package evloop
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// EventsPerRound is how many sockets a loop attends to before it turns to tasks and backlogs.
+	EventsPerRound = 32
+	// never is the time of no alarm.
+	never = math.MaxInt64
+)
+
+// behind is how many pieces of work must be waiting for another loop to be started. Each takes about 10 µs, and a start about 50.
+var behind = envInt("HS_BEHIND", 24)
+
+// A Backlog is work that several loops can do at once.
+type Backlog interface {
+	// Len counts the pieces that wait. It is called very often.
+	Len() int
+	// Work does some of them, for a few hundred microseconds at most.
+	Work()
+}
+
+// Loops share one poller, and any of them may do any piece of work.
+//
+// Only one ever sleeps. Others are started when work piles up, and end when they find nothing to do,
+// so a process that isn't busy wakes one thread, however many cores it has.
+type Loops struct {
+	poller   *poller
+	tasks    schedule
+	backlogs atomic.Pointer[[]Backlog]
+
+	spare      atomic.Int32 // how many more may be started
+	awake      atomic.Int32 // each of these will look for work again before it sleeps or ends
+	sleepsTill atomic.Int64 // zero while none is asleep
+	users      atomic.Int64 // tasks, sockets and the caller of Start. At zero the loops end, for good
+	mu         sync.Mutex   // for a change of backlogs
+}
+
+// None stands for no loops. It has only NewTask and Close.
+var None *Loops
+
+// Start starts the first of at most so many loops. It returns None if that is zero, or the system has no epoll.
+// GOMAXPROCS should be greater, since the one that sleeps may keep its place among those.
+func Start(most int) (*Loops, error) {
+	if most == 0 || !supported {
+		return nil, nil
+	}
+	p, err := newPoller()
+	if err != nil {
+		return nil, err
+	}
+	l := &Loops{poller: p}
+	l.backlogs.Store(new([]Backlog))
+	l.tasks.alarm.Store(never)
+	l.spare.Store(int32(most))
+	l.users.Store(1)
+	l.recruit()
+	return l, nil
+}
+
+// Close lets the loops end, once their tasks have and their sockets are closed. Later tasks are goroutines.
+func (l *Loops) Close() {
+	if l != nil {
+		l.release()
+	}
+}
+
+// retain reports whether there are loops, which then last until release.
+func (l *Loops) retain() bool {
+	for l != nil {
+		users := l.users.Load()
+		if users == 0 || l.users.CompareAndSwap(users, users+1) {
+			return users > 0
+		}
+	}
+	return false
+}
+
+func (l *Loops) release() {
+	if l.users.Add(-1) == 0 {
+		l.poller.interrupt()
+	}
+}
+
+// Add has the loops work on a backlog. Whoever puts work in it from outside them must then call Notify.
+func (l *Loops) Add(b Backlog) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.backlogs.Store(new(append(slices.Clone(*l.backlogs.Load()), b)))
+}
+
+// Notify makes sure that a loop will see the work that waits. On a loop it costs next to nothing.
+func (l *Loops) Notify() {
+	if l.awake.Load() == 0 && (l.waiting() > 0 || l.tasks.alarm.Load() < l.sleepsTill.Load()) {
+		l.poller.interrupt()
+	}
+}
+
+func (l *Loops) waiting() int {
+	n := int(l.tasks.len.Load())
+	for _, b := range *l.backlogs.Load() {
+		n += b.Len()
+	}
+	return n
+}
+
+func (l *Loops) recruit() {
+	if spare := l.spare.Load(); spare > 0 && l.spare.CompareAndSwap(spare, spare-1) {
+		l.awake.Add(1)
+		go l.run()
+	}
+}
+
+func (l *Loops) run() {
+	defer l.spare.Add(1)
+	var events [EventsPerRound]event
+	for l.users.Load() > 0 {
+		ready, needed := l.await(&events)
+		if !needed {
+			return
+		}
+		l.round(ready)
+	}
+	l.poller.interrupt() // for the one that sleeps
+}
+
+// await returns the sockets that are ready, and sleeps if there is nothing at all to do. It returns false if another loop does that already.
+func (l *Loops) await(events *[EventsPerRound]event) (ready []event, needed bool) {
+	if busy := l.waiting() > 0; busy || l.awake.Load() > 1 {
+		if ready = l.poller.look(events); busy || len(ready) > 0 {
+			return ready, true
+		}
+	}
+	l.awake.Add(-1)
+	if !l.sleepsTill.CompareAndSwap(0, never) {
+		l.Notify() // of what was left to this one
+		return nil, false
+	}
+	if l.waiting() == 0 && l.users.Load() > 0 {
+		alarm := l.tasks.alarm.Load()
+		l.sleepsTill.Store(alarm)
+		ready = l.poller.sleep(events, alarm)
+	}
+	l.sleepsTill.Store(0)
+	l.awake.Add(1)
+	return ready, true
+}
+
+func (l *Loops) round(ready []event) {
+	l.shareOut(len(ready))
+	for _, e := range ready {
+		l.poller.deliver(e)
+	}
+	l.tasks.ring()
+	for range l.tasks.len.Load() { // those that these wake come after the next look at the sockets
+		if t := l.tasks.next(); t != nil {
+			t.step()
+		}
+	}
+	l.shareOut(0)
+	for _, b := range *l.backlogs.Load() {
+		if b.Len() > 0 {
+			b.Work()
+		}
+	}
+}
+
+// shareOut calls for help if too much waits, counting so much that this loop has in hand.
+func (l *Loops) shareOut(inHand int) {
+	switch {
+	case inHand+l.waiting() < behind*int(l.awake.Load()) && inHand < EventsPerRound:
+	case l.sleepsTill.Load() != 0:
+		l.poller.interrupt()
+	default:
+		l.recruit()
+	}
+}
+
+// epoch is a little before the start, so that no time is zero.
+var epoch = time.Now().Add(-time.Second)
+
+func now() int64 { return int64(time.Since(epoch)) }

@@ -1,0 +1,23 @@
+//go:build !linux
+
+package evloop
+
+import "errors"
+
+// Without epoll there are no loops, so none of this is called.
+const supported = false
+
+type (
+	poller struct{}
+	event  struct{}
+)
+
+func newPoller() (*poller, error)                           { return nil, errors.ErrUnsupported }
+func (*poller) watch(*Socket) error                         { return errors.ErrUnsupported }
+func (*poller) setWatcher(int, *Socket)                     {}
+func (*poller) deliver(event)                               {}
+func (*poller) interrupt()                                  {}
+func (*poller) look(*[EventsPerRound]event) []event         { return nil }
+func (*poller) sleep(*[EventsPerRound]event, int64) []event { return nil }
+
+func transfer(bool, int, []byte) (int, error) { return 0, errors.ErrUnsupported }
