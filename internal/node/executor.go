@@ -10,11 +10,14 @@ import (
 	"heatsink/internal/node/intake"
 	"heatsink/internal/node/shard"
 	"heatsink/internal/node/store"
+	"heatsink/internal/sys/evloop"
 	"heatsink/internal/sys/wait"
 )
 
 // An executor runs the shards' jobs. Long ones get half of the cores, so that there is always one
 // for a shard or a socket: Go takes a core from a busy goroutine only every 10 ms. Background jobs have runners of their own, which rest after each.
+//
+// Short ones run on the event loops, for as long as they find their data in memory and are quick.
 //
 // Its queues have no bounds of their own. Admission bounds the requests that jobs are for, and a partition has one background job at a time.
 type executor struct {
@@ -39,28 +42,27 @@ type pendingJob struct {
 // Runners wake one at a time: each that takes a job and leaves others wakes the next. A batch of quick jobs is
 // thus done by one or two, and it costs no more wake-ups, while jobs that wait for the disk soon get one each.
 type jobQueue struct {
-	runners []*runner
+	runners   []*evloop.Task
+	probation evloop.Probation
 
 	mu     sync.Mutex
 	jobs   intake.Jobs[pendingJob]
-	idle   []*runner // the last to have worked is the first to be woken
+	idle   []*evloop.Task // the last to have worked is the first to be woken
 	waking bool
 }
 
-type runner struct{ wake chan struct{} }
-
-func newExecutor(disk store.Reader, now func() time.Duration, budget *background.Budget, cores int) *executor {
+func newExecutor(loops *evloop.Loops, disk store.Reader, now func() time.Duration, budget *background.Budget, cores int) *executor {
 	e := &executor{disk: disk, now: now, budget: budget}
-	e.short.init(intake.ShortRunners, intake.ShortJobTime)
-	e.long.init(max(1, cores/2), intake.LongJobTime)
-	e.background.init(max(1, cores/2), intake.LongJobTime)
+	e.short.init(loops, intake.ShortRunners, intake.ShortJobTime)
+	e.long.init(evloop.None, max(1, cores/2), intake.LongJobTime)
+	e.background.init(evloop.None, max(1, cores/2), intake.LongJobTime)
 	return e
 }
 
-func (q *jobQueue) init(runners int, expected time.Duration) {
+func (q *jobQueue) init(loops *evloop.Loops, runners int, expected time.Duration) {
 	q.jobs.Expected = expected
 	for range runners {
-		q.runners = append(q.runners, &runner{wake: make(chan struct{}, 1)})
+		q.runners = append(q.runners, loops.NewTask())
 	}
 }
 
@@ -69,8 +71,8 @@ func (e *executor) run(ctx context.Context) {
 	var running sync.WaitGroup
 	for _, q := range []*jobQueue{&e.short, &e.long, &e.background} {
 		for _, r := range q.runners {
-			running.Go(func() { e.serve(ctx, q, r) })
-			context.AfterFunc(ctx, func() { wait.Wake(r.wake) })
+			running.Go(func() { _ = r.Run(func() error { return e.serve(ctx, q, r) }) })
+			context.AfterFunc(ctx, r.Wake)
 		}
 	}
 	running.Wait()
@@ -91,12 +93,12 @@ func (e *executor) submit(j pendingJob) {
 
 func (q *jobQueue) wakeOne() {
 	if last := len(q.idle) - 1; last >= 0 && !q.waking && q.jobs.Len() > 0 {
-		wait.Wake(q.idle[last].wake)
+		q.idle[last].Wake()
 		q.idle, q.waking = q.idle[:last], true
 	}
 }
 
-func (e *executor) serve(ctx context.Context, q *jobQueue, r *runner) {
+func (e *executor) serve(ctx context.Context, q *jobQueue, r *evloop.Task) error {
 	var last queue.Flow
 	var took time.Duration
 	for woken := false; ctx.Err() == nil; {
@@ -104,17 +106,19 @@ func (e *executor) serve(ctx context.Context, q *jobQueue, r *runner) {
 		if woken, took = !ok, 0; ok {
 			last = j.Flow // before the job is its shard's again
 			work := j.Background
-			if took = e.do(j); work > 0 {
+			q.probation.Do(r, func() { took = e.do(j) })
+			if work > 0 {
 				wait.For(ctx, e.budget.Spend(e.now(), background.Jobs, work))
 			}
 		} else {
-			<-r.wake
+			r.Wait()
 		}
 	}
+	return ctx.Err()
 }
 
 // next charges the runner's last job, and takes another or counts the runner as idle.
-func (q *jobQueue) next(r *runner, woken bool, last queue.Flow, took time.Duration) (j pendingJob, ok bool) {
+func (q *jobQueue) next(r *evloop.Task, woken bool, last queue.Flow, took time.Duration) (j pendingJob, ok bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if woken {

@@ -38,7 +38,7 @@ func (j *sleepyJob) Run(store.Reader) bool {
 func execute(t *testing.T, jobs ...*sleepyJob) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
-		e := newExecutor(nil, func() time.Duration { return time.Since(began) }, background.New(nil), 4)
+		e := newExecutor(nil, nil, func() time.Duration { return time.Since(began) }, background.New(nil), 4)
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		go e.run(ctx)

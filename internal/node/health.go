@@ -61,7 +61,7 @@ func (n *node) longestShardWait(now time.Duration) (longest time.Duration) {
 	diskHoldsUp := n.commitPulse.Look(now, commits, committing) > 0
 	for _, w := range n.workers {
 		turns := w.turns.Load()
-		hasWork := turns%2 == 1 || len(w.inbox.wake) > 0
+		hasWork := turns%2 == 1 || w.task.Woken()
 		longest = max(longest, w.pulse.Look(now, turns/2, hasWork && !diskHoldsUp))
 	}
 	return longest

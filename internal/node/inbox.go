@@ -7,7 +7,7 @@ import (
 
 	"heatsink/internal/node/intake"
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/wait"
+	"heatsink/internal/sys/evloop"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 // An inbox is all that waits for one worker. Events go first and keep their order.
 // Requests follow, and each table gets an equal share of the worker's time.
 type inbox struct {
-	wake     chan struct{}
+	worker   *evloop.Task
 	requests *intake.Requests
 
 	mu        sync.Mutex
@@ -31,7 +31,9 @@ type inbox struct {
 	drained   chan struct{} // if not nil, closed when events are next taken
 }
 
-func newInbox() *inbox { return &inbox{wake: make(chan struct{}, 1), requests: intake.NewRequests()} }
+func newInbox(worker *evloop.Task) *inbox {
+	return &inbox{worker: worker, requests: intake.NewRequests()}
+}
 
 // An event is a message from a peer, or else a function to call. Functions aren't counted:
 // whoever posts one waits for it, or has only so many to post, such as one for each sync.
@@ -46,11 +48,11 @@ func (in *inbox) post(call func(now time.Duration)) {
 	in.mu.Lock()
 	in.events = append(in.events, event{call: call})
 	in.mu.Unlock()
-	wait.Wake(in.wake)
+	in.worker.Wake()
 }
 
-// deliver queues a peer's message, waiting for room if need be. The caller signals wake.
-func (in *inbox) deliver(ctx context.Context, from *wire.Identity, m *wire.PeerMessage) error {
+// deliver queues a peer's message, waiting for room if need be. The caller wakes the worker.
+func (in *inbox) deliver(ctx context.Context, caller *evloop.Task, from *wire.Identity, m *wire.PeerMessage) error {
 	size := m.SizeVT()
 	in.mu.Lock()
 	for in.peerBytes >= maxPeerBytes {
@@ -59,7 +61,8 @@ func (in *inbox) deliver(ctx context.Context, from *wire.Identity, m *wire.PeerM
 		}
 		drained := in.drained
 		in.mu.Unlock()
-		wait.Wake(in.wake)
+		in.worker.Wake()
+		caller.Aside()
 		select {
 		case <-drained:
 		case <-ctx.Done():

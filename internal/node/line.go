@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"heatsink/internal/rpc/liveness"
 	"heatsink/internal/rpc/outbox"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/evloop"
 	"heatsink/internal/sys/secrets"
 	"heatsink/internal/sys/wait"
 )
@@ -37,6 +39,7 @@ var (
 // then share one, and carry TCP's acknowledgements, each of which would otherwise be a packet of its own.
 type line[T any] struct {
 	node    *node
+	loops   *evloop.Loops // that serve its connections, if any
 	address string
 	outbox  *link.Outbox[T]
 	fill    func(*wire.PeerBatch, []T)
@@ -123,6 +126,7 @@ func (l *line[T]) dial() (*connection, error) {
 		hangUp(nil)
 		return nil, err
 	}
+	link.Adopt(l.loops, stream)
 	return &connection{stream, ctx, hangUp}, nil
 }
 
@@ -141,9 +145,9 @@ func (l *line[T]) listen(c *connection) error {
 // send writes batches until the connection ends, or it is time to leave that. It returns once no batch is half written.
 func (l *line[T]) send(c *connection, hello *wire.PeerBatch, leave func() bool) {
 	defer context.AfterFunc(c.ctx, l.outbox.Wake)()
-	write := func(batch *wire.PeerBatch, queued []T) error {
+	write := func(task *evloop.Task, batch *wire.PeerBatch, queued []T) error {
 		l.fill(batch, queued)
-		err := c.Send(batch)
+		err := link.Send(task, c.peerStream, batch)
 		if err != nil {
 			c.hangUp(err)
 		}
@@ -154,13 +158,18 @@ func (l *line[T]) send(c *connection, hello *wire.PeerBatch, leave func() bool) 
 	defer sendingLarge.Wait() // the next connection will have its own
 	defer stop()
 	sendingLarge.Go(func() {
-		_ = l.outbox.SendLarge(ctx, func(large []T) error { return write(hello.CloneVT(), large) }) // it may be the first to arrive
+		_ = l.outbox.SendLarge(ctx, func(large []T) error { return write(nil, hello.CloneVT(), large) }) // it may be the first to arrive
 	})
 	batch := hello.CloneVT()
-	for queued := []T(nil); c.ctx.Err() == nil && l.ctx.Err() == nil && !leave(); clear(queued) {
-		if queued, _ = l.outbox.Take(queued[:0]); len(queued) > 0 && write(batch, queued) == nil {
+	l.outbox.Wake() // in case it is time already
+	_ = l.outbox.Pump(l.loops, func(task *evloop.Task, queued []T) (gap time.Duration, err error) {
+		if len(queued) > 0 && write(task, batch, queued) == nil {
 			batch.Sender, batch.Lineage, batch.Dialled = nil, nil, 0
-			l.outbox.Linger(time.Duration(max(batch.GapNs, l.gap.Load())))
+			gap = time.Duration(max(batch.GapNs, l.gap.Load()))
 		}
-	}
+		if leave() {
+			return 0, errMoved
+		}
+		return gap, cmp.Or(c.ctx.Err(), l.ctx.Err())
+	})
 }

@@ -16,13 +16,13 @@ import (
 	"heatsink/internal/rpc/link"
 	"heatsink/internal/rpc/outbox"
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/wait"
+	"heatsink/internal/sys/evloop"
 )
 
 // idleLimit is how long an unused connection is kept to a node that is no peer, such as a lender.
 const idleLimit = 30 * time.Second
 
-// The mesh joins a node to the others. Pings have connections of their own, one each way, so that no load can
+// The mesh joins a node to the others. Pings have connections and goroutines of their own, one each way, so that no load can
 // delay them. All other messages share the one that the node with the lower address dials. It is the peers.Env of its tracker.
 type mesh struct {
 	node *node
@@ -241,7 +241,7 @@ func (m *mesh) openPings(address string) *line[*wire.Ping] {
 func (m *mesh) openMessages(address string) *line[*wire.PeerMessage] {
 	l := newLine[*wire.PeerMessage](m.node, address, outbox.Messages)
 	l.fill = func(b *wire.PeerBatch, queued []*wire.PeerMessage) { b.Messages, b.GapNs = queued, int64(m.node.gap()) }
-	l.receive = m.node.takeMessages
+	l.loops, l.receive = m.node.loops, m.node.takeMessages
 	m.inbound[address].offerTo(l)
 	go l.run(func(error) { m.track(func(time.Duration) { m.tracker.Lost(address) }) })
 	return l
@@ -304,6 +304,7 @@ func (n *node) servePeer(ctx context.Context, stream peerStream) error {
 		return errNameless
 	}
 	if batch.Ping == nil {
+		link.Adopt(n.loops, stream)
 		// This runs apart from the handler, since only its return ends the connection.
 		ctx, hangUp := context.WithCancelCause(ctx)
 		go func() { hangUp(n.takeMessages(&connection{stream, ctx, hangUp}, batch)) }()
@@ -324,7 +325,7 @@ func (n *node) servePeer(ctx context.Context, stream peerStream) error {
 }
 
 // takeMessages delivers what comes on a connection, beginning with its first batch, and returns why that has ended.
-func (n *node) takeMessages(c *connection, batch *wire.PeerBatch) (err error) {
+func (n *node) takeMessages(c *connection, batch *wire.PeerBatch) error {
 	from := batch.Sender
 	if from.GetBoot() == 0 {
 		return errNameless
@@ -333,19 +334,26 @@ func (n *node) takeMessages(c *connection, batch *wire.PeerBatch) (err error) {
 		return err
 	}
 	defer n.mesh.admit(c, batch)()
-	for ; err == nil && c.ctx.Err() == nil; batch, err = c.Recv() {
+	take := func(task *evloop.Task, batch *wire.PeerBatch) error {
+		if c.ctx.Err() != nil {
+			return context.Cause(c.ctx)
+		}
 		if batch.Last {
-			return errors.Join(errMoved, c.Send(&wire.PeerBatch{Last: true}))
+			return errors.Join(errMoved, link.Send(task, c.peerStream, &wire.PeerBatch{Last: true}))
 		}
 		n.mesh.heard(from.Address, batch.GapNs)
 		for _, m := range batch.Messages {
-			if err := n.workerOf(m.Table).inbox.deliver(c.ctx, from, m); err != nil {
+			if err := n.workerOf(m.Table).inbox.deliver(c.ctx, task, from, m); err != nil {
 				return err
 			}
 		}
 		for _, m := range batch.Messages { // afterwards, so that one turn takes them all
-			wait.Wake(n.workerOf(m.Table).inbox.wake)
+			n.workerOf(m.Table).task.Wake()
 		}
+		return nil
 	}
-	return err
+	if err := take(nil, batch); err != nil {
+		return err
+	}
+	return link.Receive(c.peerStream, take)
 }

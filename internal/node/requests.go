@@ -10,8 +10,8 @@ import (
 	"heatsink/internal/rpc/link"
 	"heatsink/internal/rpc/outbox"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/evloop"
 	"heatsink/internal/sys/level"
-	"heatsink/internal/sys/wait"
 )
 
 var errNotReading = errors.New("the router has stopped reading its replies")
@@ -45,6 +45,7 @@ type requestStream = link.Stream[wire.ReplyBatch, wire.RequestBatch]
 func (n *node) serveRouter(ctx context.Context, stream requestStream) error {
 	r := &routerStream{node: n, replies: link.NewOutbox[*wire.Reply](outbox.Replies), broken: make(chan error, 1)}
 	defer r.replies.Close()
+	link.Adopt(n.loops, stream)
 	// These run apart from the handler, since only its return can unblock them.
 	go func() { r.fail(n.readRequests(stream, r)) }()
 	go func() { r.fail(n.writeReplies(stream, r)) }()
@@ -57,11 +58,7 @@ func (n *node) serveRouter(ctx context.Context, stream requestStream) error {
 }
 
 func (n *node) readRequests(stream requestStream, r *routerStream) error {
-	for {
-		batch, err := stream.Recv()
-		if err != nil {
-			return err
-		}
+	return link.Receive(stream, func(_ *evloop.Task, batch *wire.RequestBatch) error {
 		if err := n.level.Meet(level.Level(batch.Level), level.Level(batch.NewestLevel)); err != nil {
 			return err
 		}
@@ -80,9 +77,10 @@ func (n *node) readRequests(stream requestStream, r *routerStream) error {
 			}
 		}
 		for _, req := range batch.Requests { // afterwards, so that one turn takes them all
-			wait.Wake(n.workerOf(req.Table).inbox.wake)
+			n.workerOf(req.Table).task.Wake()
 		}
-	}
+		return nil
+	})
 }
 
 // turnAway refuses a request that no shard has seen.
@@ -94,18 +92,11 @@ func (n *node) turnAway(q intake.Request) {
 func (n *node) writeReplies(stream requestStream, r *routerStream) error {
 	var batch wire.ReplyBatch
 	var cursor uint64
-	for {
-		var open bool
-		if batch.Replies, open = r.replies.Take(batch.Replies[:0]); !open {
-			return nil
-		}
+	return r.replies.Pump(n.loops, func(task *evloop.Task, replies []*wire.Reply) (time.Duration, error) {
+		batch.Replies = replies
 		pace := r.echo.Stamp(n.now(), &batch)
 		batch.Hints = n.hints.Since(n.now(), &cursor)
 		batch.GapNs, batch.LatenessNs = int64(n.gap()), int64(n.mesh.lateness())
-		if err := stream.Send(&batch); err != nil {
-			return err
-		}
-		clear(batch.Replies)
-		r.replies.Linger(max(time.Duration(batch.GapNs), pace))
-	}
+		return max(time.Duration(batch.GapNs), pace), link.Send(task, stream, &batch)
+	})
 }

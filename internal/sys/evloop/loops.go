@@ -42,6 +42,7 @@ type Backlog interface {
 type Loops struct {
 	poller   *poller
 	tasks    schedule
+	guard    guard
 	backlogs atomic.Pointer[[]Backlog]
 
 	spare      atomic.Int32 // how many more may be started
@@ -65,6 +66,10 @@ func Start(most int) (*Loops, error) {
 		return nil, err
 	}
 	l := &Loops{poller: p}
+	if l.guard.timer, err = newKernelTimer(); err != nil {
+		return nil, err
+	}
+	go l.guard.run(func() { go l.run() })
 	l.backlogs.Store(new([]Backlog))
 	l.tasks.alarm.Store(never)
 	l.spare.Store(int32(most))
@@ -94,6 +99,7 @@ func (l *Loops) retain() bool {
 func (l *Loops) release() {
 	if l.users.Add(-1) == 0 {
 		l.poller.interrupt()
+		l.guard.timer.close()
 	}
 }
 
@@ -127,14 +133,16 @@ func (l *Loops) recruit() {
 }
 
 func (l *Loops) run() {
-	defer l.spare.Add(1)
 	var events [EventsPerRound]event
 	for l.users.Load() > 0 {
 		ready, needed := l.await(&events)
 		if !needed {
+			l.spare.Add(1)
 			return
 		}
-		l.round(ready)
+		if !l.round(ready) {
+			return
+		}
 	}
 	l.poller.interrupt() // for the one that sleeps
 }
@@ -154,6 +162,9 @@ func (l *Loops) await(events *[EventsPerRound]event) (ready []event, needed bool
 	if l.waiting() == 0 && l.users.Load() > 0 {
 		alarm := l.tasks.alarm.Load()
 		l.sleepsTill.Store(alarm)
+		if !l.poller.lively {
+			l.guard.rest()
+		}
 		ready = l.poller.sleep(events, alarm)
 	}
 	l.sleepsTill.Store(0)
@@ -161,15 +172,16 @@ func (l *Loops) await(events *[EventsPerRound]event) (ready []event, needed bool
 	return ready, true
 }
 
-func (l *Loops) round(ready []event) {
+// round returns false if another loop has taken the place of this one.
+func (l *Loops) round(ready []event) bool {
 	l.shareOut(len(ready))
 	for _, e := range ready {
 		l.poller.deliver(e)
 	}
 	l.tasks.ring()
 	for range l.tasks.len.Load() { // those that these wake come after the next look at the sockets
-		if t := l.tasks.next(); t != nil {
-			t.step()
+		if t := l.tasks.next(); t != nil && !t.step() {
+			return false
 		}
 	}
 	l.shareOut(0)
@@ -178,6 +190,7 @@ func (l *Loops) round(ready []event) {
 			b.Work()
 		}
 	}
+	return true
 }
 
 // shareOut calls for help if too much waits, counting so much that this loop has in hand.

@@ -2,14 +2,18 @@
 
 package evloop
 
-import "errors"
+import (
+	"errors"
+	"time"
+)
 
 // Without epoll there are no loops, so none of this is called.
 const supported = false
 
 type (
-	poller struct{}
-	event  struct{}
+	poller      struct{ lively bool }
+	event       struct{}
+	kernelTimer struct{}
 )
 
 func newPoller() (*poller, error)                           { return nil, errors.ErrUnsupported }
@@ -19,5 +23,10 @@ func (*poller) deliver(event)                               {}
 func (*poller) interrupt()                                  {}
 func (*poller) look(*[EventsPerRound]event) []event         { return nil }
 func (*poller) sleep(*[EventsPerRound]event, int64) []event { return nil }
+
+func newKernelTimer() (*kernelTimer, error) { return nil, errors.ErrUnsupported }
+func (*kernelTimer) set(time.Duration)      {}
+func (*kernelTimer) wait() bool             { return false }
+func (*kernelTimer) close()                 {}
 
 func transfer(bool, int, []byte) (int, error) { return 0, errors.ErrUnsupported }

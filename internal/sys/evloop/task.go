@@ -24,17 +24,19 @@ type request bool
 const toWait, toStepAside request = false, true
 
 // A Task is like a goroutine, but runs on the loops, and gives its thread back only when it calls Wait or Aside.
-// Wake and WakeIn are for anybody, and the other methods for the task itself.
+// Wake, WakeIn and Woken are for anybody, and the other methods for the task itself.
 type Task struct {
 	loops *Loops // nil if it is a goroutine
 
-	state  atomic.Int32
-	resume func() (r request, alive bool)
-	yield  func(request) bool
-	aside  bool
-	next   *Task // these three are under the schedule's lock
-	alarm  int64
-	place  int // in its heap, plus one
+	state    atomic.Int32
+	resume   func() (r request, alive bool)
+	yield    func(request) bool
+	aside    bool
+	resumed  int64 // when a loop last took it up
+	keptLoop bool  // the goroutine that it is on was a loop, until the guard replaced that
+	next     *Task // these three are under the schedule's lock
+	alarm    int64
+	place    int // in its heap, plus one
 
 	// Of a goroutine:
 	signal chan struct{}
@@ -85,6 +87,9 @@ func (t *Task) Wake() {
 	}
 }
 
+// Woken reports whether the task has been woken, and has yet to return from Wait for that.
+func (t *Task) Woken() bool { return len(t.signal) > 0 || t.state.Load() == woken }
+
 // WakeIn has the task woken after so long, unless an earlier call has that done sooner. So a task that wakes must look at the time, and ask again.
 func (t *Task) WakeIn(d time.Duration) {
 	if t.loops != nil {
@@ -132,13 +137,17 @@ func (t *Task) enqueue() {
 	t.loops.Notify()
 }
 
-// step runs the task until it gives up the thread.
-func (t *Task) step() {
-	switch r, alive := t.resume(); {
+// step runs the task until it gives up the thread. It returns false if that was a loop's, and is no longer.
+func (t *Task) step() (stillALoop bool) {
+	t.resumed = now()
+	r, alive := t.resume()
+	stillALoop, t.keptLoop = !t.keptLoop, false
+	switch {
 	case !alive:
 	case r == toStepAside:
 		go t.step()
 	case !t.state.CompareAndSwap(running, waiting):
 		t.enqueue()
 	}
+	return stillALoop
 }

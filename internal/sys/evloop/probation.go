@@ -1,0 +1,102 @@
+package evloop
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+var (
+	// quick is the most that a piece of work should take on a loop.
+	quick = int64(envInt("HS_QUICK", 500)) * int64(time.Microsecond)
+	// After a slower piece, its like stay off the loops for banishment times as long as it was too slow. So they hold the loops up for at most that share of the time.
+	banishment = int64(envInt("HS_BAN", 20))
+)
+
+const (
+	longestBanishment = int64(time.Second)
+	// A loop that is held up for heldAtLeast may be replaced, and one that is held up for heldAtMost is. The gap spares most pieces a system call.
+	heldAtLeast, heldAtMost = int64(time.Millisecond), int64(3 * time.Millisecond)
+)
+
+// A Probation lets a kind of work run on the loops that is nearly always quick, but might wait for the disk or turn out to be long.
+// While it has lately been slow it steps aside, and so runs beside its like. If it is slow without warning, its loop is replaced.
+// The zero Probation is ready, and several tasks may share one.
+type Probation struct{ banishedTill atomic.Int64 }
+
+// Do has the task do one piece of the work.
+func (p *Probation) Do(t *Task, work func()) {
+	if t.loops == None {
+		work()
+		return
+	}
+	guard, began := &t.loops.guard, now()
+	if !t.aside && (began < p.banishedTill.Load() || began-t.resumed > quick || !guard.enter(t, began)) {
+		t.Aside()
+		began = now()
+	}
+	work()
+	if !t.aside && !guard.leave(t) {
+		t.aside, t.keptLoop = true, true
+	}
+	if ended := now(); ended-began > quick {
+		p.banishedTill.Store(max(p.banishedTill.Load(), ended+min((ended-began-quick)*banishment, longestBanishment)))
+	}
+}
+
+// A guard replaces a loop that work on probation holds up. The work keeps the goroutine, as if it had stepped aside.
+// It watches one piece at a time: when there are more, the process is busy enough for more threads.
+type guard struct {
+	timer *kernelTimer // one of Go's would wake a thread at its old time, however often it was put off
+
+	mu      sync.Mutex
+	watched *Task
+	due     int64 // when the timer fires
+}
+
+func (g *guard) enter(t *Task, at int64) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.watched != nil {
+		return false
+	}
+	g.watched = t
+	if g.due < at+heldAtLeast {
+		g.due = at + heldAtMost
+		g.timer.set(time.Duration(heldAtMost))
+	}
+	return true
+}
+
+// leave returns false if the task's loop has been replaced.
+func (g *guard) leave(t *Task) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.watched != t {
+		return false
+	}
+	g.watched = nil
+	return true
+}
+
+// rest keeps the timer from waking a process that has nothing to do.
+func (g *guard) rest() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.watched == nil && g.due != 0 {
+		g.due = 0
+		g.timer.set(0)
+	}
+}
+
+// run returns once the timer is closed.
+func (g *guard) run(replaceLoop func()) {
+	for g.timer.wait() {
+		g.mu.Lock()
+		if g.watched != nil && now() >= g.due {
+			g.watched = nil
+			replaceLoop()
+		}
+		g.mu.Unlock()
+	}
+}
