@@ -125,12 +125,12 @@ func (p *poller) sleep(events *[EventsPerRound]event, alarm int64) []event {
 		p.lively = len(ready) > 0 || left < napTime
 		return ready
 	}
-	p.park(alarm)
-	p.lively = time.Duration(now()-began) < napTime/4
-	return p.look(events)
+	ready := p.park(events, alarm)
+	p.lively = time.Duration(now()-began) < time.Millisecond
+	return ready
 }
 
-func (p *poller) park(alarm int64) {
+func (p *poller) park(events *[EventsPerRound]event, alarm int64) (ready []event) {
 	if alarm != p.deadline {
 		var deadline time.Time
 		if p.deadline = alarm; alarm != never {
@@ -143,9 +143,11 @@ func (p *poller) park(alarm int64) {
 		if done, watched = watched, true; !done {
 			p.watchFromOuter(unix.EPOLLIN)
 		}
-		return done
+		ready = p.look(events) // the first time too: Go may not be told of what came before the watch began
+		return done || len(ready) > 0
 	})
 	p.watchFromOuter(0)
+	return ready
 }
 
 func (p *poller) watchFromOuter(events uint32) {
