@@ -57,6 +57,8 @@ type Key struct {
 	Hash           string
 	Hot            bool
 	Demand, Served float32
+	// WouldHelp lists the tags that would serve requests which the ceiling has lately refused it.
+	WouldHelp []string `json:",omitempty"`
 }
 
 // A Split is one step, which left a range in two pieces or more; or a merge, which left it in one.
@@ -141,6 +143,14 @@ func mergeKeys(reports []*wire.HeatReport, most int) []Key {
 			k.Name, k.Hot = cmp.Or(k.Name, part.Name), k.Hot || part.Hot
 			k.Demand += part.Demand
 			k.Served += part.Served
+			if part.SharingWouldHelp {
+				k.WouldHelp = append(k.WouldHelp, wire.ShareReadsTag)
+			}
+			if part.CombiningWouldHelp {
+				k.WouldHelp = append(k.WouldHelp, wire.CombineWritesTag)
+			}
+			slices.Sort(k.WouldHelp)
+			k.WouldHelp = slices.Compact(k.WouldHelp)
 		}
 	}
 	slices.SortFunc(keys, func(a, b Key) int { return cmp.Or(cmp.Compare(b.Demand, a.Demand), cmp.Compare(a.Hash, b.Hash)) })

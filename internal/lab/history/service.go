@@ -24,7 +24,7 @@ func checkAnswers(h *History, breach reporter) {
 		if a.Kind == BackupRead {
 			continue
 		}
-		silent := a.Outcome == Unsent || a.Outcome == Unanswered || a.Ended-a.Sent > AnswerLimit
+		silent := a.Outcome == Unsent || a.Outcome == Unanswered && !a.HungUp || a.Ended-a.Sent > AnswerLimit
 		switch {
 		case a.Outcome == Malformed || a.Outcome == Unknown && !a.Kind.Writes():
 			breach("%v got an answer that is not allowed: %s", a, a.Detail)
@@ -103,9 +103,10 @@ func checkCeilings(h *History, items []*item, breach reporter) {
 		return
 	}
 	for partition, ops := range admitted(items, func(o *operation) [2]string { return [2]string{o.Table, o.result.Partition} }) {
-		if h.Budgets[partition[0]].SharedReads {
-			ops = slices.DeleteFunc(ops, func(o *operation) bool { return !o.Kind.Writes() })
-		}
+		b := h.Budgets[partition[0]]
+		ops = slices.DeleteFunc(ops, func(o *operation) bool {
+			return b.SharedReads && !o.Kind.Writes() || b.CombinedWrites && o.Kind.Writes()
+		})
 		for _, window := range []time.Duration{time.Second, budgetWindow} {
 			limit := float64(h.Ceiling) * (window + ceilingBurst).Seconds()
 			units, from := busiest(ops, window)

@@ -228,6 +228,7 @@ func (s *Shard) Flush(now time.Duration) (next time.Duration) {
 	s.now = now
 	s.server.gate.Tick(now)
 	s.server.sharing.begin()
+	s.server.feeders.takeTurns(now)
 	s.early.expire(now, s.startUninitialized)
 	s.runQueue.takeTurns(now, func(g *group) {
 		g.flush()
@@ -239,10 +240,12 @@ func (s *Shard) Flush(now time.Duration) (next time.Duration) {
 	s.server.releaseBulk()
 	s.server.catchUps.release(now, &s.footprint)
 	s.server.handOutJobs()
+	s.server.overdue.refuse(s.server)
 	s.startSnapshots()
 
 	next = earliest(earliest(s.runQueue.next(now), s.early.next()), s.server.sharing.next())
-	next = earliest(next, s.server.catchUps.next(&s.footprint))
+	next = earliest(earliest(next, s.server.overdue.due), s.server.catchUps.next(&s.footprint))
+	next = earliest(next, s.server.feeders.next(now))
 	if at, ok := s.server.gate.NextTick(); ok {
 		next = earliest(next, max(at, 1))
 	}

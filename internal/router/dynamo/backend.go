@@ -26,6 +26,9 @@ type Backend interface {
 	KnownKey(id []byte) *wire.AccessKey
 	KnownTable(name []byte) Table
 
+	// KnownIndex is KnownTable for the hidden table of a global index. KnownTable never finds one, since it is given clients' names unchecked.
+	KnownIndex(hiddenName string) Table
+
 	// Forget drops what is known of a table, because it has been deleted. Another table of its name stays
 	// known, since the news may be old, and control may be down when that one is next wanted.
 	Forget(name string, id uint64)
@@ -43,6 +46,9 @@ type Table interface {
 	// its name, ID, seed and key schema.
 	Meta() *wire.Table
 
+	// GlobalIndexes returns those that the router has last heard of, which may be out of date.
+	GlobalIndexes() []*wire.GlobalIndex
+
 	// EarlierWrites tells late copies of writes to earlier tables of its name. It is nil if there can be none.
 	EarlierWrites() *wire.EarlierWrites
 
@@ -59,7 +65,8 @@ type Table interface {
 	// Send takes over a request that has its hash, kind, key, body, request ID, date, strong and units. It doesn't
 	// wait, and calls answer once, by the deadline, having retried as needed. That mustn't wait either.
 	// The reply is never MISADDRESSED, and is UNKNOWN only for a write. A PROBE needs only a hash.
-	Send(request *wire.Request, deadline time.Time, answer func(*wire.Reply))
+	// A write is neither sent nor sent again once gone, which may be nil, has said that its client has hung up.
+	Send(request *wire.Request, deadline time.Time, gone func() bool, answer func(*wire.Reply))
 
 	// Starts returns first, and then where the following partitions are thought to start, up to last: at most n hashes in all. It doesn't wait.
 	Starts(first, last uint64, n int) []uint64

@@ -124,6 +124,8 @@ func (f *fakeCluster) KnownTable(name []byte) (t Table) {
 	return t
 }
 
+func (*fakeCluster) KnownIndex(string) Table { return nil }
+
 func (f *fakeCluster) Table(name string, _ time.Time) (Table, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -145,6 +147,8 @@ func (controlDown) Invoke(context.Context, string, any, any, ...grpc.CallOption)
 
 func (t *fakeTable) Meta() *wire.Table { return t.meta }
 
+func (t *fakeTable) GlobalIndexes() []*wire.GlobalIndex { return t.meta.GlobalIndexes }
+
 func (t *fakeTable) EarlierWrites() *wire.EarlierWrites { return t.earlier }
 
 var hotKeyReply = &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_HOT_KEY, RetryAfterMs: 40}
@@ -160,7 +164,7 @@ func (t *fakeTable) Shed(hash uint64, _ item.Key, _ bool) (reply *wire.Reply) {
 
 func (*fakeTable) ShedsByItem(uint64) bool { return false }
 
-func (t *fakeTable) Send(r *wire.Request, deadline time.Time, answer func(*wire.Reply)) {
+func (t *fakeTable) Send(r *wire.Request, deadline time.Time, gone func() bool, answer func(*wire.Reply)) {
 	if reply := t.do(r, deadline); r.Kind == wire.Request_WRITE {
 		go answer(reply)
 	} else {

@@ -448,14 +448,17 @@ func (x *Experience) GetWrites() map[uint32]uint32 {
 }
 
 type BusyKey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hash          uint64                 `protobuf:"fixed64,1,opt,name=hash,proto3" json:"hash,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // empty until a request has shown it
-	Hot           bool                   `protobuf:"varint,3,opt,name=hot,proto3" json:"hot,omitempty"`
-	Demand        float32                `protobuf:"fixed32,4,opt,name=demand,proto3" json:"demand,omitempty"` // units a second
-	Served        float32                `protobuf:"fixed32,5,opt,name=served,proto3" json:"served,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Hash   uint64                 `protobuf:"fixed64,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // empty until a request has shown it
+	Hot    bool                   `protobuf:"varint,3,opt,name=hot,proto3" json:"hot,omitempty"`
+	Demand float32                `protobuf:"fixed32,4,opt,name=demand,proto3" json:"demand,omitempty"` // units a second
+	Served float32                `protobuf:"fixed32,5,opt,name=served,proto3" json:"served,omitempty"`
+	// Lately some of its reads, or of its writes, were refused with Reply.tag_would_help.
+	SharingWouldHelp   bool `protobuf:"varint,270,opt,name=sharing_would_help,json=sharingWouldHelp,proto3" json:"sharing_would_help,omitempty"`
+	CombiningWouldHelp bool `protobuf:"varint,271,opt,name=combining_would_help,json=combiningWouldHelp,proto3" json:"combining_would_help,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *BusyKey) Reset() {
@@ -521,6 +524,20 @@ func (x *BusyKey) GetServed() float32 {
 		return x.Served
 	}
 	return 0
+}
+
+func (x *BusyKey) GetSharingWouldHelp() bool {
+	if x != nil {
+		return x.SharingWouldHelp
+	}
+	return false
+}
+
+func (x *BusyKey) GetCombiningWouldHelp() bool {
+	if x != nil {
+		return x.CombiningWouldHelp
+	}
+	return false
 }
 
 // A SplitLog holds the latest splits and merges of one table that a node took part in. It is also kept on disk.
@@ -711,13 +728,15 @@ const file_heatmap_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a9\n" +
 	"\vWritesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"s\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xd5\x01\n" +
 	"\aBusyKey\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
 	"\x03hot\x18\x03 \x01(\bR\x03hot\x12\x16\n" +
 	"\x06demand\x18\x04 \x01(\x02R\x06demand\x12\x16\n" +
-	"\x06served\x18\x05 \x01(\x02R\x06served\">\n" +
+	"\x06served\x18\x05 \x01(\x02R\x06served\x12-\n" +
+	"\x12sharing_would_help\x18\x8e\x02 \x01(\bR\x10sharingWouldHelp\x121\n" +
+	"\x14combining_would_help\x18\x8f\x02 \x01(\bR\x12combiningWouldHelp\">\n" +
 	"\bSplitLog\x122\n" +
 	"\arecords\x18\x01 \x03(\v2\x18.heatsink.v1.SplitRecordR\arecords\"\xbe\x01\n" +
 	"\vSplitRecord\x12\x17\n" +

@@ -34,7 +34,6 @@ const (
 	Ring           Level = 3 // a node keeps a log of its own, and Pebble none
 	GlobalIndexes  Level = 3
 	CombinedWrites Level = 3
-	SharedQueries  Level = 3
 
 	latest Level = 3
 )
@@ -59,8 +58,12 @@ var introduced = map[Level][]string{
 		"PeerMessage.feed_batch", "PeerMessage.feed_receipt", "PartitionStatus.feeds", "WriteResult.feed_units", "Reply.index",
 
 		// Making, describing and reading one.
+		"Table.global_indexes", "Table.index_of", "TableUpdate.global_indexes", "TableChange.global_indexes", "RestoreRequest.global_indexes",
+		"Spread.index_keys", "ClusterStatus.lagging",
 
 		// Combined writes and shared queries.
+		"Settings.combine_writes", "WriteCommand.combined", "WriteCommand.records", "WriteCommand.other_items",
+		"Reply.tag_would_help", "BusyKey.sharing_would_help", "BusyKey.combining_would_help",
 
 		// Inquiries.
 
