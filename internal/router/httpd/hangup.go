@@ -1,6 +1,10 @@
 package httpd
 
-import "syscall"
+import (
+	"syscall"
+
+	"heatsink/internal/sys/evloop"
+)
 
 // ClientGone reports whether the client has closed its connection, or its half of it.
 // It doesn't wait, and any goroutine may call it until the exchange is finished.
@@ -9,11 +13,11 @@ func (x *Exchange) ClientGone() bool {
 	case x.conn == nil:
 		return false
 	case x.conn.polled != nil:
-		return peerClosed(x.conn.polled.fd)
+		return peerClosed(x.conn.polled.FD())
 	}
 	gone := false
 	if socket, ok := x.conn.socket.(syscall.Conn); ok {
-		_ = control(socket, func(fd int) error { // it fails only once the router has closed the socket
+		_ = evloop.Control(socket, func(fd int) error { // it fails only once the router has closed the socket
 			gone = peerClosed(fd)
 			return nil
 		})
