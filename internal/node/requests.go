@@ -64,6 +64,7 @@ func (n *node) readRequests(stream requestStream, r *routerStream) error {
 		}
 		now := n.now()
 		r.echo.Hear(now, batch)
+		n.losses.Hear(now, batch)
 		n.mesh.routerEchoed(batch.EchoNs)
 		if batch.Ping && !n.silent(frozenToRouters) {
 			r.replies.Wake()
@@ -95,6 +96,7 @@ func (n *node) writeReplies(stream requestStream, r *routerStream) error {
 	return r.replies.Pump(n.loops, func(task *evloop.Task, replies []*wire.Reply) (time.Duration, error) {
 		batch.Replies = replies
 		pace := r.echo.Stamp(n.now(), &batch)
+		n.losses.Tell(&batch)
 		batch.Hints = n.hints.Since(n.now(), &cursor)
 		batch.GapNs, batch.LatenessNs = int64(n.gap()), int64(n.mesh.lateness())
 		return max(time.Duration(batch.GapNs), pace), link.Send(task, stream, &batch)

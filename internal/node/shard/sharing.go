@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"heatsink/internal/fairness/admission"
 	"heatsink/internal/fairness/heat"
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/fairness/share"
@@ -54,7 +55,7 @@ func (h *sharing) gathers(g *group, c *call) bool {
 		c.req.Readers = 0 // the router will send the others by themselves
 		return false
 	}
-	if c.req.Readers <= 1 && !g.table.admission.Hot(h.s.now, c.req.Hash) {
+	if c.req.Readers <= 1 && !admission.Crowded(h.s.now, g.table.admission, c.req.Hash) {
 		c.req.Readers = 0 // it has cooled
 		return false
 	}
@@ -98,7 +99,7 @@ func (r *sharedRead) Reply(reply *wire.Reply, flow queue.Flow) {
 		if reply.Status == wire.Reply_DONE && reply.Units != r.call.paced { // a Query's price is known only now
 			r.offered(g, r.call.req, float64(reply.Units)-float64(r.call.paced))
 		}
-		gap = g.lead.pace.Gap(max(1, reply.Units, r.call.ticket.Units), g.replica.State().Settings.Ceiling)
+		gap = g.lead.pace.Gap(float64(max(1, reply.Units, r.call.ticket.Units)), g.replica.State().Settings.Ceiling)
 		if reply.Readers > 1 {
 			g.table.shared.add(reply.Readers)
 			r.s.stats.Shared.add(reply.Readers)

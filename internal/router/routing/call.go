@@ -62,6 +62,14 @@ func (c *call) waited() time.Duration {
 	return c.unread + c.at - c.began
 }
 
+// queuedFor is the rest of a client's request's age. Without it, one burst that a paced link carries in two batches would look like two visits.
+func (c *call) queuedFor(now time.Duration) time.Duration {
+	if c.answer == nil {
+		return 0
+	}
+	return max(now-c.arrived-c.waited(), 0)
+}
+
 func (c *call) probe() bool { return c.answer == nil && c.req.Kind == wire.Request_PROBE }
 
 func (c *call) flow() queue.Flow { return queue.Flow{ID: c.req.Table, Hot: c.req.PaysFirst()} }
@@ -196,6 +204,6 @@ func (r *Router) finish(c *call, reply *wire.Reply) {
 
 func (r *Router) answer(c *call, reply *wire.Reply) {
 	r.capacity.leave(c.weight)
-	c.table.flights.leave(r.now, c, reply.Status == wire.Reply_DONE)
+	c.table.flights.leave(r.now, c, reply)
 	r.env.Answer(c.answer, reply)
 }
