@@ -14,6 +14,9 @@ import (
 	"heatsink/internal/sys/wait"
 )
 
+// quickJob is more than a short job takes if its data is in memory.
+const quickJob = 200 * time.Microsecond
+
 // An executor runs the shards' jobs. Long ones get half of the cores, so that there is always one
 // for a shard or a socket: Go takes a core from a busy goroutine only every 10 ms. Background jobs have runners of their own, which rest after each.
 //
@@ -60,7 +63,7 @@ func newExecutor(loops *evloop.Loops, disk store.Reader, now func() time.Duratio
 }
 
 func (q *jobQueue) init(loops *evloop.Loops, runners int, expected time.Duration) {
-	q.jobs.Expected = expected
+	q.jobs.Expected, q.probation.Quick = expected, quickJob
 	for range runners {
 		q.runners = append(q.runners, loops.NewTask())
 	}

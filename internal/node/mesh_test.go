@@ -11,6 +11,7 @@ import (
 	"heatsink/internal/rpc/link"
 	"heatsink/internal/rpc/outbox"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/evloop"
 	"heatsink/internal/sys/listen"
 	"heatsink/internal/sys/secrets"
 )
@@ -29,6 +30,8 @@ func newPair(t *testing.T) (low, high *bareNode) {
 	start := func(address string) *bareNode {
 		n := &bareNode{node: &node{self: &wire.Identity{Address: address, Boot: 1}, secrets: keys, started: time.Now(), life: t.Context()}}
 		n.mesh, n.workers = newMesh(n.node), []*worker{newWorker(n.node)}
+		n.loops = must(evloop.Start(1)) // only now, since the worker is never run
+		t.Cleanup(n.loops.Close)
 		server := link.NewStreamServer(keys.TLS(secrets.Roles...), link.Peer.Handle(func(ctx context.Context, s peerStream) error {
 			n.accepted.Add(1)
 			defer n.accepted.Add(-1)

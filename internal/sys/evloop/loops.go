@@ -22,10 +22,9 @@ const (
 	EventsPerRound = 32
 	// never is the time of no alarm.
 	never = math.MaxInt64
+	// behind is how many pieces of work must be waiting, for each loop, before another is started. A piece takes about 10 µs, and waking a thread about 50.
+	behind = 24
 )
-
-// behind is how many pieces of work must be waiting for another loop to be started. Each takes about 10 µs, and a start about 50.
-var behind = envInt("HS_BEHIND", 24)
 
 // A Backlog is work that several loops can do at once.
 type Backlog interface {
@@ -48,6 +47,7 @@ type Loops struct {
 	spare      atomic.Int32 // how many more may be started
 	awake      atomic.Int32 // each of these will look for work again before it sleeps or ends
 	sleepsTill atomic.Int64 // zero while none is asleep
+	lastSleep  int64        // how long it was; for the one that sleeps
 	users      atomic.Int64 // tasks, sockets and the caller of Start. At zero the loops end, for good
 	mu         sync.Mutex   // for a change of backlogs
 }
@@ -56,7 +56,6 @@ type Loops struct {
 var None *Loops
 
 // Start starts the first of at most so many loops. It returns None if that is zero, or the system has no epoll.
-// GOMAXPROCS should be greater, since the one that sleeps may keep its place among those.
 func Start(most int) (*Loops, error) {
 	if most == 0 || !supported {
 		return nil, nil
@@ -160,16 +159,22 @@ func (l *Loops) await(events *[EventsPerRound]event) (ready []event, needed bool
 		return nil, false
 	}
 	if l.waiting() == 0 && l.users.Load() > 0 {
-		alarm := l.tasks.alarm.Load()
-		l.sleepsTill.Store(alarm)
-		if !l.poller.lively {
-			l.guard.rest()
-		}
-		ready = l.poller.sleep(events, alarm)
+		ready = l.sleep(events)
 	}
 	l.sleepsTill.Store(0)
 	l.awake.Add(1)
 	return ready, true
+}
+
+func (l *Loops) sleep(events *[EventsPerRound]event) []event {
+	alarm, began := l.tasks.alarm.Load(), now()
+	l.sleepsTill.Store(alarm)
+	if l.lastSleep > heldAtLeast {
+		l.guard.rest()
+	}
+	ready := l.poller.sleep(events, alarm)
+	l.lastSleep = now() - began
+	return ready
 }
 
 // round returns false if another loop has taken the place of this one.

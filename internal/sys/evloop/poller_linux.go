@@ -16,9 +16,6 @@ import (
 
 const supported = true
 
-// napTime is the longest that a loop sleeps without telling Go's scheduler.
-var napTime = time.Duration(envInt("HS_NAP", 5)) * time.Millisecond
-
 type event = unix.EpollEvent
 
 // A poller is an epoll, and the watchers of its sockets.
@@ -27,23 +24,29 @@ type poller struct {
 	bell        int // an eventfd, which interrupts a sleep
 	interrupted atomic.Bool
 
-	// outer is a second epoll, which Go's own poller watches. It watches the first only during a long sleep,
+	// outer is a second epoll, which Go's own poller watches. It watches the first only while a loop sleeps,
 	// since Go would otherwise wake a thread for every packet too.
 	outer     int
 	outerFile *os.File
 	outerConn syscall.RawConn
-
-	mayNap bool
-	// These two belong to the loop that sleeps.
-	lively   bool  // its last sleep was short
-	deadline int64 // of outerFile
+	sleeper   sleeper
 
 	mu       sync.Mutex
 	watchers atomic.Pointer[[]atomic.Pointer[Socket]] // by descriptor
 }
 
+// A sleeper is the state of the one loop that sleeps. It is kept here so that a sleep allocates nothing.
+type sleeper struct {
+	alarm    int64 // the deadline of outerFile
+	watching bool
+	room     *[EventsPerRound]event
+	ready    []event
+	onReady  func(uintptr) bool // the poller's awaken
+}
+
 func newPoller() (*poller, error) {
-	p := &poller{mayNap: runtime.GOMAXPROCS(0) > 1}
+	p := new(poller)
+	p.sleeper.onReady = p.awaken
 	p.watchers.Store(new([]atomic.Pointer[Socket]))
 	var errs [7]error
 	p.epoll, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
@@ -99,55 +102,41 @@ func (p *poller) interrupt() {
 	}
 }
 
-func (p *poller) look(events *[EventsPerRound]event) []event { return p.poll(events, 0) }
-
-func (p *poller) poll(events *[EventsPerRound]event, timeout time.Duration) []event {
-	ms := (timeout + time.Millisecond - 1) / time.Millisecond
-	n, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(events)), EventsPerRound, uintptr(ms), 0, 0)
-	return events[:max(int(n), 0)] // it fails only when a signal interrupts it
+// look doesn't wait.
+func (p *poller) look(room *[EventsPerRound]event) []event {
+	n, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(room)), EventsPerRound, 0, 0, 0)
+	return room[:max(int(n), 0)]
 }
-
-// napping lets only one of a process's pollers keep a place in GOMAXPROCS, since a test may have many.
-var napping atomic.Bool
 
 // sleep waits for events until the alarm, and may return sooner.
 //
-// While they come thick and fast it naps in the kernel, and Go takes it to be running: the collector's signal still interrupts it, and other
-// threads take over its timers and goroutines. Otherwise it waits as any goroutine does, which costs five more system calls but lets Go's monitor sleep too.
-func (p *poller) sleep(events *[EventsPerRound]event, alarm int64) []event {
-	began := now()
-	switch left := time.Duration(alarm - began); {
-	case left <= 0:
-		return p.look(events)
-	case p.lively && p.mayNap && napping.CompareAndSwap(false, true):
-		defer napping.Store(false)
-		ready := p.poll(events, min(left, napTime))
-		p.lively = len(ready) > 0 || left < napTime
-		return ready
-	}
-	ready := p.park(events, alarm)
-	p.lively = time.Duration(now()-began) < time.Millisecond
-	return ready
-}
-
-func (p *poller) park(events *[EventsPerRound]event, alarm int64) (ready []event) {
-	if alarm != p.deadline {
+// It waits as any goroutine does for a socket, so its thread first runs whatever goroutines the loop has made ready.
+// A sleep in a system call would keep Go's monitor thread awake, or wake it each time.
+func (p *poller) sleep(room *[EventsPerRound]event, alarm int64) []event {
+	s := &p.sleeper
+	if alarm != s.alarm {
 		var deadline time.Time
-		if p.deadline = alarm; alarm != never {
+		if s.alarm = alarm; alarm != never {
 			deadline = epoch.Add(time.Duration(alarm))
 		}
 		_ = p.outerFile.SetReadDeadline(deadline) // the file is open, and Go watches it
 	}
-	watched := false
-	_ = p.outerConn.Read(func(uintptr) (done bool) { // it fails only at the deadline
-		if done, watched = watched, true; !done {
-			p.watchFromOuter(unix.EPOLLIN)
-		}
-		ready = p.look(events) // the first time too: Go may not be told of what came before the watch began
-		return done || len(ready) > 0
-	})
+	s.watching, s.room, s.ready = false, room, nil
+	_ = p.outerConn.Read(s.onReady) // it fails only at the deadline
 	p.watchFromOuter(0)
-	return ready
+	return s.ready
+}
+
+// awaken is called as a sleep begins, and again when there is an event.
+func (p *poller) awaken(uintptr) (done bool) {
+	s := &p.sleeper
+	done = s.watching
+	if !s.watching {
+		s.watching = true
+		p.watchFromOuter(unix.EPOLLIN)
+	}
+	s.ready = p.look(s.room) // the first time too: Go may not be told of what came before the watch began
+	return done || len(s.ready) > 0
 }
 
 func (p *poller) watchFromOuter(events uint32) {

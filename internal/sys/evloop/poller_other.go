@@ -11,7 +11,7 @@ import (
 const supported = false
 
 type (
-	poller      struct{ lively bool }
+	poller      struct{}
 	event       struct{}
 	kernelTimer struct{}
 )

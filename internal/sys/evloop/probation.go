@@ -6,14 +6,9 @@ import (
 	"time"
 )
 
-var (
-	// quick is the most that a piece of work should take on a loop.
-	quick = int64(envInt("HS_QUICK", 500)) * int64(time.Microsecond)
-	// After a slower piece, its like stay off the loops for banishment times as long as it was too slow. So they hold the loops up for at most that share of the time.
-	banishment = int64(envInt("HS_BAN", 20))
-)
-
 const (
+	// After a slow piece, its like stay off the loops for banishment times as long as it was too slow. So such excess holds the loops up for at most a twentieth of the time.
+	banishment        = 20
 	longestBanishment = int64(time.Second)
 	// A loop that is held up for heldAtLeast may be replaced, and one that is held up for heldAtMost is. The gap spares most pieces a system call.
 	heldAtLeast, heldAtMost = int64(time.Millisecond), int64(3 * time.Millisecond)
@@ -21,8 +16,11 @@ const (
 
 // A Probation lets a kind of work run on the loops that is nearly always quick, but might wait for the disk or turn out to be long.
 // While it has lately been slow it steps aside, and so runs beside its like. If it is slow without warning, its loop is replaced.
-// The zero Probation is ready, and several tasks may share one.
-type Probation struct{ banishedTill atomic.Int64 }
+// Several tasks may share one.
+type Probation struct {
+	Quick        time.Duration // the most that a piece should take
+	banishedTill atomic.Int64
+}
 
 // Do has the task do one piece of the work.
 func (p *Probation) Do(t *Task, work func()) {
@@ -30,7 +28,7 @@ func (p *Probation) Do(t *Task, work func()) {
 		work()
 		return
 	}
-	guard, began := &t.loops.guard, now()
+	guard, quick, began := &t.loops.guard, int64(p.Quick), now()
 	if !t.aside && (began < p.banishedTill.Load() || began-t.resumed > quick || !guard.enter(t, began)) {
 		t.Aside()
 		began = now()
