@@ -12,6 +12,7 @@ import (
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/rpc/outbox"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/evloop"
 )
 
 // A slowConn takes a microsecond for each byte.
@@ -96,6 +97,24 @@ func TestLargeItemsThatNobodyReadsAreBoundedAndLeaveRoomForSmallOnes(t *testing.
 		}
 		if taken != 5 || l.put(2, 2, 10) {
 			t.Errorf("%d large items were taken, want 4 and the one being sent; or the small one was not", taken)
+		}
+	})
+}
+
+func TestALargeItemDoesNotPassASmallOneThatIsBeingSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o, sent := NewOutbox[string](outbox.Messages), make(chan string, 2)
+		defer o.Close()
+		o.Put(queue.Flow{}, "small", 1)
+		o.Put(queue.Flow{}, "large", 1<<20)
+		go o.SendLarge(t.Context(), func(items []string) error { sent <- items[0]; return nil })
+		go o.Pump(evloop.None, func(_ *evloop.Task, items []string) (time.Duration, error) {
+			time.Sleep(time.Millisecond)
+			sent <- items[0]
+			return 0, nil
+		})
+		if first, second := <-sent, <-sent; first != "small" {
+			t.Errorf("the %s one went before the %s one", first, second)
 		}
 	})
 }
