@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -42,7 +43,7 @@ func (ds *directories) flush(now time.Duration) {
 		ds.divides, ds.regrouped = true, false
 		ds.invalidateWide()
 	}
-	for t := range ds.stale {
+	for _, t := range inOrder(maps.Keys(ds.stale)) { // an index's refresh is also its table's, so the order decides their versions
 		ds.refresh(now, t)
 	}
 	ds.stale = map[*table]struct{}{} // not clear: a map that was once large stays slow to walk
