@@ -34,7 +34,8 @@ A client that waits the 5 s in which every attempt is answered meets this only i
 
 Rule 2 is what makes bounded memory safe. A shard remembers its last 65,000 to 130,000 answers, and treats the time of the last one that it forgot as an answer about every ID.
 Forgetting, a failover and a merge therefore cost some writes a round trip, and refuse none. A split costs nothing, since the memory is the shard's. The first write on a new stream is sent twice, since it has no stamp to echo.
-A storm costs the leader one insertion into a map for each ID that it is asked about, and no message. Each write costs its router one system call, and its leader a hash and a lookup.
+A storm costs the leader one insertion into a map for each ID that it is asked about, and no message. By itself that takes 130 ns, or 1.3 ms a second at 10,000 refusals a second.
+Each write costs its router one system call of 430 ns. During a storm it also costs its leader a hash and a lookup, of 330 ns. These figures are rough, and we didn't time a whole storm again.
 
 ### The options
 
@@ -65,7 +66,8 @@ These are 40 seeds, with about 3,000 hang-ups each, before rule 4 took the place
 
 We had guessed that rule 3 "would cover most", and that rule 1 was the weak one. But a router that was paused can't tell how long a request has lain in its socket.
 
-`TestAnImpatientClientsThrottledWriteWasNotStored` does the same to real processes, with the SDK for Go.
+`TestAnImpatientClientsThrottledWriteWasNotStored` does the same to real processes, with the SDK for Go and 300 ms for each attempt, while leaders and routers are killed and paused.
+Without rules 1 to 3, 22 of its 1,401 throttled writes were stored, and with them none of 1,378. Its first version found only one, since the surge's other writes left no tokens for the late attempts. It now has a lull as each fault ends.
 
 ### The limit
 

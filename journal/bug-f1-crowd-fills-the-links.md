@@ -192,7 +192,7 @@ The refused players had two causes of their own.
 - **A paced link made two visits of one burst.** Requests within 30 ms are one visit, but batches were 50 ms apart, and a leader dated each request by its arrival. Requests and notices now say how long they have been on their way.
 - **A rank outlived its reason.** A player who had just reached the rank of mildly hot was refused 5 s later, having sent nothing since. A leader repeats a rank every 3 s, so one that is 4 s old now counts only as a suspect's.
 
-Each row is the same 20 seeds. The longest wait is a bystander's, from 6 s into the surge, in the median seed and in the worst.
+Each row is the same 20 seeds, on which we also chose among them. The longest wait is a bystander's, from 6 s into the surge, in the median seed and in the worst.
 
 | | 300 keys: longest wait, ms | waited over 1 s | packets dropped | hot keys served | players: runs with a refusal | waited over 1 s |
 |---|--:|--:|--:|--:|--:|--:|

@@ -1,7 +1,8 @@
 package shard
 
 import (
-	"encoding/binary"
+	"cmp"
+	"math"
 	"time"
 
 	"heatsink/internal/rpc/wire"
@@ -24,18 +25,19 @@ const unseenPerGeneration = 1 << 16
 // unseenIDs remembers when a shard last called each write unseen. It is the shard's, and so outlasts splits and terms.
 type unseenIDs struct {
 	newer, older map[uint64]time.Duration
+	noted        time.Duration // the latest answer
 	turned       time.Duration // when newer was begun
 	forgotten    time.Duration // no answer that was given later has been dropped
 }
 
 // fingerprint takes a wire.WriteName. A collision could only refuse a write that had been held up.
-func fingerprint(table uint64, name [16]byte) uint64 { return table ^ binary.BigEndian.Uint64(name[:]) }
+func fingerprint(table uint64, name [16]byte) uint64 { return table ^ wire.Fingerprint(name) }
 
 func (u *unseenIDs) note(now time.Duration, table uint64, name [16]byte) {
 	if u.newer == nil || len(u.newer) == unseenPerGeneration {
 		*u = unseenIDs{newer: map[uint64]time.Duration{}, older: u.newer, turned: now, forgotten: u.turned}
 	}
-	u.newer[fingerprint(table, name)] = now
+	u.newer[fingerprint(table, name)], u.noted = now, now
 }
 
 // retract is for a write that turns out to have a result. Any attempt may be given that.
@@ -46,9 +48,6 @@ func (u *unseenIDs) retract(table uint64, name [16]byte) {
 
 // latest returns when the write was last called unseen. If that isn't known, it returns the latest time at which it may have been.
 func (u *unseenIDs) latest(c *call) (at time.Duration, known bool) {
-	if u.newer == nil {
-		return 0, false
-	}
 	key := fingerprint(c.req.Table, c.writeName())
 	if at, known = u.newer[key]; !known {
 		at, known = u.older[key]
@@ -67,11 +66,16 @@ const (
 
 // judge takes a write as it arrives. From then on inquiries find it, so its standing lasts while this shard leads its hash (redirectStrays).
 func (u *unseenIDs) judge(c *call, soleSince time.Duration) standing {
-	age := time.Duration(c.req.WaitedMs+c.req.QueuedMs) * time.Millisecond
-	switch at, known := u.latest(c); {
-	case known && at > c.arrived-age:
+	born := c.arrived - time.Duration(c.req.WaitedMs+c.req.QueuedMs)*time.Millisecond
+	wantedAt := time.Duration(cmp.Or(c.req.WantedNs, math.MaxInt64)) // an older router doesn't say
+	at, known := u.noted, false
+	if at >= min(born, wantedAt) { // otherwise no answer can concern it, and it is spared the search
+		at, known = u.latest(c)
+	}
+	switch {
+	case known && at > born:
 		return superseded
-	case c.req.WantedNs != 0 && time.Duration(c.req.WantedNs) <= max(at, soleSince):
+	case wantedAt <= max(at, soleSince):
 		return unconfirmed
 	}
 	return wanted

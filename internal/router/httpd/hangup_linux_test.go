@@ -1,0 +1,33 @@
+package httpd
+
+import (
+	"net/http"
+	"testing"
+	"time"
+)
+
+func TestAHandlerCanTellThatItsClientHasHungUp(t *testing.T) {
+	held := make(chan *Exchange, 1)
+	hold := func(x *Exchange) bool {
+		if string(x.Body) != "hold" {
+			return echo(x)
+		}
+		held <- x
+		return false
+	}
+	everyWayAlone(t, roomy, hold, func(t *testing.T, s *site) {
+		c := s.trusted().send(post("hold"))
+		x := <-held
+		x.Status = http.StatusOK
+		defer x.Finish()
+		if c.send(post("unread")); x.ClientGone() {
+			t.Fatal("a client that waits was taken for gone")
+		}
+		c.Conn.Close()
+		for end := time.Now().Add(patience); !x.ClientGone(); time.Sleep(time.Millisecond) {
+			if time.Now().After(end) {
+				t.Fatal("its hang-up went unnoticed")
+			}
+		}
+	})
+}
