@@ -226,3 +226,8 @@ The second was cleared after half a second. The first was still waiting, so the 
 In 5000900026 that write had been ordinary when it came, and had a place by its age. A third write made the key a suspect, and being cleared then cost the second its place.
 
 **What was tried.** Moving only those requests that wait among the suspects. Other bystanders then waited as long in that seed, and 20 of 200 seeds with a backlog failed, from 5000910001, where 21 do without it. It was left out.
+
+## A bound that held only by its seed
+
+`TestHardlyAnyBystanderWaitsInAnyPreset` let 186 of `small-table`'s 4,653 bystanders wait, and failed after a change to routing. We played the same traffic under 16 seeds of the simulation.
+Before that change, 174 to 263 waited, and only the test's own seed kept to the bound. After it, 176 to 261 did. The bound now has a marked test of its own, `TestHardlyAnyBystanderWaitsInASmallTable`. Why they wait has not been traced.
