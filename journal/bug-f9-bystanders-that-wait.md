@@ -230,4 +230,4 @@ In 5000900026 that write had been ordinary when it came, and had a place by its 
 ## A bound that held only by its seed
 
 `TestHardlyAnyBystanderWaitsInAnyPreset` let 186 of `small-table`'s 4,653 bystanders wait, and failed after a change to routing. We played the same traffic under 16 seeds of the simulation.
-Before that change, 174 to 263 waited, and only the test's own seed kept to the bound. After it, 176 to 261 did. The bound now has a marked test of its own, `TestHardlyAnyBystanderWaitsInASmallTable`. Why they wait has not been traced.
+Before that change, 174 to 263 waited, and only the test's own seed kept to the bound. After it, 176 to 261 did. Three other draws of the traffic kept to it. The bound now has a marked test of its own, `TestHardlyAnyBystanderWaitsInASmallTable`. Why they wait has not been traced.

@@ -209,7 +209,7 @@ func TestHardlyAnyBystanderWaitsInAnyPreset(t *testing.T) {
 	}
 }
 
-// About one run in sixteen keeps to this bound.
+// The runs all have the preset's own traffic, with which about one in sixteen keeps to this bound.
 func TestHardlyAnyBystanderWaitsInASmallTable(t *testing.T) {
 	if knownbug.Fails(t, "F9") {
 		return
@@ -217,7 +217,8 @@ func TestHardlyAnyBystanderWaitsInASmallTable(t *testing.T) {
 	for _, o := range sim.Presets() {
 		for run := 0; o.Name == "small-table" && run < 4; run++ {
 			s := o.Scenario
-			s.Seed += uint64(run)
+			s.Seed, s.Traffic.Duration = s.Seed+uint64(run), 16*second
+			s.Script = func(uint64) []sim.Request { return s.Traffic.Arrivals(o.Seed) }
 			if waited, requests := bystandersThatWait(t, s); waited > 0.04*requests {
 				t.Errorf("seed %d: %v of %v waited", s.Seed, waited, requests)
 			}
