@@ -27,7 +27,7 @@ func TestACorruptFileGivesNoWrongAnswer(t *testing.T) {
 	rig.Under(t.Context(), Crowd(workload.Keys("player", 200), 200, workload.Sessions), func(ctx context.Context) error {
 		defer rig.Fault("corrupt-file")()
 		// The first restart turns the write-ahead log into sorted tables.
-		for _, kind := range []string{".log", ".sst"} {
+		for _, kind := range []string{".ring", ".sst"} {
 			partition, err := rig.Locate(ctx, Table, 0)
 			if err != nil {
 				return err
@@ -89,7 +89,7 @@ func TestAStoreWithAHoleIsSetAsideAndRefilled(t *testing.T) {
 			t.Parallel()
 			rig := Start(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
 			crowds := Players()
-			crowds[0].Rate, crowds[0].Padding = 200, 500 // fills a log in a few seconds, and is far from a flush
+			crowds[0].Rate, crowds[0].Padding = 200, 500 // far from a flush
 			rig.Under(t.Context(), crowds, func(ctx context.Context) error { return rig.Inflict(ctx, fault) })
 			var aside []string
 			for _, m := range rig.Machines.Members(cluster.Node) {

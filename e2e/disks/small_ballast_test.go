@@ -5,7 +5,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"heatsink/internal/cli/client"
@@ -13,14 +12,6 @@ import (
 	. "heatsink/internal/lab/e2etest"
 	"heatsink/internal/lab/workload"
 )
-
-func sizeOfNewestLog(m *cluster.Member) int64 {
-	logs, _ := filepath.Glob(filepath.Join(m.Dir, "data", "*.log"))
-	if info, err := os.Stat(slices.Max(logs)); err == nil {
-		return info.Size()
-	}
-	return 0
-}
 
 // With the default cache and reserve, the ballast is 48 MiB. From a cache of 512 MiB on, a memtable holds 64, and nothing is freed before it is flushed.
 func TestTheBallastIsEnoughToDeleteATableWithALargerCache(t *testing.T) {
@@ -39,7 +30,8 @@ func TestTheBallastIsEnoughToDeleteATableWithALargerCache(t *testing.T) {
 	for _, m := range nodes {
 		Check(t, errors.Join(m.Restart("--cache", "512"), rig.Machines.AwaitReady(ctx, m), rig.AwaitHealth(ctx)))
 	}
-	for value := make([]byte, 128<<10); sizeOfNewestLog(nodes[0]) < 56<<20; {
+	value := make([]byte, 128<<10)
+	for range 8 * (62 + 56) { // memtables double in size, so about 62 MiB go to smaller ones, and 56 to the first of full size
 		rand.Read(value)
 		item := Fields{"pk": Fields{"S": rand.Text()}, "a": Fields{"B": value}}
 		Check(t, rig.Operator.Call(ctx, client.Dynamo+"PutItem", Fields{"TableName": "kept", "Item": item}, nil))

@@ -12,58 +12,63 @@ import (
 
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/history"
+	"heatsink/internal/node/store/ring"
 	"heatsink/internal/sys/wait"
 )
 
 // The faults here leave a folder with its latest writes, and without some before them.
 
-// mixedDisk unpacks an earlier copy over a node's folder. That cuts short the log which was open at the time.
+// mixedDisk unpacks an earlier copy over a node's folder. That cuts short the file of the log which was in use at the time.
 func mixedDisk(e *episode) error {
-	if err := startSmallLogs(e, e.leader); err != nil {
-		return err
-	}
 	overlay := copyToOverlay(e, e.leader)
-	writeIntoNextLog(e, e.leader)
+	writeIntoNewFile(e, e.leader)
 	return swapDisk(e, e.leader, overlay)
 }
 
-// lostFile deletes a node's last log but one.
+// lostFile deletes the oldest file of a node's log.
 func lostFile(e *episode) error {
-	if err := startSmallLogs(e, e.leader); err != nil {
-		return err
-	}
-	writeIntoNextLog(e, e.leader)
+	writeIntoNewFile(e, e.leader)
 	return swapDisk(e, e.leader, func() error {
-		logs := logsOf(e.leader)
-		return os.Remove(logs[max(0, len(logs)-2)])
+		files := logFiles(e.leader)
+		if len(files) == 0 {
+			return fmt.Errorf("%s has no log", e.leader.Name)
+		}
+		return os.Remove(files[0])
 	})
 }
 
-// startSmallLogs restarts a node. Pebble's first few logs of a run are small, and are kept until they add up
-// to a flush. But they start larger the more it had to replay, so it takes a second restart.
-func startSmallLogs(e *episode, m member) error {
-	return errors.Join(e.crash(func() {}, m), e.AwaitReady(e.ctx, m), e.crash(func() {}, m), e.whole())
+// logFiles returns the files of a node's log, oldest first. The last few may not be in use yet.
+func logFiles(m member) []string {
+	files, _ := filepath.Glob(filepath.Join(m.Dir, "data", "*"+ring.Extension)) // the pattern is well formed
+	return files
 }
 
-// logsOf returns a node's write-ahead logs, oldest first.
-func logsOf(m member) []string {
-	logs, _ := filepath.Glob(filepath.Join(m.Dir, "data", "*.log")) // the pattern is well formed
-	return logs
-}
-
-// writeIntoNextLog writes new keys until the load has filled the node's log, and a sync has reached the next.
+// writeIntoNewFile writes new keys until the node's log has reached a file that it doesn't have yet.
 // Nothing overwrites those keys, so if they are lost they are still missing when the run reads back.
-func writeIntoNextLog(e *episode, m member) {
+func writeIntoNewFile(e *episode, m member) {
 	const (
 		patience = 30 * time.Second // a node that is being drained may have no load
 		pause    = 100 * time.Millisecond
+		padding  = 40 << 10 // fills a file in a few seconds
 	)
 	ctx, cancel := context.WithTimeout(e.ctx, patience)
 	defer cancel()
-	before, prefix := logsOf(m), fmt.Sprintf("keepsake-%x-", e.rng.Uint32())
-	isNew := func(log string) bool { return !slices.Contains(before, log) }
-	for i := 0; !slices.ContainsFunc(logsOf(m), isNew) && wait.For(ctx, pause); i++ {
-		e.rig.Insist(e.ctx, e.rig.NewRequest(history.Put, e.rig.busy[0].Table, prefix+strconv.Itoa(i)), i)
+	before, prefix := logFiles(m), fmt.Sprintf("keepsake-%x-", e.rng.Uint32())
+	firstSeen := map[string]time.Time{}
+	isNewAndInUse := func(file string) bool {
+		info, err := os.Stat(file)
+		if err != nil || slices.Contains(before, file) {
+			return false
+		}
+		if _, seen := firstSeen[file]; !seen {
+			firstSeen[file] = info.ModTime()
+		}
+		return info.ModTime().After(firstSeen[file])
+	}
+	for i := 0; !slices.ContainsFunc(logFiles(m), isNewAndInUse) && wait.For(ctx, pause); i++ {
+		put := e.rig.NewRequest(history.Put, e.rig.busy[0].Table, prefix+strconv.Itoa(i))
+		put.Padding = padding
+		e.rig.Insist(e.ctx, put, i)
 	}
 	e.wait(200, 500)
 }

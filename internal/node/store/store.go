@@ -5,7 +5,7 @@
 // two replicas carry on.
 package store
 
-// A Span runs from Start up to, but not including, End.
+// A Span runs from Start up to, but not including, End. One that is to hold keys of the family Log must lie within it.
 type Span struct{ Start, End []byte }
 
 // A Reader reads keys in order.
@@ -58,7 +58,7 @@ type Engine interface {
 
 // A View is a frozen copy of some spans.
 type View interface {
-	// Reader reads that moment, within the spans or not.
+	// Reader reads that moment, within the spans or not. It must not be asked for the family Log.
 	Reader
 	// Each visits every pair in order, until visit returns false.
 	Each(visit func(key, value []byte) bool)

@@ -3,6 +3,7 @@ package disk
 import (
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,7 +14,8 @@ func TestAStoreThatWasSetAsideIsOfferedOnlyWhenItsRoomIsNeeded(t *testing.T) {
 	if _, err := fs.Create("/node/"+damagedNote, vfs.WriteCategoryUnspecified); err != nil {
 		t.Fatal(err)
 	}
-	free := uint64(1 << 30)
+	var free atomic.Uint64
+	free.Store(1 << 30)
 	o := options(sizedFS{fs, &free})
 	o.Reserve = 1 << 20
 	e := open(t, o)
@@ -21,7 +23,7 @@ func TestAStoreThatWasSetAsideIsOfferedOnlyWhenItsRoomIsNeeded(t *testing.T) {
 	if e.Fullness(); e.CrowdedBySetAside() {
 		t.Error("crowded, with ample room")
 	}
-	free = uint64(o.Reserve) + 100
+	free.Store(uint64(o.Reserve) + 100)
 	if e.Fullness(); !e.CrowdedBySetAside() {
 		t.Error("not crowded, with no room for a refill")
 	}

@@ -239,14 +239,16 @@ func TestDeletingAFewSeparatedItemsFreesAFullDisk(t *testing.T) {
 
 func TestCuttingALogReadsNoEntry(t *testing.T) {
 	var reads atomic.Int32
-	e := open(t, options(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+	e := open(t, optionsAt(gateFor(".log"), errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileReadAt && isBlob(op.Path) {
 			reads.Add(1)
 		}
 		return nil
 	}))))
 	defer e.Close()
-	fill(e, store.Log, 50, largeValue(0, 0))
+	for i := range uint64(50) {
+		e.put(store.Log.Key(1, 1, i), largeValue(0, 0))
+	}
 	e.check(e.db.Flush())
 	b := e.NewBatch()
 	b.DeleteSpan(store.Under(store.Log.Key()))

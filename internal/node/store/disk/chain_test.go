@@ -2,7 +2,6 @@ package disk
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -14,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heatsink/internal/node/store"
+	"heatsink/internal/sys/level"
 )
 
 const dataDir = "/node/data/"
@@ -67,28 +67,35 @@ func (f folder) overlaidWith(other folder) folder {
 	return mixed
 }
 
-// A life is a store in which step i has written the item i, and its folder as it was after each step.
+// A life is a store in which step i has written the item i and the entry i, and its folder as it was after each step.
 type life struct {
 	id      uint64
 	moments []folder
 }
 
-// live takes steps that go through several logs, flushes and ingestions.
-func live(t *testing.T, fs *vfs.MemFS, rng *rand.Rand) life {
-	const steps = 14
+const steps = 14
+
+// live takes steps that go through several logs, flushes and ingestions. The store has a ring from one of them on.
+func live(t *testing.T, fs *vfs.MemFS, rng *rand.Rand, ringFrom uint64) life {
 	o := options(fs)
-	o.Cache = 16 << 20
+	o.Cache, o.Level = 16<<20, level.NewGate(level.Ring-1)
 	e := open(t, o)
 	defer e.Close()
 	l := life{id: e.ID()}
 	for i := range uint64(steps) {
+		if i == ringFrom {
+			raiseToRing(e)
+		}
 		key := store.Items.Key(i)
 		if rng.IntN(4) == 0 {
 			s := e.Stage([]store.Span{store.Under(key)})
 			e.check(s.Add(key, make([]byte, maxStagedBatch)))
-			s.Install(func(store.Writer) {})
+			s.Install(func(w store.Writer) { w.Set(store.Log.Key(1, 1, i), nil) })
 		} else {
-			e.put(key, make([]byte, rng.IntN(400<<10)))
+			b := e.NewBatch()
+			b.Set(key, make([]byte, rng.IntN(400<<10)))
+			b.Set(store.Log.Key(1, 1, i), nil)
+			b.Commit()
 		}
 		e.Sync()
 		l.moments = append(l.moments, copyFolder(t, fs))
@@ -108,7 +115,11 @@ func (l life) reopen(t *testing.T, what string, f folder) (steps int) {
 		return -1
 	}
 	for i := range l.moments {
-		if _, ok := e.Get(store.Items.Key(uint64(i))); !ok {
+		_, ok := e.Get(store.Items.Key(uint64(i)))
+		if _, logged := e.Get(store.Log.Key(1, 1, uint64(i))); logged != ok {
+			t.Fatalf("%s: the store opened with half of step %d", what, i)
+		}
+		if !ok {
 			continue
 		}
 		if i != steps {
@@ -120,15 +131,16 @@ func (l life) reopen(t *testing.T, what string, f folder) (steps int) {
 }
 
 // forLives runs the test on stores that are new, and on stores of the release that had no chain.
+// They have a ring never, always, or from the middle on.
 func forLives(t *testing.T, test func(*testing.T, life, *rand.Rand)) {
-	for seed := range uint64(6) {
+	for seed := range uint64(9) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			fs, rng := vfs.NewCrashableMem(), rand.New(rand.NewPCG(seed, 0))
 			if seed%2 == 1 {
 				formatUnchained(t, fs)
 			}
-			test(t, live(t, fs, rng), rng)
+			test(t, live(t, fs, rng, []uint64{steps, steps, steps, steps / 2, 0}[seed/2]), rng)
 		})
 	}
 }
@@ -158,6 +170,20 @@ func TestAStoreWithoutAChainIsKept(t *testing.T) {
 	}
 }
 
+// The label is what shows that the first log is missing, and the migration changes it.
+func TestALostFirstLogLeavesNoHoleAfterAMigration(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	o := optionsAt(gateFor(".log"), fs)
+	o.Cache = 64 << 20
+	e := open(t, o)
+	for i := range uint64(8) { // enough for a second log, and too little for a flush
+		e.put(store.Items.Key(i), make([]byte, 64<<10))
+	}
+	raiseToRing(e)
+	e.Close()
+	wantNewStore(t, options(copyFolder(t, fs).without("000002.log").disk(t)), e.ID())
+}
+
 func TestAnUntouchedFolderIsWhole(t *testing.T) {
 	forLives(t, func(t *testing.T, l life, _ *rand.Rand) {
 		for i, f := range l.moments {
@@ -184,7 +210,7 @@ func TestAMixtureOfTwoMomentsLeavesNoHole(t *testing.T) {
 			for j, earlier := range l.moments[:i] {
 				what := fmt.Sprintf("step %d over step %d", j, i)
 				l.reopen(t, what, later.overlaidWith(earlier))
-				for _, kind := range []string{"MANIFEST", ".log"} {
+				for _, kind := range []string{"MANIFEST", ".log", ".ring"} {
 					part := maps.Clone(earlier)
 					maps.DeleteFunc(part, func(name string, _ []byte) bool { return !strings.Contains(name, kind) })
 					l.reopen(t, kind+" of "+what, later.overlaidWith(part))
@@ -201,26 +227,25 @@ func TestAMixtureOfTwoMomentsLeavesNoHole(t *testing.T) {
 	})
 }
 
-// BenchmarkCommit commits the four keys that a replica writes for one item, with and without a link.
+// BenchmarkCommit commits the four keys that a replica writes for one item, without a ring and with one.
 func BenchmarkCommit(b *testing.B) {
-	for _, linked := range []bool{false, true} {
-		b.Run(fmt.Sprint("linked ", linked), func(b *testing.B) {
+	for _, at := range bothLogs {
+		b.Run(fmt.Sprint("level ", at), func(b *testing.B) {
 			o := options(nil)
-			o.Dir, o.Cache = b.TempDir(), 256<<20
+			o.Dir, o.Cache, o.Level = b.TempDir(), 256<<20, level.NewGate(at)
 			e := open(b, o)
 			defer e.Close()
-			commit := func(batch *pebble.Batch) error { return batch.Commit(pebble.NoSync) }
-			if linked {
-				commit = e.chain.commit
-			}
 			value := make([]byte, 100)
 			b.RunParallel(func(pb *testing.PB) {
-				for pb.Next() {
-					batch := e.newBatch()
-					for _, f := range []store.Family{store.Items, store.Log, store.Replicas, store.Requests} {
+				for log, index := rand.Uint64(), uint64(1); pb.Next(); index++ {
+					batch := e.NewBatch()
+					for _, f := range []store.Family{store.Items, store.Replicas, store.Requests} {
 						batch.Set(f.Key(rand.Uint64()), value)
 					}
-					e.check(errors.Join(commit(batch.writes), batch.writes.Close()))
+					if batch.Set(store.Log.Key(1, log, index), value); index%1024 == 0 {
+						batch.DeleteLongSpan(store.Span{Start: store.Log.Key(1, log, index-1024), End: store.Log.Key(1, log, index)})
+					}
+					batch.Commit()
 				}
 			})
 		})

@@ -59,7 +59,9 @@ func (c *cutLogs) freeLoop(ctx context.Context, e *Engine) {
 			return
 		case <-c.wanted:
 		}
-		for _, span := range c.take() {
+		spans := c.take()
+		e.history.extent() // a span is added just before its deletion is committed, and this waits for that
+		for _, span := range spans {
 			if ctx.Err() != nil || !e.room.full.Load() || e.Exhausted() || e.scheduler.resting.Load() {
 				c.add(span)
 			} else if err := e.compact(ctx, span); isNoRoom(err) {

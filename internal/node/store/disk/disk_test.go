@@ -14,12 +14,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"heatsink/internal/node/store"
 	"heatsink/internal/node/store/storetest"
+	"heatsink/internal/sys/level"
 	"heatsink/internal/sys/stall"
 )
 
@@ -31,6 +31,26 @@ func TestMain(m *testing.M) {
 func options(fs vfs.FS) Options {
 	return Options{Dir: "/node", Address: "here:1", Cache: 8 << 20, fs: fs, sleep: func(time.Duration) {},
 		exit: func() { panic("the engine ended the process") }}
+}
+
+// bothLogs has, for the extension of each kind of log, a level at which a store uses it.
+var bothLogs = map[string]level.Level{".log": level.Ring - 1, ".ring": level.Ring}
+
+func forBothLogs(t *testing.T, test func(t *testing.T, gate *level.Gate, extension string)) {
+	for extension, at := range bothLogs {
+		t.Run(extension, func(t *testing.T) { test(t, level.NewGate(at), extension) })
+	}
+}
+
+func optionsAt(gate *level.Gate, fs vfs.FS) Options {
+	o := options(fs)
+	o.Level = gate
+	return o
+}
+
+func raiseToRing(e *Engine) {
+	e.check(e.options.Level.Raise(level.Ring))
+	until(func() bool { return e.history.ring.Load() != nil })
 }
 
 func open(t testing.TB, o Options) *Engine {
@@ -60,8 +80,8 @@ func fill(e *Engine, f store.Family, n uint64, value []byte) {
 	b.Commit()
 }
 
-func subject(t *testing.T, fs *vfs.MemFS) storetest.Subject {
-	e := open(t, options(fs))
+func subject(t *testing.T, gate *level.Gate, fs *vfs.MemFS) storetest.Subject {
+	e := open(t, optionsAt(gate, fs))
 	crashed := false
 	t.Cleanup(func() {
 		if !crashed {
@@ -72,7 +92,7 @@ func subject(t *testing.T, fs *vfs.MemFS) storetest.Subject {
 		crashed = true
 		left := fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * rng.IntN(3), RNG: rand.New(rand.NewPCG(rng.Uint64(), 0))})
 		e.Close()
-		next := subject(t, left)
+		next := subject(t, gate, left)
 		if id := next.Engine.(*Engine).ID(); id != e.ID() {
 			t.Fatalf("a power cut changed the store's ID from %x to %x", e.ID(), id)
 		}
@@ -81,7 +101,9 @@ func subject(t *testing.T, fs *vfs.MemFS) storetest.Subject {
 }
 
 func TestConformance(t *testing.T) {
-	storetest.Run(t, func(t *testing.T) storetest.Subject { return subject(t, vfs.NewCrashableMem()) })
+	forBothLogs(t, func(t *testing.T, gate *level.Gate, _ string) {
+		storetest.Run(t, func(t *testing.T) storetest.Subject { return subject(t, gate, vfs.NewCrashableMem()) })
+	})
 }
 
 func TestSomebodyElsesFolderIsRefusedAndLeftAlone(t *testing.T) {
@@ -100,17 +122,17 @@ func TestSomebodyElsesFolderIsRefusedAndLeftAlone(t *testing.T) {
 	if !first.Fresh() || again.Fresh() || again.ID() != first.ID() {
 		t.Errorf("store %x (fresh: %v) came back as %x (fresh: %v)", first.ID(), first.Fresh(), again.ID(), again.Fresh())
 	}
-	again.check(again.db.Set(labelKey, []byte(`{"format":99}`), pebble.Sync))
+	again.put(labelKey, []byte(`{"format":99}`))
 	again.Close()
 	if _, err := Open(ours); err == nil || !strings.Contains(err.Error(), "format 99") {
 		t.Errorf("a later format got %v", err)
 	}
 }
 
-// failing returns a disk on which the operation fails on the log while the switch is on.
-func failing(fs vfs.FS, on *atomic.Bool, kind errorfs.OpKind, err error) vfs.FS {
+// failing returns a disk on which writes to either log fail while the switch is on.
+func failing(fs vfs.FS, on *atomic.Bool, err error) vfs.FS {
 	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if on.Load() && op.Kind == kind && strings.HasSuffix(op.Path, ".log") {
+		if on.Load() && (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) && bothLogs[filepath.Ext(op.Path)] != 0 {
 			return err
 		}
 		return nil
@@ -132,9 +154,10 @@ func spoil(t *testing.T, pattern string) {
 	names, _ := filepath.Glob(pattern)
 	for _, name := range names {
 		raw, err := os.ReadFile(name)
-		if err == nil && len(raw) > 0 {
-			raw[len(raw)/4] ^= 1
-			err = os.WriteFile(name, raw, 0o600)
+		if at := len(raw) / 4; err == nil && len(raw) > 0 {
+			file, _ := os.OpenFile(name, os.O_WRONLY, 0) // in place, since the store may be reading it. A nil file fails below
+			_, err = file.WriteAt([]byte{raw[at] ^ 1}, int64(at))
+			err = errors.Join(err, file.Close())
 		}
 		if err != nil {
 			t.Fatal(err)
@@ -166,16 +189,18 @@ func TestACorruptTableIsNeverAnAnswer(t *testing.T) {
 	wantNewStore(t, o, e.ID())
 }
 
-func TestDamageFoundAtStart(t *testing.T) {
+func TestDamageFoundAtStart(t *testing.T) { forBothLogs(t, testDamageFoundAtStart) }
+
+func testDamageFoundAtStart(t *testing.T, gate *level.Gate, log string) {
 	for name, damage := range map[string]func(data string){
-		"in the middle of the log": func(data string) { spoil(t, filepath.Join(data, "*.log")) },
+		"in the middle of the log": func(data string) { spoil(t, filepath.Join(data, "*"+log)) },
 		"a table is missing": func(data string) {
 			tables, _ := filepath.Glob(filepath.Join(data, "*.sst"))
 			os.Remove(tables[0])
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			o := options(nil)
+			o := optionsAt(gate, nil)
 			o.Dir = t.TempDir()
 			e := open(t, o)
 			e.check(e.db.Flush())
@@ -190,9 +215,11 @@ func TestDamageFoundAtStart(t *testing.T) {
 	}
 }
 
-func TestAWriteWaitsForRoom(t *testing.T) {
+func TestAWriteWaitsForRoom(t *testing.T) { forBothLogs(t, testAWriteWaitsForRoom) }
+
+func testAWriteWaitsForRoom(t *testing.T, gate *level.Gate, _ string) {
 	var full atomic.Bool
-	e := open(t, options(failing(vfs.NewMem(), &full, errorfs.OpFileWrite, syscall.ENOSPC)))
+	e := open(t, optionsAt(gate, failing(vfs.NewMem(), &full, syscall.ENOSPC)))
 	defer e.Close()
 	full.Store(true)
 	fill(e, store.Items, 1, nil)
@@ -264,15 +291,16 @@ func TestAReadThatHangsIsAStall(t *testing.T) {
 
 type sizedFS struct {
 	vfs.FS
-	free *uint64
+	free *atomic.Uint64
 }
 
 func (s sizedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: *s.free}, nil
+	return vfs.DiskUsage{AvailBytes: s.free.Load()}, nil
 }
 
 func TestTheReserve(t *testing.T) {
-	var free uint64
+	var free atomic.Uint64
+	free.Store(1000)
 	o := options(sizedFS{vfs.NewMem(), &free})
 	o.Reserve = 100
 	e := open(t, o)
@@ -281,11 +309,11 @@ func TestTheReserve(t *testing.T) {
 		free uint64
 		full bool
 	}{{110, false}, {99, true}, {110, true}, {125, false}} {
-		free = step.free
+		free.Store(step.free)
 		full, _ := e.Fullness()
 		err := e.Stage([]store.Span{store.Under(store.Items.Key())}).Add(store.Items.Key(1), nil)
 		if full != step.full || errors.Is(err, errFull) != step.full {
-			t.Errorf("with %d free: full is %v, staging gave %v", free, full, err)
+			t.Errorf("with %d free: full is %v, staging gave %v", step.free, full, err)
 		}
 	}
 }

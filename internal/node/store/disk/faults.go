@@ -13,6 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heatsink/internal/node/store/ring"
 )
 
 func (e *Engine) check(err error) {
@@ -34,7 +36,9 @@ func (e *Engine) fail(err error) {
 	e.options.exit()
 }
 
-func isDamage(err error) bool { return errors.Is(err, errDamaged) || pebble.IsCorruptionError(err) }
+func isDamage(err error) bool {
+	return errors.Is(err, errDamaged) || errors.Is(err, ring.ErrDamaged) || pebble.IsCorruptionError(err)
+}
 
 // isSystemError reports whether a call failed, for another reason than that its file is missing.
 func isSystemError(err error) bool {
@@ -121,6 +125,12 @@ type guardedFS struct {
 }
 
 func (g guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	switch h := &g.engine.history; {
+	case category == logCategory && h.ring.Load() != nil:
+		return newRetiredLog(h), nil
+	case category == flushCategory:
+		g.engine.syncRing() // or a crash could keep a batch's other writes, and lose its entries
+	}
 	create := func() (vfs.File, error) {
 		return g.guard(category, func() (vfs.File, error) { return g.FS.Create(name, category) })
 	}
@@ -150,6 +160,9 @@ func (g guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 }
 
 func (g guardedFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if h := &g.engine.history; h.ring.Load() != nil { // Pebble reuses only its logs
+		return newRetiredLog(h), g.FS.RemoveAll(old)
+	}
 	return g.guard(category, func() (vfs.File, error) { return g.FS.ReuseForWrite(old, name, category) })
 }
 
@@ -196,6 +209,7 @@ func (g guardedFS) guard(category vfs.DiskWriteCategory, open func() (vfs.File, 
 	}
 	if category == logCategory {
 		file = logFile{g.engine.room.newLog(file), &g.engine.logCall}
+		return retiredLog{guardedFile{file, g.engine, category}, &g.engine.history}, nil
 	}
 	return guardedFile{file, g.engine, category}, nil
 }
@@ -203,9 +217,9 @@ func (g guardedFS) guard(category vfs.DiskWriteCategory, open func() (vfs.File, 
 // compactionCategory is how Pebble marks the output of compactions, but not of flushes.
 const compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
 
-// isAbandonable reports whether a file only replaces others, so that nothing is lost if it is never finished.
+// isAbandonable reports whether a file is a spare or only replaces others, so that nothing is lost if it is never finished.
 func isAbandonable(category vfs.DiskWriteCategory) bool {
-	return category == compactionCategory || category == rewriteCategory
+	return category == compactionCategory || category == rewriteCategory || category == ringCategory
 }
 
 var errCramped = fmt.Errorf("what room is left is for the log: %w", syscall.ENOSPC)

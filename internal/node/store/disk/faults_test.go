@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"maps"
 	"math/rand/v2"
@@ -17,13 +18,19 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"heatsink/internal/node/store"
+	"heatsink/internal/sys/level"
 )
 
-// soundStore returns a closed store whose items are in table files, and its entries in a blob file, with nothing unsynced.
-func soundStore(t *testing.T) (fs *vfs.MemFS, id uint64) {
+// soundStore returns a closed store whose items are in table files, and an index in a blob file, with nothing unsynced.
+func soundStore(t *testing.T) (fs *vfs.MemFS, id uint64) { return soundStoreAt(t, nil) }
+
+// gateFor returns a level at which a store has a kind of file.
+func gateFor(kind string) *level.Gate { return level.NewGate(cmp.Or(bothLogs[kind], level.Newest)) }
+
+func soundStoreAt(t *testing.T, gate *level.Gate) (fs *vfs.MemFS, id uint64) {
 	fs = vfs.NewCrashableMem()
-	e := compacted(t, options(fs), 1000)
-	fill(e, store.Log, 20, make([]byte, minSeparated))
+	e := compacted(t, optionsAt(gate, fs), 1000)
+	fill(e, store.Indexes, 20, make([]byte, minSeparated))
 	e.check(e.db.Flush())
 	e.put(stateKey, []byte("in the log"))
 	e.check(e.Close())
@@ -163,7 +170,9 @@ type unlocked struct{ vfs.FS }
 func (unlocked) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
 // attempt opens the store and uses it, as a process would. It returns nil if that ended the process, or it didn't start.
-func attempt(fs vfs.FS, use func(*Engine)) *Engine {
+func attempt(fs vfs.FS, use func(*Engine)) *Engine { return attemptAt(nil, fs, use) }
+
+func attemptAt(gate *level.Gate, fs vfs.FS, use func(*Engine)) *Engine {
 	var dead atomic.Bool
 	outcome := make(chan *Engine, 1)
 	end := func(e *Engine) {
@@ -172,7 +181,7 @@ func attempt(fs vfs.FS, use func(*Engine)) *Engine {
 		default:
 		}
 	}
-	o := options(unlocked{errorfs.Wrap(fs, errorfs.InjectorFunc(func(errorfs.Op) error {
+	o := optionsAt(gate, unlocked{errorfs.Wrap(fs, errorfs.InjectorFunc(func(errorfs.Op) error {
 		if dead.Load() {
 			select {}
 		}
@@ -212,15 +221,15 @@ func isRead(op errorfs.Op) bool {
 
 // The next run sees pages that never reached the disk, and that no later sync will write.
 func TestAFailedSyncEndsTheProcessAndWhatIsReadBackIsMadeDurable(t *testing.T) {
-	for _, file := range []string{".log", "MANIFEST", ".sst", ".blob"} {
+	for _, file := range []string{".log", ".ring", "MANIFEST", ".sst", ".blob"} {
 		t.Run(file, func(t *testing.T) {
 			var broken atomic.Bool
-			fs, id := soundStore(t)
+			fs, id := soundStoreAt(t, gateFor(file))
 			key := store.Items.Key(1)
-			ended := nil == attempt(failingIf(fs, func(op errorfs.Op) bool {
+			ended := nil == attemptAt(gateFor(file), failingIf(fs, func(op errorfs.Op) bool {
 				return broken.Load() && strings.Contains(op.Path, file) && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData)
 			}), func(e *Engine) {
-				broken.Store(file == ".log")
+				broken.Store(bothLogs[file] != 0)
 				e.put(key, make([]byte, minSeparated))
 				if broken.Swap(true) {
 					t.Error("a failed sync returned")
@@ -246,12 +255,16 @@ func TestAFailedSyncEndsTheProcessAndWhatIsReadBackIsMadeDurable(t *testing.T) {
 
 // The error strikes each such call of a start, a read and a flush in turn.
 func TestNoSingleFailedReadOrSyncCostsTheStoreOrAWrite(t *testing.T) {
+	forBothLogs(t, testNoSingleFailedReadOrSync)
+}
+
+func testNoSingleFailedReadOrSync(t *testing.T, gate *level.Gate, _ string) {
 	kinds := []errorfs.OpKind{errorfs.OpOpen, errorfs.OpList, errorfs.OpStat, errorfs.OpFileRead, errorfs.OpFileReadAt, errorfs.OpFileSync, errorfs.OpFileSyncData}
-	sound, id := soundStore(t)
+	sound, id := soundStoreAt(t, gate)
 	for nth, struck := int64(1), true; struck; nth++ {
 		var calls atomic.Int64
 		fs := whatAKillLeaves(sound)
-		attempt(failingIf(fs, func(op errorfs.Op) bool { return slices.Contains(kinds, op.Kind) && calls.Add(1) == nth }), func(e *Engine) {
+		attemptAt(gate, failingIf(fs, func(op errorfs.Op) bool { return slices.Contains(kinds, op.Kind) && calls.Add(1) == nth }), func(e *Engine) {
 			readAll(e)
 			e.put(store.Items.Key(1), make([]byte, minSeparated))
 			e.check(e.db.Flush())
@@ -286,9 +299,9 @@ func TestAnOutageOfTheDiskThroughManyStartsDoesNotCostTheStore(t *testing.T) {
 }
 
 func TestABadSectorCostsTheStoreAndNotEveryStart(t *testing.T) {
-	for _, kind := range []string{".sst", ".blob", ".log", "MANIFEST"} {
+	for _, kind := range []string{".sst", ".blob", ".log", ".ring", "MANIFEST"} {
 		t.Run(kind, func(t *testing.T) {
-			fs, id := soundStore(t)
+			fs, id := soundStoreAt(t, gateFor(kind))
 			var mu sync.Mutex
 			bad := "" // the first such file to be read, until its folder is set aside
 			disk := failingIf(fs, func(op errorfs.Op) bool {
@@ -330,8 +343,12 @@ func TestWhatIsSetAsideIsTheFolderAsItWas(t *testing.T) {
 }
 
 func TestAStoreThatLostEveryFileOfSomeKindsStillStarts(t *testing.T) {
-	fs, _ := soundStore(t)
-	whole, kinds := copyFolder(t, fs), []string{".sst", ".blob", ".log", "MANIFEST-", "marker.manifest", "marker.format", "OPTIONS"}
+	forBothLogs(t, testLostKindsOfFiles)
+}
+
+func testLostKindsOfFiles(t *testing.T, gate *level.Gate, log string) {
+	fs, _ := soundStoreAt(t, gate)
+	whole, kinds := copyFolder(t, fs), []string{".sst", ".blob", log, "MANIFEST-", "marker.manifest", "marker.format", "OPTIONS"}
 	for lost := range 1 << len(kinds) {
 		files := maps.Clone(whole)
 		for i, kind := range kinds {

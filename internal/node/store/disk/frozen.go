@@ -38,7 +38,7 @@ func sinceStart() time.Duration { return max(time.Since(start), 1) }
 // logCategory is how Pebble marks its write-ahead log.
 const logCategory vfs.DiskWriteCategory = "pebble-wal"
 
-// A logFile notes when the call in progress began. Pebble makes one at a time, on one log.
+// A logFile notes when the call in progress began. Pebble makes one at a time on its log, and so does the ring.
 type logFile struct {
 	vfs.File
 	began *atomic.Int64
@@ -50,6 +50,12 @@ func (f logFile) Write(p []byte) (int, error) {
 	f.begin()
 	defer f.began.Store(0)
 	return f.File.Write(p)
+}
+
+func (f logFile) WriteAt(p []byte, offset int64) (int, error) {
+	f.begin()
+	defer f.began.Store(0)
+	return f.File.WriteAt(p, offset)
 }
 
 func (f logFile) Preallocate(offset, length int64) error {

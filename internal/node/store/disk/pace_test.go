@@ -17,8 +17,9 @@ import (
 )
 
 // roomy returns the options of a store on a disk that is far from full.
-func roomy(fs vfs.FS) (o Options, free *uint64) {
-	free = new(uint64(1 << 40))
+func roomy(fs vfs.FS) (o Options, free *atomic.Uint64) {
+	free = new(atomic.Uint64)
+	free.Store(1 << 40)
 	return options(sizedFS{fs, free}), free
 }
 
@@ -38,10 +39,10 @@ func TestAChoreRestsOnlyWhileThatCostsNothing(t *testing.T) {
 	if done(); !rests(false) {
 		t.Error("it still hurries")
 	}
-	if *free = deadBehind / 2; rests(false) {
+	if free.Store(deadBehind / 2); rests(false) {
 		t.Error("it rests when room is scarce")
 	}
-	*free = 1 << 40
+	free.Store(1 << 40)
 	if e.Close(); rests(false) {
 		t.Error("it rests when the store is closed")
 	}
@@ -69,7 +70,7 @@ func TestAFlushGoesToTheDiskInSlices(t *testing.T) {
 	const size = 4 * slice // too little for Pebble to start any of it early
 	var started atomic.Int32
 	o, _ := roomy(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileSyncTo {
+		if op.Kind == errorfs.OpFileSyncTo && !isRing(op.Path) {
 			started.Add(1)
 		}
 		return nil

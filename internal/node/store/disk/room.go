@@ -85,6 +85,9 @@ func (e *Engine) Fullness() (full, spent bool) {
 	if full = e.room.full.Load() || spent; !full && free < ballastBelow*e.room.reserve {
 		e.room.takeBallast()
 	}
+	if e.room.nearlyFull() {
+		wait.Wake(e.keeper.wake)
+	}
 	if full {
 		wait.Wake(e.cutLogs.wanted)
 		e.room.holdForLog()

@@ -78,6 +78,15 @@ func (f smallFile) Write(p []byte) (int, error) {
 	return f.File.Write(p)
 }
 
+func (f smallFile) WriteAt(p []byte, offset int64) (int, error) {
+	f.fs.mu.Lock()
+	defer f.fs.mu.Unlock()
+	if info, _ := f.Stat(); offset+int64(len(p))-info.Size() > f.fs.size-f.fs.used("/") {
+		return 0, syscall.ENOSPC
+	}
+	return f.File.WriteAt(p, offset)
+}
+
 const itemsPerMiB = 16
 
 // openSmall returns an engine that is closed only if the test passes, since one that has no room can't be.
@@ -312,6 +321,13 @@ func (f *takenFile) Write(p []byte) (int, error) {
 	return f.File.Write(p)
 }
 
+func (f *takenFile) WriteAt(p []byte, offset int64) (int, error) {
+	if f.taken.Load() && offset+int64(len(p)) > max(f.written, f.held) {
+		return 0, syscall.ENOSPC
+	}
+	return f.File.WriteAt(p, offset)
+}
+
 func TestALogThatWasBegunOnAFullDiskTakesVotesOnceTheLastByteIsGone(t *testing.T) {
 	for name, chance := range map[string]func(*Engine){
 		"it was written to while there was room": func(e *Engine) { put(e, 0) },
@@ -319,7 +335,7 @@ func TestALogThatWasBegunOnAFullDiskTakesVotesOnceTheLastByteIsGone(t *testing.T
 	} {
 		t.Run(name, func(t *testing.T) {
 			fs := takenFS{&smallFS{FS: vfs.NewMem(), size: 200 << 20}, new(atomic.Bool)}
-			o := options(fs)
+			o := optionsAt(gateFor(".log"), fs)
 			o.Reserve = 64 << 20
 			e := open(t, o)
 			defer e.Close()
@@ -345,7 +361,7 @@ func TestAnIdleLogOnAFullDiskTakesRoomForVotesWhileThereIsSome(t *testing.T) {
 	for name, begunWithoutRoom := range map[string]bool{"as it is begun": false, "when some turns up": true} {
 		t.Run(name, func(t *testing.T) {
 			fs := takenFS{&smallFS{FS: vfs.NewMem(), size: 20 << 20}, new(atomic.Bool)}
-			o := options(fs)
+			o := optionsAt(gateFor(".log"), fs)
 			o.Reserve = 64 << 20
 			e := open(t, o)
 			defer e.Close()

@@ -5,11 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -54,6 +53,7 @@ type staged struct {
 
 	files []string
 	table *sstable.Writer // the last of files, while it is open
+	kept  bool            // they have their second names
 }
 
 type pair struct{ key, value []byte }
@@ -90,7 +90,7 @@ func (s *staged) startTable(clears ...store.Span) error {
 		return err
 	}
 	e := s.engine
-	name := e.path("staging", fmt.Sprintf("%s-%d.sst", s.id, len(s.files)))
+	name := e.installs.stagedPath(s.id, len(s.files))
 	file, err := e.fs.Create(name, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -115,7 +115,19 @@ func (s *staged) endTable() error {
 }
 
 func (s *staged) Finish() error {
-	if s.files == nil || s.sealed() {
+	if s.files == nil {
+		return nil
+	}
+	if err := s.seal(); err != nil || s.kept || s.engine.history.ring.Load() == nil {
+		return err
+	}
+	s.kept = true
+	return s.engine.installs.keep(s.id, len(s.files))
+}
+
+// seal ends the files with one that holds the receipt, unless that has been done.
+func (s *staged) seal() error {
+	if len(s.files) > len(s.spans) {
 		return nil
 	}
 	for len(s.files) < len(s.spans) {
@@ -129,16 +141,6 @@ func (s *staged) Finish() error {
 	return errors.Join(s.table.Set(s.receiptKey(), nil), s.endTable())
 }
 
-// sealed reports whether the file with the receipt has been written.
-func (s *staged) sealed() bool { return len(s.files) > len(s.spans) }
-
-// An installation's records. Each key ends in its ID, and all are deleted at the next start.
-const (
-	intents  = string(store.Node) + "intent"  // logged before the ingestion
-	receipts = string(store.Node) + "receipt" // ingested with the data
-	outcomes = string(store.Node) + "outcome" // logged after the ingestion, in place of the intent
-)
-
 func (s *staged) intentKey() []byte  { return []byte(intents + s.id) }
 func (s *staged) receiptKey() []byte { return []byte(receipts + s.id) }
 func (s *staged) outcomeKey() []byte { return []byte(outcomes + s.id) }
@@ -147,7 +149,7 @@ func (s *staged) outcomeKey() []byte { return []byte(outcomes + s.id) }
 // can ingest over those only by closing its log and flushing, which holds up every partition on the node.
 //
 // So they are logged first as an intent, and made afterwards as a batch. A receipt is ingested
-// with the data, and tells [Engine.settleInstalls] on which side of the ingestion a crash fell.
+// with the data, and tells the next start on which side of the ingestion a crash fell.
 func (s *staged) Install(also func(store.Writer)) {
 	e := s.engine
 	b := e.newBatch()
@@ -165,66 +167,30 @@ func (s *staged) Install(also func(store.Writer)) {
 	e.installing.Add(1)
 	defer e.installing.Add(-1)
 	defer e.pacer.hurry()() // data that was written lately must be flushed before it can be replaced
+	e.installs.underWay.RLock()
+	defer e.installs.underWay.RUnlock()
 	e.check(s.Finish())
 	also(b)
 	// The sync is also for earlier batches: an ingestion may bypass the log, and would then outlive them.
-	e.put(s.intentKey(), b.writes.Repr())
+	e.put(s.intentKey(), b.encode())
 	e.check(e.db.Ingest(context.Background(), s.files))
-	s.files = nil
+	if s.kept {
+		e.installs.kept.Store(s.id, len(s.files))
+		e.keeper.treeChanged()
+	}
 	b.Delete(s.intentKey())
-	b.Set(s.outcomeKey(), nil)
+	b.Set(s.outcomeKey(), []byte(strconv.Itoa(len(s.files))))
+	s.files = nil
 	b.Commit() // not deferred: after a panic it would record data that was never ingested
-}
-
-// installs returns the IDs of the installations that have this kind of record.
-func (e *Engine) installs(record string) map[string]bool {
-	ids := map[string]bool{}
-	e.Scan(store.Under([]byte(record)), false, func(key, _ []byte) bool {
-		ids[string(key[len(record):])] = true
-		return true
-	})
-	return ids
-}
-
-// checkReceipts does for ingestions what the [chain] does for batches. An ingestion is kept in
-// Pebble's manifest and not in its log, so the two must tell of the same ones.
-func (e *Engine) checkReceipts() error {
-	ingested, begun := e.installs(receipts), e.installs(intents)
-	maps.DeleteFunc(ingested, func(id string, _ bool) bool { return begun[id] }) // a crash came before the outcome
-	if !maps.Equal(ingested, e.installs(outcomes)) {
-		return fmt.Errorf("%w: its log and its manifest are of different moments", errDamaged)
-	}
-	return nil
-}
-
-// settleInstalls completes each installation that a crash cut short after its ingestion, and forgets the others.
-func (e *Engine) settleInstalls() {
-	b := e.db.NewBatch()
-	e.Scan(store.Under([]byte(intents)), false, func(key, writes []byte) bool {
-		s := staged{id: string(key[len(intents):])}
-		if _, ingested := e.Get(s.receiptKey()); ingested {
-			var intended pebble.Batch
-			e.check(intended.SetRepr(bytes.Clone(writes)))
-			e.check(b.Apply(&intended, nil))
-		}
-		return true
-	})
-	for _, record := range []string{intents, receipts, outcomes} {
-		for id := range e.installs(record) {
-			e.check(b.Delete([]byte(record+id), nil))
-		}
-	}
-	if !b.Empty() {
-		e.check(e.chain.commit(b))
-		e.Sync()
-	}
-	e.check(b.Close())
 }
 
 func (s *staged) Discard() {
 	_ = s.endTable() // the file is about to go, and whatever stays goes at the next start
 	for _, name := range s.files {
 		_ = s.engine.fs.Remove(name)
+	}
+	if s.kept {
+		s.engine.installs.drop(s.id, len(s.files))
 	}
 	s.files = nil
 }

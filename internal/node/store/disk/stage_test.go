@@ -41,11 +41,7 @@ func TestAnInstallLeavesTheMemtableAlone(t *testing.T) {
 	}
 }
 
-// crashesDuring returns what a power cut would leave before each of f's operations on the disk, and after the last.
-func crashesDuring(t *testing.T, prepare func(*Engine) (f func())) (left []vfs.FS) {
-	return crashesDuringAt(t, nil, prepare)
-}
-
+// crashesDuringAt returns what a power cut would leave before each of f's operations on the disk, and after the last.
 func crashesDuringAt(t *testing.T, gate *level.Gate, prepare func(*Engine) (f func())) (left []vfs.FS) {
 	fs, watching := vfs.NewCrashableMem(), false
 	var mu sync.Mutex
@@ -70,10 +66,14 @@ func crashesDuringAt(t *testing.T, gate *level.Gate, prepare func(*Engine) (f fu
 }
 
 func TestAnInstallIsWholeOrAbsentWhereverThePowerIsCut(t *testing.T) {
+	forBothLogs(t, testAnInstallIsWholeOrAbsent)
+}
+
+func testAnInstallIsWholeOrAbsent(t *testing.T, gate *level.Gate, _ string) {
 	for _, overwrites := range []bool{false, true} { // Pebble ingests through the log only in the second case
 		t.Run(fmt.Sprint("overwrites ", overwrites), func(t *testing.T) {
 			seen := map[string]int{}
-			for _, fs := range crashesDuring(t, func(e *Engine) func() {
+			for _, fs := range crashesDuringAt(t, gate, func(e *Engine) func() {
 				if set(e, stateKey, "old"); overwrites {
 					set(e, store.Items.Key(2), "old")
 				}
@@ -92,7 +92,7 @@ func TestAnInstallIsWholeOrAbsentWhereverThePowerIsCut(t *testing.T) {
 					t.Errorf("the state is %q; the new item is there: %v; the old one: %v", state, installed, kept)
 				}
 				e.Scan(store.Under(store.Node.Key()), false, func(key, _ []byte) bool {
-					if string(key) != string(labelKey) && string(key) != string(e.chain.last) {
+					if string(key) != string(labelKey) && string(key) != string(e.history.chain.last) {
 						t.Errorf("%q was left behind", key)
 					}
 					return true

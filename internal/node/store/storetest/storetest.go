@@ -65,13 +65,16 @@ const keysPerFamily = 256
 
 var families = []store.Family{store.Items, store.Expiries, store.Log, store.Requests}
 
+// keyOf returns keys in order, in the shape that entries have. They are in three logs, of two tables.
+func keyOf(f store.Family, n uint64) []byte { return f.Key(n/200, n/100, n%100) }
+
 func (r *run) now() model { return r.history[len(r.history)-1] }
 
 func (r *run) family(among []store.Family) store.Family { return among[r.rng.IntN(len(among))] }
 
 func (r *run) span(f store.Family) store.Span {
 	a, b := r.rng.Uint64N(keysPerFamily), r.rng.Uint64N(keysPerFamily)
-	return store.Span{Start: f.Key(min(a, b)), End: f.Key(max(a, b) + 1)}
+	return store.Span{Start: keyOf(f, min(a, b)), End: keyOf(f, max(a, b)+1)}
 }
 
 func (r *run) value(maxSize int) []byte {
@@ -82,7 +85,7 @@ func (r *run) value(maxSize int) []byte {
 func (r *run) edit(w store.Writer, m model, among ...store.Family) {
 	for range r.rng.IntN(40) {
 		f := r.family(among)
-		key, value, span, kind := f.Key(r.rng.Uint64N(keysPerFamily)), r.value(4), r.span(f), r.rng.IntN(30)
+		key, value, span, kind := keyOf(f, r.rng.Uint64N(keysPerFamily)), r.value(4), r.span(f), r.rng.IntN(30)
 		for _, w := range []store.Writer{w, m} {
 			switch {
 			case kind == 0:
@@ -115,7 +118,7 @@ func (r *run) install() {
 		next.DeleteSpan(span)
 		empty := r.rng.IntN(4) == 0
 		for n := range uint64(keysPerFamily) {
-			if key, value := store.Family(span.Start[0]).Key(n), r.value(maxSize); span.Contains(key) && !empty && n%5 != 0 {
+			if key, value := keyOf(store.Family(span.Start[0]), n), r.value(maxSize); span.Contains(key) && !empty && n%5 != 0 {
 				next.Set(key, value)
 				if err := staged.Add(key, value); err != nil {
 					r.t.Fatal(err)
@@ -176,7 +179,7 @@ func (r *run) compare(reader store.Reader, m model) {
 	r.t.Helper()
 	f := r.family(families)
 	for range 10 {
-		key := f.Key(r.rng.Uint64N(keysPerFamily))
+		key := keyOf(f, r.rng.Uint64N(keysPerFamily))
 		want, wantOK := m[string(key)]
 		if got, ok := reader.Get(key); ok != wantOK || string(got) != want {
 			r.t.Fatalf("Get(%x) = %d bytes, %v; want %d bytes, %v", key, len(got), ok, len(want), wantOK)

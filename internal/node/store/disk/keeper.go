@@ -1,0 +1,172 @@
+package disk
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"heatsink/internal/node/store"
+	"heatsink/internal/node/store/ring"
+	"heatsink/internal/sys/wait"
+)
+
+// These lengths of the ring are in memtables. It has each item twice, in its entry and as it is applied, so it moves on by two while one fills.
+const (
+	// An entry moves to the tree once it is this far behind the end.
+	entryLifetime = 2
+	// A flush is forced once the checkpoint is this far behind, as when most of what is written is entries or padding.
+	maxCheckpointLag = 3
+	// The ring's files are kept up to this size: those two, and what is written during a flush.
+	ringSize = 8
+)
+
+// maxRingAhead is how much of the ring is made ready on a disk that is nearly full. It is enough for thousands of syncs of votes.
+const maxRingAhead = 16 << 20
+
+// A keeper does the ring's chores, so that no commit and no sync has to. If it falls behind, the ring grows.
+type keeper struct {
+	engine *Engine
+	wake   chan struct{}
+
+	flushing atomic.Bool
+	changed  atomic.Bool // the tree's files have, since it last looked
+
+	durable checkpoint
+	swept   ring.Position   // the last record when it last looked for old entries
+	forced  <-chan struct{} // closed when the flush that it last asked for has ended
+}
+
+// treeChanged hears that a flush or an ingestion has ended.
+func (k *keeper) treeChanged() {
+	k.changed.Store(true)
+	wait.Wake(k.wake)
+}
+
+func (k *keeper) run(ctx context.Context) {
+	for k.treeChanged(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-k.wake:
+			k.tend(ctx)
+		}
+	}
+}
+
+func (k *keeper) tend(ctx context.Context) {
+	e, h := k.engine, &k.engine.history
+	log, memTable := h.ring.Load(), ring.Position(e.room.memTable)
+	if k.changed.Swap(false) {
+		e.scanDurable(store.Under([]byte(links)), func(value []byte) { k.durable, _ = decodeCheckpoint(value) })
+		e.installs.dropDurable()
+	}
+	last, oldestRead := h.extent()
+	k.unlessNoRoom(log.Release(min(k.durable.tail, oldestRead)))
+
+	ahead := int64(0)
+	if e.room.nearlyFull() {
+		ahead = min(e.room.memTable, maxRingAhead)
+	}
+	k.unlessNoRoom(log.Provide(ahead))
+
+	if last-k.durable.record > maxCheckpointLag*memTable {
+		k.forceFlush()
+	}
+	if last-k.swept > memTable/4 {
+		k.swept = last
+		k.sweep(ctx, last, last-min(last, entryLifetime*memTable))
+	}
+}
+
+// unlessNoRoom is for chores that can wait: Fullness wakes the keeper again.
+func (k *keeper) unlessNoRoom(err error) {
+	if !isNoRoom(err) {
+		k.engine.check(err)
+	}
+}
+
+// forceFlush asks for one flush at a time. Memtables that queued up behind one that has no room would stall every commit.
+func (k *keeper) forceFlush() {
+	select {
+	case <-k.forced:
+		k.forced = nil
+	default:
+	}
+	if k.forced == nil && !k.flushing.Load() && !k.changed.Load() {
+		var err error
+		k.forced, err = k.engine.db.AsyncFlush()
+		k.engine.check(err)
+	}
+}
+
+// sweep moves the entries from before a position into the tree, and the tail up to the oldest that is left, or to the last record.
+func (k *keeper) sweep(ctx context.Context, last, before ring.Position) {
+	// Commits wait while one step is taken.
+	const stepBytes, stepEntries = 256 << 10, 256
+	h := &k.engine.history
+	s, end := h.beginScan(entrySpan{})
+	defer end()
+	var step []movedEntry
+	tail, size := last, 0
+	s.index.Ascend(func(p placed) bool {
+		// While a flush has no room, the memtables that are left are for votes.
+		if p.record >= before || k.engine.WaitingForRoom() || ctx.Err() != nil {
+			tail = min(tail, p.record)
+			return true
+		}
+		step, size = append(step, movedEntry{p, slices.Clone(s.value(p))}), size+int(p.size)
+		if size >= stepBytes || len(step) == stepEntries {
+			h.moveToTree(step, 0)
+			step, size = step[:0], 0
+		}
+		return true
+	})
+	h.moveToTree(step, tail)
+}
+
+type movedEntry struct {
+	placed
+	value []byte
+}
+
+// moveToTree moves those of the entries that haven't been replaced or deleted since they were read, and then advances the tail.
+// It writes no record and no link. If a crash loses the copies, it also loses each link that has the new tail.
+func (h *history) moveToTree(entries []movedEntry, tail ring.Position) {
+	e := h.engine
+	b := e.db.NewBatch()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, m := range entries {
+		if current, _ := h.index.Get(m.placed); current == m.placed {
+			h.writeToTree(b, write{kind: pebble.InternalKeyKindSet, key: m.key.bytes(), value: m.value})
+			h.index.Delete(m.placed)
+			e.movedBytes.Add(uint64(m.size))
+		}
+	}
+	e.check(b.Commit(pebble.NoSync))
+	e.check(b.Close())
+	h.now.tail = max(h.now.tail, tail)
+}
+
+// extent returns the last record, and the first that anybody may still read.
+func (h *history) extent() (last, oldestRead ring.Position) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	oldestRead = h.now.tail
+	for tail := range h.read {
+		oldestRead = min(oldestRead, tail)
+	}
+	return h.now.record, oldestRead
+}
+
+// scanDurable visits the values that the tree would have after a crash.
+func (e *Engine) scanDurable(span store.Span, visit func(value []byte)) {
+	it, err := e.db.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End, OnlyReadGuaranteedDurable: true})
+	e.check(err)
+	for ok := it.First(); ok; ok = it.Next() {
+		visit(reader{engine: e}.value(it))
+	}
+	e.check(it.Close())
+}
