@@ -48,6 +48,8 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	e.gauge("disk_full", "1 while writes are refused for lack of room.", oneIf(n.currentConditions().DiskFull()))
 	e.gauge("disk_stalled", "1 while the disk doesn't answer.", oneIf(n.stalled.Load()))
 	e.gauge("disk_bytes", "Size of the store's files.", float64(m.DiskSpaceUsage()))
+	_, moved := n.disk.Ring()
+	e.counter("log_moved_bytes", "Raft entries that were kept for so long that they were copied out of the write-ahead log.", float64(moved))
 	e.gauge("compaction_debt_bytes", "Data that compactions have yet to rewrite.", float64(m.Compact.EstimatedDebt))
 	e.gauge("read_amplification", "Files that one read may have to consult.", float64(m.ReadAmp()))
 	e.counter("cache_hits", "Blocks found in memory.", float64(m.BlockCache.Hits))

@@ -161,7 +161,8 @@ func (s *script) reopen(t *testing.T, what string, o Options) (step int) {
 
 // cutting returns a disk that checks, before each call that changes it, what a power cut would leave.
 // Some of those stores lose power again at each call of their recovery. For them, floor is the last step that had been synced.
-func (s *script) cutting(t *testing.T, fs *vfs.MemFS, cuts *atomic.Uint64, floor int) vfs.FS {
+func (s *script) cutting(t *testing.T, mem *vfs.MemFS, cuts *atomic.Uint64, floor int) vfs.FS {
+	fs := &busyFS{MemFS: mem}
 	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		kind := filepath.Ext(op.Path)
 		unnamed := op.Kind == errorfs.OpFileWrite && (kind == ".sst" || kind == ".blob" || kind == ".ring") // nothing refers to it until it has been synced

@@ -41,9 +41,27 @@ func TestAnInstallLeavesTheMemtableAlone(t *testing.T) {
 	}
 }
 
+// A busyFS can be cloned while it is in use. Pebble's own takes a lock twice to make a link, and would deadlock.
+type busyFS struct {
+	*vfs.MemFS
+	linking sync.RWMutex
+}
+
+func (b *busyFS) Link(old, name string) error {
+	b.linking.Lock()
+	defer b.linking.Unlock()
+	return b.MemFS.Link(old, name)
+}
+
+func (b *busyFS) CrashClone(cfg vfs.CrashCloneCfg) *vfs.MemFS {
+	b.linking.RLock()
+	defer b.linking.RUnlock()
+	return b.MemFS.CrashClone(cfg)
+}
+
 // crashesDuringAt returns what a power cut would leave before each of f's operations on the disk, and after the last.
 func crashesDuringAt(t *testing.T, gate *level.Gate, prepare func(*Engine) (f func())) (left []vfs.FS) {
-	fs, watching := vfs.NewCrashableMem(), false
+	fs, watching := &busyFS{MemFS: vfs.NewCrashableMem()}, false
 	var mu sync.Mutex
 	crash := func(errorfs.Op) error {
 		mu.Lock()

@@ -2,7 +2,6 @@ package disk
 
 import (
 	"archive/zip"
-	"encoding/json"
 	"os"
 	"regexp"
 	"testing"
@@ -49,9 +48,7 @@ func TestAStoreOfRelease02IsOpenedAndThenClosedToIt(t *testing.T) {
 
 func wantFormatOtherThan(t *testing.T, e *Engine, earlier int) {
 	t.Helper()
-	var l label
-	raw, _ := e.Get(labelKey)
-	if err := json.Unmarshal(raw, &l); err != nil || l.Format == earlier {
-		t.Errorf("the label is %s: %v", raw, err)
+	if l, err := e.readLabel(); err != nil || l.Format == earlier {
+		t.Errorf("the label is %+v: %v", l, err)
 	}
 }
