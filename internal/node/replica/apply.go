@@ -40,6 +40,9 @@ func (r *Replica) apply(now time.Duration, entries []*raftpb.Entry) {
 	r.saveState(r.host.Batch())
 	r.log.release(r.memoryWanted())
 	r.log.trim(r.state.Applied, r.logWanted())
+	if r.host.Level().Allows(level.Ring) {
+		r.log.cutEarly(r.logDoneWith())
+	}
 }
 
 // memoryWanted returns the index after which entries must stay in memory.
@@ -69,11 +72,15 @@ func (r *Replica) shedLog() {
 	if fullness := r.host.Fullness(); fullness == wire.Fullness_ROOMY || fullness == wire.Fullness_EXHAUSTED {
 		return
 	}
-	doneWith := r.leaderDoneWith
+	r.log.shed(r.logDoneWith())
+}
+
+// logDoneWith returns the index up to which entries have been applied, and no member will be sent them.
+func (r *Replica) logDoneWith() uint64 {
 	if r.lead != nil {
-		doneWith = r.lead.followers.doneWith()
+		return r.lead.followers.doneWith()
 	}
-	r.log.shed(min(doneWith, r.state.GetApplied()))
+	return min(r.leaderDoneWith, r.state.GetApplied())
 }
 
 func (r *Replica) applyMembership(now time.Duration, e *raftpb.Entry) {

@@ -308,7 +308,7 @@ func (fs *followers) logWanted() uint64 {
 	return wanted
 }
 
-// doneWith returns the index up to which a full disk need keep no entry: the leader has cut them off, or every member has logged them.
+// doneWith returns the index up to which a replica need keep no entry: the leader has cut them off, or every member has logged them.
 // It waits for one that is away however long, since that one may have no room for a snapshot.
 func (fs *followers) doneWith() uint64 {
 	logged := fs.state.Applied

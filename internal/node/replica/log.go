@@ -16,8 +16,8 @@ import (
 
 // LogLimits say when a log is cut, and how fast it is sent. Only a simulation has reason to differ from DefaultLogLimits.
 type LogLimits struct {
-	// A log is cut once this many entries, or cutBytes, are no longer needed. Each cut is a
-	// range deletion, which reads must step over until it is compacted, so cuts are few.
+	// A log is cut once this many entries, or cutBytes, are no longer needed. Such a cut may be a
+	// range deletion, which reads must step over until it is compacted, so they are few.
 	Cut uint64
 	// This many applied entries stay, for a follower whose progress a new leader has yet to learn.
 	Spare uint64
@@ -32,8 +32,8 @@ var DefaultLogLimits = LogLimits{Cut: 1024, Spare: 128, Bytes: 32 << 20, InFligh
 
 const (
 	cutBytes = 4 << 20
-	// A full disk cuts a log for this little. It may hold thousands that are idle.
-	shedBytes = 16 << 10
+	// Entries that every member has are cut for this little.
+	earlyCutBytes = 16 << 10
 	// While a snapshot is sent, hot keys may make the log this long, or as large as the partition.
 	snapshotLogBytes = 512 << 20
 	// Entries that wait to be applied are kept in memory up to this size. A follower that replays can log far ahead.
@@ -198,13 +198,22 @@ func (l *raftLog) trim(applied, wanted uint64) {
 	l.cut(to)
 }
 
-// shed is trim for a full disk. It keeps no spare entries, so those up to the index must be of no use to any member.
+// cutEarly keeps no spare entries, so those up to the index must be of no use to any member.
+// A cut costs little while its entries are in the store's ring, and those that stay there for long are written again.
+func (l *raftLog) cutEarly(to uint64) {
+	if cut := to - min(to, l.record.Truncated); cut*l.bytesPerEntry() >= earlyCutBytes {
+		l.cut(to)
+	}
+}
+
+// shed is cutEarly for a full disk, which may hold thousands of logs that are idle.
 func (l *raftLog) shed(to uint64) {
 	cut := to - min(to, l.record.Truncated)
 	sizeUnknown := l.record.Truncated < l.inherited
-	if sizeUnknown || cut > l.disk.LogLimits().Spare || cut*l.bytesPerEntry() >= shedBytes {
+	if sizeUnknown || cut > l.disk.LogLimits().Spare {
 		l.cut(to)
 	}
+	l.cutEarly(to)
 }
 
 // cut drops the entries up to an index, which must have been applied.
