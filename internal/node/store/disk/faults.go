@@ -161,7 +161,8 @@ func (g guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 
 func (g guardedFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if h := &g.engine.history; h.ring.Load() != nil { // Pebble reuses only its logs
-		return newRetiredLog(h), g.FS.RemoveAll(old)
+		_ = g.FS.Remove(old) // it seldom exists, and whatever stays goes at the next start
+		return newRetiredLog(h), nil
 	}
 	return g.guard(category, func() (vfs.File, error) { return g.FS.ReuseForWrite(old, name, category) })
 }

@@ -41,21 +41,29 @@ func TestAnInstallLeavesTheMemtableAlone(t *testing.T) {
 	}
 }
 
-// A busyFS can be cloned while it is in use. Pebble's own takes a lock twice to make a link, and would deadlock.
+// A busyFS can be cloned while it is in use. Pebble's own takes a lock twice in some calls, and would deadlock.
 type busyFS struct {
 	*vfs.MemFS
-	linking sync.RWMutex
+	cloning sync.Mutex
+}
+
+func (b *busyFS) alone() (done func()) {
+	b.cloning.Lock()
+	return b.cloning.Unlock
 }
 
 func (b *busyFS) Link(old, name string) error {
-	b.linking.Lock()
-	defer b.linking.Unlock()
+	defer b.alone()()
 	return b.MemFS.Link(old, name)
 }
 
+func (b *busyFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	defer b.alone()()
+	return b.MemFS.ReuseForWrite(old, name, category)
+}
+
 func (b *busyFS) CrashClone(cfg vfs.CrashCloneCfg) *vfs.MemFS {
-	b.linking.RLock()
-	defer b.linking.RUnlock()
+	defer b.alone()()
 	return b.MemFS.CrashClone(cfg)
 }
 
