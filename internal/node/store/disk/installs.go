@@ -63,7 +63,7 @@ func (in *installs) drop(id string, files int) {
 // dropDurable removes the second names that no replay can need any more.
 func (in *installs) dropDurable() {
 	for id, files := range in.kept.Range {
-		in.engine.scanDurable(store.Under([]byte(receipts+id.(string))), func([]byte) {
+		in.engine.keeper.scanDurable(store.Under([]byte(receipts+id.(string))), func([]byte) {
 			in.drop(id.(string), files.(int))
 			in.kept.Delete(id)
 		})

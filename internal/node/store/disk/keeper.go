@@ -44,6 +44,12 @@ func (k *keeper) treeChanged() {
 	wait.Wake(k.wake)
 }
 
+func (k *keeper) flushEnded(pebble.FlushInfo) {
+	k.treeChanged()
+	k.flushing.Store(false)
+	wait.Wake(k.engine.debt.changed)
+}
+
 func (k *keeper) run(ctx context.Context) {
 	for k.treeChanged(); ; {
 		select {
@@ -59,7 +65,7 @@ func (k *keeper) tend(ctx context.Context) {
 	e, h := k.engine, &k.engine.history
 	log, memTable := h.ring.Load(), ring.Position(e.room.memTable)
 	if k.changed.Swap(false) {
-		e.scanDurable(store.Under([]byte(links)), func(value []byte) { k.durable, _ = decodeCheckpoint(value) })
+		k.scanDurable(store.Under([]byte(links)), func(value []byte) { k.durable, _ = decodeCheckpoint(value) })
 		e.installs.dropDurable()
 	}
 	last, oldestRead := h.extent()
@@ -162,7 +168,8 @@ func (h *history) extent() (last, oldestRead ring.Position) {
 }
 
 // scanDurable visits the values that the tree would have after a crash.
-func (e *Engine) scanDurable(span store.Span, visit func(value []byte)) {
+func (k *keeper) scanDurable(span store.Span, visit func(value []byte)) {
+	e := k.engine
 	it, err := e.db.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End, OnlyReadGuaranteedDurable: true})
 	e.check(err)
 	for ok := it.First(); ok; ok = it.Next() {

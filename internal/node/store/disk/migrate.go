@@ -35,7 +35,7 @@ func (h *history) keepRing(ctx context.Context) {
 // and raises the label's format. A crash before it is synced leaves a store without a ring.
 func (h *history) migrate() {
 	e := h.engine
-	log, err := ring.Create(e.ringConfig())
+	log, err := ring.Create(h.ringConfig())
 	e.check(err)
 	first := record{link: rand.Uint64()}
 	at, _ := first.appendTo(log)
@@ -88,7 +88,8 @@ func (f retiredLog) Preallocate(offset, length int64) error {
 	return f.unless(func() error { return f.File.Preallocate(offset, length) })
 }
 
-func (e *Engine) ringConfig() ring.Config {
+func (h *history) ringConfig() ring.Config {
+	e := h.engine
 	return ring.Config{FS: ringFS{guardedFS{e.options.fs, e}}, Dir: e.path("data"), Scratch: e.path("staging"), Size: ringSize * e.room.memTable, Patiently: e.room.patiently}
 }
 

@@ -20,10 +20,10 @@ func (h *history) inspect(l label) error {
 		return errDifferentMoments
 	}
 	if !hasRing { // a ring can only be that of a migration which a crash cut short
-		return errors.Join(ring.CheckUnused(e.ringConfig()), installs.check())
+		return errors.Join(ring.CheckUnused(h.ringConfig()), installs.check())
 	}
 	linked := false
-	log, err := ring.Open(e.ringConfig(), from.tail, func(at ring.Position, raw []byte) error {
+	log, err := ring.Open(h.ringConfig(), from.tail, func(at ring.Position, raw []byte) error {
 		r := decodeRecord(raw)
 		switch {
 		case r == nil, at > from.record && !linked:
