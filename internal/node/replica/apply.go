@@ -23,6 +23,7 @@ func (r *Replica) apply(now time.Duration, entries []*raftpb.Entry) {
 		case len(e.Data) > 0:
 			cmd := decodeCommand(e.Data)
 			must(r.host.Level().Raise(level.Level(cmd.Level)))
+			r.log.offerToQuote(e)
 			took := r.applyCommand(r.host.Batch(), cmd)
 			if !took {
 				partition.Skipped(r.state, cmd)

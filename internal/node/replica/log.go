@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
@@ -141,6 +142,18 @@ func writeEntry(w store.Writer, key []byte, e *raftpb.Entry) (size int) {
 	must(err)
 	w.Set(key, *buf)
 	return size
+}
+
+// offerToQuote comes before a command is applied, since the items that it writes are slices of its entry.
+func (l *raftLog) offerToQuote(e *raftpb.Entry) {
+	const dataField = 3 // of a wire.LogEntry, and its last
+	if len(e.Data) < store.MinQuoted {
+		return
+	}
+	if q, ok := l.disk.Batch().(store.Quoter); ok {
+		head := protowire.AppendTag(marshal(&wire.LogEntry{Term: e.GetTerm()}), dataField, protowire.BytesType)
+		q.QuoteFrom(l.key(e.GetIndex()), protowire.AppendVarint(head, uint64(len(e.Data))), e.Data)
+	}
 }
 
 // release drops from memory the entries up to an index.

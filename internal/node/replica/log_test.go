@@ -1,12 +1,15 @@
 package replica
 
 import (
+	"bytes"
 	"math"
+	"slices"
 	"testing"
 
 	"go.etcd.io/raft/v3"
 	"pgregory.net/rapid"
 
+	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -70,5 +73,25 @@ func TestUnappliedEntriesTakeBoundedMemory(t *testing.T) {
 	}
 	if first, err := l.Entries(1, 2, 0); len(l.tail)*size > maxTailBytes || err != nil || len(first[0].Data) != size {
 		t.Errorf("%d entries are in memory; reading the first: %v", len(l.tail), err)
+	}
+}
+
+type quotingBatch struct {
+	store.Batch
+	key, value []byte
+}
+
+func (q *quotingBatch) QuoteFrom(key, head, data []byte) { q.key, q.value = key, slices.Concat(head, data) }
+
+// The store ignores an offer that differs from what it holds, and would then write every item twice.
+func TestAnEntryIsOfferedForQuotingAsItIsStored(t *testing.T) {
+	disk := newHost()
+	q := &quotingBatch{Batch: disk.batch}
+	disk.batch = q
+	l, logged := openLog(disk, Name{}, &wire.ReplicaRecord{}), entries(300, 0, 1, store.MinQuoted)
+	l.append(logged)
+	l.offerToQuote(logged[0])
+	if stored, _ := q.Get(l.key(1)); !bytes.Equal(q.key, l.key(1)) || !bytes.Equal(q.value, stored) {
+		t.Errorf("%x was offered under %x, and %x is stored", q.value, q.key, stored)
 	}
 }

@@ -27,6 +27,16 @@ type Writer interface {
 	DeleteLongSpan(span Span)
 }
 
+// A Quoter is a Writer that can write less to the disk if it knows where values come from. Nothing else depends on it.
+type Quoter interface {
+	// QuoteFrom says that the values which are set next may be slices of data, and that head and data
+	// together are the value of a key of the family Log. The data must not change afterwards.
+	QuoteFrom(key, head, data []byte)
+}
+
+// MinQuoted is the size from which that is worthwhile.
+const MinQuoted = 512
+
 // A ReadWriter reads its own writes.
 type ReadWriter interface {
 	Reader

@@ -115,6 +115,13 @@ func (d *Disk) Set(key, value []byte) {
 	d.changed(key, value)
 }
 
+// QuoteFrom implements store.Quoter.
+func (d *Disk) QuoteFrom(key, head, data []byte) {
+	if q, ok := d.writer().(store.Quoter); ok {
+		q.QuoteFrom(key, head, data)
+	}
+}
+
 // Delete implements store.Writer.
 func (d *Disk) Delete(key []byte) {
 	d.writer().Delete(key)

@@ -3,6 +3,7 @@ package disk
 import (
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"iter"
 	"math"
 
@@ -88,7 +89,8 @@ func (s entrySpan) intersect(o entrySpan) entrySpan {
 type placed struct {
 	key          entryKey
 	record       ring.Position
-	offset, size uint32
+	offset, size uint32 // among that record's entries
+	sum          uint32
 }
 
 // An entryIndex orders placed entries by their keys. A clone costs nothing until either copy is changed.
@@ -126,7 +128,7 @@ func (x entryIndex) deleteSpan(s entrySpan) {
 // apply makes a write that is part of a record.
 func (x entryIndex) apply(w write, record ring.Position) {
 	if w.kind == pebble.InternalKeyKindSet {
-		x.ReplaceOrInsert(placed{entryKeyAt(w.key), record, uint32(w.offset), uint32(len(w.value))})
+		x.ReplaceOrInsert(placed{entryKeyAt(w.key), record, uint32(w.offset), uint32(len(w.value)), crc32.Checksum(w.value, castagnoli)})
 	} else {
 		x.deleteSpan(w.entries())
 	}

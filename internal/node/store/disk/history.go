@@ -54,34 +54,6 @@ func decodeCheckpoint(value []byte) (c checkpoint, ok bool) {
 	return checkpoint{ring.Position(binary.BigEndian.Uint64(value)), ring.Position(binary.BigEndian.Uint64(value[8:]))}, true
 }
 
-// A record is a batch as the ring has it: a header, then the writes to Raft's logs, then the others, each as a Pebble batch.
-type record struct {
-	link            uint64
-	entries, others []byte
-}
-
-// recordHeaderSize is for the link, and the length of the entries.
-const recordHeaderSize = 8 + 4
-
-func (r record) appendTo(log *ring.Ring) (at ring.Position, unsynced int) {
-	var header [recordHeaderSize]byte
-	binary.BigEndian.PutUint64(header[:], r.link)
-	binary.BigEndian.PutUint32(header[8:], uint32(len(r.entries)))
-	return log.Append(header[:], r.entries, r.others)
-}
-
-// decodeRecord returns nil for what is no record. A ring of another history may have the middle of one at the tail's position.
-func decodeRecord(raw []byte) *record {
-	if len(raw) < recordHeaderSize {
-		return nil
-	}
-	end := recordHeaderSize + int(binary.BigEndian.Uint32(raw[8:]))
-	if end > len(raw) || !areEntries(raw[recordHeaderSize:end]) {
-		return nil
-	}
-	return &record{binary.BigEndian.Uint64(raw), raw[recordHeaderSize:end], raw[end:]}
-}
-
 const (
 	// maxUnsynced is how many bytes may wait in memory for somebody to ask for a sync, unless a memtable holds fewer.
 	maxUnsynced = 32 << 20
@@ -90,17 +62,17 @@ const (
 )
 
 // commit adds a batch to the history. Every write goes through it, but for an ingestion.
-func (h *history) commit(entries []byte, others *pebble.Batch) {
+func (h *history) commit(entries []byte, others *pebble.Batch, cited []citation) {
 	e := h.engine
 	e.committing.Add(1)
 	defer e.committing.Add(-1)
-	if unsynced := h.add(entries, others); int64(unsynced) > min(maxUnsynced, e.room.memTable) {
+	if unsynced := h.add(entries, others, cited); int64(unsynced) > min(maxUnsynced, e.room.memTable) {
 		e.Sync()
 	}
 	e.committed.Add(1)
 }
 
-func (h *history) add(entries []byte, others *pebble.Batch) (unsynced int) {
+func (h *history) add(entries []byte, others *pebble.Batch, cited []citation) (unsynced int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	log, link := h.ring.Load(), h.chain.draw()
@@ -111,7 +83,7 @@ func (h *history) add(entries []byte, others *pebble.Batch) (unsynced int) {
 		h.engine.check(h.chain.commit(others, link, nil))
 		return 0
 	}
-	r := record{link, entries, others.Repr()}
+	r := record{link, entries, h.index.quotes(cited), others.Repr()}
 	at, unsynced := r.appendTo(log)
 	if at/wakeKeeperEvery != h.now.record/wakeKeeperEvery {
 		defer wait.Wake(h.engine.keeper.wake)

@@ -57,6 +57,7 @@ func contentsOf(r store.Reader, reverse bool) contents {
 type script struct {
 	rng  *rand.Rand
 	ends [6]uint64 // of each log
+	last [6][]byte // the value that was last written to it, if not to its last entry
 
 	mu     sync.Mutex
 	states []contents // after each step that has been begun
@@ -93,10 +94,14 @@ func (s *script) edit(writers ...store.Writer) {
 				w.Set(entry(end/4), value)
 			default:
 				w.Set(entry(end), value)
-				w.Set(item, value[:len(value)/3])
+				applied := s.last[log]
+				if q, ok := w.(store.Quoter); ok {
+					q.QuoteFrom(entry(end-1), applied[:len(applied)/9], applied[len(applied)/9:])
+				}
+				w.Set(item, applied[len(applied)/7:len(applied)/2])
 			}
 		}
-		s.ends[log]++
+		s.ends[log], s.last[log] = end+1, value
 	}
 }
 
@@ -342,6 +347,29 @@ func TestEntriesThatAreCutInTimeNeverReachTheTree(t *testing.T) {
 		t.Errorf("%d bytes of entries were moved, and Pebble was given %d in all", moved, e.Metrics().WAL.BytesIn)
 	}
 	until(func() bool { size, _ := e.Ring(); return size <= ringSize*e.room.memTable })
+}
+
+func TestAnItemIsInTheRingOnceUnlessItsEntryIsAnother(t *testing.T) {
+	for logged, copies := range []int{1, 2} {
+		fs := vfs.NewCrashableMem()
+		e := open(t, options(fs))
+		key, entry := store.Log.Key(1, 1, 1), slices.Repeat(largeValue(6, 0), 10)
+		e.put(key, slices.Repeat(largeValue(6, logged), 10))
+		b := e.newBatch()
+		b.QuoteFrom(key, entry[:3], entry[3:])
+		b.Set(store.Items.Key(1), entry[10:])
+		b.Commit()
+		e.put(stepKey, nil)
+		if written, _ := e.history.extent(); int(written)/len(entry) != copies {
+			t.Errorf("%d bytes were written for %d", written, len(entry))
+		}
+		e.Close()
+		e = open(t, options(fs))
+		if item, _ := e.Get(store.Items.Key(1)); !bytes.Equal(item, entry[10:]) {
+			t.Error("the item came back changed")
+		}
+		e.Close()
+	}
 }
 
 func TestAScanKeepsItsEntriesThoughTheRingGoesRound(t *testing.T) {

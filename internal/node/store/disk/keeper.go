@@ -12,7 +12,7 @@ import (
 	"heatsink/internal/sys/wait"
 )
 
-// These lengths of the ring are in memtables. It has each item twice, in its entry and as it is applied, so it moves on by two while one fills.
+// These lengths of the ring are in memtables. It moves on by one or two while a memtable fills, the more the smaller the items are.
 const (
 	// An entry moves to the tree once it is this far behind the end.
 	entryLifetime = 2

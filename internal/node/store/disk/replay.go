@@ -1,7 +1,6 @@
 package disk
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 
@@ -28,6 +27,8 @@ func (h *history) inspect(l label) error {
 		switch {
 		case r == nil, at > from.record && !linked:
 			return errDifferentMoments
+		case at > from.record && len(r.quotes) > 0: // an installation quotes nothing
+			return nil
 		case at > from.record:
 			return installs.follow(r.others, installs.checkKept)
 		}
@@ -57,13 +58,17 @@ func (h *history) replay() (err error) {
 	if h.inTree, err = findTreeEntries(e.db); err != nil || log == nil {
 		return err
 	}
-	installs := e.installs.find()
+	installs, quoted := e.installs.find(), log.NewReader()
 	err = log.Resume(from.record, func(at ring.Position, raw []byte) error {
 		if at == from.record {
 			return nil
 		}
 		r, others := decodeRecord(raw), e.db.NewBatch()
-		if err := errors.Join(installs.follow(r.others, installs.ingestAgain), others.SetRepr(bytes.Clone(r.others))); err != nil {
+		whole, err := r.unquoted(quoted)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(installs.follow(whole, installs.ingestAgain), others.SetRepr(whole)); err != nil {
 			return err
 		}
 		h.apply(at, *r, others)

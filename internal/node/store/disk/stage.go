@@ -178,6 +178,7 @@ func (s *staged) Install(also func(store.Writer)) {
 		e.installs.kept.Store(s.id, len(s.files))
 		e.keeper.treeChanged()
 	}
+	b.citations = citations{} // an inspection must be able to read the outcome
 	b.Delete(s.intentKey())
 	b.Set(s.outcomeKey(), []byte(strconv.Itoa(len(s.files))))
 	s.files = nil
