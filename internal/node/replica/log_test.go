@@ -81,7 +81,9 @@ type quotingBatch struct {
 	key, value []byte
 }
 
-func (q *quotingBatch) QuoteFrom(key, head, data []byte) { q.key, q.value = key, slices.Concat(head, data) }
+func (q *quotingBatch) QuoteFrom(key, head, data []byte) {
+	q.key, q.value = key, slices.Concat(head, data)
+}
 
 // The store ignores an offer that differs from what it holds, and would then write every item twice.
 func TestAnEntryIsOfferedForQuotingAsItIsStored(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // A watchedEngine notes what it is asked to free.
@@ -38,6 +39,24 @@ func (st *stage) stored(name string, family store.Family) (n int) {
 	return n
 }
 
+func TestEntriesAreCutSoonOnceEveryMemberHasThem(t *testing.T) {
+	const writes = 300
+	st := newStage(t, "a", "b", "c")
+	st.write(writes)
+	for _, name := range []string{"a", "b", "c"} {
+		if n := st.stored(name, store.Log); n >= writes {
+			t.Errorf("%s keeps all %d entries", name, n)
+		}
+	}
+	st.kill("c")
+	st.write(2 * writes)
+	for _, name := range []string{"a", "b"} {
+		if n := st.stored(name, store.Log); n < 2*writes {
+			t.Errorf("%s keeps only %d of the entries that c lacks", name, n)
+		}
+	}
+}
+
 func TestAFullDiskCutsAnIdleLog(t *testing.T) {
 	for name, c := range map[string]struct {
 		full     []string
@@ -51,6 +70,9 @@ func TestAFullDiskCutsAnIdleLog(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			st, writes := newStage(t, "a", "b", "c"), 300
+			for _, a := range st.actors {
+				a.shard.cfg.Level = level.NewGate(level.Ring - 1) // or the logs would be cut before the disk is full
+			}
 			if c.restart {
 				writes = 10 // too few to be cut for their number
 			}

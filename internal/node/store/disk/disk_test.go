@@ -171,6 +171,8 @@ func TestACorruptTableIsNeverAnAnswer(t *testing.T) {
 	e, ended := openMortal(t, o)
 	fill(e, store.Items, 5000, []byte("a value"))
 	e.check(e.db.Flush())
+	e.stop() // or its chores would outlive the test
+	e.background.Wait()
 	spoil(t, e.path("data", "*.sst"))
 	returned := make(chan struct{})
 	go func() {

@@ -360,8 +360,8 @@ func TestAnItemIsInTheRingOnceUnlessItsEntryIsAnother(t *testing.T) {
 		b.Set(store.Items.Key(1), entry[10:])
 		b.Commit()
 		e.put(stepKey, nil)
-		if written, _ := e.history.extent(); int(written)/len(entry) != copies {
-			t.Errorf("%d bytes were written for %d", written, len(entry))
+		if written, _ := e.history.extent(); int(written.record)/len(entry) != copies {
+			t.Errorf("%d bytes were written for %d", written.record, len(entry))
 		}
 		e.Close()
 		e = open(t, options(fs))
@@ -390,6 +390,15 @@ func TestAScanKeepsItsEntriesThoughTheRingGoesRound(t *testing.T) {
 	if seen != 3 {
 		t.Errorf("it saw %d entries as they were", seen)
 	}
+}
+
+func TestTheRingGivesItsRoomBackToAFullDisk(t *testing.T) {
+	e, fs := openSmall(t, 1000, 24)
+	churn(e, 20)
+	fs.shrink(23 << 20)
+	finish(t, fs, "shrinking", func() {
+		until(func() bool { size, _ := e.Ring(); return isFull(e) && size <= 3*e.room.memTable })
+	})
 }
 
 func TestTheRingTakesVotesOnceTheLastByteIsGone(t *testing.T) {

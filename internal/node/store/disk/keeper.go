@@ -2,6 +2,7 @@ package disk
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 
@@ -30,12 +31,11 @@ type keeper struct {
 	engine *Engine
 	wake   chan struct{}
 
-	flushing atomic.Bool
+	flushing atomic.Bool // or it has asked for a flush that has yet to begin
 	changed  atomic.Bool // the tree's files have, since it last looked
 
 	durable checkpoint
-	swept   ring.Position   // the last record when it last looked for old entries
-	forced  <-chan struct{} // closed when the flush that it last asked for has ended
+	swept   ring.Position // the last record when it last looked for old entries
 }
 
 // treeChanged hears that a flush or an ingestion has ended.
@@ -68,21 +68,27 @@ func (k *keeper) tend(ctx context.Context) {
 		k.scanDurable(store.Under([]byte(links)), func(value []byte) { k.durable, _ = decodeCheckpoint(value) })
 		e.installs.dropDurable()
 	}
-	last, oldestRead := h.extent()
+	now, oldestRead := h.extent()
 	k.unlessNoRoom(log.Release(min(k.durable.tail, oldestRead)))
 
-	ahead := int64(0)
+	ahead, sweepEvery, worthAFlush := int64(0), memTable/4, maxCheckpointLag*memTable
 	if e.room.nearlyFull() {
 		ahead = min(e.room.memTable, maxRingAhead)
 	}
+	if e.room.full.Load() { // the ring gives back what it can, though nothing more may be written
+		e.check(log.Trim(ahead))
+		if !e.Exhausted() {
+			sweepEvery, worthAFlush = 0, memTable
+		}
+	}
 	k.unlessNoRoom(log.Provide(ahead))
 
-	if last-k.durable.record > maxCheckpointLag*memTable {
-		k.forceFlush()
+	if now.record-k.swept > sweepEvery {
+		k.swept = now.record
+		now.tail = k.sweep(ctx, now.record, now.record-min(now.record, entryLifetime*memTable))
 	}
-	if last-k.swept > memTable/4 {
-		k.swept = last
-		k.sweep(ctx, last, last-min(last, entryLifetime*memTable))
+	if now.record-k.durable.record > maxCheckpointLag*memTable || now.tail-k.durable.tail > worthAFlush {
+		k.forceFlush()
 	}
 }
 
@@ -95,20 +101,16 @@ func (k *keeper) unlessNoRoom(err error) {
 
 // forceFlush asks for one flush at a time. Memtables that queued up behind one that has no room would stall every commit.
 func (k *keeper) forceFlush() {
-	select {
-	case <-k.forced:
-		k.forced = nil
-	default:
-	}
-	if k.forced == nil && !k.flushing.Load() && !k.changed.Load() {
-		var err error
-		k.forced, err = k.engine.db.AsyncFlush()
-		k.engine.check(err)
+	if e := k.engine; !k.changed.Load() && !k.flushing.Swap(true) {
+		b := e.db.NewBatch()
+		e.history.commit(nil, b, nil) // for a link with the latest tail
+		_, err := e.db.AsyncFlush()
+		e.check(errors.Join(err, b.Close()))
 	}
 }
 
 // sweep moves the entries from before a position into the tree, and the tail up to the oldest that is left, or to the last record.
-func (k *keeper) sweep(ctx context.Context, last, before ring.Position) {
+func (k *keeper) sweep(ctx context.Context, last, before ring.Position) (tail ring.Position) {
 	// Commits wait while one step is taken.
 	const stepBytes, stepEntries = 256 << 10, 256
 	h := &k.engine.history
@@ -130,6 +132,7 @@ func (k *keeper) sweep(ctx context.Context, last, before ring.Position) {
 		return true
 	})
 	h.moveToTree(step, tail)
+	return tail
 }
 
 type movedEntry struct {
@@ -156,15 +159,15 @@ func (h *history) moveToTree(entries []movedEntry, tail ring.Position) {
 	h.now.tail = max(h.now.tail, tail)
 }
 
-// extent returns the last record, and the first that anybody may still read.
-func (h *history) extent() (last, oldestRead ring.Position) {
+// extent returns the last record and the tail, and the first record that anybody may still read.
+func (h *history) extent() (now checkpoint, oldestRead ring.Position) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	oldestRead = h.now.tail
 	for tail := range h.read {
 		oldestRead = min(oldestRead, tail)
 	}
-	return h.now.record, oldestRead
+	return h.now, oldestRead
 }
 
 // scanDurable visits the values that the tree would have after a crash.

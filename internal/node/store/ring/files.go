@@ -151,10 +151,8 @@ func (f *files) useFrom(block uint64) {
 }
 
 // removeStrays also makes the other files' names durable, which a run that was killed may not have done.
-func (f *files) removeStrays() (err error) {
-	for _, s := range f.strays {
-		err = errors.Join(err, s.Close(), f.FS.Remove(s.path))
-	}
+func (f *files) removeStrays() error {
+	err := f.remove(f.strays)
 	f.strays = nil
 	return errors.Join(err, f.syncDir())
 }
@@ -256,6 +254,24 @@ func (f *files) attach(path string) error {
 	s.uncache()
 	f.inUse.Store(new(append(slices.Clip(all), s)))
 	return nil
+}
+
+// trim removes the files that begin at or after a block. It calls detached before the slow part, once they are out of use.
+func (f *files) trim(block uint64, detached func()) error {
+	f.naming.Lock()
+	defer f.naming.Unlock()
+	all := f.list()
+	kept := sort.Search(len(all), func(i int) bool { return all[i].first >= block })
+	f.inUse.Store(new(all[:kept]))
+	detached()
+	return f.remove(all[kept:])
+}
+
+func (f *files) remove(some []*segment) (err error) {
+	for _, s := range some {
+		err = errors.Join(err, s.Close(), f.FS.Remove(s.path))
+	}
+	return err
 }
 
 // release reuses the files that end before a block, as far as the ring's size allows.

@@ -105,12 +105,19 @@ func (r *Ring) Sync() error {
 
 // Provide writes new files ahead of the log's end, until about so many bytes are ready, or most of one file if that is more.
 // It is never necessary: a sync that finds no file makes one, but is slower for it, and needs room on the disk.
-// Provide and Release are for one goroutine.
-func (r *Ring) Provide(bytes int64) error {
+// Provide, Trim and Release are for one goroutine.
+func (r *Ring) Provide(bytes int64) error { return r.files.provide(r.blockAhead(bytes)) }
+
+// Trim removes the files that Provide would not have made.
+func (r *Ring) Trim(bytes int64) error {
+	r.syncing.Lock() // so that no write goes beyond the end as it is now
+	return r.files.trim(r.blockAhead(bytes), r.syncing.Unlock)
+}
+
+func (r *Ring) blockAhead(bytes int64) uint64 {
 	r.mu.Lock()
-	end := r.open.end()
-	r.mu.Unlock()
-	return r.files.provide(end + max(uint64(bytes)/blockSize, r.files.usualBlocks()*3/4))
+	defer r.mu.Unlock()
+	return r.open.end() + max(uint64(bytes)/blockSize, r.files.usualBlocks()*3/4)
 }
 
 // Release lets the ring reuse what lies before a record, which must have been synced. Nobody may read there any more.

@@ -59,6 +59,9 @@ func (m *model) step(t *testing.T, r *Ring, rng *rand.Rand) {
 	if rng.IntN(8) == 0 {
 		check(t, r.Provide(0))
 	}
+	if rng.IntN(16) == 0 {
+		check(t, r.Trim(0))
+	}
 }
 
 func (m *model) read(t *testing.T, r *Ring, rng *rand.Rand) {
