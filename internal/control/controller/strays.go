@@ -343,6 +343,8 @@ func (ss *strays) checkFree(name string) error {
 func (ss *strays) explain(s *stray) string {
 	what := fmt.Sprintf("nodes hold a table named %s that the catalog had missed. ", s.meta.Name)
 	switch {
+	case s.meta.Hidden():
+		return what + "It is a global index, and is taken back or dropped with its table"
 	case ss.tables.byName[s.meta.Name] != nil:
 		return what + "Another table has that name now; back it up and delete it, to get this one back"
 	case !s.Believed:
@@ -366,7 +368,7 @@ func (ss *strays) waiting() (lines []string) {
 
 // adopt makes a table of a stray. That is unsure until its leaders have been heard, like any other after a founding.
 func (ss *strays) adopt(now time.Duration, found *stray) {
-	t := &table{TableRecord: &wire.TableRecord{Table: found.meta, Settings: found.Settings}}
+	t := &table{TableRecord: &wire.TableRecord{Table: found.meta, Settings: found.Settings, Directory: found.Directory}}
 	replicas := found.replicas()
 	for _, status := range newest(replicas).Overlapping(keyspace.All) {
 		ss.roll.hearOfMembers(now, status.Route.Desc)

@@ -27,14 +27,15 @@ const (
 // clients send the load, and record each try as an attempt. Half of the tries go through a router. The others go straight
 // to any node that believes it leads, whatever is cut, so they find a deposed leader that routers would know better than to ask.
 type clients struct {
-	w       *world
-	lastOp  uint64
-	stopped bool
-	cutOff  bool          // every node is, on purpose, so there is no failover to time
-	hints   *heat.Shedder // what leaders have said of keys, which direct tries pass on as routers do
-	pending map[*try]bool
-	inDoubt []*operation  // once for each try that ended unknown
-	probed  time.Duration // when the latest probe to get through was sent
+	w        *world
+	lastOp   uint64
+	stopped  bool
+	cutOff   bool          // every node is, on purpose, so there is no failover to time
+	hints    *heat.Shedder // what leaders have said of keys, which direct tries pass on as routers do
+	pending  map[*try]bool
+	lastSeen map[string][]uint64 // of each item of the crowded table
+	inDoubt  []*operation        // once for each try that ended unknown
+	probed   time.Duration       // when the latest probe to get through was sent
 }
 
 // An operation is a request and its tries.
@@ -57,9 +58,17 @@ func (c *clients) start() {
 	c.crowd(roomy, keysPerTable, 50, reads)
 	c.crowd(tight, keysPerTable, 90, pick(w, writes, reads))
 	c.crowd(tight, keysPerTable, 5, slices.Concat(writes, reads))
+	if among(w.history.Seed, firstImpatientSeed) {
+		pauseRoutersNowAndThen(w)
+		c.crowd(tight, keysPerTable, 150, []history.Kind{history.Append, history.Append, history.Append, history.Reset})
+		return // nothing is promised to a bystander whose router has paused
+	}
 	c.bystanders(roomy, 6)
 	c.bystanders(tight, 3)
-	if w.sharesReads {
+	if among(w.history.Seed, firstCrowdSeed) {
+		c.lastSeen = map[string][]uint64{}
+		c.throng(w.control.tables[2], writes, reads)
+	} else if w.sharesReads {
 		c.watch(w.control.tables[2], writes, reads)
 	}
 }
@@ -85,7 +94,7 @@ func (c *clients) crowd(t *table, keys int, perSecond float64, kinds []history.K
 }
 
 func (c *clients) newOperation(t *table, key int, kind history.Kind) *operation {
-	return c.operationOn(t, keyOf(key), hashOf(t, keyOf(key)), kind, 1)
+	return c.operationOn(t, t.itemName(key), hashOf(t, t.itemName(key)), kind, 1)
 }
 
 // operationOn makes an operation whose item, if it puts one, costs so many units.
@@ -104,6 +113,7 @@ func (c *clients) operationOn(t *table, key string, hash uint64, kind history.Ki
 		o.wire.Kind, o.wire.Body, o.wire.RequestId = wire.Request_WRITE, body, fmt.Append(nil, "op", o.Op)
 	}
 	c.readThroughIndex(o)
+	c.readByQuery(o)
 	return o
 }
 
@@ -160,22 +170,28 @@ func valueOf(it item.Item) (v history.Value) {
 }
 
 func (c *clients) try(o *operation) {
-	if w := c.w; w.oneIn(2) && o.table.active {
+	if w := c.w; among(w.history.Seed, firstImpatientSeed) && o.Kind.Writes() && o.table.active && !c.stopped {
+		c.tryImpatiently(o, pick(w, w.routers...))
+	} else if w.oneIn(2) && o.table.active && !among(w.history.Seed, firstImpatientSeed) {
 		c.tryThrough(o, pick(w, w.routers...))
 	} else {
 		c.tryAt(o, c.aim(o))
 	}
 }
 
-// aim returns one of the machines that believe they lead the key, or now and then any.
-func (c *clients) aim(o *operation) *machine {
-	w := c.w
-	var leaders []*machine
-	for _, m := range w.machines {
-		if m.process != nil && m.process.workerOf(o.table.id).shard.Leads(o.table.id, o.wire.Hash) {
+// claimants returns the machines that believe they lead a hash.
+func (c *clients) claimants(t *table, hash uint64) (leaders []*machine) {
+	for _, m := range c.w.machines {
+		if m.process != nil && m.process.workerOf(t.id).shard.Leads(t.id, hash) {
 			leaders = append(leaders, m)
 		}
 	}
+	return leaders
+}
+
+// aim returns one of the machines that believe they lead the key, or now and then any.
+func (c *clients) aim(o *operation) *machine {
+	w, leaders := c.w, c.claimants(o.table, o.wire.Hash)
 	if len(leaders) == 0 || w.oneIn(10) {
 		return pick(w, w.machines...)
 	}
@@ -238,9 +254,9 @@ func (c *clients) begin(o *operation, to *host) *try {
 func (c *clients) tryThrough(o *operation, r *router) {
 	t := c.begin(o, r.host)
 	if r.sheds(o.table, o.wire.Hash, o.wire.Key, o.Kind.Writes()) {
-		r.shed(o.table, o.wire.CloneVT(), t.hear)
+		caller{router: r}.shed(o.table, o.wire.CloneVT(), t.hear)
 	} else {
-		r.send(o.table, o.wire.CloneVT(), t.hear)
+		caller{router: r}.send(o.table, o.wire.CloneVT(), t.hear)
 	}
 }
 
@@ -320,12 +336,15 @@ func (t *try) conclude(reply *wire.Reply) {
 func (t *try) read(body []byte) history.Outcome {
 	if t.attempt.Kind.Writes() {
 		var result wire.WriteResult
-		if result.UnmarshalVT(body) != nil || result.Status != wire.WriteResult_OK {
+		outcome := history.Done
+		if err := result.UnmarshalVT(body); err == nil && result.Status == wire.WriteResult_CONDITION_FAILED && t.attempt.IfLast != 0 {
+			outcome = history.ConditionFailed
+		} else if err != nil || result.Status != wire.WriteResult_OK {
 			t.attempt.Detail = result.String()
 			return history.Malformed
 		}
 		t.attempt.Saw = valueOf(result.Item)
-		return history.Done
+		return outcome
 	}
 	var result wire.ReadResult
 	must(result.UnmarshalVT(body))
@@ -334,6 +353,9 @@ func (t *try) read(body []byte) history.Outcome {
 	}
 	if len(result.Items) > 0 {
 		t.attempt.Saw = valueOf(result.Items[0])
+	}
+	if t.attempt.Table == crowdedTable {
+		t.clients.lastSeen[t.attempt.Key] = t.attempt.Saw.List
 	}
 	return history.Done
 }

@@ -96,7 +96,8 @@ type world struct {
 	clients   *clients
 	troubles  troubles
 	faults    *faults
-	owner     *owner // nil unless the catalog goes back
+	owner     *owner  // nil unless the catalog goes back
+	guilds    *guilds // nil unless a table has global indexes
 
 	lastKnown []*wire.Descriptor // when the machines that stay down went down
 	swapped   *machine           // the last to be given an old or empty disk
@@ -154,7 +155,7 @@ func Run(seed uint64, trace io.Writer) Result {
 		return play(s, trace).Result
 	}
 	w := newWorld(seed, trace)
-	w.extremes, w.sharesReads = true, seed >= firstSharingSeed
+	w.extremes, w.sharesReads = true, seed >= firstSharingSeed && !among(seed, firstGlobalIndexSeed)
 	return w.judge(w.play)
 }
 
@@ -192,12 +193,12 @@ func (w *world) survive(play func()) {
 
 func (w *world) play() {
 	// A leader panics on a command that its level doesn't allow, so these runs find one that lacks its gate.
-	if seed := w.history.Seed; seed%2 == 0 && !among(seed, firstIndexSeed) {
+	if seed := w.history.Seed; seed%2 == 0 && !hasIndexes(seed) && !among(seed, firstGlobalIndexSeed) {
 		w.level = level.NewGate(level.Oldest)
 	}
 	// The ceiling is low enough for the busiest keys to cause splits.
 	ceiling := 120.0
-	if among(w.history.Seed, firstIndexSeed) {
+	if hasIndexes(w.history.Seed) {
 		ceiling *= indexedMixPrice
 	}
 	cluster := Cluster{Nodes: 5, Routers: 3, Ceiling: ceiling, Delay: pick(w, ms/10, ms, 4*ms)}
@@ -207,11 +208,14 @@ func (w *world) play() {
 	w.build(cluster,
 		controller.Policy{Grace: pick(w, 4*time.Second, usualPolicy.Grace), MergeAfter: pick(w, 2*time.Second, usualPolicy.MergeAfter), SplitBytes: usualPolicy.SplitBytes})
 	w.control.addTables()
-	if among(w.history.Seed, firstIndexSeed) {
+	if hasIndexes(w.history.Seed) {
 		w.control.addIndexes()
 	}
 	if among(w.history.Seed, firstOldCatalogSeed) || among(w.history.Seed, firstCellSeed) && w.history.Seed%3 == 0 {
 		w.goBackNowAndThen()
+	}
+	if among(w.history.Seed, firstGlobalIndexSeed) {
+		playGuilds(w)
 	}
 	w.meddle()
 	w.clients.start()

@@ -85,6 +85,58 @@ func (Table_Status) EnumDescriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{2, 0}
 }
 
+type GlobalIndex_Stage int32
+
+const (
+	GlobalIndex_ALLOCATING  GlobalIndex_Stage = 0 // its hidden table is being created, and isn't fed
+	GlobalIndex_BACKFILLING GlobalIndex_Stage = 1 // it is fed, but may lack older items, so it can't be read
+	GlobalIndex_READY       GlobalIndex_Stage = 2
+	GlobalIndex_DROPPING    GlobalIndex_Stage = 3 // its hidden table is deleted once no partition feeds it
+)
+
+// Enum value maps for GlobalIndex_Stage.
+var (
+	GlobalIndex_Stage_name = map[int32]string{
+		0: "ALLOCATING",
+		1: "BACKFILLING",
+		2: "READY",
+		3: "DROPPING",
+	}
+	GlobalIndex_Stage_value = map[string]int32{
+		"ALLOCATING":  0,
+		"BACKFILLING": 1,
+		"READY":       2,
+		"DROPPING":    3,
+	}
+)
+
+func (x GlobalIndex_Stage) Enum() *GlobalIndex_Stage {
+	p := new(GlobalIndex_Stage)
+	*p = x
+	return p
+}
+
+func (x GlobalIndex_Stage) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (GlobalIndex_Stage) Descriptor() protoreflect.EnumDescriptor {
+	return file_control_proto_enumTypes[1].Descriptor()
+}
+
+func (GlobalIndex_Stage) Type() protoreflect.EnumType {
+	return &file_control_proto_enumTypes[1]
+}
+
+func (x GlobalIndex_Stage) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use GlobalIndex_Stage.Descriptor instead.
+func (GlobalIndex_Stage) EnumDescriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{3, 0}
+}
+
 type Backup_Status int32
 
 const (
@@ -121,11 +173,11 @@ func (x Backup_Status) String() string {
 }
 
 func (Backup_Status) Descriptor() protoreflect.EnumDescriptor {
-	return file_control_proto_enumTypes[1].Descriptor()
+	return file_control_proto_enumTypes[2].Descriptor()
 }
 
 func (Backup_Status) Type() protoreflect.EnumType {
-	return &file_control_proto_enumTypes[1]
+	return &file_control_proto_enumTypes[2]
 }
 
 func (x Backup_Status) Number() protoreflect.EnumNumber {
@@ -134,7 +186,7 @@ func (x Backup_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Backup_Status.Descriptor instead.
 func (Backup_Status) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21, 0}
+	return file_control_proto_rawDescGZIP(), []int{27, 0}
 }
 
 type Restore_Stage int32
@@ -170,11 +222,11 @@ func (x Restore_Stage) String() string {
 }
 
 func (Restore_Stage) Descriptor() protoreflect.EnumDescriptor {
-	return file_control_proto_enumTypes[2].Descriptor()
+	return file_control_proto_enumTypes[3].Descriptor()
 }
 
 func (Restore_Stage) Type() protoreflect.EnumType {
-	return &file_control_proto_enumTypes[2]
+	return &file_control_proto_enumTypes[3]
 }
 
 func (x Restore_Stage) Number() protoreflect.EnumNumber {
@@ -183,7 +235,7 @@ func (x Restore_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Restore_Stage.Descriptor instead.
 func (Restore_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25, 0}
+	return file_control_proto_rawDescGZIP(), []int{31, 0}
 }
 
 type NodeChange_Action int32
@@ -222,11 +274,11 @@ func (x NodeChange_Action) String() string {
 }
 
 func (NodeChange_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_control_proto_enumTypes[3].Descriptor()
+	return file_control_proto_enumTypes[4].Descriptor()
 }
 
 func (NodeChange_Action) Type() protoreflect.EnumType {
-	return &file_control_proto_enumTypes[3]
+	return &file_control_proto_enumTypes[4]
 }
 
 func (x NodeChange_Action) Number() protoreflect.EnumNumber {
@@ -235,7 +287,7 @@ func (x NodeChange_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeChange_Action.Descriptor instead.
 func (NodeChange_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32, 0}
+	return file_control_proto_rawDescGZIP(), []int{38, 0}
 }
 
 // An Origin goes in the metadata of a call that a router makes for a client. By it control makes each change at most once.
@@ -395,7 +447,8 @@ type Table struct {
 	TtlAttribute       string            `protobuf:"bytes,6,opt,name=ttl_attribute,json=ttlAttribute,proto3" json:"ttl_attribute,omitempty"` // empty: items never expire
 	DeletionProtection bool              `protobuf:"varint,7,opt,name=deletion_protection,json=deletionProtection,proto3" json:"deletion_protection,omitempty"`
 	CreatedBy          string            `protobuf:"bytes,80,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"` // an access key, whose limits apply
-	Indexes            []*Index          `protobuf:"bytes,150,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	Indexes            []*Index          `protobuf:"bytes,150,rep,name=indexes,proto3" json:"indexes,omitempty"`                     // the local ones
+	GlobalIndexes      []*GlobalIndex    `protobuf:"bytes,250,rep,name=global_indexes,json=globalIndexes,proto3" json:"global_indexes,omitempty"`
 	Preparation        *Preparation      `protobuf:"bytes,140,opt,name=preparation,proto3" json:"preparation,omitempty"` // only from DescribeTable and GetRoutes
 	// Filled in by control.
 	Id                   uint64        `protobuf:"fixed64,8,opt,name=id,proto3" json:"id,omitempty"`   // a name that is used again gets another ID
@@ -415,6 +468,7 @@ type Table struct {
 	Restore              *Restore      `protobuf:"bytes,70,opt,name=restore,proto3" json:"restore,omitempty"`                                                             // if it was made from a backup
 	Spread               *Spread       `protobuf:"bytes,141,opt,name=spread,proto3" json:"spread,omitempty"`                                                              // only from DescribeTable: how far the keys that its preparation lists have been spread
 	MapVersion           uint64        `protobuf:"varint,17,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`                                    // raised by RebuildMap: routes of an earlier version may be false, whatever their generation
+	IndexOf              *IndexOf      `protobuf:"bytes,251,opt,name=index_of,json=indexOf,proto3" json:"index_of,omitempty"`                                             // if this is the hidden table of a global index
 	// Only in a list that asked for health.
 	Traffic             *TableTraffic `protobuf:"bytes,90,opt,name=traffic,proto3" json:"traffic,omitempty"` // a second
 	UnhealthyPartitions uint32        `protobuf:"varint,91,opt,name=unhealthy_partitions,json=unhealthyPartitions,proto3" json:"unhealthy_partitions,omitempty"`
@@ -511,6 +565,13 @@ func (x *Table) GetCreatedBy() string {
 func (x *Table) GetIndexes() []*Index {
 	if x != nil {
 		return x.Indexes
+	}
+	return nil
+}
+
+func (x *Table) GetGlobalIndexes() []*GlobalIndex {
+	if x != nil {
+		return x.GlobalIndexes
 	}
 	return nil
 }
@@ -641,6 +702,13 @@ func (x *Table) GetMapVersion() uint64 {
 	return 0
 }
 
+func (x *Table) GetIndexOf() *IndexOf {
+	if x != nil {
+		return x.IndexOf
+	}
+	return nil
+}
+
 func (x *Table) GetTraffic() *TableTraffic {
 	if x != nil {
 		return x.Traffic
@@ -655,19 +723,490 @@ func (x *Table) GetUnhealthyPartitions() uint32 {
 	return 0
 }
 
+// A GlobalIndex keeps its entries in a hidden table, which control makes and changes to agree with this.
+type GlobalIndex struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Definition     *Index                 `protobuf:"bytes,1,opt,name=definition,proto3" json:"definition,omitempty"`
+	Billing        *Billing               `protobuf:"bytes,2,opt,name=billing,proto3" json:"billing,omitempty"`                                              // in its table's mode
+	PreparedHashes []uint64               `protobuf:"fixed64,3,rep,packed,name=prepared_hashes,json=preparedHashes,proto3" json:"prepared_hashes,omitempty"` // of those of its keys that the table's Preparation lists
+	// Filled in by control.
+	Table         uint64            `protobuf:"fixed64,4,opt,name=table,proto3" json:"table,omitempty"` // the hidden table's ID
+	Stage         GlobalIndex_Stage `protobuf:"varint,5,opt,name=stage,proto3,enum=heatsink.v1.GlobalIndex_Stage" json:"stage,omitempty"`
+	Backfill      bool              `protobuf:"varint,6,opt,name=backfill,proto3" json:"backfill,omitempty"` // its table may have had items when it was first fed
+	State         *IndexState       `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`        // never stored in the catalog
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GlobalIndex) Reset() {
+	*x = GlobalIndex{}
+	mi := &file_control_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GlobalIndex) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GlobalIndex) ProtoMessage() {}
+
+func (x *GlobalIndex) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GlobalIndex.ProtoReflect.Descriptor instead.
+func (*GlobalIndex) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GlobalIndex) GetDefinition() *Index {
+	if x != nil {
+		return x.Definition
+	}
+	return nil
+}
+
+func (x *GlobalIndex) GetBilling() *Billing {
+	if x != nil {
+		return x.Billing
+	}
+	return nil
+}
+
+func (x *GlobalIndex) GetPreparedHashes() []uint64 {
+	if x != nil {
+		return x.PreparedHashes
+	}
+	return nil
+}
+
+func (x *GlobalIndex) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *GlobalIndex) GetStage() GlobalIndex_Stage {
+	if x != nil {
+		return x.Stage
+	}
+	return GlobalIndex_ALLOCATING
+}
+
+func (x *GlobalIndex) GetBackfill() bool {
+	if x != nil {
+		return x.Backfill
+	}
+	return false
+}
+
+func (x *GlobalIndex) GetState() *IndexState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+// IndexState is what has been reported of a global index. Its fields mean what a Table's do.
+type IndexState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Status        Table_Status           `protobuf:"varint,1,opt,name=status,proto3,enum=heatsink.v1.Table_Status" json:"status,omitempty"`
+	ReadBudget    uint64                 `protobuf:"varint,2,opt,name=read_budget,json=readBudget,proto3" json:"read_budget,omitempty"`
+	WriteBudget   uint64                 `protobuf:"varint,3,opt,name=write_budget,json=writeBudget,proto3" json:"write_budget,omitempty"`
+	Bytes         int64                  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Items         int64                  `protobuf:"varint,5,opt,name=items,proto3" json:"items,omitempty"`
+	Partitions    uint32                 `protobuf:"varint,6,opt,name=partitions,proto3" json:"partitions,omitempty"`
+	Load          float32                `protobuf:"fixed32,7,opt,name=load,proto3" json:"load,omitempty"`
+	Lag           *IndexLag              `protobuf:"bytes,8,opt,name=lag,proto3" json:"lag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexState) Reset() {
+	*x = IndexState{}
+	mi := &file_control_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexState) ProtoMessage() {}
+
+func (x *IndexState) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexState.ProtoReflect.Descriptor instead.
+func (*IndexState) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *IndexState) GetStatus() Table_Status {
+	if x != nil {
+		return x.Status
+	}
+	return Table_CREATING
+}
+
+func (x *IndexState) GetReadBudget() uint64 {
+	if x != nil {
+		return x.ReadBudget
+	}
+	return 0
+}
+
+func (x *IndexState) GetWriteBudget() uint64 {
+	if x != nil {
+		return x.WriteBudget
+	}
+	return 0
+}
+
+func (x *IndexState) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *IndexState) GetItems() int64 {
+	if x != nil {
+		return x.Items
+	}
+	return 0
+}
+
+func (x *IndexState) GetPartitions() uint32 {
+	if x != nil {
+		return x.Partitions
+	}
+	return 0
+}
+
+func (x *IndexState) GetLoad() float32 {
+	if x != nil {
+		return x.Load
+	}
+	return 0
+}
+
+func (x *IndexState) GetLag() *IndexLag {
+	if x != nil {
+		return x.Lag
+	}
+	return nil
+}
+
+// IndexLag says how far a global index is behind its table.
+type IndexLag struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`                          // its hidden table's
+	BehindMs      int64                  `protobuf:"varint,2,opt,name=behind_ms,json=behindMs,proto3" json:"behind_ms,omitempty"` // the age of the oldest change that waits
+	WaitingBytes  int64                  `protobuf:"varint,3,opt,name=waiting_bytes,json=waitingBytes,proto3" json:"waiting_bytes,omitempty"`
+	Unfilled      float32                `protobuf:"fixed32,4,opt,name=unfilled,proto3" json:"unfilled,omitempty"` // the share of the table's hashes whose older items it may still lack
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexLag) Reset() {
+	*x = IndexLag{}
+	mi := &file_control_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexLag) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexLag) ProtoMessage() {}
+
+func (x *IndexLag) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexLag.ProtoReflect.Descriptor instead.
+func (*IndexLag) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *IndexLag) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *IndexLag) GetBehindMs() int64 {
+	if x != nil {
+		return x.BehindMs
+	}
+	return 0
+}
+
+func (x *IndexLag) GetWaitingBytes() int64 {
+	if x != nil {
+		return x.WaitingBytes
+	}
+	return 0
+}
+
+func (x *IndexLag) GetUnfilled() float32 {
+	if x != nil {
+		return x.Unfilled
+	}
+	return 0
+}
+
+// IndexOf is all that a router needs to read a hidden table as an index.
+type IndexOf struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
+	PartitionKey  *KeyAttribute          `protobuf:"bytes,2,opt,name=partition_key,json=partitionKey,proto3" json:"partition_key,omitempty"` // that table's
+	SortKey       *KeyAttribute          `protobuf:"bytes,3,opt,name=sort_key,json=sortKey,proto3" json:"sort_key,omitempty"`
+	Definition    *Index                 `protobuf:"bytes,4,opt,name=definition,proto3" json:"definition,omitempty"`
+	Backfilling   bool                   `protobuf:"varint,5,opt,name=backfilling,proto3" json:"backfilling,omitempty"` // only from GetRoutes
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexOf) Reset() {
+	*x = IndexOf{}
+	mi := &file_control_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexOf) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexOf) ProtoMessage() {}
+
+func (x *IndexOf) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexOf.ProtoReflect.Descriptor instead.
+func (*IndexOf) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *IndexOf) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *IndexOf) GetPartitionKey() *KeyAttribute {
+	if x != nil {
+		return x.PartitionKey
+	}
+	return nil
+}
+
+func (x *IndexOf) GetSortKey() *KeyAttribute {
+	if x != nil {
+		return x.SortKey
+	}
+	return nil
+}
+
+func (x *IndexOf) GetDefinition() *Index {
+	if x != nil {
+		return x.Definition
+	}
+	return nil
+}
+
+func (x *IndexOf) GetBackfilling() bool {
+	if x != nil {
+		return x.Backfilling
+	}
+	return false
+}
+
+// An IndexUpdate changes a table's global indexes.
+type IndexUpdate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Create        []*GlobalIndex         `protobuf:"bytes,1,rep,name=create,proto3" json:"create,omitempty"`
+	Resize        []*IndexResize         `protobuf:"bytes,2,rep,name=resize,proto3" json:"resize,omitempty"`
+	Delete        []string               `protobuf:"bytes,3,rep,name=delete,proto3" json:"delete,omitempty"`
+	Prepare       []*GlobalIndex         `protobuf:"bytes,4,rep,name=prepare,proto3" json:"prepare,omitempty"` // with a Preparation: their names and prepared_hashes
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexUpdate) Reset() {
+	*x = IndexUpdate{}
+	mi := &file_control_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexUpdate) ProtoMessage() {}
+
+func (x *IndexUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexUpdate.ProtoReflect.Descriptor instead.
+func (*IndexUpdate) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *IndexUpdate) GetCreate() []*GlobalIndex {
+	if x != nil {
+		return x.Create
+	}
+	return nil
+}
+
+func (x *IndexUpdate) GetResize() []*IndexResize {
+	if x != nil {
+		return x.Resize
+	}
+	return nil
+}
+
+func (x *IndexUpdate) GetDelete() []string {
+	if x != nil {
+		return x.Delete
+	}
+	return nil
+}
+
+func (x *IndexUpdate) GetPrepare() []*GlobalIndex {
+	if x != nil {
+		return x.Prepare
+	}
+	return nil
+}
+
+type IndexResize struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Billing       *Billing               `protobuf:"bytes,2,opt,name=billing,proto3" json:"billing,omitempty"`
+	Was           *Billing               `protobuf:"bytes,3,opt,name=was,proto3" json:"was,omitempty"` // as billing_was in TableUpdate
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexResize) Reset() {
+	*x = IndexResize{}
+	mi := &file_control_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexResize) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexResize) ProtoMessage() {}
+
+func (x *IndexResize) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexResize.ProtoReflect.Descriptor instead.
+func (*IndexResize) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *IndexResize) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *IndexResize) GetBilling() *Billing {
+	if x != nil {
+		return x.Billing
+	}
+	return nil
+}
+
+func (x *IndexResize) GetWas() *Billing {
+	if x != nil {
+		return x.Was
+	}
+	return nil
+}
+
 type Spread struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Partitions    uint32                 `protobuf:"varint,1,opt,name=partitions,proto3" json:"partitions,omitempty"` // that hold any of the keys
 	Nodes         uint32                 `protobuf:"varint,2,opt,name=nodes,proto3" json:"nodes,omitempty"`           // that lead those
 	UnderWay      bool                   `protobuf:"varint,3,opt,name=under_way,json=underWay,proto3" json:"under_way,omitempty"`
-	Obstacle      string                 `protobuf:"bytes,4,opt,name=obstacle,proto3" json:"obstacle,omitempty"` // why the keys share more partitions than they would
+	Obstacle      string                 `protobuf:"bytes,4,opt,name=obstacle,proto3" json:"obstacle,omitempty"`                       // why the keys share more partitions than they would
+	IndexKeys     uint32                 `protobuf:"varint,250,opt,name=index_keys,json=indexKeys,proto3" json:"index_keys,omitempty"` // how many it lists of the table's global indexes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Spread) Reset() {
 	*x = Spread{}
-	mi := &file_control_proto_msgTypes[3]
+	mi := &file_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +1218,7 @@ func (x *Spread) String() string {
 func (*Spread) ProtoMessage() {}
 
 func (x *Spread) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[3]
+	mi := &file_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +1231,7 @@ func (x *Spread) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spread.ProtoReflect.Descriptor instead.
 func (*Spread) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{3}
+	return file_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Spread) GetPartitions() uint32 {
@@ -723,6 +1262,13 @@ func (x *Spread) GetObstacle() string {
 	return ""
 }
 
+func (x *Spread) GetIndexKeys() uint32 {
+	if x != nil {
+		return x.IndexKeys
+	}
+	return 0
+}
+
 // An Announcement sums up a table's Preparation.
 type Announcement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -738,7 +1284,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_control_proto_msgTypes[4]
+	mi := &file_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +1296,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[4]
+	mi := &file_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +1309,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{4}
+	return file_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Announcement) GetTable() string {
@@ -820,7 +1366,7 @@ type Billing struct {
 
 func (x *Billing) Reset() {
 	*x = Billing{}
-	mi := &file_control_proto_msgTypes[5]
+	mi := &file_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +1378,7 @@ func (x *Billing) String() string {
 func (*Billing) ProtoMessage() {}
 
 func (x *Billing) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[5]
+	mi := &file_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +1391,7 @@ func (x *Billing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Billing.ProtoReflect.Descriptor instead.
 func (*Billing) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{5}
+	return file_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Billing) GetPayPerRequest() bool {
@@ -878,7 +1424,7 @@ type TableName struct {
 
 func (x *TableName) Reset() {
 	*x = TableName{}
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +1436,7 @@ func (x *TableName) String() string {
 func (*TableName) ProtoMessage() {}
 
 func (x *TableName) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +1449,7 @@ func (x *TableName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableName.ProtoReflect.Descriptor instead.
 func (*TableName) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{6}
+	return file_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TableName) GetName() string {
@@ -927,7 +1473,8 @@ type TableUpdate struct {
 	// What the router saw of the settings that it changes, and made their new values from. If they are others by now, control rejects the update.
 	BillingWas      *Billing     `protobuf:"bytes,8,opt,name=billing_was,json=billingWas,proto3" json:"billing_was,omitempty"`
 	TtlAttributeWas *string      `protobuf:"bytes,9,opt,name=ttl_attribute_was,json=ttlAttributeWas,proto3,oneof" json:"ttl_attribute_was,omitempty"`
-	Preparation     *Preparation `protobuf:"bytes,140,opt,name=preparation,proto3" json:"preparation,omitempty"`                            // one with no until_ms cancels the last
+	Preparation     *Preparation `protobuf:"bytes,140,opt,name=preparation,proto3" json:"preparation,omitempty"` // one with no until_ms cancels the last
+	GlobalIndexes   *IndexUpdate `protobuf:"bytes,250,opt,name=global_indexes,json=globalIndexes,proto3" json:"global_indexes,omitempty"`
 	PreparedTable   uint64       `protobuf:"fixed64,141,opt,name=prepared_table,json=preparedTable,proto3" json:"prepared_table,omitempty"` // the ID of the table whose seed made its hashes
 	By              string       `protobuf:"bytes,80,opt,name=by,proto3" json:"by,omitempty"`                                               // an access key, whose limits apply
 	unknownFields   protoimpl.UnknownFields
@@ -936,7 +1483,7 @@ type TableUpdate struct {
 
 func (x *TableUpdate) Reset() {
 	*x = TableUpdate{}
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1495,7 @@ func (x *TableUpdate) String() string {
 func (*TableUpdate) ProtoMessage() {}
 
 func (x *TableUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1508,7 @@ func (x *TableUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableUpdate.ProtoReflect.Descriptor instead.
 func (*TableUpdate) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7}
+	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TableUpdate) GetName() string {
@@ -1034,6 +1581,13 @@ func (x *TableUpdate) GetPreparation() *Preparation {
 	return nil
 }
 
+func (x *TableUpdate) GetGlobalIndexes() *IndexUpdate {
+	if x != nil {
+		return x.GlobalIndexes
+	}
+	return nil
+}
+
 func (x *TableUpdate) GetPreparedTable() uint64 {
 	if x != nil {
 		return x.PreparedTable
@@ -1062,7 +1616,7 @@ type ListTablesRequest struct {
 
 func (x *ListTablesRequest) Reset() {
 	*x = ListTablesRequest{}
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1628,7 @@ func (x *ListTablesRequest) String() string {
 func (*ListTablesRequest) ProtoMessage() {}
 
 func (x *ListTablesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1641,7 @@ func (x *ListTablesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTablesRequest.ProtoReflect.Descriptor instead.
 func (*ListTablesRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{8}
+	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListTablesRequest) GetAfter() string {
@@ -1142,7 +1696,7 @@ type TableList struct {
 
 func (x *TableList) Reset() {
 	*x = TableList{}
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1708,7 @@ func (x *TableList) String() string {
 func (*TableList) ProtoMessage() {}
 
 func (x *TableList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1721,7 @@ func (x *TableList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableList.ProtoReflect.Descriptor instead.
 func (*TableList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{9}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TableList) GetTables() []*Table {
@@ -1193,7 +1747,7 @@ type TableNames struct {
 
 func (x *TableNames) Reset() {
 	*x = TableNames{}
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1759,7 @@ func (x *TableNames) String() string {
 func (*TableNames) ProtoMessage() {}
 
 func (x *TableNames) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1772,7 @@ func (x *TableNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableNames.ProtoReflect.Descriptor instead.
 func (*TableNames) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{10}
+	return file_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TableNames) GetNames() []string {
@@ -1238,7 +1792,7 @@ type RoutesList struct {
 
 func (x *RoutesList) Reset() {
 	*x = RoutesList{}
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1804,7 @@ func (x *RoutesList) String() string {
 func (*RoutesList) ProtoMessage() {}
 
 func (x *RoutesList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1817,7 @@ func (x *RoutesList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesList.ProtoReflect.Descriptor instead.
 func (*RoutesList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{11}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RoutesList) GetTables() []*TableRoutes {
@@ -1288,7 +1842,7 @@ type TableRoutes struct {
 
 func (x *TableRoutes) Reset() {
 	*x = TableRoutes{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1854,7 @@ func (x *TableRoutes) String() string {
 func (*TableRoutes) ProtoMessage() {}
 
 func (x *TableRoutes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1867,7 @@ func (x *TableRoutes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableRoutes.ProtoReflect.Descriptor instead.
 func (*TableRoutes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{12}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TableRoutes) GetTable() *Table {
@@ -1362,7 +1916,7 @@ type EarlierWrites struct {
 
 func (x *EarlierWrites) Reset() {
 	*x = EarlierWrites{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1928,7 @@ func (x *EarlierWrites) String() string {
 func (*EarlierWrites) ProtoMessage() {}
 
 func (x *EarlierWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1941,7 @@ func (x *EarlierWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierWrites.ProtoReflect.Descriptor instead.
 func (*EarlierWrites) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EarlierWrites) GetAllUntilMs() int64 {
@@ -1462,7 +2016,7 @@ type PartitionList struct {
 
 func (x *PartitionList) Reset() {
 	*x = PartitionList{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +2028,7 @@ func (x *PartitionList) String() string {
 func (*PartitionList) ProtoMessage() {}
 
 func (x *PartitionList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +2041,7 @@ func (x *PartitionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionList.ProtoReflect.Descriptor instead.
 func (*PartitionList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PartitionList) GetPartitions() []*PartitionStatus {
@@ -1512,7 +2066,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +2078,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +2091,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WatchRequest) GetCursor() uint64 {
@@ -1611,7 +2165,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +2177,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +2190,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Changes) GetCursor() uint64 {
@@ -1713,8 +2267,9 @@ type TableChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
-	Deleted       bool                   `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`            // or being deleted
-	Preparation   uint64                 `protobuf:"fixed64,140,opt,name=preparation,proto3" json:"preparation,omitempty"` // its digest
+	Deleted       bool                   `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`                                     // or being deleted
+	Preparation   uint64                 `protobuf:"fixed64,140,opt,name=preparation,proto3" json:"preparation,omitempty"`                          // its digest
+	GlobalIndexes uint64                 `protobuf:"fixed64,250,opt,name=global_indexes,json=globalIndexes,proto3" json:"global_indexes,omitempty"` // likewise
 	MapVersion    uint64                 `protobuf:"varint,4,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1722,7 +2277,7 @@ type TableChange struct {
 
 func (x *TableChange) Reset() {
 	*x = TableChange{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +2289,7 @@ func (x *TableChange) String() string {
 func (*TableChange) ProtoMessage() {}
 
 func (x *TableChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +2302,7 @@ func (x *TableChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableChange.ProtoReflect.Descriptor instead.
 func (*TableChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TableChange) GetName() string {
@@ -1778,6 +2333,13 @@ func (x *TableChange) GetPreparation() uint64 {
 	return 0
 }
 
+func (x *TableChange) GetGlobalIndexes() uint64 {
+	if x != nil {
+		return x.GlobalIndexes
+	}
+	return 0
+}
+
 func (x *TableChange) GetMapVersion() uint64 {
 	if x != nil {
 		return x.MapVersion
@@ -1796,7 +2358,7 @@ type NewBackup struct {
 
 func (x *NewBackup) Reset() {
 	*x = NewBackup{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +2370,7 @@ func (x *NewBackup) String() string {
 func (*NewBackup) ProtoMessage() {}
 
 func (x *NewBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +2383,7 @@ func (x *NewBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewBackup.ProtoReflect.Descriptor instead.
 func (*NewBackup) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NewBackup) GetTable() string {
@@ -1855,7 +2417,7 @@ type BackupName struct {
 
 func (x *BackupName) Reset() {
 	*x = BackupName{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +2429,7 @@ func (x *BackupName) String() string {
 func (*BackupName) ProtoMessage() {}
 
 func (x *BackupName) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +2442,7 @@ func (x *BackupName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupName.ProtoReflect.Descriptor instead.
 func (*BackupName) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BackupName) GetTable() string {
@@ -1909,7 +2471,7 @@ type BackupDeletion struct {
 
 func (x *BackupDeletion) Reset() {
 	*x = BackupDeletion{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1921,7 +2483,7 @@ func (x *BackupDeletion) String() string {
 func (*BackupDeletion) ProtoMessage() {}
 
 func (x *BackupDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1934,7 +2496,7 @@ func (x *BackupDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupDeletion.ProtoReflect.Descriptor instead.
 func (*BackupDeletion) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BackupDeletion) GetTable() string {
@@ -1977,7 +2539,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2551,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2564,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Backup) GetId() string {
@@ -2089,7 +2651,7 @@ type ListBackupsRequest struct {
 
 func (x *ListBackupsRequest) Reset() {
 	*x = ListBackupsRequest{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2663,7 @@ func (x *ListBackupsRequest) String() string {
 func (*ListBackupsRequest) ProtoMessage() {}
 
 func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2676,7 @@ func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBackupsRequest.ProtoReflect.Descriptor instead.
 func (*ListBackupsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListBackupsRequest) GetTable() string {
@@ -2169,7 +2731,7 @@ type BackupList struct {
 
 func (x *BackupList) Reset() {
 	*x = BackupList{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2743,7 @@ func (x *BackupList) String() string {
 func (*BackupList) ProtoMessage() {}
 
 func (x *BackupList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2756,7 @@ func (x *BackupList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupList.ProtoReflect.Descriptor instead.
 func (*BackupList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BackupList) GetBackups() []*Backup {
@@ -2214,18 +2776,19 @@ func (x *BackupList) GetMore() bool {
 type RestoreRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Backup        *BackupName            `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
-	Table         string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`         // the new table's name
-	Billing       *Billing               `protobuf:"bytes,3,opt,name=billing,proto3" json:"billing,omitempty"`     // absent to keep the backup's
-	Rejection     *Rejection             `protobuf:"bytes,4,opt,name=rejection,proto3" json:"rejection,omitempty"` // the router has found no such backup; as in TableUpdate
-	Indexes       *IndexChoice           `protobuf:"bytes,150,opt,name=indexes,proto3" json:"indexes,omitempty"`   // absent to keep them all
-	By            string                 `protobuf:"bytes,80,opt,name=by,proto3" json:"by,omitempty"`              // an access key, whose limits apply
+	Table         string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`                                        // the new table's name
+	Billing       *Billing               `protobuf:"bytes,3,opt,name=billing,proto3" json:"billing,omitempty"`                                    // absent to keep the backup's
+	Rejection     *Rejection             `protobuf:"bytes,4,opt,name=rejection,proto3" json:"rejection,omitempty"`                                // the router has found no such backup; as in TableUpdate
+	Indexes       *IndexChoice           `protobuf:"bytes,150,opt,name=indexes,proto3" json:"indexes,omitempty"`                                  // of the local ones; absent to keep them all
+	GlobalIndexes []*GlobalIndex         `protobuf:"bytes,250,rep,name=global_indexes,json=globalIndexes,proto3" json:"global_indexes,omitempty"` // all that it is to have
+	By            string                 `protobuf:"bytes,80,opt,name=by,proto3" json:"by,omitempty"`                                             // an access key, whose limits apply
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2237,7 +2800,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2250,7 +2813,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RestoreRequest) GetBackup() *BackupName {
@@ -2288,6 +2851,13 @@ func (x *RestoreRequest) GetIndexes() *IndexChoice {
 	return nil
 }
 
+func (x *RestoreRequest) GetGlobalIndexes() []*GlobalIndex {
+	if x != nil {
+		return x.GlobalIndexes
+	}
+	return nil
+}
+
 func (x *RestoreRequest) GetBy() string {
 	if x != nil {
 		return x.By
@@ -2310,7 +2880,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2322,7 +2892,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2335,7 +2905,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Restore) GetStage() Restore_Stage {
@@ -2404,7 +2974,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2416,7 +2986,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2429,7 +2999,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AccessKey) GetId() string {
@@ -2507,7 +3077,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +3089,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +3102,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Usage) GetTables() uint64 {
@@ -2565,7 +3135,7 @@ type AccessKeyId struct {
 
 func (x *AccessKeyId) Reset() {
 	*x = AccessKeyId{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2577,7 +3147,7 @@ func (x *AccessKeyId) String() string {
 func (*AccessKeyId) ProtoMessage() {}
 
 func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2590,7 +3160,7 @@ func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyId.ProtoReflect.Descriptor instead.
 func (*AccessKeyId) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AccessKeyId) GetId() string {
@@ -2609,7 +3179,7 @@ type AccessKeyList struct {
 
 func (x *AccessKeyList) Reset() {
 	*x = AccessKeyList{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2621,7 +3191,7 @@ func (x *AccessKeyList) String() string {
 func (*AccessKeyList) ProtoMessage() {}
 
 func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2634,7 +3204,7 @@ func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyList.ProtoReflect.Descriptor instead.
 func (*AccessKeyList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AccessKeyList) GetKeys() []*AccessKey {
@@ -2653,7 +3223,8 @@ type ClusterStatus struct {
 	Ceiling              uint64                 `protobuf:"varint,4,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
 	CanCreateTables      bool                   `protobuf:"varint,5,opt,name=can_create_tables,json=canCreateTables,proto3" json:"can_create_tables,omitempty"`
 	Tables               uint32                 `protobuf:"varint,6,opt,name=tables,proto3" json:"tables,omitempty"`
-	Indexes              uint32                 `protobuf:"varint,150,opt,name=indexes,proto3" json:"indexes,omitempty"`
+	Indexes              uint32                 `protobuf:"varint,150,opt,name=indexes,proto3" json:"indexes,omitempty"` // local and global
+	Lagging              []*IndexLag            `protobuf:"bytes,250,rep,name=lagging,proto3" json:"lagging,omitempty"`  // the global indexes that are furthest behind, or are being backfilled
 	Partitions           uint32                 `protobuf:"varint,7,opt,name=partitions,proto3" json:"partitions,omitempty"`
 	UnhealthyPartitions  uint32                 `protobuf:"varint,8,opt,name=unhealthy_partitions,json=unhealthyPartitions,proto3" json:"unhealthy_partitions,omitempty"`
 	LeaderlessPartitions uint32                 `protobuf:"varint,9,opt,name=leaderless_partitions,json=leaderlessPartitions,proto3" json:"leaderless_partitions,omitempty"`
@@ -2673,7 +3244,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2685,7 +3256,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2698,7 +3269,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ClusterStatus) GetPartitionsAstray() uint32 {
@@ -2755,6 +3326,13 @@ func (x *ClusterStatus) GetIndexes() uint32 {
 		return x.Indexes
 	}
 	return 0
+}
+
+func (x *ClusterStatus) GetLagging() []*IndexLag {
+	if x != nil {
+		return x.Lagging
+	}
+	return nil
 }
 
 func (x *ClusterStatus) GetPartitions() uint32 {
@@ -2870,7 +3448,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +3460,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2895,7 +3473,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *NodeStatus) GetNode() *Identity {
@@ -3006,7 +3584,7 @@ type NodeChange struct {
 
 func (x *NodeChange) Reset() {
 	*x = NodeChange{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3018,7 +3596,7 @@ func (x *NodeChange) String() string {
 func (*NodeChange) ProtoMessage() {}
 
 func (x *NodeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3031,7 +3609,7 @@ func (x *NodeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeChange.ProtoReflect.Descriptor instead.
 func (*NodeChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *NodeChange) GetAddress() string {
@@ -3060,7 +3638,7 @@ type PartitionMove struct {
 
 func (x *PartitionMove) Reset() {
 	*x = PartitionMove{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3072,7 +3650,7 @@ func (x *PartitionMove) String() string {
 func (*PartitionMove) ProtoMessage() {}
 
 func (x *PartitionMove) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3085,7 +3663,7 @@ func (x *PartitionMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionMove.ProtoReflect.Descriptor instead.
 func (*PartitionMove) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PartitionMove) GetTable() string {
@@ -3127,7 +3705,7 @@ type PartitionBoundary struct {
 
 func (x *PartitionBoundary) Reset() {
 	*x = PartitionBoundary{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3139,7 +3717,7 @@ func (x *PartitionBoundary) String() string {
 func (*PartitionBoundary) ProtoMessage() {}
 
 func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3152,7 +3730,7 @@ func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionBoundary.ProtoReflect.Descriptor instead.
 func (*PartitionBoundary) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PartitionBoundary) GetTable() string {
@@ -3186,7 +3764,7 @@ type SplitCall struct {
 
 func (x *SplitCall) Reset() {
 	*x = SplitCall{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3198,7 +3776,7 @@ func (x *SplitCall) String() string {
 func (*SplitCall) ProtoMessage() {}
 
 func (x *SplitCall) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3211,7 +3789,7 @@ func (x *SplitCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCall.ProtoReflect.Descriptor instead.
 func (*SplitCall) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SplitCall) GetTable() string {
@@ -3238,7 +3816,7 @@ type RelayedCall struct {
 
 func (x *RelayedCall) Reset() {
 	*x = RelayedCall{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3250,7 +3828,7 @@ func (x *RelayedCall) String() string {
 func (*RelayedCall) ProtoMessage() {}
 
 func (x *RelayedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3263,7 +3841,7 @@ func (x *RelayedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedCall.ProtoReflect.Descriptor instead.
 func (*RelayedCall) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RelayedCall) GetMethod() string {
@@ -3289,7 +3867,7 @@ type RelayedAnswer struct {
 
 func (x *RelayedAnswer) Reset() {
 	*x = RelayedAnswer{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3301,7 +3879,7 @@ func (x *RelayedAnswer) String() string {
 func (*RelayedAnswer) ProtoMessage() {}
 
 func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3314,7 +3892,7 @@ func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedAnswer.ProtoReflect.Descriptor instead.
 func (*RelayedAnswer) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RelayedAnswer) GetResponse() []byte {
@@ -3340,7 +3918,8 @@ const file_control_proto_rawDesc = "" +
 	"\x04call\x18\x06 \x01(\x06R\x04call\"9\n" +
 	"\tRejection\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xfd\t\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xf1\n" +
+	"\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12>\n" +
 	"\rpartition_key\x18\x02 \x01(\v2\x19.heatsink.v1.KeyAttributeR\fpartitionKey\x124\n" +
@@ -3351,7 +3930,8 @@ const file_control_proto_rawDesc = "" +
 	"\x13deletion_protection\x18\a \x01(\bR\x12deletionProtection\x12\x1d\n" +
 	"\n" +
 	"created_by\x18P \x01(\tR\tcreatedBy\x12-\n" +
-	"\aindexes\x18\x96\x01 \x03(\v2\x12.heatsink.v1.IndexR\aindexes\x12;\n" +
+	"\aindexes\x18\x96\x01 \x03(\v2\x12.heatsink.v1.IndexR\aindexes\x12@\n" +
+	"\x0eglobal_indexes\x18\xfa\x01 \x03(\v2\x18.heatsink.v1.GlobalIndexR\rglobalIndexes\x12;\n" +
 	"\vpreparation\x18\x8c\x01 \x01(\v2\x18.heatsink.v1.PreparationR\vpreparation\x12\x0e\n" +
 	"\x02id\x18\b \x01(\x06R\x02id\x12\x12\n" +
 	"\x04seed\x18\t \x01(\fR\x04seed\x121\n" +
@@ -3375,7 +3955,8 @@ const file_control_proto_rawDesc = "" +
 	"\arestore\x18F \x01(\v2\x14.heatsink.v1.RestoreR\arestore\x12,\n" +
 	"\x06spread\x18\x8d\x01 \x01(\v2\x13.heatsink.v1.SpreadR\x06spread\x12\x1f\n" +
 	"\vmap_version\x18\x11 \x01(\x04R\n" +
-	"mapVersion\x123\n" +
+	"mapVersion\x120\n" +
+	"\bindex_of\x18\xfb\x01 \x01(\v2\x14.heatsink.v1.IndexOfR\aindexOf\x123\n" +
 	"\atraffic\x18Z \x01(\v2\x19.heatsink.v1.TableTrafficR\atraffic\x121\n" +
 	"\x14unhealthy_partitions\x18[ \x01(\rR\x13unhealthyPartitions\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
@@ -3386,14 +3967,67 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\x06ACTIVE\x10\x01\x12\f\n" +
 	"\bUPDATING\x10\x02\x12\f\n" +
-	"\bDELETING\x10\x03\"w\n" +
+	"\bDELETING\x10\x03\"\xf4\x02\n" +
+	"\vGlobalIndex\x122\n" +
+	"\n" +
+	"definition\x18\x01 \x01(\v2\x12.heatsink.v1.IndexR\n" +
+	"definition\x12.\n" +
+	"\abilling\x18\x02 \x01(\v2\x14.heatsink.v1.BillingR\abilling\x12'\n" +
+	"\x0fprepared_hashes\x18\x03 \x03(\x06R\x0epreparedHashes\x12\x14\n" +
+	"\x05table\x18\x04 \x01(\x06R\x05table\x124\n" +
+	"\x05stage\x18\x05 \x01(\x0e2\x1e.heatsink.v1.GlobalIndex.StageR\x05stage\x12\x1a\n" +
+	"\bbackfill\x18\x06 \x01(\bR\bbackfill\x12-\n" +
+	"\x05state\x18\a \x01(\v2\x17.heatsink.v1.IndexStateR\x05state\"A\n" +
+	"\x05Stage\x12\x0e\n" +
+	"\n" +
+	"ALLOCATING\x10\x00\x12\x0f\n" +
+	"\vBACKFILLING\x10\x01\x12\t\n" +
+	"\x05READY\x10\x02\x12\f\n" +
+	"\bDROPPING\x10\x03\"\x8c\x02\n" +
+	"\n" +
+	"IndexState\x121\n" +
+	"\x06status\x18\x01 \x01(\x0e2\x19.heatsink.v1.Table.StatusR\x06status\x12\x1f\n" +
+	"\vread_budget\x18\x02 \x01(\x04R\n" +
+	"readBudget\x12!\n" +
+	"\fwrite_budget\x18\x03 \x01(\x04R\vwriteBudget\x12\x14\n" +
+	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x14\n" +
+	"\x05items\x18\x05 \x01(\x03R\x05items\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x06 \x01(\rR\n" +
+	"partitions\x12\x12\n" +
+	"\x04load\x18\a \x01(\x02R\x04load\x12'\n" +
+	"\x03lag\x18\b \x01(\v2\x15.heatsink.v1.IndexLagR\x03lag\"|\n" +
+	"\bIndexLag\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
+	"\tbehind_ms\x18\x02 \x01(\x03R\bbehindMs\x12#\n" +
+	"\rwaiting_bytes\x18\x03 \x01(\x03R\fwaitingBytes\x12\x1a\n" +
+	"\bunfilled\x18\x04 \x01(\x02R\bunfilled\"\xeb\x01\n" +
+	"\aIndexOf\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x06R\x05table\x12>\n" +
+	"\rpartition_key\x18\x02 \x01(\v2\x19.heatsink.v1.KeyAttributeR\fpartitionKey\x124\n" +
+	"\bsort_key\x18\x03 \x01(\v2\x19.heatsink.v1.KeyAttributeR\asortKey\x122\n" +
+	"\n" +
+	"definition\x18\x04 \x01(\v2\x12.heatsink.v1.IndexR\n" +
+	"definition\x12 \n" +
+	"\vbackfilling\x18\x05 \x01(\bR\vbackfilling\"\xbd\x01\n" +
+	"\vIndexUpdate\x120\n" +
+	"\x06create\x18\x01 \x03(\v2\x18.heatsink.v1.GlobalIndexR\x06create\x120\n" +
+	"\x06resize\x18\x02 \x03(\v2\x18.heatsink.v1.IndexResizeR\x06resize\x12\x16\n" +
+	"\x06delete\x18\x03 \x03(\tR\x06delete\x122\n" +
+	"\aprepare\x18\x04 \x03(\v2\x18.heatsink.v1.GlobalIndexR\aprepare\"y\n" +
+	"\vIndexResize\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
+	"\abilling\x18\x02 \x01(\v2\x14.heatsink.v1.BillingR\abilling\x12&\n" +
+	"\x03was\x18\x03 \x01(\v2\x14.heatsink.v1.BillingR\x03was\"\x97\x01\n" +
 	"\x06Spread\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x01(\rR\n" +
 	"partitions\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\rR\x05nodes\x12\x1b\n" +
 	"\tunder_way\x18\x03 \x01(\bR\bunderWay\x12\x1a\n" +
-	"\bobstacle\x18\x04 \x01(\tR\bobstacle\"\xb5\x01\n" +
+	"\bobstacle\x18\x04 \x01(\tR\bobstacle\x12\x1e\n" +
+	"\n" +
+	"index_keys\x18\xfa\x01 \x01(\rR\tindexKeys\"\xb5\x01\n" +
 	"\fAnnouncement\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1a\n" +
 	"\bprefixes\x18\x02 \x01(\rR\bprefixes\x12\x12\n" +
@@ -3408,7 +4042,7 @@ const file_control_proto_rawDesc = "" +
 	"\vwrite_units\x18\x03 \x01(\x04R\n" +
 	"writeUnits\"\x1f\n" +
 	"\tTableName\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xa3\x05\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xe5\x05\n" +
 	"\vTableUpdate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\abilling\x18\x02 \x01(\v2\x14.heatsink.v1.BillingR\abilling\x12@\n" +
@@ -3421,7 +4055,8 @@ const file_control_proto_rawDesc = "" +
 	"\vbilling_was\x18\b \x01(\v2\x14.heatsink.v1.BillingR\n" +
 	"billingWas\x12/\n" +
 	"\x11ttl_attribute_was\x18\t \x01(\tH\x02R\x0fttlAttributeWas\x88\x01\x01\x12;\n" +
-	"\vpreparation\x18\x8c\x01 \x01(\v2\x18.heatsink.v1.PreparationR\vpreparation\x12&\n" +
+	"\vpreparation\x18\x8c\x01 \x01(\v2\x18.heatsink.v1.PreparationR\vpreparation\x12@\n" +
+	"\x0eglobal_indexes\x18\xfa\x01 \x01(\v2\x18.heatsink.v1.IndexUpdateR\rglobalIndexes\x12&\n" +
 	"\x0eprepared_table\x18\x8d\x01 \x01(\x06R\rpreparedTable\x12\x0e\n" +
 	"\x02by\x18P \x01(\tR\x02by\x1a:\n" +
 	"\fSetTagsEntry\x12\x10\n" +
@@ -3490,12 +4125,13 @@ const file_control_proto_rawDesc = "" +
 	"\fnodes_digest\x18* \x01(\x06R\vnodesDigest\x12(\n" +
 	"\x10nodes_reached_ms\x18( \x01(\x03R\x0enodesReachedMs\x12\x1b\n" +
 	"\tagreed_ms\x18- \x01(\x03R\bagreedMs\x12\x1a\n" +
-	"\bfounding\x18. \x01(\x06R\bfounding\"\x8f\x01\n" +
+	"\bfounding\x18. \x01(\x06R\bfounding\"\xb7\x01\n" +
 	"\vTableChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +
 	"\adeleted\x18\x03 \x01(\bR\adeleted\x12!\n" +
-	"\vpreparation\x18\x8c\x01 \x01(\x06R\vpreparation\x12\x1f\n" +
+	"\vpreparation\x18\x8c\x01 \x01(\x06R\vpreparation\x12&\n" +
+	"\x0eglobal_indexes\x18\xfa\x01 \x01(\x06R\rglobalIndexes\x12\x1f\n" +
 	"\vmap_version\x18\x04 \x01(\x04R\n" +
 	"mapVersion\"E\n" +
 	"\tNewBackup\x12\x14\n" +
@@ -3538,13 +4174,14 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"BackupList\x12-\n" +
 	"\abackups\x18\x01 \x03(\v2\x13.heatsink.v1.BackupR\abackups\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\x82\x02\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\xc4\x02\n" +
 	"\x0eRestoreRequest\x12/\n" +
 	"\x06backup\x18\x01 \x01(\v2\x17.heatsink.v1.BackupNameR\x06backup\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12.\n" +
 	"\abilling\x18\x03 \x01(\v2\x14.heatsink.v1.BillingR\abilling\x124\n" +
 	"\trejection\x18\x04 \x01(\v2\x16.heatsink.v1.RejectionR\trejection\x123\n" +
-	"\aindexes\x18\x96\x01 \x01(\v2\x18.heatsink.v1.IndexChoiceR\aindexes\x12\x0e\n" +
+	"\aindexes\x18\x96\x01 \x01(\v2\x18.heatsink.v1.IndexChoiceR\aindexes\x12@\n" +
+	"\x0eglobal_indexes\x18\xfa\x01 \x03(\v2\x18.heatsink.v1.GlobalIndexR\rglobalIndexes\x12\x0e\n" +
 	"\x02by\x18P \x01(\tR\x02by\"\xbd\x02\n" +
 	"\aRestore\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.heatsink.v1.Restore.StageR\x05stage\x12/\n" +
@@ -3578,7 +4215,7 @@ const file_control_proto_rawDesc = "" +
 	"\vAccessKeyId\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\";\n" +
 	"\rAccessKeyList\x12*\n" +
-	"\x04keys\x18\x01 \x03(\v2\x16.heatsink.v1.AccessKeyR\x04keys\"\xc2\x06\n" +
+	"\x04keys\x18\x01 \x03(\v2\x16.heatsink.v1.AccessKeyR\x04keys\"\xf4\x06\n" +
 	"\rClusterStatus\x12,\n" +
 	"\x11partitions_astray\x18\xbe\x01 \x01(\rR\x10partitionsAstray\x12\x18\n" +
 	"\aelected\x18\x01 \x01(\tR\aelected\x12\x1a\n" +
@@ -3587,7 +4224,8 @@ const file_control_proto_rawDesc = "" +
 	"\aceiling\x18\x04 \x01(\x04R\aceiling\x12*\n" +
 	"\x11can_create_tables\x18\x05 \x01(\bR\x0fcanCreateTables\x12\x16\n" +
 	"\x06tables\x18\x06 \x01(\rR\x06tables\x12\x19\n" +
-	"\aindexes\x18\x96\x01 \x01(\rR\aindexes\x12\x1e\n" +
+	"\aindexes\x18\x96\x01 \x01(\rR\aindexes\x120\n" +
+	"\alagging\x18\xfa\x01 \x03(\v2\x15.heatsink.v1.IndexLagR\alagging\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\a \x01(\rR\n" +
 	"partitions\x121\n" +
@@ -3694,184 +4332,210 @@ func file_control_proto_rawDescGZIP() []byte {
 	return file_control_proto_rawDescData
 }
 
-var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_control_proto_goTypes = []any{
 	(Table_Status)(0),          // 0: heatsink.v1.Table.Status
-	(Backup_Status)(0),         // 1: heatsink.v1.Backup.Status
-	(Restore_Stage)(0),         // 2: heatsink.v1.Restore.Stage
-	(NodeChange_Action)(0),     // 3: heatsink.v1.NodeChange.Action
-	(*Origin)(nil),             // 4: heatsink.v1.Origin
-	(*Rejection)(nil),          // 5: heatsink.v1.Rejection
-	(*Table)(nil),              // 6: heatsink.v1.Table
-	(*Spread)(nil),             // 7: heatsink.v1.Spread
-	(*Announcement)(nil),       // 8: heatsink.v1.Announcement
-	(*Billing)(nil),            // 9: heatsink.v1.Billing
-	(*TableName)(nil),          // 10: heatsink.v1.TableName
-	(*TableUpdate)(nil),        // 11: heatsink.v1.TableUpdate
-	(*ListTablesRequest)(nil),  // 12: heatsink.v1.ListTablesRequest
-	(*TableList)(nil),          // 13: heatsink.v1.TableList
-	(*TableNames)(nil),         // 14: heatsink.v1.TableNames
-	(*RoutesList)(nil),         // 15: heatsink.v1.RoutesList
-	(*TableRoutes)(nil),        // 16: heatsink.v1.TableRoutes
-	(*EarlierWrites)(nil),      // 17: heatsink.v1.EarlierWrites
-	(*PartitionList)(nil),      // 18: heatsink.v1.PartitionList
-	(*WatchRequest)(nil),       // 19: heatsink.v1.WatchRequest
-	(*Changes)(nil),            // 20: heatsink.v1.Changes
-	(*TableChange)(nil),        // 21: heatsink.v1.TableChange
-	(*NewBackup)(nil),          // 22: heatsink.v1.NewBackup
-	(*BackupName)(nil),         // 23: heatsink.v1.BackupName
-	(*BackupDeletion)(nil),     // 24: heatsink.v1.BackupDeletion
-	(*Backup)(nil),             // 25: heatsink.v1.Backup
-	(*ListBackupsRequest)(nil), // 26: heatsink.v1.ListBackupsRequest
-	(*BackupList)(nil),         // 27: heatsink.v1.BackupList
-	(*RestoreRequest)(nil),     // 28: heatsink.v1.RestoreRequest
-	(*Restore)(nil),            // 29: heatsink.v1.Restore
-	(*AccessKey)(nil),          // 30: heatsink.v1.AccessKey
-	(*Usage)(nil),              // 31: heatsink.v1.Usage
-	(*AccessKeyId)(nil),        // 32: heatsink.v1.AccessKeyId
-	(*AccessKeyList)(nil),      // 33: heatsink.v1.AccessKeyList
-	(*ClusterStatus)(nil),      // 34: heatsink.v1.ClusterStatus
-	(*NodeStatus)(nil),         // 35: heatsink.v1.NodeStatus
-	(*NodeChange)(nil),         // 36: heatsink.v1.NodeChange
-	(*PartitionMove)(nil),      // 37: heatsink.v1.PartitionMove
-	(*PartitionBoundary)(nil),  // 38: heatsink.v1.PartitionBoundary
-	(*SplitCall)(nil),          // 39: heatsink.v1.SplitCall
-	(*RelayedCall)(nil),        // 40: heatsink.v1.RelayedCall
-	(*RelayedAnswer)(nil),      // 41: heatsink.v1.RelayedAnswer
-	nil,                        // 42: heatsink.v1.Table.TagsEntry
-	nil,                        // 43: heatsink.v1.TableUpdate.SetTagsEntry
-	(*KeyAttribute)(nil),       // 44: heatsink.v1.KeyAttribute
-	(*Index)(nil),              // 45: heatsink.v1.Index
-	(*Preparation)(nil),        // 46: heatsink.v1.Preparation
-	(*IndexCount)(nil),         // 47: heatsink.v1.IndexCount
-	(*TableTraffic)(nil),       // 48: heatsink.v1.TableTraffic
-	(*Route)(nil),              // 49: heatsink.v1.Route
-	(*DateRange)(nil),          // 50: heatsink.v1.DateRange
-	(*PartitionStatus)(nil),    // 51: heatsink.v1.PartitionStatus
-	(*BackupFile)(nil),         // 52: heatsink.v1.BackupFile
-	(*IndexChoice)(nil),        // 53: heatsink.v1.IndexChoice
-	(*Process)(nil),            // 54: heatsink.v1.Process
-	(*Traffic)(nil),            // 55: heatsink.v1.Traffic
-	(*Identity)(nil),           // 56: heatsink.v1.Identity
-	(*NodeReport)(nil),         // 57: heatsink.v1.NodeReport
-	(*MemberReport)(nil),       // 58: heatsink.v1.MemberReport
-	(*Empty)(nil),              // 59: heatsink.v1.Empty
-	(*HistoryRequest)(nil),     // 60: heatsink.v1.HistoryRequest
-	(*UpgradeRequest)(nil),     // 61: heatsink.v1.UpgradeRequest
-	(*NodeReportAck)(nil),      // 62: heatsink.v1.NodeReportAck
-	(*ClusterLevel)(nil),       // 63: heatsink.v1.ClusterLevel
-	(*History)(nil),            // 64: heatsink.v1.History
-	(*UpgradeStatus)(nil),      // 65: heatsink.v1.UpgradeStatus
+	(GlobalIndex_Stage)(0),     // 1: heatsink.v1.GlobalIndex.Stage
+	(Backup_Status)(0),         // 2: heatsink.v1.Backup.Status
+	(Restore_Stage)(0),         // 3: heatsink.v1.Restore.Stage
+	(NodeChange_Action)(0),     // 4: heatsink.v1.NodeChange.Action
+	(*Origin)(nil),             // 5: heatsink.v1.Origin
+	(*Rejection)(nil),          // 6: heatsink.v1.Rejection
+	(*Table)(nil),              // 7: heatsink.v1.Table
+	(*GlobalIndex)(nil),        // 8: heatsink.v1.GlobalIndex
+	(*IndexState)(nil),         // 9: heatsink.v1.IndexState
+	(*IndexLag)(nil),           // 10: heatsink.v1.IndexLag
+	(*IndexOf)(nil),            // 11: heatsink.v1.IndexOf
+	(*IndexUpdate)(nil),        // 12: heatsink.v1.IndexUpdate
+	(*IndexResize)(nil),        // 13: heatsink.v1.IndexResize
+	(*Spread)(nil),             // 14: heatsink.v1.Spread
+	(*Announcement)(nil),       // 15: heatsink.v1.Announcement
+	(*Billing)(nil),            // 16: heatsink.v1.Billing
+	(*TableName)(nil),          // 17: heatsink.v1.TableName
+	(*TableUpdate)(nil),        // 18: heatsink.v1.TableUpdate
+	(*ListTablesRequest)(nil),  // 19: heatsink.v1.ListTablesRequest
+	(*TableList)(nil),          // 20: heatsink.v1.TableList
+	(*TableNames)(nil),         // 21: heatsink.v1.TableNames
+	(*RoutesList)(nil),         // 22: heatsink.v1.RoutesList
+	(*TableRoutes)(nil),        // 23: heatsink.v1.TableRoutes
+	(*EarlierWrites)(nil),      // 24: heatsink.v1.EarlierWrites
+	(*PartitionList)(nil),      // 25: heatsink.v1.PartitionList
+	(*WatchRequest)(nil),       // 26: heatsink.v1.WatchRequest
+	(*Changes)(nil),            // 27: heatsink.v1.Changes
+	(*TableChange)(nil),        // 28: heatsink.v1.TableChange
+	(*NewBackup)(nil),          // 29: heatsink.v1.NewBackup
+	(*BackupName)(nil),         // 30: heatsink.v1.BackupName
+	(*BackupDeletion)(nil),     // 31: heatsink.v1.BackupDeletion
+	(*Backup)(nil),             // 32: heatsink.v1.Backup
+	(*ListBackupsRequest)(nil), // 33: heatsink.v1.ListBackupsRequest
+	(*BackupList)(nil),         // 34: heatsink.v1.BackupList
+	(*RestoreRequest)(nil),     // 35: heatsink.v1.RestoreRequest
+	(*Restore)(nil),            // 36: heatsink.v1.Restore
+	(*AccessKey)(nil),          // 37: heatsink.v1.AccessKey
+	(*Usage)(nil),              // 38: heatsink.v1.Usage
+	(*AccessKeyId)(nil),        // 39: heatsink.v1.AccessKeyId
+	(*AccessKeyList)(nil),      // 40: heatsink.v1.AccessKeyList
+	(*ClusterStatus)(nil),      // 41: heatsink.v1.ClusterStatus
+	(*NodeStatus)(nil),         // 42: heatsink.v1.NodeStatus
+	(*NodeChange)(nil),         // 43: heatsink.v1.NodeChange
+	(*PartitionMove)(nil),      // 44: heatsink.v1.PartitionMove
+	(*PartitionBoundary)(nil),  // 45: heatsink.v1.PartitionBoundary
+	(*SplitCall)(nil),          // 46: heatsink.v1.SplitCall
+	(*RelayedCall)(nil),        // 47: heatsink.v1.RelayedCall
+	(*RelayedAnswer)(nil),      // 48: heatsink.v1.RelayedAnswer
+	nil,                        // 49: heatsink.v1.Table.TagsEntry
+	nil,                        // 50: heatsink.v1.TableUpdate.SetTagsEntry
+	(*KeyAttribute)(nil),       // 51: heatsink.v1.KeyAttribute
+	(*Index)(nil),              // 52: heatsink.v1.Index
+	(*Preparation)(nil),        // 53: heatsink.v1.Preparation
+	(*IndexCount)(nil),         // 54: heatsink.v1.IndexCount
+	(*TableTraffic)(nil),       // 55: heatsink.v1.TableTraffic
+	(*Route)(nil),              // 56: heatsink.v1.Route
+	(*DateRange)(nil),          // 57: heatsink.v1.DateRange
+	(*PartitionStatus)(nil),    // 58: heatsink.v1.PartitionStatus
+	(*BackupFile)(nil),         // 59: heatsink.v1.BackupFile
+	(*IndexChoice)(nil),        // 60: heatsink.v1.IndexChoice
+	(*Process)(nil),            // 61: heatsink.v1.Process
+	(*Traffic)(nil),            // 62: heatsink.v1.Traffic
+	(*Identity)(nil),           // 63: heatsink.v1.Identity
+	(*NodeReport)(nil),         // 64: heatsink.v1.NodeReport
+	(*MemberReport)(nil),       // 65: heatsink.v1.MemberReport
+	(*Empty)(nil),              // 66: heatsink.v1.Empty
+	(*HistoryRequest)(nil),     // 67: heatsink.v1.HistoryRequest
+	(*UpgradeRequest)(nil),     // 68: heatsink.v1.UpgradeRequest
+	(*NodeReportAck)(nil),      // 69: heatsink.v1.NodeReportAck
+	(*ClusterLevel)(nil),       // 70: heatsink.v1.ClusterLevel
+	(*History)(nil),            // 71: heatsink.v1.History
+	(*UpgradeStatus)(nil),      // 72: heatsink.v1.UpgradeStatus
 }
 var file_control_proto_depIdxs = []int32{
-	44, // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
-	44, // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
-	9,  // 2: heatsink.v1.Table.billing:type_name -> heatsink.v1.Billing
-	42, // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
-	45, // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
-	46, // 5: heatsink.v1.Table.preparation:type_name -> heatsink.v1.Preparation
-	0,  // 6: heatsink.v1.Table.status:type_name -> heatsink.v1.Table.Status
-	47, // 7: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
-	29, // 8: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
-	7,  // 9: heatsink.v1.Table.spread:type_name -> heatsink.v1.Spread
-	48, // 10: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
-	7,  // 11: heatsink.v1.Announcement.spread:type_name -> heatsink.v1.Spread
-	9,  // 12: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
-	43, // 13: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
-	5,  // 14: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
-	9,  // 15: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
-	46, // 16: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
-	6,  // 17: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
-	16, // 18: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
-	6,  // 19: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
-	49, // 20: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
-	17, // 21: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
-	50, // 22: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
-	50, // 23: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
-	51, // 24: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
-	21, // 25: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
-	33, // 26: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
-	1,  // 27: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
-	6,  // 28: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
-	52, // 29: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
-	25, // 30: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
-	23, // 31: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
-	9,  // 32: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
-	5,  // 33: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
-	53, // 34: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
-	2,  // 35: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
-	23, // 36: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
-	25, // 37: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
-	31, // 38: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
-	30, // 39: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	35, // 40: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	54, // 41: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	55, // 42: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
-	8,  // 43: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
-	56, // 44: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
-	3,  // 45: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	57, // 46: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	58, // 47: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
-	6,  // 48: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
-	11, // 49: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
-	10, // 50: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
-	10, // 51: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
-	12, // 52: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
-	14, // 53: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	10, // 54: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	19, // 55: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	30, // 56: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	59, // 57: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	32, // 58: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	22, // 59: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	23, // 60: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	26, // 61: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	24, // 62: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	28, // 63: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	59, // 64: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	60, // 65: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	61, // 66: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
-	36, // 67: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	37, // 68: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	38, // 69: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	10, // 70: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	38, // 71: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	39, // 72: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
-	40, // 73: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	62, // 74: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	63, // 75: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
-	6,  // 76: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	6,  // 77: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	6,  // 78: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	6,  // 79: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	13, // 80: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	15, // 81: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	18, // 82: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	20, // 83: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	30, // 84: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	33, // 85: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	59, // 86: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	25, // 87: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	25, // 88: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	27, // 89: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	25, // 90: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	6,  // 91: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	34, // 92: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	64, // 93: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	65, // 94: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
-	35, // 95: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	59, // 96: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	59, // 97: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	6,  // 98: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	59, // 99: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	59, // 100: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
-	41, // 101: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	74, // [74:102] is the sub-list for method output_type
-	46, // [46:74] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	51, // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
+	51, // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
+	16, // 2: heatsink.v1.Table.billing:type_name -> heatsink.v1.Billing
+	49, // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
+	52, // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
+	8,  // 5: heatsink.v1.Table.global_indexes:type_name -> heatsink.v1.GlobalIndex
+	53, // 6: heatsink.v1.Table.preparation:type_name -> heatsink.v1.Preparation
+	0,  // 7: heatsink.v1.Table.status:type_name -> heatsink.v1.Table.Status
+	54, // 8: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
+	36, // 9: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
+	14, // 10: heatsink.v1.Table.spread:type_name -> heatsink.v1.Spread
+	11, // 11: heatsink.v1.Table.index_of:type_name -> heatsink.v1.IndexOf
+	55, // 12: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
+	52, // 13: heatsink.v1.GlobalIndex.definition:type_name -> heatsink.v1.Index
+	16, // 14: heatsink.v1.GlobalIndex.billing:type_name -> heatsink.v1.Billing
+	1,  // 15: heatsink.v1.GlobalIndex.stage:type_name -> heatsink.v1.GlobalIndex.Stage
+	9,  // 16: heatsink.v1.GlobalIndex.state:type_name -> heatsink.v1.IndexState
+	0,  // 17: heatsink.v1.IndexState.status:type_name -> heatsink.v1.Table.Status
+	10, // 18: heatsink.v1.IndexState.lag:type_name -> heatsink.v1.IndexLag
+	51, // 19: heatsink.v1.IndexOf.partition_key:type_name -> heatsink.v1.KeyAttribute
+	51, // 20: heatsink.v1.IndexOf.sort_key:type_name -> heatsink.v1.KeyAttribute
+	52, // 21: heatsink.v1.IndexOf.definition:type_name -> heatsink.v1.Index
+	8,  // 22: heatsink.v1.IndexUpdate.create:type_name -> heatsink.v1.GlobalIndex
+	13, // 23: heatsink.v1.IndexUpdate.resize:type_name -> heatsink.v1.IndexResize
+	8,  // 24: heatsink.v1.IndexUpdate.prepare:type_name -> heatsink.v1.GlobalIndex
+	16, // 25: heatsink.v1.IndexResize.billing:type_name -> heatsink.v1.Billing
+	16, // 26: heatsink.v1.IndexResize.was:type_name -> heatsink.v1.Billing
+	14, // 27: heatsink.v1.Announcement.spread:type_name -> heatsink.v1.Spread
+	16, // 28: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
+	50, // 29: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
+	6,  // 30: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
+	16, // 31: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
+	53, // 32: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
+	12, // 33: heatsink.v1.TableUpdate.global_indexes:type_name -> heatsink.v1.IndexUpdate
+	7,  // 34: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
+	23, // 35: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
+	7,  // 36: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
+	56, // 37: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
+	24, // 38: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
+	57, // 39: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
+	57, // 40: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
+	58, // 41: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
+	28, // 42: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
+	40, // 43: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
+	2,  // 44: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
+	7,  // 45: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
+	59, // 46: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
+	32, // 47: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
+	30, // 48: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
+	16, // 49: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
+	6,  // 50: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
+	60, // 51: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
+	8,  // 52: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
+	3,  // 53: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
+	30, // 54: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
+	32, // 55: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
+	38, // 56: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
+	37, // 57: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
+	42, // 58: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	10, // 59: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
+	61, // 60: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	62, // 61: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	15, // 62: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
+	63, // 63: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	4,  // 64: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
+	64, // 65: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	65, // 66: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	7,  // 67: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
+	18, // 68: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
+	17, // 69: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
+	17, // 70: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
+	19, // 71: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
+	21, // 72: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
+	17, // 73: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	26, // 74: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	37, // 75: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	66, // 76: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	39, // 77: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	29, // 78: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	30, // 79: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	33, // 80: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	31, // 81: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	35, // 82: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	66, // 83: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	67, // 84: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	68, // 85: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
+	43, // 86: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	44, // 87: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	45, // 88: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	17, // 89: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	45, // 90: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	46, // 91: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
+	47, // 92: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	69, // 93: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	70, // 94: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
+	7,  // 95: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	7,  // 96: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	7,  // 97: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	7,  // 98: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	20, // 99: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	22, // 100: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	25, // 101: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	27, // 102: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	37, // 103: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	40, // 104: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	66, // 105: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	32, // 106: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	32, // 107: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	34, // 108: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	32, // 109: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	7,  // 110: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	41, // 111: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	71, // 112: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	72, // 113: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
+	42, // 114: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	66, // 115: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	66, // 116: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	7,  // 117: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	66, // 118: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	66, // 119: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
+	48, // 120: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	93, // [93:121] is the sub-list for method output_type
+	65, // [65:93] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -3886,14 +4550,14 @@ func file_control_proto_init() {
 	file_node_proto_init()
 	file_request_proto_init()
 	file_traffic_proto_init()
-	file_control_proto_msgTypes[7].OneofWrappers = []any{}
+	file_control_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   40,
+			NumEnums:      5,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

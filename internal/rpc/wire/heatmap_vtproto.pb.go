@@ -200,6 +200,8 @@ func (m *BusyKey) CloneVT() *BusyKey {
 	r.Hot = m.Hot
 	r.Demand = m.Demand
 	r.Served = m.Served
+	r.SharingWouldHelp = m.SharingWouldHelp
+	r.CombiningWouldHelp = m.CombiningWouldHelp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -539,6 +541,12 @@ func (this *BusyKey) EqualVT(that *BusyKey) bool {
 		return false
 	}
 	if this.Served != that.Served {
+		return false
+	}
+	if this.SharingWouldHelp != that.SharingWouldHelp {
+		return false
+	}
+	if this.CombiningWouldHelp != that.CombiningWouldHelp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1066,6 +1074,30 @@ func (m *BusyKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CombiningWouldHelp {
+		i--
+		if m.CombiningWouldHelp {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.SharingWouldHelp {
+		i--
+		if m.SharingWouldHelp {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Served != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Served))))
@@ -1412,6 +1444,12 @@ func (m *BusyKey) SizeVT() (n int) {
 	}
 	if m.Served != 0 {
 		n += 5
+	}
+	if m.SharingWouldHelp {
+		n += 3
+	}
+	if m.CombiningWouldHelp {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2711,6 +2749,46 @@ func (m *BusyKey) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.Served = float32(math.Float32frombits(v))
+		case 270:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharingWouldHelp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SharingWouldHelp = bool(v != 0)
+		case 271:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CombiningWouldHelp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CombiningWouldHelp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
