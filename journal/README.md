@@ -45,6 +45,7 @@ wrong answers don't suffer from that. Latencies do.
 - [holes](holes.md): a chain through every batch, since the last sync doesn't prove those before it
 - [missed-splits](missed-splits.md): a stale replica gives up its data and keeps its vote, so that no partition waits for a neighbour
 - [storage](storage.md): one Pebble, and a disk that misbehaves
+- [ring](ring.md): a log of our own, and why a crash still loses only a suffix
 - [separated-values](separated-values.md): writing each byte 8 times, not 28
 - [background-work](background-work.md): one budget for censuses, snapshots, backups and large writes (H37)
 - [execution](execution.md): evaluate at the leader and log the effect, so that nothing slow is on a shard's thread
