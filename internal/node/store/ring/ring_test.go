@@ -234,3 +234,61 @@ func TestASyncInSteadyStateOnlyOverwrites(t *testing.T) {
 		}
 	}
 }
+
+// A cachedFS is a kernel's cache over a disk. A sync copies what has been written since the last one, unless it fails: then it never will.
+type cachedFS struct {
+	vfs.FS
+	disk   vfs.FS
+	broken *bool
+}
+
+func (c cachedFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
+	cached, err := c.FS.OpenReadWrite(name, category)
+	stored, err2 := c.disk.OpenReadWrite(name, category)
+	return &cachedFile{cached, stored, c.broken, map[int64][]byte{}}, errors.Join(err, err2)
+}
+
+type cachedFile struct {
+	vfs.File
+	stored vfs.File
+	broken *bool
+	dirty  map[int64][]byte
+}
+
+func (f *cachedFile) WriteAt(p []byte, offset int64) (int, error) {
+	f.dirty[offset] = slices.Clone(p)
+	return f.File.WriteAt(p, offset)
+}
+
+func (f *cachedFile) SyncData() (err error) {
+	defer clear(f.dirty)
+	if *f.broken {
+		return errors.New("the sync failed")
+	}
+	for offset, p := range f.dirty {
+		_, err = f.stored.WriteAt(p, offset)
+	}
+	return err
+}
+
+func TestWhatAFailedSyncLeftInTheCacheIsMadeDurable(t *testing.T) {
+	cache, _, m, _ := written(t, 1)
+	disk, broken := cache.CrashClone(vfs.CrashCloneCfg{}), false
+	start := func() *Ring {
+		r, _, err := m.open(t, cachedFS{cache, disk, &broken})
+		check(t, err)
+		check(t, r.Resume(m.records[0].at, func(Position, []byte) error { return nil }))
+		return r
+	}
+	r := start()
+	m.append(r, rand.New(rand.NewPCG(1, 0)))
+	broken = true
+	if r.Sync() == nil {
+		t.Fatal("a failed sync passed for a good one")
+	}
+	broken = false
+	start()
+	if _, found, err := m.open(t, disk); found != len(m.records) {
+		t.Errorf("the disk has %d of the %d records that the last run saw: %v", found, len(m.records), err)
+	}
+}
