@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"heatsink/internal/data/item"
 	"heatsink/internal/fairness/admission"
@@ -16,6 +17,8 @@ const (
 	maxWritesPerJob = 16
 	// A crowd's job may do crowdFactor times as much, which takes a few milliseconds.
 	crowdFactor = 64
+	// It takes no more writes once its entry has about maxEntryBytes. So under any ceiling, no entry is much larger than a lone write's can be.
+	maxEntryBytes = 256 << 10
 )
 
 // A writeJob evaluates the first writes to one item, or a crowd's writes to the items of one key.
@@ -29,7 +32,8 @@ type writeJob struct {
 	items    []itemWrites
 	first    [1]itemWrites // spares most jobs an allocation
 	writes   int
-	dearest  uint32 // price among them
+	dearest  uint32        // price among them
+	gap      time.Duration // until its crowd's next job
 
 	ran   bool
 	entry *wire.WriteCommand // that they share; nil if there is nothing to log
@@ -98,7 +102,7 @@ func (j *writeJob) handOut() {
 // run goes on until the job has done its share of work. Only the first write may take it beyond that.
 func (j *writeJob) run(disk store.Reader, effort int) bool {
 	share := j.scale() * shortEffort
-	work := allowance{next: effort, left: min(effort, share)}
+	work := allowance{next: effort, left: min(effort, share), bytes: maxEntryBytes}
 	whole := true
 	for i := range j.items {
 		whole = j.items[i].evaluate(disk, &j.basis, &work) && whole
@@ -113,26 +117,33 @@ func (j *writeJob) run(disk store.Reader, effort int) bool {
 	return true
 }
 
-// An allowance is the effort that a job may yet spend: on its next write, and on all of them.
-type allowance struct{ next, left int }
+// An allowance is what a job may yet do.
+type allowance struct {
+	next, left int // effort: on its next write, and on all of them
+	bytes      int // to log
+}
+
+func (a *allowance) spent() bool { return a.left <= 0 || a.bytes <= 0 }
 
 // evaluate reports whether the allowance covered all the writes.
 func (it *itemWrites) evaluate(disk store.Reader, basis *partition.Basis, work *allowance) bool {
-	if it.evaluations = it.evaluations[:0]; work.left <= 0 {
+	if it.evaluations = it.evaluations[:0]; work.spent() {
 		return false
 	}
 	it.before = it.item.From(disk)
-	row := it.before
+	row, changeBytes := it.before, 0
 	for i, c := range it.calls {
 		e := basis.Evaluate(disk, c.req, row, it.paid[i], work.next)
 		if e.Effort > work.next {
 			break
 		}
 		if change := e.Command.GetChange(); change != nil {
-			row = change.Row
+			size := change.SizeVT() // only the last is logged
+			row, changeBytes, work.bytes = change.Row, size, work.bytes+changeBytes-size
 		}
 		it.evaluations = append(it.evaluations, e)
-		if work.left -= e.Effort; work.left <= 0 {
+		work.left, work.bytes = work.left-e.Effort, work.bytes-len(e.Command.GetResult())
+		if work.spent() {
 			break
 		}
 		work.next = work.left
@@ -232,8 +243,9 @@ func (j *writeJob) payForEntry() bool {
 	if len(tickets) == 0 {
 		return true
 	}
-	req, units := tickets[0].Handle.(*call).req, max(1, units)
-	l.writes.crowds.of(req.Hash).share = (units - 1) / prices
+	req := tickets[0].Handle.(*call).req
+	l.writes.crowds.of(req.Hash).learn(j.entry, units, prices)
+	units = max(1, units)
 	if admission.PayForEntry(l.s.now, l.g.table.admission, req.Hash, tickets, units) {
 		l.s.sharing.offered(l.g, req, units)
 		return true
@@ -293,6 +305,7 @@ func (j *writeJob) logged(commands []*wire.Command) []*wire.Command {
 				own++
 			}
 			c.enterLog()
+			c.crowdGap = j.gap
 			l.impatience.begin(c)
 			c.watch.enterWrite(l.s)
 			it.queue.unapplied = append(it.queue.unapplied, e.Command)
