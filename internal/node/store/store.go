@@ -5,7 +5,7 @@
 // two replicas carry on.
 package store
 
-// A Span runs from Start up to, but not including, End.
+// A Span runs from Start up to, but not including, End. One that is to hold keys of the family Log must lie within it.
 type Span struct{ Start, End []byte }
 
 // A Reader reads keys in order.
@@ -26,6 +26,16 @@ type Writer interface {
 	// DeleteLongSpan reads nothing. Until each is compacted away it slows all reads a little, so they must be few.
 	DeleteLongSpan(span Span)
 }
+
+// A Quoter is a Writer that can write less to the disk if it knows where values come from. Nothing else depends on it.
+type Quoter interface {
+	// QuoteFrom says that the values which are set next may be slices of data, and that head and data
+	// together are the value of a key of the family Log. The data must not change afterwards.
+	QuoteFrom(key, head, data []byte)
+}
+
+// MinQuoted is the size from which that is worthwhile.
+const MinQuoted = 512
 
 // A ReadWriter reads its own writes.
 type ReadWriter interface {
@@ -58,7 +68,7 @@ type Engine interface {
 
 // A View is a frozen copy of some spans.
 type View interface {
-	// Reader reads that moment, within the spans or not.
+	// Reader reads that moment, within the spans or not. It must not be asked for the family Log.
 	Reader
 	// Each visits every pair in order, until visit returns false.
 	Each(visit func(key, value []byte) bool)
