@@ -83,6 +83,7 @@ wrong answers don't suffer from that. Latencies do.
 - [front-door](front-door.md): event loops, against a goroutine for each connection
 - [congestion](congestion.md): larger batches and fewer leaders for a node that is behind
 - [scale](scale.md)
+- [one cell on separate machines](one-cell.md)
 - [promises-checked-after-the-fixes](promises-checked-after-the-fixes.md): 83 runs on real processes, and what each broke
 - [promises-checked-a-second-time](promises-checked-a-second-time.md): 88 more runs, after the second set of fixes
 - [promises-checked-a-third-time](promises-checked-a-third-time.md): 232 more, before and after the third set
