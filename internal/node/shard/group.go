@@ -97,6 +97,7 @@ func (g *group) flush() {
 		g.lead.review()
 		g.lead.readLog()
 		due = earliest(earliest(due, g.lead.maintenanceDue), g.lead.impatience.due)
+		due = earliest(due, g.lead.writes.crowds.review(g.s.server))
 	}
 	g.s.runQueue.schedule(g, earliest(due, g.merger.review()))
 	g.s.reports.note(g.s.now, g)
@@ -279,4 +280,5 @@ func (g *group) Divided(cmd *wire.SplitCommand, pieces []*wire.PartitionState) {
 		g.s.cfg.Log.Info("split", append(g.logAttrs(), "pieces", len(cmd.Pieces), "reason", cmd.Reason)...)
 		g.lead.divided(cmd, children)
 	}
+	redirectStrays(g.s.server, g.name.Table)
 }

@@ -32,6 +32,8 @@ type leadership struct {
 	g     *group
 	term  uint64
 	since time.Duration
+	// Since then, only this shard has answered inquiries about the partition's hashes.
+	soleSince time.Duration
 
 	admitting     bool   // the table's admission knows of it
 	generation    uint64 // of the descriptor that admission knows
@@ -43,10 +45,13 @@ type leadership struct {
 	writes     writeQueues
 	proposed   []proposal // in log order
 	reads      []pendingRead
-	pace       share.Pace // of shared reads
+	pace       share.Pace // of shared reads and combined writes
 	impatience impatience
 	bars       bars
 	replays    replays
+
+	feeding feeding // if the table has global indexes
+	entries entries // if it is one
 
 	sweep          sweep
 	maintenanceDue time.Duration
@@ -67,8 +72,9 @@ type pendingRead struct {
 }
 
 func newLeadership(g *group, term uint64) *leadership {
-	l := &leadership{g: g, s: g.s.server, term: term, since: g.s.now}
+	l := &leadership{g: g, s: g.s.server, term: term, since: g.s.now, soleSince: g.s.now}
 	l.writes.l, l.sweep.l, l.impatience.l, l.room.l = l, l, l, l
+	l.feeding.l, l.entries.l = l, l
 	return l
 }
 
@@ -143,6 +149,7 @@ func (l *leadership) await(id uint64, done func(took bool)) {
 }
 
 func (l *leadership) applied(cmd *wire.Command, took bool) {
+	l.feeding.applied(cmd, took)
 	if cmd.GetSettings() != nil {
 		l.g.table.admission.Configure(l.s.now, l.g.replica.State().Settings)
 		l.maintainAt(l.s.now)
@@ -151,16 +158,17 @@ func (l *leadership) applied(cmd *wire.Command, took bool) {
 		l.maintainAt(l.s.now + maintenanceDelay)
 	} else if cmd.GetSweep() != nil {
 		l.sweep.applied(cmd.GetSweep(), took)
+	} else if cmd.GetEntries() != nil {
+		l.entries.applied(took)
 	}
-	if len(l.proposed) == 0 || l.proposed[0].id != cmd.Proposal {
-		return // nobody waits for it
-	}
-	p := l.proposed[0]
-	l.proposed[0] = proposal{}
-	if l.proposed = l.proposed[1:]; p.call == nil {
-		p.done(took)
-	} else {
-		l.s.written(p.call, took, result{l.g.name.Partition, p.outcome})
+	for len(l.proposed) > 0 && l.proposed[0].id == cmd.Proposal { // a crowd may wait for it, or nobody
+		p := l.proposed[0]
+		l.proposed[0] = proposal{}
+		if l.proposed = l.proposed[1:]; p.call == nil {
+			p.done(took)
+		} else {
+			l.s.written(p.call, took, result{l.g.name.Partition, p.outcome})
+		}
 	}
 }
 
@@ -189,6 +197,7 @@ func (l *leadership) divided(cmd *wire.SplitCommand, children []*group) {
 	for i, child := range children {
 		if desc := cmd.Pieces[i+1]; child != nil && child.lead != nil {
 			child.lead.admitting, child.lead.generation, child.lead.splitReason = true, desc.Generation, cmd.Reason
+			child.lead.soleSince = l.soleSince
 			child.lead.maintainAt(l.s.now + maintenanceDelay)
 		} else {
 			admission.Resign(l.s.now, desc.Id)
@@ -236,6 +245,8 @@ func (l *leadership) review() {
 	}
 	l.impatience.review()
 	l.room.review()
+	l.feeding.review()
+	l.entries.review()
 	if l.held.Len() > 0 && (l.open() || l.admitting && !wasAdmitting) {
 		l.reroute(l.held.Drain())
 	}
@@ -250,6 +261,8 @@ func (l *leadership) reroute(calls []*call) {
 
 // abandon answers everyone who waits, so that they can try elsewhere. The group must no longer lead.
 func (l *leadership) abandon() {
+	l.feeding.end()
+	l.entries.abandon()
 	for _, p := range l.proposed {
 		if p.call == nil {
 			p.done(false)
@@ -271,6 +284,7 @@ func (l *leadership) end() {
 		l.passOnSavings()
 		l.g.table.admission.Resign(l.s.now, l.g.name.Partition)
 	}
+	redirectStrays(l.s, l.g.name.Table)
 }
 
 // tenure names the leader of a term, if the partition was then as admission now knows it.

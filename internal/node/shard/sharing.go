@@ -7,6 +7,7 @@ import (
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/fairness/share"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // Routers send for a shared item this many times between two of the leader's reads.
@@ -21,22 +22,35 @@ func (s *SharedStats) add(readers uint32) {
 	s.Readers += uint64(readers)
 }
 
-// sharing stands in front of the server, and turns calls for a hot item into one call for all of them.
+// sharing stands in front of the server, and turns the same reads of a hot key into one call for all of them.
 // That call is routed, admitted and confirmed like any other, so splits and failovers need no care here.
 type sharing struct {
 	s      *server
 	groups share.Leader[*call]
 }
 
-// shares reports whether the owner of a table wants this request's key served in groups while it is hot.
-// Only reads are. Writes that could share a log entry would be chosen here too.
+// shares reports whether the owner of a table wants this request's key read in groups while it is hot.
 func shares(settings *wire.Settings, req *wire.Request) bool {
 	return settings.ShareReads || req.Announced
 }
 
+// tagWouldHelp reports whether a request for which the ceiling has no room would have been shared or combined, had its table's owner asked for that.
+// That gains nothing unless the budget is above the ceiling.
+func (h *sharing) tagWouldHelp(req *wire.Request) bool {
+	g := h.s.tables.holder(req.Table, req.Hash)
+	if g == nil || req.Announced || !h.s.host.cfg.Level.Allows(level.CombinedWrites) {
+		return false
+	}
+	settings := g.replica.State().Settings
+	if req.Kind == wire.Request_WRITE {
+		return !settings.CombineWrites && settings.WriteBudget > settings.Ceiling
+	}
+	return share.Sharable(req) && !settings.ShareReads && settings.ReadBudget > settings.Ceiling
+}
+
 // gathers reports whether it has taken a new call.
 func (h *sharing) gathers(g *group, c *call) bool {
-	if c.req.Kind != wire.Request_GET || !g.leads() || !shares(g.replica.State().Settings, c.req) {
+	if !share.Sharable(c.req) || !g.leads() || !shares(g.replica.State().Settings, c.req) {
 		c.req.Readers = 0 // the router will send the others by themselves
 		return false
 	}
@@ -47,10 +61,10 @@ func (h *sharing) gathers(g *group, c *call) bool {
 	return h.groups.Join(h.s.now, c.req, c)
 }
 
-// offered takes each call that admission has been shown.
-func (h *sharing) offered(g *group, c *call) {
-	if st := g.replica.State(); st.Settings.ShareReads || st.Settings.Preparation != nil {
-		g.table.admission.Withheld(c.req.Hash, g.lead.pace.Count(h.s.now, c.req, c.ticket.Units, st.Desc.Range(), st.Settings.Ceiling))
+// offered takes all that is asked of a partition's ceiling.
+func (h *sharing) offered(g *group, req *wire.Request, units float64) {
+	if st := g.replica.State(); st.Settings.ShareReads || st.Settings.CombineWrites || st.Settings.Preparation != nil {
+		g.table.admission.Withheld(req.Hash, g.lead.pace.Count(h.s.now, req, units, st.Desc.Range(), st.Settings.Ceiling))
 	}
 }
 
@@ -81,6 +95,9 @@ type sharedRead struct {
 func (r *sharedRead) Reply(reply *wire.Reply, flow queue.Flow) {
 	var gap time.Duration
 	if g := r.s.tables.holder(r.call.req.Table, r.call.req.Hash); g.leads() {
+		if reply.Status == wire.Reply_DONE && reply.Units != r.call.paced { // a Query's price is known only now
+			r.offered(g, r.call.req, float64(reply.Units)-float64(r.call.paced))
+		}
 		gap = g.lead.pace.Gap(max(1, reply.Units, r.call.ticket.Units), g.replica.State().Settings.Ceiling)
 		if reply.Readers > 1 {
 			g.table.shared.add(reply.Readers)

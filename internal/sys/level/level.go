@@ -31,7 +31,11 @@ const (
 	SeparatedValues Level = 2 // Pebble keeps large values in files of their own
 	Cells           Level = 2
 
-	latest Level = 2
+	Ring           Level = 3 // a node keeps a log of its own, and Pebble none
+	GlobalIndexes  Level = 3
+	CombinedWrites Level = 3
+
+	latest Level = 3
 )
 
 // introduced lists the fields and enum values of package wire that came with each level after the oldest, as "Message.field" or
@@ -46,6 +50,26 @@ var introduced = map[Level][]string{
 		"WriteResult.COLLECTION_FULL", "WriteResult.index_units", "WriteResult.collection_least_gb", "WriteResult.collection_most_gb",
 		"Settings.preparation", "Table.preparation", "Table.spread", "TableUpdate.preparation", "TableUpdate.prepared_table",
 		"TableChange.preparation", "ClusterStatus.announcements", "Request.announced",
+	},
+	3: {
+		// Feeding a global index.
+		"Index.partition_key", "IndexedTable.feeds", "Settings.index_of", "Directory.feeds", "PartitionState.feed", "PartitionState.fed_epoch",
+		"Change.global_entries", "SweptItem.global_entries", "EntryChange.global_index", "Command.feed", "Command.entries",
+		"PeerMessage.feed_batch", "PeerMessage.feed_receipt", "PartitionStatus.feeds", "WriteResult.feed_units", "Reply.index",
+
+		// Making, describing and reading one.
+		"Table.global_indexes", "Table.index_of", "TableUpdate.global_indexes", "TableChange.global_indexes", "RestoreRequest.global_indexes",
+		"Spread.index_keys", "ClusterStatus.lagging",
+
+		// Combined writes and shared queries.
+		"Settings.combine_writes", "WriteCommand.combined", "WriteCommand.records", "WriteCommand.other_items",
+		"Reply.tag_would_help", "BusyKey.sharing_would_help", "BusyKey.combining_would_help",
+
+		// Inquiries.
+
+		// Admission.
+
+		// Transport and placement.
 	},
 }
 

@@ -1,0 +1,169 @@
+package feed
+
+import (
+	"math"
+	"time"
+
+	"heatsink/internal/data/item"
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/rpc/wire"
+)
+
+// These bound what one node holds for one index. Lengths of queues are weights: see weightOf.
+const (
+	reviewEvery = 50 * time.Millisecond
+
+	// A key is late once a change has waited for lateAfter. Its writers are then refused if its queue
+	// is longer than shortQueue, and than its part of what its partition has taken in the last keyLag.
+	lateAfter  = 500 * time.Millisecond
+	shortQueue = 64
+	keyLag     = 2 * time.Second
+
+	// An index that is at its budget or a ceiling may fall behind by indexLag, or by leastRoom if that is more.
+	indexLag  = 10 * time.Second
+	leastRoom = 4 * shortQueue
+
+	// Whatever holds it up, it may fall behind by roomBytes. Beyond that, only its partitions that keep up are fed, and beyond twice that, none.
+	roomBytes = 32 << 20
+	// One key may take half of the room that is free, or leastKeyBytes.
+	leastKeyBytes = 512 << 10
+)
+
+// An average is a sum over about the last keyLag.
+type average struct {
+	sum float64
+	at  time.Duration
+}
+
+func (a *average) read(now time.Duration) float64 {
+	return a.sum * math.Exp(float64(a.at-now)/float64(keyLag))
+}
+
+func (a *average) add(now time.Duration, n int) { a.sum, a.at = a.read(now)+float64(n), now }
+
+// limits decides which writes are refused for the sake of one index.
+type limits struct {
+	refused *refusals // nil if none are
+
+	reviewAt        time.Duration
+	delivered       average
+	limitedUntil    time.Duration // it has lately refused changes for being over a limit
+	overBudgetUntil time.Duration // and that was its budget
+}
+
+// note takes what a partition of the index has done with one key's changes.
+func (ls *limits) note(now time.Duration, o *outlet, delivered int, refusal wire.Refusal) {
+	o.delivered.add(now, delivered)
+	ls.delivered.add(now, delivered)
+	if refusal.OverALimit() {
+		ls.limitedUntil = now + keyLag
+	}
+	switch refusal {
+	case wire.Refusal_TABLE_BUDGET:
+		ls.overBudgetUntil = now + keyLag
+	case wire.Refusal_PARTITION_CEILING:
+		o.atCeilingUntil = now + keyLag
+	}
+}
+
+// refusals never change once they are made, so any goroutine may read them.
+type refusals struct {
+	index      uint64
+	seed       keyspace.Seed
+	keys       map[string]wire.Refusal
+	partitions keyspace.Map[wire.Refusal]
+}
+
+func (r *refusals) of(key item.Key) wire.Refusal {
+	if cause := r.keys[string(key)]; cause != 0 {
+		return cause
+	}
+	cause, _ := r.partitions.Get(r.seed.Hash(key))
+	return cause
+}
+
+func (l *lane) isLate(now time.Duration) bool {
+	return l.changes.Len() > 0 && now-l.oldest().queued >= lateAfter
+}
+
+// cause says why an outlet's writers are refused, if their key isn't to blame.
+func (ls *limits) cause(now time.Duration, o *outlet) wire.Refusal {
+	switch {
+	case o.leader == "":
+	case now < ls.overBudgetUntil:
+		return wire.Refusal_TABLE_BUDGET
+	case now < o.atCeilingUntil:
+		return wire.Refusal_PARTITION_CEILING
+	}
+	return wire.Refusal_BUSY
+}
+
+func (ls *limits) review(now time.Duration, index uint64, b *backlog) {
+	if now < ls.reviewAt {
+		return
+	}
+	// A review looks at every lane, and must stay a small part of the shard's time.
+	ls.reviewAt = now + max(reviewEvery, time.Duration(len(b.lanes))*5*time.Microsecond)
+	late := survey(now, b)
+	r := &refusals{index: index, seed: b.seed, keys: map[string]wire.Refusal{}}
+	longestAllowed := 2 * shortQueue * (1 - ls.fullness(now, b, late.weight)) // from half full on, that is ever shorter
+	for _, l := range b.lanes {
+		switch o := b.outlets.at(l.hash); {
+		case l.bytes > max((roomBytes-b.bytes)/2, leastKeyBytes):
+			r.keys[l.key] = wire.Refusal_HOT_KEY
+		case !l.isLate(now):
+		case l.weight > shortQueue && float64(l.weight*late.longQueues[o]) > o.delivered.read(now):
+			r.keys[l.key] = wire.Refusal_HOT_KEY
+		case float64(min(l.weight, shortQueue)) <= longestAllowed:
+		case l.rest > 0:
+			r.keys[l.key] = wire.Refusal_HOT_KEY
+		default:
+			r.keys[l.key] = ls.cause(now, o)
+		}
+	}
+	// A key that has nothing waiting is refused only once keys like it have taken all the room.
+	if ls.fullness(now, b, late.coldWeight) >= 1 {
+		for hashes, o := range b.outlets.byHash.Overlapping(keyspace.All) {
+			if _, isLate := late.longQueues[o]; isLate || b.bytes >= 2*roomBytes {
+				r.partitions.Set(hashes, ls.cause(now, o))
+			}
+		}
+	}
+	if ls.refused = r; len(r.keys) == 0 && r.partitions.Len() == 0 {
+		ls.refused = nil
+	}
+}
+
+// fullness returns the part of the index's room that is taken, if so much is late.
+func (ls *limits) fullness(now time.Duration, b *backlog, lateWeight int) float64 {
+	full := float64(b.bytes) / roomBytes
+	if now < ls.limitedUntil {
+		full = max(full, float64(lateWeight)/max(leastRoom, ls.delivered.read(now)*float64(indexLag/keyLag)))
+	}
+	return full
+}
+
+// lateKeys sums up those of an index.
+type lateKeys struct {
+	longQueues map[*outlet]int // for each outlet that has any late key
+	weight     int             // in which none counts for more than a short queue
+	coldWeight int             // of those that aren't hot, and have next to no queue
+}
+
+func survey(now time.Duration, b *backlog) lateKeys {
+	late := lateKeys{longQueues: map[*outlet]int{}}
+	for _, l := range b.lanes {
+		if !l.isLate(now) {
+			continue
+		}
+		long := 0
+		if l.weight > shortQueue {
+			long = 1
+		} else if l.weight <= maxWeight && l.rest == 0 {
+			late.coldWeight += l.weight
+		}
+		late.weight += min(l.weight, shortQueue)
+		late.longQueues[b.outlets.at(l.hash)] += long
+	}
+	return late
+}
