@@ -177,6 +177,57 @@ func TestACellThatIsDrainedGivesUpItsTablesAndIsDissolved(t *testing.T) {
 	w.wantTidy()
 }
 
+// Such a cluster has too many partitions for one plan to review.
+func TestAReviewThatTakesSeveralPlansOutlastsChangesToTablesAndCells(t *testing.T) {
+	w := newCelledWorld(t, 36, 12)
+	w.fill(reviewedPerPlan)
+	ids := w.addTable(24)
+	if w.second(); w.homes.review == nil {
+		t.Fatal("one plan reviewed everything")
+	}
+	for id := range w.truth {
+		if id.Table > 100 && id.Table != ids[0].Table {
+			w.Remove(id)
+			delete(w.truth, id)
+		}
+	}
+	for _, id := range ids {
+		w.edit(id, func(p *Partition) { p.Load = 1000 })
+	}
+	w.pending = nil
+	w.second()
+	for range 12 {
+		w.addNode(3)
+	}
+	w.regroup()
+	w.settle()
+	w.wantTidy()
+	if cells := w.cellsOf(ids...); len(cells) < 2 {
+		t.Errorf("the hot table is in the cells %v", cells)
+	}
+}
+
+func TestCellsTakeTurnsAtRepairingADeadZone(t *testing.T) {
+	w := newCelledWorld(t, 36, 12)
+	w.fill(4 * enoughEvacuees)
+	for i := 0; i < len(w.nodes); i += 3 {
+		w.set(name(i), Dead)
+	}
+	var turns []int
+	for range w.Cells() {
+		var moved []ID
+		for _, s := range w.second() {
+			if s.Kind == Move {
+				moved = append(moved, s.Partition)
+			}
+		}
+		turns = append(turns, w.cellsOf(moved...)...)
+	}
+	if slices.Sort(turns); !slices.Equal(turns, []int{1, 2, 3}) {
+		t.Errorf("three plans made repairs in the cells %v", turns)
+	}
+}
+
 func TestPoolsFollowCellsAndAreNeverLargerThanOne(t *testing.T) {
 	for _, nodes := range []int{48, 49, 61, 90, 600} {
 		w := newCelledWorld(t, nodes, CellSize)
@@ -217,27 +268,39 @@ func BenchmarkRearranging(b *testing.B) {
 	b.Logf("%d moves in %v, with at most %d peers, and %v for a plan", moves, w.now, mostPeers, longest)
 }
 
-// BenchmarkPlanningInCalm is production's cluster, with and without cells. Routers' calls for maps wait while a plan is made.
-func BenchmarkPlanningInCalm(b *testing.B) {
-	for _, size := range []int{600, CellSize} {
-		b.Run(fmt.Sprint("cells of ", size), func(b *testing.B) {
-			w := newCelledWorld(b, 600, size)
-			w.fill(100_000)
-			for id := range w.truth {
-				w.edit(id, func(p *Partition) { p.Bytes, p.Load = 450e6, 15 })
-			}
-			w.settle()
-			runtime.GC()
-			var longest time.Duration
-			for b.Loop() {
-				began := time.Now()
-				w.now += time.Second / 2 // as control does
-				w.Plan(w.now)
-				longest = max(longest, time.Since(began))
-			}
-			_, mostPeers := w.spread(peers)
-			b.ReportMetric(float64(longest.Microseconds())/1000, "longest-ms")
-			b.ReportMetric(float64(mostPeers), "peers")
-		})
+// BenchmarkPlanning times plans for production's cluster, and for twice that. Routers' calls for maps wait while one is made.
+func BenchmarkPlanning(b *testing.B) {
+	for _, nodes := range []int{600, 1200} {
+		for _, state := range []string{"calm", "zone dead", "getting cells"} {
+			b.Run(fmt.Sprint(nodes, " ", state), func(b *testing.B) {
+				w := newWorld(b, nodes, 3)
+				if state != "getting cells" {
+					w.regroup()
+				}
+				w.fill(nodes * 100_000 / 600)
+				for id := range w.truth {
+					w.edit(id, func(p *Partition) { p.Bytes, p.Load = 450e6, 15 })
+				}
+				w.settle()
+				w.regroup()
+				for i := 0; i < nodes && state == "zone dead"; i += 3 {
+					w.set(name(i), Dead)
+				}
+				runtime.GC()
+				var took []time.Duration
+				for b.Loop() {
+					began := time.Now()
+					w.now += time.Second / 2 // as control does
+					steps := w.Plan(w.now)
+					took = append(took, time.Since(began))
+					for _, s := range steps {
+						w.carryOut(s)
+					}
+				}
+				slices.Sort(took)
+				b.ReportMetric(took[len(took)/2].Seconds()*1000, "median-ms")
+				b.ReportMetric(took[len(took)-1].Seconds()*1000, "longest-ms")
+			})
+		}
 	}
 }

@@ -28,6 +28,7 @@ type homes struct {
 	byTable map[uint64]*table
 	doubted bool // they were taken from nodes' cells that have changed since
 
+	review     *review // nil unless one is under way
 	nextReview time.Duration
 	imbalance  imbalance
 	astray     []*partition // with replicas away from home, as of the last review
@@ -227,51 +228,15 @@ func (c *Cluster) newHomes(partitions int) []int {
 	return cells
 }
 
-// reviewHomes decides which partitions are to change cells.
-func (pl *plan) reviewHomes() {
-	h, s := &pl.homes, pl.survey()
-	for _, t := range h.tables {
-		for _, p := range t.partitions {
-			if h.doubted || p.home > pl.cells.count {
-				p.home = 0
-			}
-			p.home = p.cell()
-			s.districts[p.home].held.add(p.heldWeight(), Replicas)
+// fit has the table grow out of cells that it overfills, and leave those that it can do without.
+func (s *survey) fit(t *table, now time.Duration) {
+	for _, d := range s.districts {
+		if d.part > s.limit(d) {
+			s.shed(t, d, filledShare*s.limit(d), now)
 		}
 	}
-	h.doubted, h.astray = false, nil
-	if slices.ContainsFunc(s.districts, (*district).open) {
-		led := slices.DeleteFunc(slices.Clone(h.tables), (*table).inDoubt)
-		s.fit(led, pl.now)
-		if found := s.balance(led, pl.now, h.imbalance.seen && pl.now-h.imbalance.since >= cellPatience); found != h.imbalance.seen {
-			h.imbalance = imbalance{seen: found, since: pl.now}
-		}
-	}
-	for _, t := range h.tables {
-		for _, p := range t.partitions {
-			if p.awayFrom(p.home) > 0 {
-				h.astray = append(h.astray, p)
-			}
-		}
-	}
-	// Busy ones first, and then those that are nearly home: on the way, a partition makes peers of nodes in two cells.
-	slices.SortStableFunc(h.astray, func(a, b *partition) int {
-		return cmp.Or(int(b.span())-int(a.span()), a.awayFrom(a.home)-b.awayFrom(b.home))
-	})
-}
-
-// fit has each table grow out of cells that it overfills, and leave those that it can do without.
-func (s *survey) fit(tables []*table, now time.Duration) {
-	for _, t := range tables {
-		s.look(t)
-		for _, d := range s.districts {
-			if d.part > s.limit(d) {
-				s.shed(t, d, filledShare*s.limit(d), now)
-			}
-		}
-		for least := s.leastPart(); s.fitsIn(least) && s.shed(t, least, 0, now); {
-			least = s.leastPart()
-		}
+	for least := s.leastPart(); s.fitsIn(least) && s.shed(t, least, 0, now); {
+		least = s.leastPart()
 	}
 }
 
@@ -298,36 +263,33 @@ func (s *survey) shed(t *table, from *district, keep float64, now time.Duration)
 	return from.part <= keep
 }
 
-// balance reports whether some cell is so much heavier than the lightest that tables should move, and if it may act, gives them their new homes.
+// balance reports whether one of the table's cells is so much heavier than the lightest that it should move, and if it may act, gives it its new homes.
 // A table's part in a cell moves as a whole, unless the table is one that fit would leave divided.
-func (s *survey) balance(tables []*table, now time.Duration, act bool) (found bool) {
-	for _, t := range tables {
-		s.look(t)
-		var to *district
-		for _, d := range s.districts {
-			if d.open() && d.lighter(to) {
-				to = d
-			}
+func (s *survey) balance(t *table, now time.Duration, act bool) (found bool) {
+	var to *district
+	for _, d := range s.districts {
+		if d.open() && d.lighter(to) {
+			to = d
 		}
-		for _, from := range s.districts {
-			if from.part == 0 || from == to || from.nodes == 0 || !s.worthMoving(weight{}, from, to) {
-				continue
+	}
+	for _, from := range s.districts {
+		if from.part == 0 || from == to || from.nodes == 0 || !s.worthMoving(weight{}, from, to) {
+			continue
+		}
+		for _, group := range s.movable(t, from, to, now) {
+			var w weight
+			var span float64
+			for _, p := range group {
+				w.add(p.heldWeight(), Replicas)
+				span += p.span()
 			}
-			for _, group := range s.movable(t, from, to, now) {
-				var w weight
-				var span float64
-				for _, p := range group {
-					w.add(p.heldWeight(), Replicas)
-					span += p.span()
-				}
-				if to.part+span > filledShare*s.limit(to) || !s.worthMoving(w, from, to) {
-					continue
-				} else if found = true; !act {
-					return true
-				}
-				for _, p := range group {
-					s.rehome(p, to)
-				}
+			if to.part+span > filledShare*s.limit(to) || !s.worthMoving(w, from, to) {
+				continue
+			} else if found = true; !act {
+				return true
+			}
+			for _, p := range group {
+				s.rehome(p, to)
 			}
 		}
 	}
@@ -366,13 +328,11 @@ func (s *survey) worthMoving(w weight, from, to *district) bool {
 
 // bringHome moves replicas to their partitions' cells, at the pace of balancing.
 func (pl *plan) bringHome() {
-	h := &pl.homes
-	if pl.cells.count > 0 && pl.now >= h.nextReview || h.doubted {
-		h.nextReview = pl.now + homesEvery
-		pl.reviewHomes()
+	if r := pl.homes.review; r != nil && r.forgets {
+		return // the homes are about to change
 	}
 	attempts := 0
-	for _, p := range h.astray {
+	for _, p := range pl.homes.astray {
 		if pl.moves >= maxMoves/2 || attempts >= maxAttempts {
 			return
 		}

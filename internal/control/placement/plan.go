@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 )
@@ -34,6 +35,8 @@ const (
 	maxMoves = 512
 	// maxAttempts bounds the searches for a target in one Plan.
 	maxAttempts = 2 * maxMoves
+	// Once a Plan has looked at so many replicas that must leave their nodes, other cells' wait for a later one.
+	enoughEvacuees = 8 * maxMoves
 )
 
 const (
@@ -69,6 +72,7 @@ func (c *Cluster) Plan(now time.Duration) []Step {
 	}
 	plan := &plan{Cluster: c, now: now}
 	plan.evacuate()
+	plan.reviewHomes()
 	plan.bringHome()
 	plan.balance()
 	return plan.steps
@@ -146,13 +150,27 @@ type evacuee struct {
 // works until it is gone. One that is closed may take no more writes, and beside a dead one it stops them all.
 var risk = [...]int{Draining: 1, Closed: 3, Full: 3, Silent: 9, Dead: 9, unlisted: 9}
 
+// toEmpty returns the nodes whose replicas must leave. If those are very many, as when a zone is dead, cells take turns.
+func (pl *plan) toEmpty() (nodes []*node) {
+	byCell := map[int][]*node{}
+	for _, n := range pl.nodes {
+		if len(n.partitions) > 0 && (n.condition >= Dead || n.condition == Draining || n.condition == Full) {
+			byCell[n.cell] = append(byCell[n.cell], n)
+		}
+	}
+	cells := slices.Sorted(maps.Keys(byCell))
+	for i, replicas := 0, 0; i < len(cells) && replicas < enoughEvacuees; i++ {
+		for _, n := range byCell[cells[(pl.cells.plans+i)%len(cells)]] {
+			nodes, replicas = append(nodes, n), replicas+len(n.partitions)
+		}
+	}
+	return nodes
+}
+
 // evacuees returns the replicas that must leave their nodes: first those whose partitions
 // are nearest to losing their quorum, and among equals the busiest.
 func (pl *plan) evacuees() (list []evacuee) {
-	for _, n := range pl.nodes {
-		if n.condition < Dead && n.condition != Draining && n.condition != Full {
-			continue
-		}
+	for _, n := range pl.toEmpty() {
 		for _, p := range n.partitions {
 			if !p.steerable() || p.leader.traffic >= urgentTraffic {
 				continue
