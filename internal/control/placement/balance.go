@@ -145,12 +145,17 @@ func (pl *plan) balance() {
 	}
 }
 
-// search calls visit with those of n's partitions that may be disturbed. It starts at a
+type role bool
+
+const leading, following role = true, false
+
+// search calls visit with the partitions that n leads, or else follows, and that may be disturbed. It starts at a
 // random one, so that ties don't send a whole table the same way.
-func (pl *plan) search(n *node, visit func(*partition)) {
+func (pl *plan) search(n *node, as role, visit func(*partition)) {
 	start := pl.rand.IntN(len(n.partitions) + 1)
 	for i := range n.partitions {
-		if p := n.partitions[(start+i)%len(n.partitions)]; pl.now >= p.restUntil && p.steerable() && (p.Healthy || p.degraded()) {
+		p := n.partitions[(start+i)%len(n.partitions)]
+		if role(p.leader == n) == as && pl.now >= p.restUntil && p.steerable() && (p.Healthy || p.degraded()) {
 			visit(p)
 		}
 	}
@@ -191,10 +196,7 @@ func (n *node) welcomesLeader(from *node, now time.Duration) bool {
 }
 
 func (pl *plan) bestTransfer(n *node) (best choice) {
-	pl.search(n, func(p *partition) {
-		if p.leader != n {
-			return
-		}
+	pl.search(n, leading, func(p *partition) {
 		for _, to := range p.seats {
 			if to.condition != Up {
 				continue
@@ -229,14 +231,14 @@ func (pl *plan) shedReplicas(n *node, targets, anywhere []*node) {
 // The targets are in n's cell, and only the need for another zone takes a replica anywhere else.
 func (pl *plan) bestMove(n *node, targets, anywhere []*node) (best choice, blocked bool) {
 	lighter := slices.DeleteFunc(slices.Clone(targets), func(to *node) bool { return to.mayFillAgain(pl.now) || !mayGain(n.held, to.held) })
-	pl.search(n, func(p *partition) {
+	pl.search(n, following, func(p *partition) {
 		crowded, candidates := n.sharesZone(p.seats), lighter
 		if crowded > 0 {
 			candidates = anywhere
 		} else if n.cell != p.cell() {
 			return // it is to leave the cell
 		}
-		if p.leader == n || !p.Healthy || p.leader.congestion.late() || len(candidates) == 0 {
+		if !p.Healthy || p.leader.congestion.late() || len(candidates) == 0 {
 			return
 		}
 		others := p.without(n)

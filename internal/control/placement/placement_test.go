@@ -505,3 +505,24 @@ func TestANodeThatIsFarLaterThoughItServesFarLessGivesUpItsLeaders(t *testing.T)
 		}
 	}
 }
+
+// A production node leads about 170 partitions, most of them quiet.
+func TestALaggingNodeGivesUpManyLeadersInAFewReports(t *testing.T) {
+	w := newWorld(t, 3, 3)
+	for i, id := range w.addTable(3 * 170) {
+		w.edit(id, func(p *Partition) {
+			if p.Leader, p.Load = name(i%3), 15; i%3 == 0 {
+				p.Load = 4
+			}
+		})
+	}
+	for range 10 {
+		w.SetCongestion(name(0), 0, 110*time.Millisecond, false)
+		w.SetCongestion(name(1), 0, 10*time.Millisecond, false)
+		w.SetCongestion(name(2), 0, 10*time.Millisecond, false)
+		w.second()
+	}
+	if led := w.Usage(name(0)).Leaders; led > 0 {
+		t.Errorf("it leads %d", led)
+	}
+}

@@ -15,7 +15,8 @@ const (
 	reliefRatio = 3
 	// Or to one that is less late at all, and leads this many times less. That ends well before the two are even, so leaders don't go back and forth.
 	idleRatio = 2
-	// A node gives up at most this share of its load, in so many steps, until it has reported again.
+	// A node gives up at most this share of its load until it has reported again. That takes at most
+	// the same share of its leaders, or so many steps if that is more.
 	reliefShare, reliefSteps = 1.0 / 3, 8
 	// sparedFor is how long it is then given no leaders for having too few by weight.
 	sparedFor = time.Minute
@@ -121,7 +122,7 @@ func (pl *plan) relieve(n *node) {
 	g.handled = true
 	room := reliefShare * n.led.heat
 	least := min(1, room/(4*reliefSteps)) // or it would be no relief
-	for range reliefSteps {
+	for range max(reliefSteps, int(reliefShare*float64(n.leaders))) {
 		c := pl.bestRelief(n, least, room)
 		if c.p == nil {
 			return
@@ -135,10 +136,7 @@ func (pl *plan) relieve(n *node) {
 // bestRelief prefers a busy partition, and a transferee with a short delay.
 // The bounds on its load don't hold for a node that lags. All that it serves is little to the transferee, and far less than it is asked for.
 func (pl *plan) bestRelief(n *node, least, most float64) (best choice) {
-	pl.search(n, func(p *partition) {
-		if p.leader != n {
-			return
-		}
+	pl.search(n, leading, func(p *partition) {
 		heat := p.ledWeight().heat
 		for _, to := range p.seats {
 			if to.mayLeadMore(n, pl.now) && (least <= heat && heat <= most || n.lagsBehind(to)) {
