@@ -59,6 +59,15 @@ func (l *leader) with(f func(s *controller.Controller, now time.Duration)) {
 	f(l.controller, l.now)
 }
 
+// census counts every partition, and lets other calls have their turns meanwhile.
+func (l *leader) census() (c *controller.Census) {
+	l.with(func(s *controller.Controller, _ time.Duration) { c = controller.NewCensus(s) })
+	for more := true; more; {
+		l.with(func(_ *controller.Controller, now time.Duration) { more = c.Count(now) })
+	}
+	return c
+}
+
 func (l *leader) nudge() { wait.Wake(l.wake) }
 
 // decide returns f's answer once everything that it rests on is committed.

@@ -72,8 +72,9 @@ func (g clusterGauges) Collect(out chan<- prometheus.Metric) {
 	}
 	var c *wire.ClusterStatus
 	var tables []traffic.Table
+	census := l.census()
 	l.with(func(s *controller.Controller, now time.Duration) {
-		c = s.DescribeCluster(now)
+		c = census.Status(now)
 		if n := g.service.cfg.TableMetrics; n > 0 {
 			tables = s.NotableTables(now, n)
 		}

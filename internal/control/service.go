@@ -386,8 +386,9 @@ func (s *service) DescribeCluster(ctx context.Context, _ *wire.Empty) (*wire.Clu
 	if err != nil {
 		return nil, err
 	}
-	return decide(ctx, l, func(st *controller.Controller, now time.Duration) (*wire.ClusterStatus, error) {
-		cluster := st.DescribeCluster(now)
+	census := l.census()
+	return decide(ctx, l, func(_ *controller.Controller, now time.Duration) (*wire.ClusterStatus, error) {
+		cluster := census.Status(now)
 		cluster.Elected, cluster.Controls, cluster.BackupsHeldUp = s.cfg.Advertise, s.cfg.Control, l.backups.HeldUp()
 		return cluster, nil
 	})

@@ -183,8 +183,13 @@ func (s *Controller) takeStep(now time.Duration, step placement.Step) {
 	s.out.send(p.leader(), op, then)
 }
 
-// DescribeCluster returns the cluster's status. It looks at every partition.
+// DescribeCluster returns the cluster's status. It looks at every partition at once, where a Census can do so in parts.
 func (s *Controller) DescribeCluster(now time.Duration) *wire.ClusterStatus {
+	return NewCensus(s).Status(now)
+}
+
+// describeMembers returns what a status says besides its census.
+func (s *Controller) describeMembers(now time.Duration) *wire.ClusterStatus {
 	c := &wire.ClusterStatus{
 		PartitionsAstray: uint32(s.placement.Astray()),
 		Ceiling:          s.cfg.Ceiling, CanCreateTables: s.nodes.warm(now) && s.roll.sure && s.placement.CanPlace(), Waiting: s.strays.waiting(),
@@ -197,12 +202,6 @@ func (s *Controller) DescribeCluster(now time.Duration) *wire.ClusterStatus {
 			c.Waiting = append(c.Waiting, n.waiting)
 		}
 	}
-	for _, t := range s.tables.byID {
-		if c.Indexes += uint32(len(t.Table.Indexes) + len(t.Table.GlobalIndexes)); !t.Table.Hidden() {
-			c.Tables++
-		}
-	}
 	c.Announcements = s.preparations.announcements()
-	s.addTrouble(now, c)
 	return c
 }

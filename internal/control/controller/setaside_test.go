@@ -78,8 +78,8 @@ func TestALeaderThatHasComeBackAsAnotherStoreLeadsNothing(t *testing.T) {
 		}
 	}
 	w.run(saveEvery + time.Second)
-	status := new(wire.ClusterStatus)
-	if w.addTrouble(w.clock, status); status.Partitions == 0 || status.LeaderlessPartitions != status.Partitions || status.UnavailableTables != 1 {
+	status := w.DescribeCluster(w.clock)
+	if status.Partitions == 0 || status.LeaderlessPartitions != status.Partitions || status.UnavailableTables != 1 {
 		t.Errorf("%d of %d partitions are leaderless, and %d tables unavailable", status.LeaderlessPartitions, status.Partitions, status.UnavailableTables)
 	}
 }
@@ -93,14 +93,14 @@ func TestALeaderThatHasComeBackOnAnOldCopyLeadsNothing(t *testing.T) {
 	leader.id, leader.full = &wire.Identity{Address: leader.id.Address, Store: leader.id.Store, Boot: 7}, true
 	g.created[leader.id.Address], follower.down = false, true
 	w.run(silence + time.Second)
-	status := new(wire.ClusterStatus)
-	if w.addTrouble(w.clock, status); status.LeaderlessPartitions != 1 || status.UnhealthyPartitions != 1 {
+	status := w.DescribeCluster(w.clock)
+	if status.LeaderlessPartitions != 1 || status.UnhealthyPartitions != 1 {
 		t.Errorf("%d partitions are leaderless and %d unhealthy", status.LeaderlessPartitions, status.UnhealthyPartitions)
 	}
 	g.created[leader.id.Address], follower.down, leader.full = true, false, true
 	w.run(2 * time.Second)
-	status = new(wire.ClusterStatus)
-	if w.addTrouble(w.clock, status); status.LeaderlessPartitions+status.UnhealthyPartitions != 0 {
+	status = w.DescribeCluster(w.clock)
+	if status.LeaderlessPartitions+status.UnhealthyPartitions != 0 {
 		t.Errorf("once all are back, %d partitions are leaderless and %d unhealthy", status.LeaderlessPartitions, status.UnhealthyPartitions)
 	}
 }

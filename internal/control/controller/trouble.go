@@ -87,28 +87,6 @@ func (s *Controller) health(now time.Duration, t *table) (h health) {
 	return h
 }
 
-// addTrouble fills in what a status says of partitions and traffic. It looks at every partition.
-func (s *Controller) addTrouble(now time.Duration, c *wire.ClusterStatus) {
-	sum := s.processes.rates(now)
-	c.Zones = s.nodes.zones()
-	for _, t := range s.tables.byID {
-		for p := range t.all() {
-			if c.Zones >= zonesForSafety && s.nodes.majorityInOneZone(p.route.Desc) {
-				c.PartitionsInOneZone++
-			}
-		}
-		h := s.health(now, t)
-		c.Partitions += h.all
-		c.UnhealthyPartitions += h.unhealthy
-		c.LeaderlessPartitions += h.leaderless
-		if h.down > 0 {
-			sum.Leaderless(t.Table.Name, h.down)
-		}
-	}
-	c.Traffic = sum.Top(statusTop)
-	c.UnavailableTables, c.RefusedTables = sum.Hurting()
-}
-
 // recordOutages looks at every partition, but only while a node is down.
 func (s *Controller) recordOutages(now time.Duration) {
 	if now < s.nextCensus || !s.nodes.anyDown(now) {
