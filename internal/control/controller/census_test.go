@@ -7,12 +7,11 @@ import (
 )
 
 // crowd asks for tables of 1,000 partitions, and doesn't wait for them.
-func (w *world) crowd(tables int) (names []string) {
+func (w *world) crowd(tables int) {
 	for i := range tables {
-		names = append(names, fmt.Sprint("table", i))
-		w.must(w.CreateTable(w.clock, w.call(), 0, spec(names[i], 1000, "heatsink:partitions", "1000")))
+		w.must(w.CreateTable(w.clock, w.call(), 0, spec(fmt.Sprint("table", i), 1000, "heatsink:partitions", "1000")))
+		w.Flush(w.clock)
 	}
-	return names
 }
 
 func TestACensusIsTakenInPartsAndLeavesOutTablesThatGoMeanwhile(t *testing.T) {
