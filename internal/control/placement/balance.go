@@ -126,7 +126,7 @@ func (pl *plan) balance() {
 	slices.SortStableFunc(nodes, func(a, b *node) int { return cmp.Compare(a.held.total(), b.held.total()) })
 	pl.reviewRelapses(nodes)
 	pl.cells.plans++
-	targets := make([][]*node, pl.cells.count+1) // by cell
+	var targets []*node
 	inZone := map[cellZone]int{}
 	for _, n := range nodes {
 		if n.condition == Full {
@@ -134,14 +134,13 @@ func (pl *plan) balance() {
 		}
 		if place := (cellZone{n.cell, n.zone}); n.condition == Up && inZone[place] < targetsPerZone {
 			inZone[place]++
-			targets[n.cell] = append(targets[n.cell], n)
+			targets = append(targets, n)
 		}
 	}
-	all := slices.Concat(targets...)
 	for _, n := range slices.Backward(nodes) {
 		pl.relieve(n)
 		pl.shedLeaders(n)
-		pl.shedReplicas(n, targets[n.cell], all)
+		pl.shedReplicas(n, targets)
 	}
 }
 
@@ -211,12 +210,12 @@ func (pl *plan) bestTransfer(n *node) (best choice) {
 	return best
 }
 
-func (pl *plan) shedReplicas(n *node, targets, anywhere []*node) {
+func (pl *plan) shedReplicas(n *node, targets []*node) {
 	if !pl.maySearch(n, n.replicaImbalance) {
 		return
 	}
 	for shed := 0; shed < balanceTraffic && pl.moves < maxMoves/2; {
-		c, blocked := pl.bestMove(n, targets, anywhere)
+		c, blocked := pl.bestMove(n, targets)
 		if !n.replicaImbalance.persists(c.p != nil || blocked, n, pl.now, replicaPatience) || c.p == nil {
 			return
 		}
@@ -228,14 +227,19 @@ func (pl *plan) shedReplicas(n *node, targets, anywhere []*node) {
 
 // bestMove also reports whether a step was passed over only because others are under way.
 // It leaves leaders' replicas alone, since moving one would cost a transfer as well.
-// The targets are in n's cell, and only the need for another zone takes a replica anywhere else.
-func (pl *plan) bestMove(n *node, targets, anywhere []*node) (best choice, blocked bool) {
-	lighter := slices.DeleteFunc(slices.Clone(targets), func(to *node) bool { return to.mayFillAgain(pl.now) || !mayGain(n.held, to.held) })
+// A replica goes to a target in its partition's cell, and only the need for another zone takes it anywhere else.
+func (pl *plan) bestMove(n *node, targets []*node) (best choice, blocked bool) {
+	lighter := map[int][]*node{} // by cell
+	for _, to := range targets {
+		if !to.mayFillAgain(pl.now) && mayGain(n.held, to.held) {
+			lighter[to.cell] = append(lighter[to.cell], to)
+		}
+	}
 	pl.search(n, following, func(p *partition) {
-		crowded, candidates := n.sharesZone(p.seats), lighter
+		crowded, candidates := n.sharesZone(p.seats), lighter[p.cell()]
 		if crowded > 0 {
-			candidates = anywhere
-		} else if n.cell != p.cell() {
+			candidates = targets
+		} else if p.bound && n.cell != p.cell() {
 			return // it is to leave the cell
 		}
 		if !p.Healthy || p.leader.congestion.late() || len(candidates) == 0 {

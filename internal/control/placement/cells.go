@@ -40,7 +40,7 @@ func (c *Cluster) SetCell(address string, cell int) {
 // Cells returns how many there are.
 func (c *Cluster) Cells() int { return max(1, c.cells.count) }
 
-// Astray returns how many partitions were lately found to have a replica outside their cell.
+// Astray returns how many partitions were lately found to be still on their way to their cells.
 func (c *Cluster) Astray() int { return len(c.homes.astray) }
 
 // Regroup gives new nodes their cells, and keeps the cells' number and sizes right. It returns the nodes that it has changed, with their cells.
@@ -152,11 +152,14 @@ func (g *grouping) even(tolerance int) bool {
 	return false
 }
 
+// lonePool is the most hosts that a table's own pool serves. A cell's serves more, since its two budgets have a keeper each.
+func (cs *cells) lonePool() int { return cs.size - cs.size/5 }
+
 // Pools divides a table's hosts into those that are to share a pool for its budgets, or returns nil if the table's own will do for all.
 // Each is a cell's hosts, unless those are too many for one keeper, or so few that they can share with another cell's.
 func (c *Cluster) Pools(hosts []string) (pools [][]string) {
 	size := c.cells.size
-	if len(hosts) <= size-size/5 { // fewer than a cell's pool has, since one keeper then has both budgets
+	if len(hosts) <= c.cells.lonePool() {
 		return nil
 	}
 	byCell := map[int][]*node{}

@@ -81,24 +81,58 @@ func TestATableIsPlacedInAsFewCellsAsWillDo(t *testing.T) {
 	w.wantTidy()
 }
 
-func TestAnExistingClusterIsRearrangedGradually(t *testing.T) {
+func TestAnExistingClusterGathersOnlyItsWideTablesAndGradually(t *testing.T) {
 	w := newWorld(t, 120, 3)
 	w.fill(6000)
+	w.settle()
 	w.SetCellSize(30)
 	w.regroup()
-	most := 0
+	var steps []Step
 	for range 30 {
-		most = max(most, count(w.second(), Move))
+		if steps = append(steps, w.second()...); count(w.pending, Move) > len(w.nodes)*balanceTraffic/2 {
+			t.Fatalf("%d moves at once", count(w.pending, Move))
+		}
 		w.wantZones(3)
 	}
-	steps := w.settle()
-	t.Logf("at most %d moves at once, and %d after 30 s", most, count(steps, Move))
-	if most > len(w.nodes)*balanceTraffic/2 || w.Astray() > 0 {
-		t.Errorf("%d partitions are astray", w.Astray())
+	moves, wide := count(append(steps, w.settle()...), Move), 0
+	for _, table := range w.homes.tables {
+		var ids []ID
+		for _, p := range table.partitions {
+			ids = append(ids, p.id)
+		}
+		if len(ids) < 16 {
+			continue
+		} else if wide += Replicas * len(ids); len(w.cellsOf(ids...)) != 1 {
+			t.Fatalf("a wide table is in the cells %v", w.cellsOf(ids...))
+		}
 	}
-	w.wantTidy()
+	if moves > wide || w.Astray() > 0 {
+		t.Errorf("%d moves for the %d replicas of wide tables, and %d partitions are astray", moves, wide, w.Astray())
+	}
+	w.wantZones(3)
 	w.wantSpread("replicas", replicas, 125, 175)
-	w.wantSpread("peers", peers, 1, 20)
+	w.wantSpread("peers", peers, 1, maxPeers)
+}
+
+func TestTablesThatStayScatteredAreStillRepairedAndBalanced(t *testing.T) {
+	w := newWorld(t, 120, 3)
+	for range 1500 {
+		w.addTable(4)
+	}
+	w.SetCellSize(30)
+	w.regroup()
+	w.set(name(0), Dead)
+	for _, more := range []int{1, 30} { // the 30 make a cell
+		for range more {
+			w.addNode(3)
+		}
+		w.regroup()
+		w.settle()
+		even := Replicas * len(w.truth) / (len(w.nodes) - 1)
+		w.wantZones(3)
+		w.wantSpread("replicas", replicas, even*80/100, even*115/100)
+		w.wantSpread("peers", peers, 1, maxPeers)
+	}
 }
 
 func TestNewNodesMakeANewCellWhichTakesWholeTables(t *testing.T) {
@@ -252,19 +286,21 @@ func TestPoolsFollowCellsAndAreNeverLargerThanOne(t *testing.T) {
 // BenchmarkRearranging turns production's cluster into cells.
 func BenchmarkRearranging(b *testing.B) {
 	w := newWorld(b, 600, 3)
+	for rank := 1; rank <= 200; rank++ { // a fifth of the partitions
+		w.addTable(3400 / rank)
+	}
 	w.fill(100_000)
 	w.regroup()
 	var moves, mostPeers int
 	var longest time.Duration
-	for first := true; first || w.Astray() > 0 && w.now < 2*time.Hour; first = false {
+	for w.now < time.Minute || w.Astray() > 0 && w.now < 2*time.Hour {
 		began := time.Now()
 		steps := w.second()
 		_, peers := w.spread(peers)
 		moves, mostPeers, longest = moves+count(steps, Move), max(mostPeers, peers), max(longest, time.Since(began))
 	}
-	w.wantTidy()
 	w.wantSpread("replicas", replicas, 400, 600)
-	w.wantSpread("peers", peers, 1, 40)
+	w.wantSpread("peers", peers, 1, maxPeers)
 	b.Logf("%d moves in %v, with at most %d peers, and %v for a plan", moves, w.now, mostPeers, longest)
 }
 

@@ -94,6 +94,7 @@ type partition struct {
 	step         *step
 	restUntil    time.Duration // it isn't disturbed for the sake of balance until then
 	home         int           // its cell, or zero
+	bound        bool          // it is being brought home
 	mergingUntil time.Duration // it keeps its home until then
 	stayUntil    time.Duration // it isn't brought home until then
 
@@ -165,7 +166,7 @@ func (c *Cluster) Set(id ID, known Partition) {
 	}
 	c.change(p, func() {
 		if p.step == nil && !slices.Equal(p.Voters, known.Voters) && c.cells.count > 0 {
-			p.home = 0 // it was taken from a map that was out of date
+			p.home, p.bound = 0, false // it was taken from a map that was out of date
 		}
 		p.Partition = known
 		if p.step != nil && p.step.over(known) {

@@ -6,8 +6,11 @@ import (
 	"time"
 )
 
-// Each partition has a home: the cell that its replicas are in, or are being moved to.
+// Each partition has a home: the cell that its replicas are in, or go to when they next move.
 // Homes aren't stored. A new control takes each to be where most of the replicas are, and goes on from there.
+//
+// Only a wide table is moved just for being scattered, as all are in a cluster that has grown into cells.
+// Gathering the rest would copy four fifths of all the data, and spare no pool any work.
 const (
 	// A table's span is its partitions, of which one that has more than spanLoad units a second counts for more.
 	// Since partitions split for size and for heat, that covers both.
@@ -88,7 +91,7 @@ func (p *partition) awayFrom(cell int) (replicas int) {
 	return replicas
 }
 
-// A district is a cell as it will be once all replicas are at home.
+// A district is a cell as it will be once the partitions that are bound for their homes have arrived.
 type district struct {
 	number int
 	nodes  float64 // but for those that are being emptied, or have been. So an outage makes no table leave
@@ -182,11 +185,23 @@ func (s *survey) fitsIn(less *district) bool {
 	return s.span <= gatheredShare*capacity
 }
 
+// count adds the partition's weight where its replicas are going to be, or with a sign of -1 takes it out.
+func (s *survey) count(p *partition, sign int) {
+	for _, n := range p.seats {
+		d := s.districts[n.cell]
+		if p.bound {
+			d = s.districts[p.home]
+		}
+		d.held.add(p.heldWeight(), sign)
+	}
+}
+
 func (s *survey) rehome(p *partition, to *district) {
 	from := s.districts[p.home]
-	from.held.add(p.heldWeight(), -Replicas)
-	to.held.add(p.heldWeight(), +Replicas)
-	from.part, to.part, p.home = from.part-p.span(), to.part+p.span(), to.number
+	s.count(p, -1)
+	p.home, p.bound = to.number, true
+	s.count(p, +1)
+	from.part, to.part = from.part-p.span(), to.part+p.span()
 	if from.part < 0.5 { // what is left is rounding
 		from.part = 0
 	}
@@ -228,13 +243,17 @@ func (c *Cluster) newHomes(partitions int) []int {
 	return cells
 }
 
-// fit has the table grow out of cells that it overfills, and leave those that it can do without.
-func (s *survey) fit(t *table, now time.Duration) {
+// grow has the table grow out of cells that it overfills.
+func (s *survey) grow(t *table, now time.Duration) {
 	for _, d := range s.districts {
 		if d.part > s.limit(d) {
 			s.shed(t, d, filledShare*s.limit(d), now)
 		}
 	}
+}
+
+// shrink has the table leave the cells that it can do without.
+func (s *survey) shrink(t *table, now time.Duration) {
 	for least := s.leastPart(); s.fitsIn(least) && s.shed(t, least, 0, now); {
 		least = s.leastPart()
 	}
@@ -264,7 +283,7 @@ func (s *survey) shed(t *table, from *district, keep float64, now time.Duration)
 }
 
 // balance reports whether one of the table's cells is so much heavier than the lightest that it should move, and if it may act, gives it its new homes.
-// A table's part in a cell moves as a whole, unless the table is one that fit would leave divided.
+// A table's part in a cell moves as a whole, unless the table is one that shrink would leave divided.
 func (s *survey) balance(t *table, now time.Duration, act bool) (found bool) {
 	var to *district
 	for _, d := range s.districts {
@@ -356,7 +375,7 @@ func (pl *plan) bringHome() {
 func (pl *plan) moveHome(p *partition, from *node) bool {
 	others := p.without(from)
 	unfit := func(n *node) bool { return n.mayFillAgain(pl.now) || n.congestion.late() }
-	to := pl.choose(others, p.cell(), maxPeers, func(n *node) int {
+	to := pl.choose(others, p.cell(), peersForRepair, func(n *node) int {
 		if unfit(n) {
 			return 1
 		}

@@ -15,6 +15,7 @@ const reviewedPerPlan = 25_000
 type review struct {
 	*survey
 	toWeigh, toJudge []*table
+	lonePool         int
 	forgets          bool // the homes that partitions had
 	imbalanced       bool
 	astray           map[int][]*partition // by urgency
@@ -26,7 +27,7 @@ func (pl *plan) reviewHomes() {
 	outdated := h.review != nil && len(h.review.districts) != pl.cells.count+1
 	if h.doubted || outdated || h.review == nil && pl.cells.count > 0 && pl.now >= h.nextReview {
 		tables := slices.Clone(h.tables)
-		h.review = &review{survey: pl.survey(), toWeigh: tables, toJudge: tables, forgets: h.doubted || outdated, astray: map[int][]*partition{}}
+		h.review = &review{survey: pl.survey(), toWeigh: tables, toJudge: tables, lonePool: pl.cells.lonePool(), forgets: h.doubted || outdated, astray: map[int][]*partition{}}
 		h.doubted, h.nextReview = false, pl.now+homesEvery
 	}
 	r := h.review
@@ -58,6 +59,9 @@ func (r *review) advance(now time.Duration, mayBalance bool) bool {
 	return len(r.toJudge) == 0
 }
 
+// wide reports whether the table can be on more hosts than one pool serves.
+func (r *review) wide(t *table) bool { return Replicas*len(t.partitions) > r.lonePool }
+
 // house makes sure that the partition has a home, in a cell that there is.
 func (r *review) house(p *partition) {
 	if p.home >= len(r.districts) {
@@ -69,10 +73,11 @@ func (r *review) house(p *partition) {
 func (r *review) weigh(t *table) {
 	for _, p := range t.partitions {
 		if r.forgets {
-			p.home = 0
+			p.home, p.bound = 0, false
 		}
 		r.house(p)
-		r.districts[p.home].held.add(p.heldWeight(), Replicas)
+		p.bound = p.awayFrom(p.home) > 0 && (p.bound || r.wide(t))
+		r.count(p, +1)
 	}
 }
 
@@ -83,11 +88,13 @@ func (r *review) judge(t *table, now time.Duration, mayBalance bool) {
 	}
 	if len(t.partitions) > 0 && !t.inDoubt() && slices.ContainsFunc(r.districts, (*district).open) {
 		r.look(t)
-		r.fit(t, now)
+		if r.grow(t, now); r.wide(t) {
+			r.shrink(t, now)
+		}
 		r.imbalanced = r.balance(t, now, mayBalance) || r.imbalanced
 	}
 	for _, p := range t.partitions {
-		if away := p.awayFrom(p.home); away > 0 {
+		if away := p.awayFrom(p.home); away > 0 && p.bound {
 			// Busy ones go first, and then those that are nearly home: on the way, a partition makes peers of nodes in two cells.
 			urgency := int(p.span())*2*Replicas - away
 			r.astray[urgency] = append(r.astray[urgency], p)

@@ -54,7 +54,7 @@ type Cluster struct {
 
 	Zones               uint32 // that nodes name
 	PartitionsInOneZone uint32 // with a majority there; counted only among three zones or more
-	PartitionsAstray    uint32 // with a replica outside their cell
+	PartitionsAstray    uint32 // on their way to their cells
 
 	Traffic                          Traffic // requests a second, just now
 	UnavailableTables, RefusedTables uint32
