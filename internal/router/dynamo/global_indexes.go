@@ -72,13 +72,18 @@ func tryMisfitFirst(c *call, parts []*part) error {
 	return nil
 }
 
-func firstMisfit(p *part) *entry {
-	var indexes []index.Index
-	for _, g := range p.table.GlobalIndexes() {
+// globalIndexes returns those that the table's leaders check items against, as far as the router knows.
+func (t *table) globalIndexes() (indexes []index.Index) {
+	for _, g := range t.GlobalIndexes() {
 		if g.Stage != wire.GlobalIndex_DROPPING {
-			indexes = append(indexes, g.Definition.On(p.table.schema))
+			indexes = append(indexes, g.Definition.On(t.schema))
 		}
 	}
+	return indexes
+}
+
+func firstMisfit(p *part) *entry {
+	indexes := p.table.globalIndexes()
 	for _, e := range p.entries {
 		var write wire.Write
 		if len(indexes) > 0 && write.UnmarshalVT(e.compiled.Body) == nil && write.Kind == wire.Write_PUT && index.CheckPut(indexes, write.Item) != nil {
@@ -90,7 +95,7 @@ func firstMisfit(p *part) *entry {
 
 // indexRefusalMessages are for reads of a global index, and for the writes that feed it.
 var indexRefusalMessages = [...]string{
-	wire.Refusal_HOT_KEY:           "This key of a global secondary index is getting more requests than it can be served. Its other keys are not affected",
+	wire.Refusal_HOT_KEY:           "This key of a global secondary index is getting more requests than the index's budget and ceiling leave room for. Its other keys are not affected",
 	wire.Refusal_PARTITION_CEILING: "This key's partition of a global secondary index is at its ceiling",
 	wire.Refusal_TABLE_BUDGET:      "The level of configured provisioned throughput for one or more global secondary indexes of the table was exceeded",
 	wire.Refusal_UNREACHABLE:       "This key's partition of a global secondary index can't be reached just now",
