@@ -1,7 +1,7 @@
 # Cells
 
 **Decision.** A table on more than 48 nodes has a pool for each cell, and those borrow from the table's pool. Control divides a cluster of more than 90 nodes into cells of about 60, and keeps each table in few.
-Figures are from the simulation or from placement's own test world, one run each, on a busy machine. Nothing here has run on separate machines.
+Figures are from the simulation or from placement's own test world, one run each, on a busy machine. [One cell has since run on separate machines](one-cell.md), but several together have not.
 
 ## The problem
 
@@ -59,8 +59,6 @@ Pools follow cells, but don't depend on them: a cell of 61 to 90 nodes has two, 
 - **Partitions' homes aren't stored.** Each is where most of the replicas are, so a new control carries on from any half-finished move.
 - **A table's size is counted in partitions**, and a busy one counts for more. They already split for both size and heat, and an announced event's keys get theirs ahead of the load.
 
-Rearranging 600 nodes and 100,000 partitions took 241,000 moves, of 300,000 replicas (`BenchmarkRearranging`). Random placement leaves about one replica in three at home, so 200,000 is near the least.
-Nodes had up to 57 peers on the way and 27 to 40 at the end, against 25 in a cluster that began with cells. They held 492 to 596 replicas.
 On nine real nodes with cells of three, one key asked for three times the budget through the rearrangement and the loss of a zone. No bystander was throttled, and the peak was 100.2%.
 
 Two mistakes, both found by tests:
@@ -68,11 +66,45 @@ Two mistakes, both found by tests:
 - With a zone down, every partition has two replicas in one zone, and balancing may then look in any cell for a third. It also moved replicas there for weight alone, and they were brought home again, for ever.
 - After an old catalog, homes were taken from its map, and replicas were moved back to where they had been. A home is now forgotten when the members turn out to be others, and a table isn't judged until all its leaders have been heard.
 
+## Moving fewer replicas
+
+At first every table was gathered. For 600 nodes and 100,000 partitions that took 241,000 moves of 300,000 replicas, or 108 TB. We had reasoned that 200,000 was near the least, since random placement leaves about one replica in three at home.
+That is true, but it was the wrong question: a table of up to 16 partitions is on at most 48 hosts wherever it lies, so its pool gains nothing from a cell.
+
+[The designs](../experiments/cells/rearranging.patch), on 600 nodes and 30,000 partitions, a sixth of them in wider tables:
+
+| | replicas moved | a node's peers afterwards |
+|---|--:|--:|
+| A cluster that began with cells | 0 | 19 to 25 |
+| Gather every table | 81% | 27 to 40 |
+| The same, each in the cell that has most of its replicas | 76% | 28 to 40 |
+| And make cells of nodes that already share partitions | 71% | 29 to 40 |
+| Gather only wide tables | 14% | 41 to 49 |
+| **The same, under repair's limit on peers** | **14%** | 34 to 42 |
+
+The worry was that two webs of peers would use up the limit of 48, and leave balancing no new pair to make. So each cluster then lost a node, and was given 3 more and then 60.
+The chosen design ended with 112 to 147 replicas on a node, against 121 to 147 when everything was gathered. At full size it takes 46,000 moves (`BenchmarkRearranging`, which now has a fifth of its partitions in wide tables).
+The saving depends on that share: a cluster whose data is all in wide tables still moves three quarters of it.
+
+What it costs: a small table stays scattered, so a node's failure is felt in other cells, and a table that splits past 16 partitions in a surge is gathered just then. Neither was measured.
+
 ## Control's plans
 
-Routers' calls for maps wait while placement plans. At 600 nodes and 100,000 partitions, all nodes' rests between searches ended together, so one plan in ten walked every partition.
-Cells now take turns. In the processor's own time, the longest of 80 calm plans went from 92 to 41 ms, and the median from under 1 to 6 ms.
-What remains is the review of homes, which looks at every table each 5 s. Planning is still under the lock: taking it out needs a second copy of placement's state, or a lock of its own that reports would then wait for. That wasn't built.
+Routers' calls for maps wait while placement plans. We had timed only calm plans, and cured them by letting cells take turns at balancing. Timing other states (`BenchmarkPlanning`) showed far worse:
+while a zone is dead, which can be hours, every plan listed and sorted all of its replicas. Now cells take turns at that too, if there are over 4,096 to move, and the review of homes looks at 25,000 partitions in a plan.
+
+| ms for a plan: the median and the longest of 60 | 600 nodes, before | after | 1,200 nodes, before | after |
+|---|--:|--:|--:|--:|
+| calm (the review, in parts) | 5, 32 | 6, 9 | 12, 87 | 16, 20 |
+| a zone is dead (turns at repair) | 80, 195 | 14, 29 | 123, 357 | 18, 33 |
+| getting cells (fewer moves, and no sort) | 30, 129 | 10, 12 | 62, 461 | 16, 20 |
+
+A status, or a scrape of control's metrics, also looked at every partition under that lock: 17 ms for 100,000 in a hundred tables (`BenchmarkCensus`). It now does so in parts of under 1 ms.
+
+**Planning is still under the lock**, though we had meant to take it out. A call for maps waits for a commit, which follows a rest of up to 20 ms, so a plan now adds about what the call waits anyway, and only twice a second.
+Taking it out needs more than a second lock. A commit follows a flush, which uses placement, so maps would need a proof of the term of their own. That is a second path for the promise that a deleted table is never handed out, and was only reasoned.
+
+Under the lock, and still growing with the cluster: the look at every partition for a node that asks whether it is replicated or being refilled, and for the history while a node is down.
 
 ## A router's start
 
