@@ -6,8 +6,11 @@ import (
 	"time"
 )
 
-// Each partition has a home: the cell that its replicas are in, or are being moved to.
+// Each partition has a home: the cell that its replicas are in, or go to when they next move.
 // Homes aren't stored. A new control takes each to be where most of the replicas are, and goes on from there.
+//
+// Only a wide table is moved just for being scattered, as all are in a cluster that has grown into cells.
+// Gathering the rest would copy four fifths of all the data, and spare no pool any work.
 const (
 	// A table's span is its partitions, of which one that has more than spanLoad units a second counts for more.
 	// Since partitions split for size and for heat, that covers both.
@@ -28,6 +31,7 @@ type homes struct {
 	byTable map[uint64]*table
 	doubted bool // they were taken from nodes' cells that have changed since
 
+	review     *review // nil unless one is under way
 	nextReview time.Duration
 	imbalance  imbalance
 	astray     []*partition // with replicas away from home, as of the last review
@@ -87,7 +91,7 @@ func (p *partition) awayFrom(cell int) (replicas int) {
 	return replicas
 }
 
-// A district is a cell as it will be once all replicas are at home.
+// A district is a cell as it will be once the partitions that are bound for their homes have arrived.
 type district struct {
 	number int
 	nodes  float64 // but for those that are being emptied, or have been. So an outage makes no table leave
@@ -181,11 +185,23 @@ func (s *survey) fitsIn(less *district) bool {
 	return s.span <= gatheredShare*capacity
 }
 
+// count adds the partition's weight where its replicas are going to be, or with a sign of -1 takes it out.
+func (s *survey) count(p *partition, sign int) {
+	for _, n := range p.seats {
+		d := s.districts[n.cell]
+		if p.bound {
+			d = s.districts[p.home]
+		}
+		d.held.add(p.heldWeight(), sign)
+	}
+}
+
 func (s *survey) rehome(p *partition, to *district) {
 	from := s.districts[p.home]
-	from.held.add(p.heldWeight(), -Replicas)
-	to.held.add(p.heldWeight(), +Replicas)
-	from.part, to.part, p.home = from.part-p.span(), to.part+p.span(), to.number
+	s.count(p, -1)
+	p.home, p.bound = to.number, true
+	s.count(p, +1)
+	from.part, to.part = from.part-p.span(), to.part+p.span()
 	if from.part < 0.5 { // what is left is rounding
 		from.part = 0
 	}
@@ -227,51 +243,19 @@ func (c *Cluster) newHomes(partitions int) []int {
 	return cells
 }
 
-// reviewHomes decides which partitions are to change cells.
-func (pl *plan) reviewHomes() {
-	h, s := &pl.homes, pl.survey()
-	for _, t := range h.tables {
-		for _, p := range t.partitions {
-			if h.doubted || p.home > pl.cells.count {
-				p.home = 0
-			}
-			p.home = p.cell()
-			s.districts[p.home].held.add(p.heldWeight(), Replicas)
+// grow has the table grow out of cells that it overfills.
+func (s *survey) grow(t *table, now time.Duration) {
+	for _, d := range s.districts {
+		if d.part > s.limit(d) {
+			s.shed(t, d, filledShare*s.limit(d), now)
 		}
 	}
-	h.doubted, h.astray = false, nil
-	if slices.ContainsFunc(s.districts, (*district).open) {
-		led := slices.DeleteFunc(slices.Clone(h.tables), (*table).inDoubt)
-		s.fit(led, pl.now)
-		if found := s.balance(led, pl.now, h.imbalance.seen && pl.now-h.imbalance.since >= cellPatience); found != h.imbalance.seen {
-			h.imbalance = imbalance{seen: found, since: pl.now}
-		}
-	}
-	for _, t := range h.tables {
-		for _, p := range t.partitions {
-			if p.awayFrom(p.home) > 0 {
-				h.astray = append(h.astray, p)
-			}
-		}
-	}
-	// Busy ones first, and then those that are nearly home: on the way, a partition makes peers of nodes in two cells.
-	slices.SortStableFunc(h.astray, func(a, b *partition) int {
-		return cmp.Or(int(b.span())-int(a.span()), a.awayFrom(a.home)-b.awayFrom(b.home))
-	})
 }
 
-// fit has each table grow out of cells that it overfills, and leave those that it can do without.
-func (s *survey) fit(tables []*table, now time.Duration) {
-	for _, t := range tables {
-		s.look(t)
-		for _, d := range s.districts {
-			if d.part > s.limit(d) {
-				s.shed(t, d, filledShare*s.limit(d), now)
-			}
-		}
-		for least := s.leastPart(); s.fitsIn(least) && s.shed(t, least, 0, now); {
-			least = s.leastPart()
-		}
+// shrink has the table leave the cells that it can do without.
+func (s *survey) shrink(t *table, now time.Duration) {
+	for least := s.leastPart(); s.fitsIn(least) && s.shed(t, least, 0, now); {
+		least = s.leastPart()
 	}
 }
 
@@ -298,36 +282,33 @@ func (s *survey) shed(t *table, from *district, keep float64, now time.Duration)
 	return from.part <= keep
 }
 
-// balance reports whether some cell is so much heavier than the lightest that tables should move, and if it may act, gives them their new homes.
-// A table's part in a cell moves as a whole, unless the table is one that fit would leave divided.
-func (s *survey) balance(tables []*table, now time.Duration, act bool) (found bool) {
-	for _, t := range tables {
-		s.look(t)
-		var to *district
-		for _, d := range s.districts {
-			if d.open() && d.lighter(to) {
-				to = d
-			}
+// balance reports whether one of the table's cells is so much heavier than the lightest that it should move, and if it may act, gives it its new homes.
+// A table's part in a cell moves as a whole, unless the table is one that shrink would leave divided.
+func (s *survey) balance(t *table, now time.Duration, act bool) (found bool) {
+	var to *district
+	for _, d := range s.districts {
+		if d.open() && d.lighter(to) {
+			to = d
 		}
-		for _, from := range s.districts {
-			if from.part == 0 || from == to || from.nodes == 0 || !s.worthMoving(weight{}, from, to) {
-				continue
+	}
+	for _, from := range s.districts {
+		if from.part == 0 || from == to || from.nodes == 0 || !s.worthMoving(weight{}, from, to) {
+			continue
+		}
+		for _, group := range s.movable(t, from, to, now) {
+			var w weight
+			var span float64
+			for _, p := range group {
+				w.add(p.heldWeight(), Replicas)
+				span += p.span()
 			}
-			for _, group := range s.movable(t, from, to, now) {
-				var w weight
-				var span float64
-				for _, p := range group {
-					w.add(p.heldWeight(), Replicas)
-					span += p.span()
-				}
-				if to.part+span > filledShare*s.limit(to) || !s.worthMoving(w, from, to) {
-					continue
-				} else if found = true; !act {
-					return true
-				}
-				for _, p := range group {
-					s.rehome(p, to)
-				}
+			if to.part+span > filledShare*s.limit(to) || !s.worthMoving(w, from, to) {
+				continue
+			} else if found = true; !act {
+				return true
+			}
+			for _, p := range group {
+				s.rehome(p, to)
 			}
 		}
 	}
@@ -366,13 +347,11 @@ func (s *survey) worthMoving(w weight, from, to *district) bool {
 
 // bringHome moves replicas to their partitions' cells, at the pace of balancing.
 func (pl *plan) bringHome() {
-	h := &pl.homes
-	if pl.cells.count > 0 && pl.now >= h.nextReview || h.doubted {
-		h.nextReview = pl.now + homesEvery
-		pl.reviewHomes()
+	if r := pl.homes.review; r != nil && r.forgets {
+		return // the homes are about to change
 	}
 	attempts := 0
-	for _, p := range h.astray {
+	for _, p := range pl.homes.astray {
 		if pl.moves >= maxMoves/2 || attempts >= maxAttempts {
 			return
 		}
@@ -396,7 +375,7 @@ func (pl *plan) bringHome() {
 func (pl *plan) moveHome(p *partition, from *node) bool {
 	others := p.without(from)
 	unfit := func(n *node) bool { return n.mayFillAgain(pl.now) || n.congestion.late() }
-	to := pl.choose(others, p.cell(), maxPeers, func(n *node) int {
+	to := pl.choose(others, p.cell(), peersForRepair, func(n *node) int {
 		if unfit(n) {
 			return 1
 		}
