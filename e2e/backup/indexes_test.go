@@ -74,7 +74,7 @@ func TestIndexesComeThroughAnImportAndRestores(t *testing.T) {
 		t.Errorf("the index that was kept gives %d items", kept.Count)
 	}
 
-	if out := s.command("status"); !strings.Contains(out, "Indexes:     7,") {
+	if out := s.command("status"); !strings.Contains(out, "Indexes:     7;") {
 		t.Error(out)
 	}
 	if out := strings.Join(strings.Fields(s.command("tables", "last")), " "); !strings.Contains(out, "last some guild INCLUDE 30") {
