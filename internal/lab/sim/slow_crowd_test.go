@@ -4,6 +4,8 @@ package sim
 
 import (
 	"testing"
+
+	"heatsink/internal/lab/knownbug"
 )
 
 // Promise 6, with no fault. 250 keys send two writes a second each, and bystanders use a third of the budget.
@@ -36,7 +38,18 @@ func TestACrowdOfSlowKeysGetsNoReturningPlayerRefused(t *testing.T) {
 // At one request a second, the crowd's keys often have no evidence against them.
 func TestACrowdOfKeysThatComeOnceASecondGetsNoPlayerRefused(t *testing.T) {
 	t.Parallel()
-	wantNoBystanderRefused(t, slowCrowd(500), OpenBug("F17", NotKeptWaiting))
+	wantNoBystanderRefused(t, slowCrowd(500))
+}
+
+// Bystanders use four fifths of the budget, so the crowd's first visits alone take seconds to serve.
+func TestACrowdOfSlowKeysKeepsNoPlayerWaitingThoughTheBudgetWasNearlySpent(t *testing.T) {
+	if knownbug.Fails(t, "F17") {
+		return
+	}
+	t.Parallel()
+	s := slowCrowd(200)
+	s.Traffic.Cold, s.Traffic.Returning = 160, 0.5
+	wantNoBystanderRefused(t, s)
 }
 
 // wantNoBystanderRefused plays three seeds.
