@@ -43,10 +43,8 @@ func (w *waiting) push(now time.Duration, tk *Ticket) (evicted *Ticket) {
 	switch latest, follows := w.latest[tk.flow()]; {
 	case tk.spared:
 		tk.place = 0
-	case follows && tk.piledUp(): // a backlog is older than everything else, and only one request of each key gets the place that this earns
-		tk.place = now + maxSpread
-	case follows:
-		tk.place = min(max(tk.place, latest+heat.SteadyGap), tk.place+maxSpread)
+	case follows: // a backlog is older than everything else, and only one request of each key gets the place that this earns
+		tk.place = min(max(now, latest)+heat.SteadyGap, now+maxSpread)
 	}
 	w.note(tk)
 	at := sort.Search(len(w.tickets), func(i int) bool { return inTurn(w.tickets[i], tk) > 0 })

@@ -16,6 +16,8 @@ const (
 	surplusMark, leastSurplus = 0.2, 0.025
 	// It counts for less the longer the key stays quiet, and for nothing after acquittal.
 	acquittal = 3 * time.Second
+	// baselineError is about the part by which a baseline of a few seconds is wrong.
+	baselineError = 0.2
 	// burstSample is over how many requests it is judged whether most come in bursts.
 	burstSample = 64
 )
@@ -42,10 +44,11 @@ func (v *visits) usual() float64 {
 	return 0
 }
 
-// unusual is the surplus, in about the standard deviations by which that of a steady key moves by chance.
+// unusual is the surplus, in about the standard deviations by which that of a steady key moves by chance and by the error of its baseline.
 func (v *visits) unusual() float64 {
 	if usual := v.usual(); usual > 0 {
-		return max(0, v.surplus/math.Sqrt(1+usual*surplusMemory.Seconds()/4)-0.25)
+		visits := usual * surplusMemory.Seconds()
+		return max(0, v.surplus/math.Hypot(math.Sqrt(1+visits/4), baselineError*visits)-0.25)
 	}
 	return max(0, v.surplus)
 }

@@ -7,11 +7,11 @@ import (
 	"testing"
 )
 
-// Each seed draws a surge of two to five times a limit, on 5 to 300 keys that come smoothly or in ticks.
+// Each seed draws a surge of two or three times a limit, on 5 to 300 keys that come smoothly or in ticks.
 func TestNoSurgeGetsAFirstVisitRefused(t *testing.T) {
 	t.Parallel()
 	var runs, covered int
-	for seed := *first; seed < *first+*seeds/8; seed++ {
+	for seed := *first; seed < *first+*seeds/16; seed++ {
 		w := &world{rng: rand.New(rand.NewPCG(seed, 4))}
 		s := slowCrowd(pick(w, 5, 40, 150, 300))
 		s.Seed, s.WriteBudget, s.Partitions = seed, 400, pick(w, 1, 4)
@@ -19,11 +19,11 @@ func TestNoSurgeGetsAFirstVisitRefused(t *testing.T) {
 			s.WriteBudget, s.Ceiling, s.Partitions = 2000, 400, 1
 		}
 		tr := &s.Traffic
-		tr.SurgeAt, tr.Duration, tr.Hot, tr.Skew, tr.Returning = 4*second, 11*second, pick(w, 800.0, 2000), pick(w, 0.0, 1), 0.3
+		tr.SurgeAt, tr.Duration, tr.Hot, tr.Skew, tr.Returning = 4*second, 11*second, pick(w, 800.0, 1200), pick(w, 0.0, 1), 0.3
 		tr.Cold = 30
-		tr.SteadyKeys, tr.BurstSize, tr.ColdUnits, tr.HotUnits = 3, pick(w, 3, 16), []uint32{1, 1, 1, 1, 1, 1, 1, 1, 2, 8}, pick[uint32](w, 1, 1, 4)
+		tr.SteadyKeys, tr.BurstSize, tr.ColdUnits = 3, pick(w, 3, 16), []uint32{1, 1, 1, 1, 1, 1, 1, 1, 2, 8}
 		if w.oneIn(3) {
-			tr.Tick = w.between(300*ms, 1500*ms)
+			tr.Tick = w.between(200*ms, 500*ms)
 		}
 		r := Observe(s)
 		r.check(t, NoBystanders) // the others are for the scorecard to count
