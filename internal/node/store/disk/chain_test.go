@@ -134,6 +134,9 @@ func (l life) reopen(t *testing.T, what string, f folder) (steps int) {
 // They have a ring never, always, or from the middle on.
 func forLives(t *testing.T, test func(*testing.T, life, *rand.Rand)) {
 	for seed := range uint64(9) {
+		if raced && seed < 7 {
+			continue
+		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			fs, rng := vfs.NewCrashableMem(), rand.New(rand.NewPCG(seed, 0))

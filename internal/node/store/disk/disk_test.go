@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"heatsink/internal/lab/clustertest"
 	"heatsink/internal/node/store"
 	"heatsink/internal/node/store/storetest"
 	"heatsink/internal/sys/level"
@@ -32,6 +33,9 @@ func options(fs vfs.FS) Options {
 	return Options{Dir: "/node", Address: "here:1", Cache: 8 << 20, fs: fs, sleep: func(time.Duration) {},
 		exit: func() { panic("the engine ended the process") }}
 }
+
+// raced says that the searches are to take only a sample. The race detector makes them twenty times slower, and the plain run makes them whole.
+var raced = clustertest.Raced()
 
 // bothLogs has, for the extension of each kind of log, a level at which a store uses it.
 var bothLogs = map[string]level.Level{".log": level.Ring - 1, ".ring": level.Ring}

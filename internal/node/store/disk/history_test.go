@@ -177,6 +177,9 @@ func (s *script) cutting(t *testing.T, mem *vfs.MemFS, cuts *atomic.Uint64, floo
 		s.mu.Lock()
 		synced, n := min(s.synced, floor), cuts.Add(1)
 		s.mu.Unlock()
+		if raced && n%19 != 0 {
+			return nil
+		}
 		rng := rand.New(rand.NewPCG(n, 0))
 		left := fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: []int{0, 0, 50, 95, 100}[rng.IntN(5)], RNG: rng})
 		o := optionsAt(level.NewGate(level.Ring-1), left) // the folder's record of the level may be lost too
