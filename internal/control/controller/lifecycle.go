@@ -93,7 +93,7 @@ func (l *lifecycle) flush(now time.Duration) {
 		l.nextRetry = now + RetryEvery
 		maps.Copy(l.due, l.unsettled)
 	}
-	for t := range l.due {
+	for _, t := range inOrder(maps.Keys(l.due)) {
 		l.advance(now, t)
 		l.advanced(t)
 	}
