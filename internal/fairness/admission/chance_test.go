@@ -7,7 +7,6 @@ import (
 	"heatsink/internal/fairness/admission"
 	"heatsink/internal/fairness/budget"
 	"heatsink/internal/fairness/heat"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -95,7 +94,7 @@ func TestWhatARouterHeldIsNotRefusedForComingBeforeItsLeaderMints(t *testing.T) 
 	}
 }
 
-// The same backlog, where that rule doesn't reach. Each table has the budget to serve all of it within a second of the lease.
+// The same backlog, in harder cases. Each table has the budget to serve all of it within a second of the lease.
 func TestWhatARouterHeldIsNotRefusedAsHotByALeaderThatBeginsWithNothing(t *testing.T) {
 	for name, c := range map[string]struct {
 		budget, keys   uint64
@@ -106,9 +105,6 @@ func TestWhatARouterHeldIsNotRefusedAsHotByALeaderThatBeginsWithNothing(t *testi
 		"a hundred such keys":         {budget: 10_000, keys: 100, leaseMs: 10},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if knownbug.Fails(t, "F18") {
-				return
-			}
 			n := newLone(c.budget, 50_000)
 			n.lease = 0
 			n.Lead(n.now, whole, n.now, nil)

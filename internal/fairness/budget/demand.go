@@ -135,11 +135,7 @@ func (d *demand) excess(limit float64) Excess {
 		if b.rate <= limit || over < demandMemory*time.Duration(bands-1-i)/(bands-1) || b.since <= limit*(over-onset+outrun).Seconds() || limit < leastLimit {
 			continue
 		}
-		e.cutoff, e.cutoffUntil = i, d.at+b.overFor(limit)
-		if i > 1 && over > demandMemory+onset && all.rate > 2*limit {
-			// The band below may only just fit, and would keep a queue. So far into so large a surge, it holds few bystanders.
-			e.cutoff--
-		}
+		e.excluded = bands - i
 		break
 	}
 	return e
@@ -147,9 +143,8 @@ func (d *demand) excess(limit float64) Excess {
 
 // An Excess says whether more is asked of a limit than its rate, and which requests it has no prospect of serving.
 type Excess struct {
-	until       time.Duration // if nothing more is asked
-	cutoff      int           // the coolest band that may not wait
-	cutoffUntil time.Duration
+	until    time.Duration // if nothing more is asked
+	excluded int           // the hottest so many bands may not wait
 }
 
 // Present reports whether the demand is over the limit. It may be for a moment after each burst of a load that is within it.
@@ -157,15 +152,15 @@ func (e Excess) Present(now time.Duration) bool { return now < e.until }
 
 // Excludes reports whether requests of this rank and cooler ones have by themselves kept the demand over the limit, between its bursts too.
 func (e Excess) Excludes(now time.Duration, rank float64) bool {
-	return now < e.cutoffUntil && bandOf(rank) >= e.cutoff
+	return e.Present(now) && bandOf(rank) >= bands-e.excluded
 }
 
 func (e Excess) tell(now time.Duration, m *wire.AdmissionMessage) {
-	m.ExcessNs, m.Cutoff, m.CutoffNs = int64(max(0, e.until-now)), uint32(e.cutoff), int64(max(0, e.cutoffUntil-now))
+	m.ExcessNs, m.ExcludedBands = int64(max(0, e.until-now)), uint32(e.excluded)
 }
 
 func excessOf(now time.Duration, m *wire.AdmissionMessage) Excess {
-	return Excess{now + time.Duration(m.ExcessNs), int(m.Cutoff), now + time.Duration(m.CutoffNs)}
+	return Excess{now + time.Duration(m.ExcessNs), int(m.ExcludedBands)}
 }
 
 // Want counts units as demand for the budget, by a request of this rank (heat.Class).

@@ -116,8 +116,7 @@ func (t *Tracker) ForCoolItem(c Class, k *Key) Class {
 	if cool := k.items.cool; cool[Read]+cool[Write] >= clearlyLess*max(k.attained(), t.share) {
 		return c
 	}
-	const mark = HotWatermark * leastMild
-	return Class{Busy: c.Busy, Rank: min(c.Rank, mark), Ceiling: min(c.Ceiling, mark), Budget: min(c.Budget, mark)}
+	return Class{Busy: c.Busy, Rank: min(c.Rank, MildestRank), Ceiling: min(c.Ceiling, MildestRank), Budget: min(c.Budget, MildestRank)}
 }
 
 // aim turns the shares of a key's requests that are to be shed into shares of its hot items' requests, and names those items.

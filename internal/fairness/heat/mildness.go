@@ -18,6 +18,8 @@ const (
 	mildShare = 0.5
 	// Mild keys' watermarks lie between these parts of HotWatermark.
 	leastMild, mostMild = 0.4, 0.75
+	// MildestRank is the lowest of those.
+	MildestRank = HotWatermark * leastMild
 )
 
 // Mildness says which hot keys are served whole, ahead of the others. The zero Mildness names none.
@@ -33,7 +35,7 @@ type Mildness struct {
 // watermark returns the highest that a key can be given, if it is mild. The less it asks, the lower that is,
 // since some keys of the surge pass for mild by chance. All are above most of the players who come back quickly.
 func (m Mildness) watermark(k *Key) (mark float64, mild bool) {
-	if k == nil || k.announced || k.Outpaces() || k.wants() >= m.Asked || k.outgrows(m.Asked) {
+	if k == nil || k.announced || k.Outpaces() || max(k.wants(), k.attained()) >= m.Asked || k.outgrows(m.Asked) {
 		return 0, false
 	}
 	return HotWatermark * (leastMild + (mostMild-leastMild)*k.wants()/m.Asked), true

@@ -13,7 +13,7 @@ const (
 	// A surplus fades over surplusMemory while a limit is near. In calm it fades as recent rates do, so a surge finds all keys about equal.
 	surplusMemory = 10 * time.Second
 	// A key's watermark rises by surplusMark each time that its surplus grows e times. One of under leastSurplus is none.
-	surplusMark, leastSurplus = 0.2, 0.025
+	surplusMark, leastSurplus = 0.17, 0.025
 	// It counts for less the longer the key stays quiet, and for nothing after acquittal.
 	acquittal = 3 * time.Second
 	// baselineError is about the part by which a baseline of a few seconds is wrong.
@@ -58,7 +58,7 @@ func (v *visits) unusual() float64 {
 func (v *visits) rank(now time.Duration, bursts burstiness) float64 {
 	rank, surplus := HotWatermark*min(1, v.evidence(now)/suspicion), v.unusual()
 	if surplus == 0 { // it keeps to its past, and all that speaks against it is how short that is
-		rank = min(rank, HotWatermark*leastMild)
+		rank = min(rank, MildestRank)
 	}
 	if bursts.most() && v.run > 1 && v.usual() < 1 { // a steady key's requests fall together by chance
 		surplus++

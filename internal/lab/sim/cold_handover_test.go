@@ -1,17 +1,15 @@
+//go:build !race
+
 package sim
 
 import (
 	"strings"
 	"testing"
-
-	"heatsink/internal/lab/knownbug"
 )
 
 // Control moves leaders while a few keys flood a slow disk. About one seed in six fails, and which ones changes with the code.
 func TestAFloodingKeyIsNotKeptWaitingByANewLeaderWithASlowDisk(t *testing.T) {
-	if knownbug.FailsSlowly(t, "F10") {
-		return
-	}
+	t.Parallel()
 	for n := range uint64(60) {
 		seed := firstColdSeed + 3*n + 1
 		for _, late := range Run(seed, nil).Violations[HotKeysLeave] {

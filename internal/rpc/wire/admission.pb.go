@@ -466,19 +466,18 @@ type AdmissionMessage struct {
 	Least   float64 `protobuf:"fixed64,7,opt,name=least,proto3" json:"least,omitempty"` // ASK: a smaller loan would be of no use
 	Level   float32 `protobuf:"fixed32,8,opt,name=level,proto3" json:"level,omitempty"` // LOAN, CALL: how full the table's budget is, from 0 to 1. SURVEY, DRAW: the item's watermark
 	// ASK: the usual keeper of the pool doesn't answer, so keep one in its place. LOAN: it comes from such a pool.
-	StandIn      bool    `protobuf:"varint,17,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`
-	BetweenPools bool    `protobuf:"varint,190,opt,name=between_pools,json=betweenPools,proto3" json:"between_pools,omitempty"` // ASK, LOAN, CALL, SPILL: it passes between a cell's pool and the table's
-	Appointed    bool    `protobuf:"varint,191,opt,name=appointed,proto3" json:"appointed,omitempty"`                           // CALL: from the pool in this cell that the table's calls on
-	Partial      bool    `protobuf:"varint,18,opt,name=partial,proto3" json:"partial,omitempty"`                                // LOAN, CALL: some of the budget isn't being minted, or is out of the pool's reach
-	DelayNs      int64   `protobuf:"varint,19,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"`                 // CALL, SURVEY, DRAW: how much longer than usual the answer may take, which its tokens must outlast
-	Fresh        bool    `protobuf:"varint,30,opt,name=fresh,proto3" json:"fresh,omitempty"`                                    // CALL: lend the newest tokens, if there are plenty
-	ExcessNs     int64   `protobuf:"varint,40,opt,name=excess_ns,json=excessNs,proto3" json:"excess_ns,omitempty"`              // LOAN, CALL: for how long the table's demand will be over its budget, if nothing more is asked
-	Cutoff       uint32  `protobuf:"varint,232,opt,name=cutoff,proto3" json:"cutoff,omitempty"`                                 // LOAN, CALL: the coolest band of rank whose requests may not wait
-	CutoffNs     int64   `protobuf:"varint,231,opt,name=cutoff_ns,json=cutoffNs,proto3" json:"cutoff_ns,omitempty"`             // LOAN, CALL: for how long that holds, if nothing more is asked
-	Withhold     float64 `protobuf:"fixed64,20,opt,name=withhold,proto3" json:"withhold,omitempty"`                             // SURVEY, DRAW: the largest share of a slice that may be withheld for an advance
-	Saving       bool    `protobuf:"varint,21,opt,name=saving,proto3" json:"saving,omitempty"`                                  // SURVEY: hot keys are to yield, since an ordinary key's item is short of tokens
-	PageAgeNs    int64   `protobuf:"varint,120,opt,name=page_age_ns,json=pageAgeNs,proto3" json:"page_age_ns,omitempty"`        // SURVEY, DRAW: if not zero, the item is a page of a Query or a Scan, and this is its age
-	Ready        bool    `protobuf:"varint,22,opt,name=ready,proto3" json:"ready,omitempty"`                                    // OFFER: a DRAW of as much would need no pledge to be logged first
+	StandIn       bool    `protobuf:"varint,17,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`
+	BetweenPools  bool    `protobuf:"varint,190,opt,name=between_pools,json=betweenPools,proto3" json:"between_pools,omitempty"`    // ASK, LOAN, CALL, SPILL: it passes between a cell's pool and the table's
+	Appointed     bool    `protobuf:"varint,191,opt,name=appointed,proto3" json:"appointed,omitempty"`                              // CALL: from the pool in this cell that the table's calls on
+	Partial       bool    `protobuf:"varint,18,opt,name=partial,proto3" json:"partial,omitempty"`                                   // LOAN, CALL: some of the budget isn't being minted, or is out of the pool's reach
+	DelayNs       int64   `protobuf:"varint,19,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"`                    // CALL, SURVEY, DRAW: how much longer than usual the answer may take, which its tokens must outlast
+	Fresh         bool    `protobuf:"varint,30,opt,name=fresh,proto3" json:"fresh,omitempty"`                                       // CALL: lend the newest tokens, if there are plenty
+	ExcessNs      int64   `protobuf:"varint,40,opt,name=excess_ns,json=excessNs,proto3" json:"excess_ns,omitempty"`                 // LOAN, CALL: for how long the table's demand will be over its budget, if nothing more is asked
+	ExcludedBands uint32  `protobuf:"varint,231,opt,name=excluded_bands,json=excludedBands,proto3" json:"excluded_bands,omitempty"` // LOAN, CALL: the requests in so many of the hottest bands of rank may not wait meanwhile
+	Withhold      float64 `protobuf:"fixed64,20,opt,name=withhold,proto3" json:"withhold,omitempty"`                                // SURVEY, DRAW: the largest share of a slice that may be withheld for an advance
+	Saving        bool    `protobuf:"varint,21,opt,name=saving,proto3" json:"saving,omitempty"`                                     // SURVEY: hot keys are to yield, since an ordinary key's item is short of tokens
+	PageAgeNs     int64   `protobuf:"varint,120,opt,name=page_age_ns,json=pageAgeNs,proto3" json:"page_age_ns,omitempty"`           // SURVEY, DRAW: if not zero, the item is a page of a Query or a Scan, and this is its age
+	Ready         bool    `protobuf:"varint,22,opt,name=ready,proto3" json:"ready,omitempty"`                                       // OFFER: a DRAW of as much would need no pledge to be logged first
 	// LOAN, SPILL, OFFER: tokens[i] expire life_ns, and i slots, after the stamp.
 	Tokens []float64 `protobuf:"fixed64,11,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
 	LifeNs int64     `protobuf:"varint,12,opt,name=life_ns,json=lifeNs,proto3" json:"life_ns,omitempty"`
@@ -488,7 +487,7 @@ type AdmissionMessage struct {
 	Spare      float64   `protobuf:"fixed64,15,opt,name=spare,proto3" json:"spare,omitempty"`                                       // tokens that it would have lent
 	Demand     float32   `protobuf:"fixed32,42,opt,name=demand,proto3" json:"demand,omitempty"`                                     // units that ordinary keys have asked of it since its last SPILL
 	DemandUpTo []float32 `protobuf:"fixed32,230,rep,packed,name=demand_up_to,json=demandUpTo,proto3" json:"demand_up_to,omitempty"` // the same, with each further band of rank added in turn, until no more would be
-	Waiting    uint32    `protobuf:"varint,233,opt,name=waiting,proto3" json:"waiting,omitempty"`                                   // requests that wait there, and may be hiding an excess of demand
+	Waiting    uint32    `protobuf:"varint,232,opt,name=waiting,proto3" json:"waiting,omitempty"`                                   // requests that wait there, and may be hiding an excess of demand
 	// SPILL: its hot keys are mild if they have lately asked for fewer units, judging by so many refused ones.
 	// LOAN, CALL: mild is that of the lender which refuses most.
 	Mild          float32     `protobuf:"fixed32,43,opt,name=mild,proto3" json:"mild,omitempty"`
@@ -634,16 +633,9 @@ func (x *AdmissionMessage) GetExcessNs() int64 {
 	return 0
 }
 
-func (x *AdmissionMessage) GetCutoff() uint32 {
+func (x *AdmissionMessage) GetExcludedBands() uint32 {
 	if x != nil {
-		return x.Cutoff
-	}
-	return 0
-}
-
-func (x *AdmissionMessage) GetCutoffNs() int64 {
-	if x != nil {
-		return x.CutoffNs
+		return x.ExcludedBands
 	}
 	return 0
 }
@@ -788,7 +780,7 @@ const file_admission_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsettings\x18\x04 \x01(\x04R\bsettings\x12\x14\n" +
 	"\x05reads\x18\x05 \x03(\x02R\x05reads\x12\x16\n" +
-	"\x06writes\x18\x06 \x03(\x02R\x06writes\"\xc3\b\n" +
+	"\x06writes\x18\x06 \x03(\x02R\x06writes\"\xb4\b\n" +
 	"\x10AdmissionMessage\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".heatsink.v1.AdmissionMessage.KindR\x04kind\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\bR\x05write\x12\x12\n" +
@@ -804,9 +796,8 @@ const file_admission_proto_rawDesc = "" +
 	"\apartial\x18\x12 \x01(\bR\apartial\x12\x19\n" +
 	"\bdelay_ns\x18\x13 \x01(\x03R\adelayNs\x12\x14\n" +
 	"\x05fresh\x18\x1e \x01(\bR\x05fresh\x12\x1b\n" +
-	"\texcess_ns\x18( \x01(\x03R\bexcessNs\x12\x17\n" +
-	"\x06cutoff\x18\xe8\x01 \x01(\rR\x06cutoff\x12\x1c\n" +
-	"\tcutoff_ns\x18\xe7\x01 \x01(\x03R\bcutoffNs\x12\x1a\n" +
+	"\texcess_ns\x18( \x01(\x03R\bexcessNs\x12&\n" +
+	"\x0eexcluded_bands\x18\xe7\x01 \x01(\rR\rexcludedBands\x12\x1a\n" +
 	"\bwithhold\x18\x14 \x01(\x01R\bwithhold\x12\x16\n" +
 	"\x06saving\x18\x15 \x01(\bR\x06saving\x12\x1e\n" +
 	"\vpage_age_ns\x18x \x01(\x03R\tpageAgeNs\x12\x14\n" +
@@ -819,7 +810,7 @@ const file_admission_proto_rawDesc = "" +
 	"\x06demand\x18* \x01(\x02R\x06demand\x12!\n" +
 	"\fdemand_up_to\x18\xe6\x01 \x03(\x02R\n" +
 	"demandUpTo\x12\x19\n" +
-	"\awaiting\x18\xe9\x01 \x01(\rR\awaiting\x12\x12\n" +
+	"\awaiting\x18\xe8\x01 \x01(\rR\awaiting\x12\x12\n" +
 	"\x04mild\x18+ \x01(\x02R\x04mild\x12!\n" +
 	"\frefused_keys\x18, \x01(\rR\vrefusedKeys\x123\n" +
 	"\tbaselines\x18\x1f \x03(\v2\x15.heatsink.v1.BaselineR\tbaselines\x12.\n" +

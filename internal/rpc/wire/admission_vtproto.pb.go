@@ -118,8 +118,7 @@ func (m *AdmissionMessage) CloneVT() *AdmissionMessage {
 	r.DelayNs = m.DelayNs
 	r.Fresh = m.Fresh
 	r.ExcessNs = m.ExcessNs
-	r.Cutoff = m.Cutoff
-	r.CutoffNs = m.CutoffNs
+	r.ExcludedBands = m.ExcludedBands
 	r.Withhold = m.Withhold
 	r.Saving = m.Saving
 	r.PageAgeNs = m.PageAgeNs
@@ -400,10 +399,7 @@ func (this *AdmissionMessage) EqualVT(that *AdmissionMessage) bool {
 			return false
 		}
 	}
-	if this.CutoffNs != that.CutoffNs {
-		return false
-	}
-	if this.Cutoff != that.Cutoff {
+	if this.ExcludedBands != that.ExcludedBands {
 		return false
 	}
 	if this.Waiting != that.Waiting {
@@ -664,17 +660,10 @@ func (m *AdmissionMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe
 		i--
-		dAtA[i] = 0xc8
-	}
-	if m.Cutoff != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cutoff))
-		i--
-		dAtA[i] = 0xe
-		i--
 		dAtA[i] = 0xc0
 	}
-	if m.CutoffNs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CutoffNs))
+	if m.ExcludedBands != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExcludedBands))
 		i--
 		dAtA[i] = 0xe
 		i--
@@ -1121,11 +1110,8 @@ func (m *AdmissionMessage) SizeVT() (n int) {
 	if len(m.DemandUpTo) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.DemandUpTo)*4)) + len(m.DemandUpTo)*4
 	}
-	if m.CutoffNs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.CutoffNs))
-	}
-	if m.Cutoff != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Cutoff))
+	if m.ExcludedBands != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExcludedBands))
 	}
 	if m.Waiting != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Waiting))
@@ -2251,9 +2237,9 @@ func (m *AdmissionMessage) UnmarshalVT(dAtA []byte) error {
 			}
 		case 231:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CutoffNs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcludedBands", wireType)
 			}
-			m.CutoffNs = 0
+			m.ExcludedBands = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2263,31 +2249,12 @@ func (m *AdmissionMessage) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.CutoffNs |= int64(b&0x7F) << shift
+				m.ExcludedBands |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 232:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Cutoff", wireType)
-			}
-			m.Cutoff = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Cutoff |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 233:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Waiting", wireType)
 			}
