@@ -6,6 +6,7 @@ import (
 
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/node/feed"
+	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 )
@@ -48,12 +49,19 @@ func (f *feeder) Send(address string, index uint64, b *wire.FeedBatch) {
 
 // Hosts falls back on the table's own nodes, until control has said where the index is.
 func (f *feeder) Hosts(index uint64) []string {
-	for _, known := range f.table.directory.GetFeeds() {
+	if hosts := f.table.indexHosts(index); hosts != nil {
+		return hosts
+	}
+	return f.table.directory.GetHosts()
+}
+
+func (t *table) indexHosts(index uint64) []string {
+	for _, known := range t.directory.GetFeeds() {
 		if known.Index == index {
 			return known.Hosts
 		}
 	}
-	return f.table.directory.GetHosts()
+	return nil
 }
 
 func (f *feeder) Wake() {
@@ -98,6 +106,22 @@ func (f *feeding) end() {
 		f.source.Close()
 		f.source = nil
 	}
+}
+
+// statuses calls no index filled before the node knows where that is. An index that is active then needs nothing more of control.
+func (f *feeding) statuses() []*wire.FeedStatus {
+	statuses := partition.FeedStatuses(f.State())
+	for _, status := range statuses {
+		status.Filled = status.Filled && f.l.g.table.indexHosts(status.Index) != nil
+	}
+	if f.source.Waits() {
+		f.source.Describe(f.l.s.now, statuses)
+	}
+	return statuses
+}
+
+func (f *feeding) unsettled(statuses []*wire.FeedStatus) bool {
+	return f.source.Waits() || slices.ContainsFunc(statuses, func(s *wire.FeedStatus) bool { return !s.Filled })
 }
 
 func (f *feeding) State() *wire.PartitionState { return f.l.g.replica.State() }

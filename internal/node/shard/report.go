@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"heatsink/internal/node/merge"
-	"heatsink/internal/node/partition"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -107,7 +106,7 @@ func (r *reports) takeChanges(now time.Duration) (led []*wire.PartitionStatus) {
 			led = append(led, status)
 			g.report.last, g.report.at, untold = status, now, false
 		}
-		g.report.changed = untold || status.Load > 0 || g.lead.feeding.source.Waits() // its load fades and its lag grows without a turn
+		g.report.changed = untold || status.Load > 0 || g.lead.feeding.unsettled(status.Feeds) // these change without a turn
 		return !g.report.changed
 	})
 	return led
@@ -154,9 +153,7 @@ func (g *group) status() *wire.PartitionStatus {
 	}
 	if status.Leading {
 		status.CatchingUp = !g.replica.AsLeader().Established()
-		if status.Feeds = partition.FeedStatuses(st); g.lead.feeding.source.Waits() {
-			g.lead.feeding.source.Describe(g.s.now, status.Feeds)
-		}
+		status.Feeds = g.lead.feeding.statuses()
 		admission := g.table.admission.Status(g.name.Partition)
 		status.Healthy, status.Load, status.WantsCredit = g.replica.AsLeader().Healthy(), float32(admission.Load), admission.WantsCredit
 		if status.SplitReason = admission.SplitReason; status.SplitReason == "" {
