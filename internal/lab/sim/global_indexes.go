@@ -46,7 +46,7 @@ func globalIndex(definition *wire.Index, budget uint64) *wire.GlobalIndex {
 
 // playGuilds adds the table to a run with faults.
 func playGuilds(w *world) {
-	spec := specOf("guilds", 10, 400, 1+w.rng.IntN(2), !w.oneIn(3))
+	spec := specOf("guilds", 10, 600, 1+w.rng.IntN(2), !w.oneIn(3))
 	spec.TtlAttribute = "expires"
 	spec.Tags[wire.CombineWritesTag] = pick(w, "on", "off")
 	budget := pick[uint64](w, 200, 600)
@@ -75,7 +75,7 @@ func (g *guilds) writeAtRandom() {
 	w := g.w
 	switch {
 	case w.oneIn(4):
-		g.write(fmt.Sprint("quiet", w.rng.IntN(120)), w.rng.IntN(12<<10))
+		g.write(fmt.Sprint("quiet", w.rng.IntN(120)), w.rng.IntN(24<<10))
 	case w.oneIn(6):
 		for range 6 {
 			g.write("busy0", 0)

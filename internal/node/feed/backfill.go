@@ -7,6 +7,9 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
+// portionBytes is about a hundred small entries, as change.bytes counts them.
+const portionBytes = 64 << 10
+
 // backfills lets one Source at a time take a step, from its reading to its delivery.
 // So a backfill's memory grows neither with the table nor with its number of partitions.
 type backfills struct {
@@ -23,12 +26,19 @@ func (b *backfills) release(s *Source) {
 // A walk is a Source's part in the backfill of one index.
 type walk struct {
 	reached *wire.Backfill // all before this has been delivered; nil if the partition's state says so too
-	step    *wire.Backfill // where the step under way will have reached
+	step    *step          // nil unless one is under way
+	owed    int            // changes that must be delivered before the step goes on
+}
 
-	// While the step is being read: the items that have been given a record since it began, whose entries it may have seen too early.
+// A step is a stretch of items. Their entries are sorted by the index's hashes and sent a portion at a time, so each
+// portion makes a few full log entries. All at once, they would make a burst of nearly empty ones in every partition.
+type step struct {
+	*partition.BackfillStep
+	sender *sender
+	read   bool
+	// overtaken is true for the items that have been given a record since the step began. What it has read of those may be out of date.
 	overtaken map[string]bool
-	// From then on: the changes that must be delivered before it is over.
-	owed int
+	flushed   bool // it has begun to wait for all that the Source holds
 }
 
 func (w *walk) unlogged() bool { return w.reached != nil }
@@ -41,18 +51,20 @@ func (w *walk) noteLogged(b *wire.Backfill) {
 	}
 }
 
+// overtake notes only the step's own items, once it is known which they are.
 func (w *walk) overtake(r partition.Record) {
-	if w.overtaken != nil && r.Index == w.step.Index {
-		w.overtaken[string(r.Change.Item)] = true
+	if st := w.step; st != nil && r.Index == st.sender.feed.Table {
+		if _, own := st.overtaken[string(r.Change.Item)]; own || !st.read {
+			st.overtaken[string(r.Change.Item)] = true
+		}
 	}
 }
 
 // fill goes on with the backfill of the first index that needs one, and reports whether any does.
 func (s *Source) fill(now time.Duration) bool {
 	st, w, turns := s.leader.State(), &s.walk, &s.f.backfill
-	if w.step != nil && w.overtaken == nil && w.owed == 0 {
-		w.reached, w.step = w.step, nil
-		turns.release(s)
+	if w.step != nil && w.step.read && w.owed == 0 && now >= turns.restUntil {
+		s.continueStep(now)
 	}
 	if st.Settings.Restoring { // items are still being loaded, and get no records
 		return false
@@ -65,35 +77,49 @@ func (s *Source) fill(now time.Duration) bool {
 		if w.reached.GetIndex() == x.feed.Table {
 			position = w.reached.Next
 		}
-		if turns.stepping == nil && now >= turns.restUntil && !w.isOver() && partition.FollowsFeeds(st) {
+		if turns.stepping == nil && !w.isOver() && partition.FollowsFeeds(st) {
 			turns.stepping = s
-			s.takeStep(x, partition.NextBackfillStep(st, x.feed, position))
+			s.beginStep(&step{BackfillStep: partition.NextBackfillStep(st, x.feed, position), sender: x, overtaken: map[string]bool{}})
 		}
 		return true
 	}
 	return w.step != nil
 }
 
-func (s *Source) takeStep(x *sender, step *partition.BackfillStep) {
-	w := &s.walk
-	w.step, w.overtaken = &wire.Backfill{Index: x.feed.Table}, map[string]bool{}
-	s.leader.Read(partition.StepWork, step.Read, func(now time.Duration) {
-		if s.closed {
-			return
-		}
-		for _, r := range step.Records {
-			if !w.overtaken[string(r.Change.Item)] && !x.backlog.has(r.Change.Item) {
-				x.backlog.add(now, s, r).setOwed(true)
+func (s *Source) beginStep(st *step) {
+	s.walk.step = st
+	s.leader.Read(partition.BackfillStepWork, st.Read, func(time.Duration) {
+		st.read = true
+		for _, r := range st.Records {
+			if !st.overtaken[string(r.Change.Item)] {
+				st.overtaken[string(r.Change.Item)] = false
 			}
 		}
-		// The walk has passed over items that had changes waiting. The index isn't filled until those have arrived too.
-		if len(step.Next) == 0 {
-			for c := range s.waiting {
-				c.setOwed(c.Index == x.feed.Table)
-			}
-		}
-		w.step.Next, w.overtaken = step.Next, nil
 	})
+}
+
+// continueStep sends the next portion, or ends the step.
+func (s *Source) continueStep(now time.Duration) {
+	w, st := &s.walk, s.walk.step
+	backlog, index := &st.sender.backlog, st.sender.feed.Table
+	for bytes := 0; len(st.Records) > 0 && bytes < portionBytes; st.Records = st.Records[1:] {
+		if r := st.Records[0]; !st.overtaken[string(r.Change.Item)] && !backlog.has(r.Change.Item) {
+			c := backlog.add(now, s, r)
+			c.setOwed(true)
+			bytes += c.bytes()
+		}
+	}
+	// The walk has passed over items that had changes waiting. The index isn't filled until those have arrived too.
+	if len(st.Records) == 0 && len(st.Next) == 0 && !st.flushed {
+		st.flushed = true
+		for c := range s.waiting {
+			c.setOwed(c.Index == index)
+		}
+	}
+	if w.owed == 0 {
+		w.reached, w.step = &wire.Backfill{Index: index, Next: st.Next}, nil
+		s.f.backfill.release(s)
+	}
 }
 
 func (c *change) setOwed(owed bool) {

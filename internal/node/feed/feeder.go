@@ -84,15 +84,15 @@ func find(senders []*sender, index uint64) *sender {
 
 // Turn does what is due, and reports whether another turn is needed.
 func (f *Feeder) Turn(now time.Duration) (more bool) {
+	f.busy = slices.DeleteFunc(f.busy, func(s *Source) bool {
+		s.busy = s.turn(now)
+		return !s.busy
+	})
 	f.senders = slices.DeleteFunc(f.senders, func(x *sender) bool { return x.sources == 0 })
 	for _, x := range f.senders {
 		x.turn(now)
 		more = more || len(x.flights) > 0 || x.limits.refused != nil
 	}
-	f.busy = slices.DeleteFunc(f.busy, func(s *Source) bool {
-		s.busy = s.turn(now)
-		return !s.busy
-	})
 	return more || len(f.busy) > 0
 }
 

@@ -1,6 +1,9 @@
 package partition
 
 import (
+	"cmp"
+	"slices"
+
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
@@ -42,27 +45,42 @@ func FeedStatuses(st *wire.PartitionState) (statuses []*wire.FeedStatus) {
 	return statuses
 }
 
+// BackfillStepWork is about what one step reads. It is that of several sweeps, so that each partition of the index gets a good many entries from it.
+const BackfillStepWork = 4 * StepWork
+
 // A BackfillStep is a stretch of items whose entries in one index are being made.
 type BackfillStep struct {
-	Records []Record // which cost no units
+	Records []Record // in the order of the index's hashes. They cost no units
 	Next    []byte   // after Read, where the next step begins; empty after the last
 
 	items  store.Span
+	seed   keyspace.Seed
 	layout layout
 }
 
 // NextBackfillStep returns the step that begins at a position.
 func NextBackfillStep(st *wire.PartitionState, f *wire.Feed, position []byte) *BackfillStep {
 	s := &BackfillStep{Next: position, items: familySpan(store.Items, st.Desc)}
+	copy(s.seed[:], f.Seed)
 	s.layout.addGlobal(st.Settings.Indexed, f)
 	return s
 }
 
 // Read may run on any goroutine.
 func (s *BackfillStep) Read(disk store.Reader) {
+	for range BackfillStepWork / StepWork {
+		if s.readOn(disk); s.Next == nil {
+			break
+		}
+	}
+	slices.SortStableFunc(s.Records, func(a, b Record) int { return cmp.Compare(a.Hash, b.Hash) })
+}
+
+func (s *BackfillStep) readOn(disk store.Reader) {
 	s.Next = walk(disk, s.items, s.Next, func(key, value []byte) int {
 		for _, r := range recordsOf(s.layout.change(place(key).key(), row{}, decodeRow(value))) {
 			r.Change.Units, r.Arrives = 0, false // an earlier leader may have sent it
+			r.Hash = s.seed.Hash(r.Key)          // only to sort by
 			s.Records = append(s.Records, r)
 		}
 		return len(value)

@@ -21,7 +21,7 @@ type RecordID struct{ Hash, Sequence uint64 }
 
 func (id RecordID) place(table uint64) []byte { return store.Changes.Key(table, id.Hash, id.Sequence) }
 
-// A Record says what entry an item now has under one key of a global index. A backfill's are in no log, and have no ID.
+// A Record says what entry an item now has under one key of a global index. A backfill's are in no log, and have no sequence number.
 type Record struct {
 	RecordID
 	*wire.FeedRecord
