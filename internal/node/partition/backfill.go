@@ -89,9 +89,10 @@ func (s *BackfillStep) readOn(disk store.Reader) {
 
 // BackfillWork returns what an index's node spends on a backfill's changes among these, in the bytes of the budget for background work.
 func BackfillWork(changes []*wire.FeedChange) (work int) {
+	const replicas = 3 // each writes an entry and its locator, and only the leader is charged
 	for _, c := range changes {
 		if c.Units == 0 {
-			work += 2*writeWork + len(c.Row)
+			work += replicas * (2*writeWork + len(c.Row))
 		}
 	}
 	return work
