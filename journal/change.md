@@ -15,14 +15,14 @@ An entry that projects the whole item has no row of its own, and means the item'
 
 ## How the other three will use it
 
-This part is only reasoned. No field was added for it.
+The rows for transactions and Streams are only reasoned.
 
 | feature | what it does with a change | what it must add |
 |---|---|---|
 | Combined writes | Evaluates each write on the last one's row, and logs `change(first old, last row)`. Entries that moved and moved back vanish by rule 1 | A command with several results. Each write's price comes from its own change, which isn't logged |
 | Transactions | Prepares by storing the change in the item's lock, and commits by passing it to `replace`. By rule 2 a commit needs no evaluation and can't fail | A lock must keep the item still, expiry included. A change of the layout (time to live, or a new global index) must wait for the locks, or make their changes again from their rows |
-| Global indexes | A global index's `EntryChange` already has all that its hidden table needs: the key to delete, and the key and row to put. `replace` files it in the outbox, not in `Indexes` | A sequence number, which `replace` draws from the state, so it isn't logged. Entry keys that end with the whole of the table's key. Stable numbers for indexes, since those come and go |
-| Streams | The outbox again | The old row, as a field that is set only while a stream wants it |
+| Global indexes ([built](feeding-indexes.md)) | Their entries are a second list, `global_entries`, which `replace` files in a log of changes | A sequence number, which `replace` draws from the state, so it isn't logged |
+| Streams | That log again | The old row, as a field that is set only while a stream wants it |
 
 ## Options that lost
 

@@ -167,3 +167,15 @@ func TestAGlobalIndexIsFedThroughRestartsWithControlDown(t *testing.T) {
 		t.Errorf("want service and the index back within 3 s of the restart: %v", ws)
 	}
 }
+
+func TestAnEntryGetsThroughABudgetThatCouldNeverHoldIt(t *testing.T) {
+	const budget, units = 5, 100
+	got := playLeague(t, 1000, budget, time.Second, func(l *league) {
+		l.writers["large"] = &writers{}
+		it := with(l.player("ann", "large", 1), "padding", item.String(strings.Repeat("x", units<<10)))
+		l.send("ann", &wire.Write{Item: it}, func(*wire.Reply) {})
+	})
+	if lag := got["large"].lag(1).Seconds(); lag < 0.9*units/budget || lag > 1.2*units/budget {
+		t.Errorf("%d units took %.1f s at %d a second", units, lag, budget)
+	}
+}
