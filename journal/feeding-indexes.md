@@ -66,16 +66,30 @@ The table's leader decides from its own queues ([`limits.go`](../internal/node/f
 One partition on each node reads 512 KiB of items at a time, and sends their entries in portions of about a hundred. A write to an item that has been read cancels that item's entry.
 The index's nodes charge their [background budgets](background-work.md), and their receipts say how long to rest.
 
-@@BACKFILL@@
+These runs had a million items and 500 other requests a second, with three nodes, a router and the clients on three cores of a busy machine. Each was made once, and adds to the one above.
+
+| | took | others' p99 against calm, with its 90% interval |
+|---|--:|---|
+| Each step of 128 KiB is sent at once | 69 s | 4.1 (1.3 to 7.7), from 13.5 ms to 56 |
+| Steps are sorted by the index's hashes and sent in portions, so they make a few full log entries and no burst of 60 nearly empty ones | 66 s | 3.5 (2.3 to 5.3), from 6.4 ms to 22 |
+| The budget is charged for all three replicas. Its floor had allowed 10,000 items a second, nearly all that these cores could do | 72 s | 3.0 (2.0 to 4.5), from 6.6 ms to 19 |
+
+Two more runs of 400,000 items gave 2.6, and 1.8 with the node's own [log](ring.md). So **the target of twice the calm p99 was not met on these cores**.
+The first two seconds are the worst, at 3.5 to 7 times, because the budget starts at its ceiling. The nodes' heap was the same in both halves of every run.
 
 ## Checks
 
-The simulation sees every write to every disk, and holds each entry to the states that its item had, in their order ([`index_watch.go`](../internal/lab/sim/index_watch.go)). One batch in 50 is delayed by up to 2 s. It found two bugs.
+The simulation sees every write to every disk, and holds each entry to the states that its item had, in their order ([`index_watch.go`](../internal/lab/sim/index_watch.go)). One batch in 50 is delayed by up to 2 s. It found three bugs.
 A node's message to itself went to the sender's shard, and not to the index's. And **a merge of the index kept only its left side's epoch**, so a late batch brought back an old entry, in one seed of 500.
+In one of 2,000, a node that reported to control but was out of its reach kept a replica of a deleted index, which only the next audit would have removed.
+Two more of those seeds failed by a fault of the check, which took an item from a deposed leader's disk after it had been deleted. It now goes by the states that it has seen.
 
 | planted bug | seeds that caught it, of 50 |
 |---|--:|
-@@PLANTED@@
+| A batch that is given up keeps its epoch | 22 |
+| An entry moves before it is removed | 48 |
+| Snapshots leave out the log of changes | 14 |
+| A backfill doesn't wait for delivery | 11 |
 
 ## Figures
 

@@ -44,9 +44,7 @@ func (ls *leftovers) order(now time.Duration, l *leftover, addresses []string) {
 	for _, address := range addresses {
 		n := ls.nodes.byAddress[address]
 		if !n.up(now) {
-			if n != nil { // it may go on reporting, and then nothing else would have it list its tables
-				n.behind = true
-			}
+			ls.nodes.resync([]string{address}) // it may go on reporting, and then only an audit would have it list its tables
 			continue
 		}
 		ls.out.send(address, dropTable(l.id), func(_ time.Duration, result *wire.AdminResult) {
