@@ -87,9 +87,9 @@ Two more of those seeds failed by a fault of the check, which took an item from 
 | planted bug | seeds that caught it, of 50 |
 |---|--:|
 | A batch that is given up keeps its epoch | 22 |
-| An entry moves before it is removed | 48 |
-| Snapshots leave out the log of changes | 14 |
-| A backfill doesn't wait for delivery | 11 |
+| An entry moves before it is removed | 50 |
+| Snapshots leave out the log of changes | 7, and 34 by a panic |
+| A backfill doesn't wait for delivery | 10 |
 
 ## Figures
 
