@@ -40,6 +40,11 @@ type conn struct {
 	socket net.Conn
 	polled *polled       // the socket, if the event loops watch it
 	stream io.ReadWriter // the socket, or TLS over it
+	// Those point here, which spares each request four misses of the cache.
+	parts struct {
+		turnTaker turnTaker
+		polled    polled
+	}
 
 	x        *Exchange // nil while it is parked with nothing read
 	attended bool      // by a goroutine, which may wait for the socket

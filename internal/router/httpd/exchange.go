@@ -35,10 +35,28 @@ type Exchange struct {
 	heldOut  bool    // Out counts against the limit on responses, though it is still being made
 	fields   []byte  // of the response
 	unsent   [2][]byte
-	outgoing []byte // the response's head, and a small body
+	outgoing *[]byte // the response's head, and a small body
 }
 
-var exchanges = sync.Pool{New: func() any { return &Exchange{in: bufio.NewReaderSize(nil, BufferBytes)} }}
+var exchanges = sync.Pool{New: func() any { return newExchange() }}
+
+// newExchange keeps the parts of a small one side by side. By the time that its reply comes
+// they have left the processor's caches, and each page of memory that they lie on costs as much as parsing the headers did.
+func newExchange() *Exchange {
+	block := new(struct {
+		x      Exchange
+		in     bufio.Reader
+		fields [256]byte
+		out    [768]byte
+		header [16]field
+	})
+	block.in = *bufio.NewReaderSize(nil, BufferBytes)
+	block.x = Exchange{in: &block.in, fields: block.fields[:0], Out: block.out[:0], Header: Header{block.header[:0]}}
+	return &block.x
+}
+
+// outgoing holds the buffers in which responses are put together. One is held only during a write, so it stays in the cache.
+var outgoing = sync.Pool{New: func() any { return new([]byte) }}
 
 // Trust says that the request proved who sent it. From now on its connection
 // is served by the event loops, and is among the last to be evicted.
@@ -128,7 +146,8 @@ func (a *appender) Write(p []byte) (int, error) {
 
 // format puts the response in unsent. A small one takes one write.
 func (x *Exchange) format() {
-	head := strconv.AppendInt(append(x.outgoing[:0], "HTTP/1.1 "...), int64(x.Status), 10)
+	x.outgoing = outgoing.Get().(*[]byte)
+	head := strconv.AppendInt(append((*x.outgoing)[:0], "HTTP/1.1 "...), int64(x.Status), 10)
 	head = append(append(append(head, ' '), http.StatusText(x.Status)...), "\r\nContent-Length: "...)
 	head = append(append(strconv.AppendInt(head, int64(len(x.Out)), 10), "\r\n"...), x.fields...)
 	if x.last {
@@ -141,7 +160,7 @@ func (x *Exchange) format() {
 	if len(body) <= BufferBytes {
 		head, body = append(head, body...), nil
 	}
-	x.outgoing, x.unsent = head, [2][]byte{head, body}
+	*x.outgoing, x.unsent = head, [2][]byte{head, body}
 }
 
 // Reserve makes room in Out for so many more bytes. Unlike what append finds, it is no garbage afterwards.
@@ -164,8 +183,11 @@ func (x *Exchange) releaseOut() {
 func (x *Exchange) reset() {
 	_, _ = x.in.Discard(x.taken) // they are buffered
 	x.releaseOut()
+	if x.outgoing != nil {
+		outgoing.Put(x.outgoing)
+	}
 	clear(x.Header.fields)
-	*x = Exchange{conn: x.conn, in: x.in, Header: Header{x.Header.fields[:0]}, Out: x.Out[:0], fields: x.fields[:0], outgoing: x.outgoing}
+	*x = Exchange{conn: x.conn, in: x.in, Header: Header{x.Header.fields[:0]}, Out: x.Out[:0], fields: x.fields[:0]}
 }
 
 // buffers holds large ones, by the power of two that they have room for. Were they left to

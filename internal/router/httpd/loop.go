@@ -12,7 +12,8 @@ func (c *conn) adopt() (err error) {
 	if c.server.Loops == evloop.None || !ok {
 		return nil
 	}
-	p := &polled{local: socket.LocalAddr(), remote: socket.RemoteAddr(), woken: make(chan struct{}, 1)}
+	p := &c.parts.polled
+	*p = polled{local: socket.LocalAddr(), remote: socket.RemoteAddr(), woken: make(chan struct{}, 1)}
 	p.state.Store(owned)
 	if p.Socket, err = c.server.Loops.Adopt(socket); err != nil {
 		socket.Close()

@@ -129,9 +129,10 @@ func (s *Server) admit(n newcomer) {
 		s.roster.free <- n.slot
 		return
 	}
-	c.stream = turnTaker{c.socket, c}
+	c.parts.turnTaker = turnTaker{c.socket, c}
+	c.stream = &c.parts.turnTaker
 	if s.TLS != nil {
-		c.stream = tls.Server(turnTaker{c.socket, c}, s.TLS)
+		c.stream = tls.Server(&c.parts.turnTaker, s.TLS)
 	}
 	c.enter(idle)
 	s.roster.add(c)

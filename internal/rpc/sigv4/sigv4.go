@@ -62,7 +62,13 @@ func (k *signingKey) sign(canonical, stamp []byte) []byte {
 // Normalize returns a header's value as it is signed: with no spaces or tabs around it, and each run of spaces as one.
 // It works in place, and pads what it frees with spaces, so the text can be parsed again with the same result.
 func Normalize(value []byte) []byte {
-	value = bytes.Trim(value, " \t")
+	// For each field of each request, bytes.Trim would build a set of these two.
+	for len(value) > 0 && isBlank(value[0]) {
+		value = value[1:]
+	}
+	for len(value) > 0 && isBlank(value[len(value)-1]) {
+		value = value[:len(value)-1]
+	}
 	if !bytes.Contains(value, []byte("  ")) {
 		return value
 	}
@@ -78,6 +84,8 @@ func Normalize(value []byte) []byte {
 	}
 	return value[:kept]
 }
+
+func isBlank(c byte) bool { return c == ' ' || c == '\t' }
 
 // appendPayloadHash ends a canonical request.
 func appendPayloadHash(canonical, body []byte) []byte {
