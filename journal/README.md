@@ -83,6 +83,7 @@ wrong answers don't suffer from that. Latencies do.
 - [capped-links](capped-links.md): measuring overload on one machine
 - [item-cache](item-cache.md), [transport](transport.md), [router-cpu](router-cpu.md), [wakeups](wakeups.md), [packets](packets.md), [tail-latency](tail-latency.md)
 - [front-door](front-door.md): event loops, against a goroutine for each connection
+- [event-loops](event-loops.md): streams, shards' turns and quick jobs on the thread that a packet woke
 - [congestion](congestion.md): larger batches and fewer leaders for a node that is behind
 - [scale](scale.md)
 - [one cell on separate machines](one-cell.md)

@@ -10,8 +10,8 @@ import (
 	"heatsink/internal/sys/timeslice"
 )
 
-// A router's event loops and its costly requests can keep a thread busy for each core, and the nodes' replies
-// mustn't wait for those. See journal/front-door.md.
+// A router's event loops and its costly requests can keep a thread busy for each core, and a packet
+// that is to wake a loop mustn't wait for those. See journal/front-door.md.
 const (
 	// Go looks at the network only when a thread is idle, or else every 10 ms.
 	spareThreads = 3

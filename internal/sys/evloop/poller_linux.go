@@ -48,7 +48,7 @@ func newPoller() (*poller, error) {
 	p := new(poller)
 	p.sleeper.onReady = p.awaken
 	p.watchers.Store(new([]atomic.Pointer[Socket]))
-	var errs [7]error
+	var errs [8]error
 	p.epoll, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.outer, errs[1] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.bell, errs[2] = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
@@ -57,6 +57,7 @@ func newPoller() (*poller, error) {
 	errs[5] = unix.SetNonblock(p.outer, true) // which has Go watch it
 	p.outerFile = os.NewFile(uintptr(p.outer), "epoll")
 	p.outerConn, errs[6] = p.outerFile.SyscallConn()
+	errs[7] = p.outerFile.SetReadDeadline(time.Time{}) // which fails if Go can't watch it
 	// Anybody may ring the bell at any time, so the files stay open for as long as the poller can be reached.
 	runtime.AddCleanup(p, func(files [2]int) { unix.Close(files[0]); unix.Close(files[1]) }, [2]int{p.epoll, p.bell})
 	if err := errors.Join(errs[:]...); err != nil {

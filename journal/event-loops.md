@@ -1,0 +1,77 @@
+# Event loops for streams, shards and jobs
+
+Unless a table says otherwise, figures are from `heatsink bench peak --runs 1 --duration 3s --keys 20000 --callers 1024 --cores 4 --generator-cores 2`, on an AMD EPYC virtual machine whose other
+cores were overloaded. **One build's runs differ by up to a third**, so each comparison is of runs made in turn, and latencies are only indicative. CPU is in µs for each answer.
+
+## The problem
+
+At 5,000 requests a second, near production's rate for a router, a request cost nearly as much CPU as etcd's. `perf` on the router showed a quarter of its time in the kernel's task switch, and
+an eighth in waking others. A loop read the request and woke the goroutine that sends to the node. Go's poller then woke a third thread for the reply. On nodes, each message passed a reader, the shard's worker, often a job's runner, and a writer.
+
+[An earlier attempt](wakeups.md) let one goroutine do all of that, and gained 7%. Each socket still had a goroutine, so every packet woke a thread, even when another was about to fall idle.
+
+## What was built
+
+Package `evloop` has one epoll for all of a process's busy sockets, and *tasks*, which are coroutines (`iter.Pull`) that take turns on the loops.
+
+- **Coroutines, and not callbacks.** A prototype with callbacks needed a second parser of frames and a second `Take`, and had no back-pressure. With coroutines the blocking code stays as it was. Where it would wait for its socket
+  or outbox it yields, and where it would wait for anything else it first calls `Aside`, which resumes it on a fresh goroutine. With no loops a task is a goroutine, so macOS and the tests on a fake clock run the same code.
+- **A write never waits inside TLS.** A reader can need TLS's lock on writing, to send an alert. Had a blocked writer held that, the loop would have waited for an event that only it could deliver. So the socket keeps the one frame that didn't fit, and its sender waits afterwards.
+- **A router's answers are a backlog.** One batch can hold hundreds of replies, at over 10 µs each. Any loop takes a few at a time, and refusals have a queue of their own. Before, a bystander's reply waited for all the refusals that an inquiry ahead of it had released.
+- **Turns and jobs are on probation.** Nothing can tell beforehand whether a read or a commit will wait for the disk. Keeping all of them off the loops would keep two hand-offs in each. So they run there while they have lately been quick,
+  and a timer in the kernel replaces a loop that is held for 1 to 3 ms. **That is a real cost:** one slow read or commit can delay a node's other tables by up to 3 ms, once, where before it delayed none.
+
+## What each step gained
+
+| step | measure | before | after |
+|---|---|---|---|
+| The router's streams on its loops | router at 5,000 | 118, 135, 134 | 80, 73, 70, 73 |
+| | its wake-ups | 2.1 to 2.3 | 0.5 to 0.7 |
+| | router at the peak, one pair | 34 | 28 |
+| | a refusal, one run of each | 22 | 25 and 23: **no gain** |
+| | 12 routers at 75 a second each, one pair | 846 | 411 |
+| Nodes' streams, turns and jobs | nodes at 5,000 | 400 to 448 in eight runs | 344 then; 383 to 435 later, under more load |
+| | their wake-ups | 8.6 to 10.9 | 4.2 to 6.2 |
+| The parts of a connection and of an exchange side by side, and a warm buffer for responses | router at the peak | 33, 34, 35 | 30, 33, 30, but the nodes' fell as much: **not shown** |
+
+The first two steps together, on nine cores of a machine that ran nothing else, but whose host took away a sixth to a half of its time (`--cores 9 --keys 30000`, 2,048 callers; `a724db4` against `81ac879`):
+
+| | before | after |
+|---|---|---|
+| Router at 5,000 | 197, 227, 228 | 127, 126, 124 |
+| Nodes at 5,000 | 628, 759, 780 | 572, 608, 603 |
+| p99 there, ms | 19.2, 9.8, 7.5 | **23.7, 11.4, 12.4** |
+
+[Performance](../docs/performance.md#speed) has the final figures.
+
+## What was tried and left
+
+- **Sleeping in the kernel without telling Go** (`experiments/event-loops`). We expected this to be essential, since an ordinary blocking call makes Go's monitor thread poll every 20 µs. But a loop can also wait as any goroutine does, on an outer epoll that watches ours
+  only meanwhile. That costs about five system calls. The router took 78, 71 and 68 with the raw sleep and 73, 70 and 73 without; on nine cores nodes took 508, 595 and 562 with it, against the figures above. That gain of 2 to 11% wasn't worth relying on the runtime's signals to let the collector stop the world.
+- **Longer limits for probation.** With 2 ms for turns and 1 ms for jobs, nodes took 404 and 391, against 435 and 383, and 414 and 418 with no jobs on the loops. These runs can't tell them apart, so the limits were chosen for isolation.
+- **Starting a second loop sooner**, at 8 pieces of work and not 24: 31 against 28 at the peak, in one pair that also differed in how it slept.
+- **A cache of compiled expressions** was not built. In `BenchmarkDoor` a whole `UpdateItem` takes 3 µs more than a `GetItem`, and less than a small `PutItem`.
+
+## Two bugs
+
+- **A lost wake-up.** The outer epoll is never read, so its one entry can stay on the kernel's list of ready ones. Switching the entry on then wakes nobody, though an event waits. A node hung at the peak. A sleep now looks for events once more after it has begun to watch.
+- **A large message between nodes could pass an earlier small one.** `Take` woke the second sender while the batch before it was still in the first sender's hands. The race was old, and the new hand-over widened it until `TestMessagesMoveToOneConnectionWithNoneLostOrOvertaken` failed under the race detector. `TestALargeItemDoesNotPassASmallOneThatIsBeingSent` holds it.
+
+## What is left
+
+**The router's peak was not halved, and a refusal doesn't cost 12 µs.** At the peak 43% of its time is in system calls on sockets, most of it the kernel delivering the response, which on loopback is charged to the sender. For a refusal, reading, writing and epoll
+alone took 11 µs. The rest is flat: the signature is 5%, JSON about 6%, routing 9%, and allocating 3%, and much of each is the first touch of memory that has left the cache. A `GetItem` allocates 5 times in the front door, a `PutItem` 6 and an `UpdateItem` 16.
+
+On nodes, with [the ring](ring.md), the largest costs were these:
+
+| | at 5,000, % | at the peak, % |
+|---|--:|--:|
+| Looking for new request IDs, nearly all in the memtable | 6 | 11 |
+| Inserting into the memtable | 7 | 10 |
+| Syncing | 17 | 8 |
+| Sending | 13 | 5 |
+| Go's scheduler, and sleeping | 13 | 8 |
+| Go's monitor thread | 7 | under 2 |
+| Allocating | 5 | 7 |
+
+The monitor thread makes a third of a quiet node's wake-ups. Each sync that begins on an idle node wakes it, and it then polls until the sync ends. Asynchronous writes, begun by the loop, would remove that and the hand-offs to and from the syncer. That is reasoned, and was not built.
