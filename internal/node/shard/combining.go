@@ -43,11 +43,15 @@ func combines(g *group, req *wire.Request) bool {
 	return wanted && g.s.cfg.Level.Allows(level.CombinedWrites) && (req.PaysFirst() || admission.Crowded(g.s.now, g.table.admission, req.Hash))
 }
 
-// price says how much of the ceiling's part a call defers. The write that starts a crowd may stay alone, and defers nothing.
+// price says how much of the ceiling's part a call defers. A write that has no company may stay alone, and defers nothing.
 func (cs crowds) price(c *call) {
-	c.ticket.Deferred = 0
-	if k := cs.find(c.req.Hash); k != nil && c.combines {
+	switch k := cs.find(c.req.Hash); {
+	case c.combines && k != nil:
 		c.ticket.Deferred = 1 - min(max(k.share, leastShare), 1)
+	case c.combines && c.fellows.older != nil:
+		c.ticket.Deferred = 1 - leastShare
+	default:
+		c.ticket.Deferred = 0
 	}
 }
 

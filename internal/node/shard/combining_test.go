@@ -217,3 +217,22 @@ func TestACrowdsEntryStaysSmallUnderAnyCeiling(t *testing.T) {
 		t.Errorf("%d were served, in entries of up to %d bytes", writes.served(), largest)
 	}
 }
+
+// A new leader's ceiling starts empty, so the crowd's first write waits for a token, and no entry has shown what the rest will cost.
+func TestANewLeaderLetsTheCrowdIn(t *testing.T) {
+	t.Parallel()
+	st := combining(t)
+	st.order(1, &wire.AdminOp{Kind: &wire.AdminOp_TransferToStore{TransferToStore: st.actors["b"].self.Store}})
+	st.runUntil(time.Second, func() bool { return st.leader(1) == "b" && st.holder("b", 1).lead.open() })
+	var writes flow
+	for i := range 2500 {
+		req := st.increment(1)
+		req.Heat = 1000
+		if writes = append(writes, st.send("b", req)); i >= 100 { // so many were held for it
+			st.run(200 * time.Microsecond)
+		}
+	}
+	if st.run(time.Second); writes.served() != len(writes) {
+		t.Errorf("%d of %d were served", writes.served(), len(writes))
+	}
+}
