@@ -6,6 +6,7 @@ import (
 
 	"heatsink/internal/data/item"
 	"heatsink/internal/fairness/admission"
+	"heatsink/internal/fairness/queue"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store"
 	"heatsink/internal/node/store/cached"
@@ -210,22 +211,27 @@ func (j *writeJob) discard() {
 	}
 }
 
-// redo puts the job's calls back at the head of their queues, and reports true, if a sweep may have deleted
+// redo has the job's calls evaluated again, and reports true, if a sweep may have deleted
 // an item that it started from, or if one of them has had its reply meanwhile.
 func (j *writeJob) redo() bool {
 	told := func(c *call) bool { return c.told }
 	if !slices.ContainsFunc(j.items, func(it itemWrites) bool { return it.queue.overtaken || slices.ContainsFunc(it.calls, told) }) {
 		return false
 	}
+	j.putBack()
+	return true
+}
+
+// putBack returns the job's calls to the head of their queues.
+func (j *writeJob) putBack() {
 	for _, it := range j.items {
 		it.queue.waiting = slices.Insert(it.queue.waiting, 0, it.calls...)
 		it.queue.release()
 	}
-	return true
 }
 
 // payForEntry charges the ceiling for a crowd's entry: a unit for each KiB, and at least one. Results that are replayed count as read.
-// If there is no room for that, it reports false, and the writes start again as lone ones, of which admission refuses most.
+// If there is no room for that, it reports false, and as a rule the writes start again as lone ones, of which admission refuses most.
 func (j *writeJob) payForEntry() bool {
 	l, units := j.l, float64(j.entry.SizeVT())/item.WriteUnitBytes
 	tickets := make([]*admission.Ticket, 0, j.writes)
@@ -249,6 +255,11 @@ func (j *writeJob) payForEntry() bool {
 	if admission.PayForEntry(l.s.now, l.g.table.admission, req.Hash, tickets, units) {
 		l.s.sharing.offered(l.g, req, units)
 		return true
+	}
+	// A new leader's ceiling starts empty. What a small entry lacks will soon come, and lone writes would need far more.
+	if units < 2 && l.s.now-tickets[0].Handle.(*call).arrived < queue.HotPatience {
+		j.putBack()
+		return false
 	}
 	for _, tk := range tickets {
 		c := tk.Handle.(*call)
