@@ -23,6 +23,7 @@ wrong answers don't suffer from that. Latencies do.
 - [bolder-splits](bolder-splits.md): room within a second, and the four things besides the wait that stood in the way
 - [merges](merges.md): undoing a split, with a freeze that is never undone; a hundred openings
 - [shared-reads](shared-reads.md): one read for a crowd, against a copy at the router
+- [combined-writes](combined-writes.md): one log entry for a crowd's writes, and one read for its queries
 - [pages](pages.md): one rule for where a page ends, and one payment for it
 - [failover-queue](failover-queue.md): who waits, and in what order, while there is no leader
 - [landing](landing.md): where a lost node's leaders go, and why they all went to one
@@ -169,6 +170,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [Unknown on a slow disk](bug-writes-unknown-on-a-slow-disk.md) | writes ended as unknown with no fault | fixed |
 | [D70, D71](bug-d70-d71-wrong-copies-verified.md) | `import --from` overwrote newer writes, left some items unchecked, and called the copy verified | fixed |
 | [D60 to D64](old-catalogs-and-upgrades-checked.md) | after an old or empty catalog, a moved partition passed for lost, live tables for missing, old settings for the latest, a deleted table for live, and late copies reached the next table of a name | fixed |
+| [D80](bug-d80-a-deposed-leader-denies-a-write.md) | a leader behind a firewall throttles the retry of a write that its successor stored | open |
 | [time to live's status](bug-disabled-too-soon.md) | it was `DISABLED` while items could still be deleted | fixed |
 
 **Hangs, crashes, and majorities that don't serve**
