@@ -31,15 +31,15 @@ type indexWatch struct {
 	table   *table
 	states  map[string][]state // by item, oldest first
 	serials map[int64]bool     // true if the write was stored, and false if it was refused
-	changed map[string]time.Duration
 	indexes map[uint64]*watchedIndex
 	arrived func(it item.Item, lag time.Duration) // may be nil
 }
 
 // A state is an item as one write left it.
 type state struct {
-	item item.Item
-	at   time.Duration
+	item    item.Item
+	at      time.Duration
+	deleted bool
 }
 
 type watchedIndex struct {
@@ -64,7 +64,7 @@ type shownEntry struct {
 }
 
 func newIndexWatch(w *world, t *table) *indexWatch {
-	return &indexWatch{w: w, table: t, states: map[string][]state{}, serials: map[int64]bool{}, changed: map[string]time.Duration{}, indexes: map[uint64]*watchedIndex{}}
+	return &indexWatch{w: w, table: t, states: map[string][]state{}, serials: map[int64]bool{}, indexes: map[uint64]*watchedIndex{}}
 }
 
 func (iw *indexWatch) add(x *wire.GlobalIndex) {
@@ -97,6 +97,8 @@ func (b watchedBatch) Set(key, value []byte) {
 }
 
 func (b watchedBatch) Delete(key []byte) {
+	old, _ := b.Get(key)
+	b.p.w.guilds.watch.deleting(key, old)
 	b.p.w.guilds.watch.wrote(b.p, key, nil)
 	b.Batch.Delete(key)
 }
@@ -118,16 +120,26 @@ func (iw *indexWatch) wrote(p *process, place, row []byte) {
 }
 
 func (iw *indexWatch) wroteItem(key string, it item.Item) {
-	iw.changed[key] = iw.w.now
 	if len(it) == 0 {
 		return
 	}
 	serial, _ := it.Get("serial").Whole()
 	switch stored, known := iw.serials[serial]; {
 	case !known:
-		iw.states[key], iw.serials[serial] = append(iw.states[key], state{bytes.Clone(it), iw.w.now}), true
+		iw.states[key], iw.serials[serial] = append(iw.states[key], state{item: bytes.Clone(it), at: iw.w.now}), true
 	case !stored:
 		iw.w.breach(RefusedIsUnstored, "write %d was refused, and then stored", serial)
+	}
+}
+
+// deleting takes the row that a replica is about to delete. If that replica is behind, it is not the item's last.
+func (iw *indexWatch) deleting(place, row []byte) {
+	if !bytes.HasPrefix(place, store.Items.Key(iw.table.id)) {
+		return
+	}
+	states := iw.states[string(place[beforeKey:])]
+	if last := &states[len(states)-1]; bytes.Equal(last.item, itemIn(row)) {
+		last.deleted = true
 	}
 }
 
@@ -181,18 +193,14 @@ func (iw *indexWatch) ready(id uint64) {
 		return
 	}
 	x.ready = true
-	for _, status := range iw.w.leaders(iw.table) {
-		if status.CatchingUp {
+	for _, key := range slices.Sorted(maps.Keys(iw.states)) {
+		last := iw.states[key][len(iw.states[key])-1]
+		if last.deleted || last.at >= x.added || x.EntryKey(item.Key(key), last.item) == nil {
 			continue
 		}
-		iw.scan(store.Items, status, func(key string, it item.Item) {
-			if iw.changed[key] >= x.added || x.EntryKey(item.Key(key), it) == nil {
-				return
-			}
-			if iw.w.counts["entries backfilled"]++; x.latest[key].state == 0 {
-				iw.w.breach(IndexesAreFilled, "%s is ready without %s", x.Name, item.Key(key).Name())
-			}
-		})
+		if iw.w.counts["entries backfilled"]++; x.latest[key].state == 0 {
+			iw.w.breach(IndexesAreFilled, "%s is ready without %s", x.Name, item.Key(key).Name())
+		}
 	}
 }
 
