@@ -51,4 +51,15 @@ The controller's test mixes calls, lost commands, crashes and returns to any ear
 
 On real processes, a third of all changes were never delivered. A node handed a message for its own address to the shard that had sent it, and no table had ever sent to another before.
 
-The conformance suite showed one thing that DynamoDB's documents don't: if an attribute is a key of both kinds of index, the error names the global one.
+The conformance suite showed one thing that DynamoDB's documents don't: of several indexes that an item doesn't fit, the error names the first in the alphabet, whatever its kind. ElectroDB 3.9.3, dynamoose 4.2.0 and OpenTofu needed no change.
+
+Two tortures with every fault made 2,269 comparisons, and no index broke a promise. **Both failed all the same**, since 5 and 34 bystanders of another table were refused as `busy` after the fault `forgetful-majority`.
+In the second, the outage's backlog took 2.4 s to drain, and 2 s are excused. They ran on three shared cores of a very busy machine. That fault alone didn't repeat it, in 8 times with the indexed table and 10 without, so it is not known whether the added load is the cause.
+
+## What `bench index` showed
+
+The figures are in [performance](../docs/performance.md#global-indexes). An index is far less behind than its targets allow, but all three targets for other requests' p99 are missed or unproven.
+
+- **A flood.** Four writes in five are refused, yet the store's CPU goes from 7 cores to 14. Each refused write has been sent, admitted and evaluated, where an ordinary hot key's would have ended at the router. That this is what slows the others is a guess, with no profile behind it.
+  Shedding by the index's key would work for puts alone, since an update's index key is in the stored item. It would have passed the benchmark, which uses puts, and left a real leaderboard as it is. So it wasn't built.
+- **Memory.** The first check compared the heap in the two halves of a backfill as a ratio. It could hardly fail, since a node's heap is mostly ballast, so it now goes by megabytes.

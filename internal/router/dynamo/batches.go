@@ -48,6 +48,7 @@ func (c *call) prepare(batch request.Batch, right Right, id []byte) ([]*part, er
 		}
 		requests, err := asked.Compile(t.schema, t.indexes())
 		if err != nil {
+			_, err = asked.Compile(t.schema, t.indexesToBlame())
 			return nil, c.misfit(&t, err)
 		}
 		p := &part{Part: asked, table: t}

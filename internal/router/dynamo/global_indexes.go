@@ -1,6 +1,7 @@
 package dynamo
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -80,6 +81,13 @@ func (t *table) globalIndexes() (indexes []index.Index) {
 		}
 	}
 	return indexes
+}
+
+// indexesToBlame is only for the wording of a write that is rejected anyway. Of the indexes that an item doesn't fit, DynamoDB names the first in the alphabet.
+func (t *table) indexesToBlame() []index.Index {
+	all := append(t.globalIndexes(), t.indexes()...)
+	slices.SortFunc(all, func(a, b index.Index) int { return cmp.Compare(a.Name, b.Name) })
+	return all
 }
 
 func firstMisfit(p *part) *entry {

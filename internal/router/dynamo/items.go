@@ -261,7 +261,7 @@ func (c *call) writeItem(kind wire.Write_Kind) error {
 	c.metrics = write.Metrics && indexes != nil
 	compiled, err := write.Compile(c.table.schema, indexes)
 	if err != nil {
-		_, err = write.Compile(c.table.schema, append(c.table.globalIndexes(), indexes...)) // DynamoDB blames a global index first
+		_, err = write.Compile(c.table.schema, c.table.indexesToBlame())
 		return c.misfit(&c.table, err)
 	}
 	if compiled.RequestId, err = c.requestID(); err != nil {
