@@ -34,6 +34,11 @@ Package `evloop` has one epoll for all of a process's busy sockets, and *tasks*,
 | | their wake-ups | 8.6 to 10.9 | 4.2 to 6.2 |
 | The parts of a connection and of an exchange side by side, and a warm buffer for responses | router at the peak | 33, 34, 35 | 30, 33, 30, but the nodes' fell as much: **not shown** |
 
+With [the ring](ring.md) in both builds, all three steps took the router at 5,000 from 128, 128, 124 and 134 to 80, 85, 87 and 84. **Nodes gained only 6%** on these four crowded cores: from 420, 431, 417 and 442 to 399, 402, 404 and 399.
+With clients on TLS, the router's peak went from 48 to 39 in one pair, and TLS itself was about a tenth of that.
+
+In `bench tournament --preset laptop,quick`, two openings each, no bystander was refused by either build. Their reads' p99 in the surge went from 10.8 and 12.8 ms to 6.2 and 3.6 under `retries`, and from 4.4 and 4.2 to 3.8 and 5.6 under `twice`.
+
 The first two steps together, on nine cores of a machine that ran nothing else, but whose host took away a sixth to a half of its time (`--cores 9 --keys 30000`, 2,048 callers; `a724db4` against `81ac879`):
 
 | | before | after |
@@ -49,6 +54,10 @@ The first two steps together, on nine cores of a machine that ran nothing else, 
 - **Sleeping in the kernel without telling Go** (`experiments/event-loops`). We expected this to be essential, since an ordinary blocking call makes Go's monitor thread poll every 20 µs. But a loop can also wait as any goroutine does, on an outer epoll that watches ours
   only meanwhile. That costs about five system calls. The router took 78, 71 and 68 with the raw sleep and 73, 70 and 73 without; on nine cores nodes took 508, 595 and 562 with it, against the figures above. That gain of 2 to 11% wasn't worth relying on the runtime's signals to let the collector stop the world.
 - **Longer limits for probation.** With 2 ms for turns and 1 ms for jobs, nodes took 404 and 391, against 435 and 383, and 414 and 418 with no jobs on the loops. These runs can't tell them apart, so the limits were chosen for isolation.
+- **Never sending work off the loops** is the most that any limits could gain: 380, 386 and 405 against 399, 405 and 418.
+- **Letting the syncer play the turn that follows its sync** gained nothing: 437 and 387 against 380 and 440.
+- **Keeping Go's monitor thread from sleeping**, with a goroutine that is always in a short system call, makes it poll every 10 ms and not every 20 µs. Nodes took 404 and 375 against 380 and 440, or 9% less if each is set against the router of its own run.
+  It was left out because the monitor is also what frees the cores of threads that wait for the disk.
 - **Starting a second loop sooner**, at 8 pieces of work and not 24: 31 against 28 at the peak, in one pair that also differed in how it slept.
 - **A cache of compiled expressions** was not built. In `BenchmarkDoor` a whole `UpdateItem` takes 3 µs more than a `GetItem`, and less than a small `PutItem`.
 
