@@ -9,16 +9,14 @@ import (
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 	. "heatsink/internal/lab/e2etest"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/lab/workload"
 	"heatsink/internal/sys/wait"
 )
 
 // The returning disk has room for all 205 MiB of items and its reserve, but not for their log entries as well.
-// Whether compactions drop the entries in time is a race.
 func TestDeletesGoOnAfterANodeHasCaughtUpOnANearlyFullDisk(t *testing.T) {
-	if knownbug.FailsSlowly(t, "H35") {
-		return
+	if !Long {
+		t.Skip("its disks take over a GiB of memory, so it runs only at full size")
 	}
 	rig := startOnDisks(t, []int{320, 700, 700}, "--reserve", "96")
 	nodes := rig.Machines.Members(cluster.Node)

@@ -20,6 +20,7 @@ const (
 
 // debt is how far compactions are behind. It has a goroutine of its own, since Pebble's metrics can wait for a write that has no room.
 type debt struct {
+	layers      atomic.Int32
 	full, spent atomic.Bool
 	changed     chan struct{} // a flush, a compaction or an ingestion has ended
 }
@@ -31,6 +32,7 @@ func (d *debt) watch(ctx context.Context, db *pebble.DB, tell chan struct{}) {
 		if d.full.Load() {
 			limit = layersRecovered
 		}
+		d.layers.Store(layers)
 		full, spent := layers >= limit, layers >= layersSpent
 		wasFull, wasSpent := d.full.Swap(full), d.spent.Swap(spent)
 		if full != wasFull || spent != wasSpent {

@@ -395,12 +395,16 @@ func TestAScanKeepsItsEntriesThoughTheRingGoesRound(t *testing.T) {
 	}
 }
 
+// As after a catch-up, it is the ring that has exhausted the disk, and a few entries hold its tail back.
 func TestTheRingGivesItsRoomBackToAFullDisk(t *testing.T) {
 	e, fs := openSmall(t, 1000, 24)
-	churn(e, 20)
-	fs.shrink(23 << 20)
+	for i := range uint64(20) {
+		e.put(store.Log.Key(1, i, 1), nil)
+		churn(e, 1)
+	}
+	fs.shrink(6 << 20)
 	finish(t, fs, "shrinking", func() {
-		until(func() bool { size, _ := e.Ring(); return isFull(e) && size <= 3*e.room.memTable })
+		until(func() bool { size, _ := e.Ring(); return isFull(e) && size <= 2*e.room.memTable })
 	})
 }
 

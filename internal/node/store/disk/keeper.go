@@ -67,29 +67,39 @@ func (k *keeper) tend(ctx context.Context) {
 	if k.changed.Swap(false) {
 		k.scanDurable(store.Under([]byte(links)), func(value []byte) { k.durable, _ = decodeCheckpoint(value) })
 		e.installs.dropDurable()
+		h.forgetFlushedIDs(k.durable.record)
 	}
 	now, oldestRead := h.extent()
 	k.unlessNoRoom(log.Release(min(k.durable.tail, oldestRead)))
 
-	ahead, sweepEvery, worthAFlush := int64(0), memTable/4, maxCheckpointLag*memTable
+	ahead := int64(0)
 	if e.room.nearlyFull() {
 		ahead = min(e.room.memTable, maxRingAhead)
 	}
-	if e.room.full.Load() { // the ring gives back what it can, though nothing more may be written
+	if e.room.full.Load() {
 		e.check(log.Trim(ahead))
-		if !e.Exhausted() {
-			sweepEvery, worthAFlush = 0, memTable
-		}
 	}
 	k.unlessNoRoom(log.Provide(ahead))
 
-	if now.record-k.swept > sweepEvery {
-		k.swept = now.record
-		now.tail = k.sweep(ctx, now.record, now.record-min(now.record, entryLifetime*memTable))
+	behind := func(length ring.Position) ring.Position { return now.record - min(now.record, length) }
+	step, old, worthAFlush := memTable/4, behind(entryLifetime*memTable), maxCheckpointLag*memTable
+	due := now.record-k.swept > step
+	if k.shouldShrink() { // by steps, since each needs room in the tree before it frees any
+		old, worthAFlush = max(old, min(k.durable.tail+2*step, behind(step))), step
+		due = due || now.tail < old
+	}
+	if due {
+		k.swept, now.tail = now.record, k.sweep(ctx, now.record, old)
 	}
 	if now.record-k.durable.record > maxCheckpointLag*memTable || now.tail-k.durable.tail > worthAFlush {
 		k.forceFlush()
 	}
+}
+
+// shouldShrink reports whether the disk needs the ring's room, and can afford the small flushes that free it.
+func (k *keeper) shouldShrink() bool {
+	e := k.engine
+	return e.room.full.Load() && !e.WaitingForRoom() && e.room.mayCompact() && e.debt.layers.Load() < layersFull/4
 }
 
 // unlessNoRoom is for chores that can wait: Fullness wakes the keeper again.

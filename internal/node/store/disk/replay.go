@@ -86,6 +86,7 @@ func (h *history) reset() (err error) {
 	if log := h.ring.Swap(nil); log != nil {
 		err = log.Close()
 	}
+	h.ids.reset(h.engine.room.memTable)
 	h.now, h.index, h.read = checkpoint{}, newEntryIndex(), map[ring.Position]int{}
 	return err
 }

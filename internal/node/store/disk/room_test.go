@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/node/store"
 	"heatsink/internal/sys/level"
 )
@@ -195,6 +196,48 @@ func TestACompactionThatDoesNotFitLeavesRoomToDelete(t *testing.T) {
 			})
 		})
 	}
+}
+
+// catchUp overwrites all the items of a full disk, as a follower that its majority needs is made to. It waits whenever the disk is exhausted.
+func catchUp(t *testing.T, itemSize int) {
+	if raced {
+		t.Skip("it is too slow under the race detector")
+	}
+	const bytes, logs, patience = 40 << 20, 32, 20 * time.Second
+	e, fs := openSmall(t, 1000, 24)
+	items, perBatch, value := bytes/itemSize, 1+(32<<10)/itemSize, make([]byte, itemSize)
+	pass := func(round int) {
+		for first := 0; first < items; first += perBatch {
+			for began := time.Now(); isFull(e) && e.Exhausted(); time.Sleep(10 * time.Millisecond) {
+				if time.Since(began) > patience {
+					t.Fatalf("after %d of %d items it stays exhausted, with %d bytes free", first, items, e.Free())
+				}
+			}
+			b, log := e.NewBatch(), uint64(first/perBatch%logs)
+			b.DeleteLongSpan(store.Under(store.Log.Key(1, log)))
+			for i := first; i < first+perBatch; i++ {
+				rand.Read(value)
+				b.Set(store.Log.Key(1, log, uint64(round*items+i)), value)
+				b.Set(scattered(i*(1+round*7918)%items), value) // in another order the second time
+			}
+			b.Commit()
+			e.Sync()
+		}
+	}
+	pass(0)
+	hoard(t, e, 0)
+	fs.shrink(22 << 20)
+	pass(1)
+}
+
+func TestAFullDiskCatchesUpOnLargeItems(t *testing.T) { catchUp(t, 100<<10) }
+
+// They are kept among the keys, so the compaction that would drop their old versions is larger than the room that is left.
+func TestAFullDiskCatchesUpOnSmallItems(t *testing.T) {
+	if knownbug.FailsSlowly(t, "H35") {
+		return
+	}
+	catchUp(t, 400)
 }
 
 func TestForgottenResultsOfWritesFreeAFullDisk(t *testing.T) {
@@ -382,14 +425,15 @@ func TestAnIdleLogOnAFullDiskTakesRoomForVotesWhileThereIsSome(t *testing.T) {
 	}
 }
 
-// A heldFS holds up compactions until the channel is closed.
+// A heldFS holds up compactions or flushes until the channel is closed.
 type heldFS struct {
 	vfs.FS
+	category vfs.DiskWriteCategory
 	released chan struct{}
 }
 
 func (h heldFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category == compactionCategory {
+	if category == h.category {
 		<-h.released
 	}
 	return h.FS.Create(name, category)
@@ -398,7 +442,7 @@ func (h heldFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, e
 // A stall stops every partition alike. Saying that it is full is the only way that the store has to get writes refused before that.
 func TestWritesAreRefusedBeforeCompactionsDebtStallsThem(t *testing.T) {
 	released := make(chan struct{})
-	e := open(t, options(heldFS{&smallFS{FS: vfs.NewMem(), size: 1 << 30}, released}))
+	e := open(t, options(heldFS{&smallFS{FS: vfs.NewMem(), size: 1 << 30}, compactionCategory, released}))
 	defer e.Close()
 	defer close(released)
 	for !isFull(e) {
@@ -412,7 +456,7 @@ func TestWritesAreRefusedBeforeCompactionsDebtStallsThem(t *testing.T) {
 
 func TestTheStoreTakesWritesAgainOnceCompactionsHaveCaughtUp(t *testing.T) {
 	released, fs := make(chan struct{}), &smallFS{FS: vfs.NewMem(), size: 1 << 30}
-	e := open(t, options(heldFS{fs, released}))
+	e := open(t, options(heldFS{fs, compactionCategory, released}))
 	defer e.Close()
 	for range layersSpent {
 		fill(e, store.Items, 2, nil)

@@ -53,7 +53,7 @@ type staged struct {
 
 	files []string
 	table *sstable.Writer // the last of files, while it is open
-	kept  bool            // they have their second names
+	kept  int             // how many have second names
 }
 
 type pair struct{ key, value []byte }
@@ -118,11 +118,11 @@ func (s *staged) Finish() error {
 	if s.files == nil {
 		return nil
 	}
-	if err := s.seal(); err != nil || s.kept || s.engine.history.ring.Load() == nil {
+	if err := s.seal(); err != nil || s.kept > 0 || s.engine.history.ring.Load() == nil {
 		return err
 	}
-	s.kept = true
-	return s.engine.installs.keep(s.id, len(s.files))
+	s.kept = len(s.files)
+	return s.engine.installs.keep(s.id, s.kept)
 }
 
 // seal ends the files with one that holds the receipt, unless that has been done.
@@ -173,11 +173,10 @@ func (s *staged) Install(also func(store.Writer)) {
 	also(b)
 	// The sync is also for earlier batches: an ingestion may bypass the log, and would then outlive them.
 	e.put(s.intentKey(), b.encode())
+	e.installs.undurable.Add(1)
 	e.check(e.db.Ingest(context.Background(), s.files))
-	if s.kept {
-		e.installs.kept.Store(s.id, len(s.files))
-		e.keeper.treeChanged()
-	}
+	e.installs.kept.Store(s.id, s.kept)
+	e.keeper.treeChanged()
 	b.citations = citations{} // an inspection must be able to read the outcome
 	b.Delete(s.intentKey())
 	b.Set(s.outcomeKey(), []byte(strconv.Itoa(len(s.files))))
@@ -190,8 +189,6 @@ func (s *staged) Discard() {
 	for _, name := range s.files {
 		_ = s.engine.fs.Remove(name)
 	}
-	if s.kept {
-		s.engine.installs.drop(s.id, len(s.files))
-	}
+	s.engine.installs.drop(s.id, s.kept)
 	s.files = nil
 }
