@@ -18,6 +18,7 @@ wrong answers don't suffer from that. Latencies do.
 - [scheduler](scheduler.md): one classifier, one queue and one rule for waiting, in place of much of the above
 - [scorecard](scorecard.md): 35 shapes of surge in place of a test for each case, and how each fared at first
 - [announcements](announcements.md): an owner names a surge's keys, in place of a better classifier
+- [ranking](ranking.md): one queue by rank, and a cutoff from demand, in place of the exemptions for waiting
 - [hot-items](hot-items.md): within a hot key, a flooded item pays before the others
 - [split-boundaries](split-boundaries.md): where to cut, against a midpoint and a median
 - [bolder-splits](bolder-splits.md): room within a second, and the four things besides the wait that stood in the way
@@ -255,7 +256,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [F15](bug-f15-onset-of-a-plateau.md) | the onset of an overload of the network can cause elections, and leave writes in doubt | **partly open** |
 | [F16](bug-f16-leaders-flap.md) | leaders flapped on and off a node whose link stayed slow | **partly open** |
 | [F17](bug-f17-a-router-that-keeps-stalling.md) | beside a router that keeps stalling, a crowd keeps bystanders waiting for seconds; with no stall, it got them refused | **partly open** |
-| [F18](bug-f18-a-backlog-before-its-leader-mints.md) | what a router had held was refused as hot if it came before its new leader could mint | **partly open** |
+| [F18](bug-f18-a-backlog-before-its-leader-mints.md) | what a router had held was refused as hot if it came before its new leader could mint | fixed |
 | [F19](bug-f19-a-bar-that-is-refused.md) | a throttled batch gets a 500, because its bars are refused | fixed |
 | [F20](bug-f20-messages-of-a-slow-key.md) | borrowing for one slow key costs more messages than its tests allow | **open** |
 | [F23](bug-f23-demand-in-pulses.md) | a partition whose demand came in pulses never split | fixed |

@@ -87,3 +87,7 @@ What is left at a ceiling was traced only with the innocent put first. It was th
 
 **Where bystanders use 60 to 80% of the budget**, a tester found on real processes that the fix spares only a third to two thirds of the refusals, and that each one spared costs up to five waits of over a second (1.44 s at most).
 In nine runs on a budget of 50, refusals fell from 559 to 372 of 5,272, and such waits rose from 92 to 680. We kept it, since a refusal is the worse of the two.
+
+## Mostly mended by ranking
+
+[One queue by rank](ranking.md) made this bug's three tests pass. What is left is the wait of returning players in such a surge's first seconds, above all where bystanders had nearly spent the budget.

@@ -27,3 +27,8 @@ The same tester found three cases in which 49 of each key's 50 requests are stil
 
 **What was tried.** Waiting for the lease however late it is mends only the first case. Letting every held request of a key that doesn't flood wait for the budget mends the first two, and serves 4,096 of the third's 5,000.
 Both were left out. Those 50 requests would make the key hot with no failover too, and each rule has keys that truly are hot, at under 50 requests a second, wait up to 3 s more to be refused (reasoned). That is [F10](bug-f10-hot-keys-wait.md).
+
+## The rest was mended
+
+A held request of a key that doesn't flood now waits for a leader that has just begun, but only until that limit refuses another request. Without that proviso, an announced surge's keys waited 3.1 s for a refusal after a failover, and with it 0.4 s, as before.
+What overflows the queue in the third case is still refused, but as `busy`. The test has lost its mark.

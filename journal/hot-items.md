@@ -30,3 +30,5 @@ Two designs were only reasoned about. Keeping heat by item would let a key with 
 
 A cool item still ranks as a hot key's. Most of the 237 came in the surge's first three seconds, while suspects held the budget's level below every hot watermark.
 A key whose flood is spread evenly over more than 16 items has no hot item, and is treated as before.
+
+Cool items have [since](ranking.md) been ranked as mild keys, which may wait. That ended nearly all of those refusals.

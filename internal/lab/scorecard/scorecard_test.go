@@ -35,6 +35,7 @@ func named(shapes ...string) *regexp.Regexp {
 // This is a ratchet: lower a bound when a change has earned that, and never raise one.
 //
 // Any change to the store reshuffles the runs. So a bound that isn't zero lies a fifth above the worst of ten other sets of seeds.
+// Those of the crowds are over twice the worst of four, since one unlucky key can lose dozens of requests.
 func TestNoChangeMakesTheScoresWorse(t *testing.T) {
 	crowds := named("returning", "tiny", "slow250", "slow250-return", "slow500", "ticks3", "ticks10")
 	large := named("large-both", "large-cold", "large-alone", "large-spread", "large-thin")
@@ -45,9 +46,9 @@ func TestNoChangeMakesTheScoresWorse(t *testing.T) {
 		refused, over1s int
 	}{
 		{"usual", sim.Unannounced, named("packed", "joiners", "huge-slow", "entries"), 0, 0},
-		{"crowds", sim.Unannounced, crowds, 475, 515},
+		{"crowds", sim.Unannounced, crowds, 60, 120},
 		{"crowds announced", sim.Announced, crowds, 0, 0},
-		{"crowds half announced", sim.HalfMissed, crowds, 140, 225},
+		{"crowds half announced", sim.HalfMissed, crowds, 40, 60},
 		{"large", sim.Unannounced, large, 5, 45},
 		{"large announced", sim.Announced, large, 0, 5},
 		{"others announced", sim.Announced, named("shifting", "links300"), 0, 0},

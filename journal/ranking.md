@@ -1,0 +1,66 @@
+# One queue by rank, and a cutoff from demand
+
+[Fairness](../docs/fairness.md) has the rules. This is how they replaced the earlier rules for waiting.
+
+## The problem
+
+In the [scorecard](scorecard.md)'s unannounced surges, over 2,000 of 687,000 requests of bystanders were refused, and 4,600 to 6,500 waited over a second. Announced, almost none were. So the loss was in telling keys apart.
+
+Two things caused it. Evidence drains by a visit a second, so it had little against a crowd of keys that each come once or twice a second. And a queue that stood was given up whole, so a player's second visit was refused together with a hot key's fifth.
+Each case had been given an exemption: modest, innocent and overtaken requests, probation, going first, yielding, and seven lines at each limit.
+
+## Two prototypes that lost
+
+Both are in [`experiments/ranking`](../experiments/ranking), on `2ebfe65`. These are 15 seeds of 30 shapes.
+
+| | then | A: one number for all | B: one queue, the old classifier |
+|---|--:|--:|--:|
+| refused, of 1.53 million | 4,848 | 1,504 | 1,022 |
+| took over 1 s | 8,744 | 3,395 | 4,566 |
+| backlog seeds that fail, of 150 | 11 | 25 | 20 |
+| those with refusals | 0 | 12 | 4 |
+
+A also lost equal shares among hot keys. Plain least-demand-first, with no baselines or visits, refused 70 times as many as the old rules. Advancing tokens to a surge halved the refusals, but spared no long wait and cost hot keys 7% of their share.
+
+Both let a request wait if its watermark was below the limit's mean *level*. That is why they failed after faults: a backlog empties a limit as a surge does, and returning players then starve.
+
+## What was chosen
+
+B's queue, with the decision made from *demand*. A backlog isn't new demand, so it refuses nobody.
+
+1. **A surplus** counts a key's visits since a limit came near, less its baseline. It ranks the key, and never makes it hot.
+2. **One queue** is sorted by present watermark. A key's rank falls while it is quiet.
+3. **Demand is counted in 13 bands of rank**, and the old test for a lasting excess is applied to each band together with the cooler ones. The first that fails is the cutoff. A budget's pool adds the bands up.
+4. **Behind a backlog, while new demand fits, suspects wait as ordinary keys.** That is what is left of probation and going first.
+5. **Full pools are found at the budget's pool**, where the sum of all nodes' queues is exactly flat. One node's is not, since connections move to whichever node still lets them wait.
+
+RESULTS
+
+## What each part gains
+
+These are the tuning seeds, 1 to 4 unless a row says otherwise, of 11 to 16 hard shapes. Each row was measured at its own stage of the work, so rows can't be compared with each other.
+
+| change | without it | with it |
+|---|---|---|
+| Parts 1 to 3, as first written | 1,469 refused, and 1,470 over 1 s | 258 and 886 |
+| The rank falls in about a second of quiet, not five | 176 over 1.5 s | 94 to 122 |
+| Bursts count only while they are most of the demand | `slow500`: 107 over 1 s | 0 |
+| The surplus lasts 10 s, not 5 | 298 over 1 s | 255 |
+| Hotter bands are cut off sooner | hot keys waited for 90,000 s in all (the old rules: 55,000) | about 50,000 |
+| Part 4 | 21 of 150 backlog seeds failed | 7 |
+| Part 4 ends when demand passes the limit | `stalling`: 427 over 1 s | 76 |
+| A baseline is taken to be a fifth wrong | ticks: 71 of steady keys' requests refused | 19 |
+| A hot key's quiet items are mild, and routers spare up to 25 a second | `entries-budget`: 295 refused | 0 |
+| Routers' lines go by the surplus too | three shapes of full links: 185 refused, and 2,920 over 1 s | 120 and 1,935 |
+
+## What failed, and wrong guesses
+
+- **Cutting off every band that uses over 85% of the limit** ended the long waits (432 to 5), but refused 730 where 13 had been. Refusals and waits can be traded this way, and we chose to wait.
+- **Giving up any queue that had stood for 6 s** refused bystanders. A surge always keeps a short queue at the margin.
+- **Judging a flat queue on each node** took a surge's for a full pool's, and missed real ones.
+- **Letting the rank fall faster**, or rounding small ranks to nothing, sent the crowd to the front: up to 800 long waits, or 207 refusals.
+- **Ranking at routers by the bare surplus** looked good on the scorecard, but players who come every 4 s reach any fixed count in a long surge. It refused 391 where none had been. A test caught that, and no shape did.
+- **Counting large items' whole price as demand** cut off small suspects beside a surge of 300 KB items.
+- **We expected one line to be enough** for ordinary keys. After a failover, steady keys' retries made it stand, and new players were refused. A surge of large items did the same to bystanders' large items. So there are four.
+- **Projecting young keys' demand for the mild keys' bar** hardly helped [F6](bug-f6-players-who-join.md): 40 refused for 45.
+- A cutoff that follows a virtual queue, with no bands, was only reasoned about. It seemed unable both to pass one batch and to catch an overload in slow ticks.
