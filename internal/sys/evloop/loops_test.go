@@ -185,3 +185,26 @@ func TestTasksOutliveClose(t *testing.T) {
 		t.Error("the loops outlived their last task")
 	}
 }
+
+// H40: a thread may lose its core between reading the clock and telling the guard, and the timer may fire meanwhile.
+func TestTheGuardWatchesWorkThatReadTheClockBeforeItsTimerFired(t *testing.T) {
+	if !supported {
+		t.Skip("there is no epoll")
+	}
+	timer, err := newKernelTimer()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer timer.close()
+	g, task, began, replaced := guard{timer: timer}, new(Task), now(), make(chan struct{})
+	g.enter(task, began)
+	g.leave(task)
+	go g.run(func() { close(replaced) })
+	time.Sleep(20 * time.Duration(heldAtMost))
+	g.enter(task, began)
+	select {
+	case <-replaced:
+	case <-time.After(patience):
+		t.Error("the loop was never replaced")
+	}
+}

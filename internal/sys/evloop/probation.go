@@ -49,7 +49,7 @@ type guard struct {
 
 	mu      sync.Mutex
 	watched *Task
-	due     int64 // when the timer fires
+	due     int64 // when the timer will fire, or zero if it won't
 }
 
 func (g *guard) enter(t *Task, at int64) bool {
@@ -91,9 +91,11 @@ func (g *guard) rest() {
 func (g *guard) run(replaceLoop func()) {
 	for g.timer.wait() {
 		g.mu.Lock()
-		if g.watched != nil && now() >= g.due {
-			g.watched = nil
-			replaceLoop()
+		if now() >= g.due {
+			if g.watched != nil {
+				replaceLoop()
+			}
+			g.watched, g.due = nil, 0
 		}
 		g.mu.Unlock()
 	}
