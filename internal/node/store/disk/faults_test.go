@@ -3,6 +3,7 @@ package disk
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"io"
 	"maps"
 	"math/rand/v2"
@@ -407,4 +408,35 @@ func TestABadSectorOnADiskWithNoRoomDoesNotStopEveryStart(t *testing.T) {
 		t.Fatal("the read returned")
 	}
 	wantNewStore(t, options(unlocked{disk}), id)
+}
+
+// A scan of Raft's log merges the tree with the ring, and neither may go on without the other.
+func TestAFailedReadLeavesNoGapInALog(t *testing.T) {
+	const entries = 6
+	sound := vfs.NewCrashableMem()
+	e := open(t, optionsAt(gateFor(".log"), sound))
+	for i := range entries {
+		if i == entries/2 {
+			raiseToRing(e)
+		}
+		e.put(store.Log.Key(1, 1, uint64(i)), largeValue(i, 0))
+	}
+	e.check(errors.Join(e.db.Flush(), e.Close()))
+	for nth, struck := int64(1), true; struck; nth++ {
+		var calls atomic.Int64
+		attempt(failingIf(whatAKillLeaves(sound), func(op errorfs.Op) bool { return isRead(op) && calls.Add(1) == nth }), func(e *Engine) {
+			seen := 0
+			e.Scan(store.Under(store.Log.Key(1, 1)), false, func(_, value []byte) bool {
+				if !bytes.Equal(value, largeValue(seen, 0)) {
+					t.Errorf("read %d failed, and entry %d was another", nth, seen)
+				}
+				seen++
+				return true
+			})
+			if seen != entries {
+				t.Errorf("read %d failed, and the log ended after %d entries", nth, seen)
+			}
+		})
+		struck = calls.Load() >= nth
+	}
 }

@@ -99,6 +99,9 @@ func (r installRecords) follow(batch []byte, redo func(id string, files int) err
 				continue
 			}
 			if w.kind != pebble.InternalKeyKindSet {
+				if kind == receipts && !r.ids[kind][id] { // a start found it, and may have completed the installation without an outcome
+					return errDifferentMoments
+				}
 				delete(r.ids[kind], id)
 				continue
 			}
