@@ -96,13 +96,15 @@ type Silence struct {
 	Since time.Duration
 	// Asking says that a round is under way. Followers answer it without their disks.
 	Asking bool
+	// NextRound is the first that has yet to begin.
+	NextRound uint64
 	// Overdue is for how much of the silence its answer has been, by the time that the quickest follower usually takes.
 	Overdue time.Duration
 }
 
 // Silence returns that of the leader's followers.
 func (l *Leader) Silence(now time.Duration) Silence {
-	s := Silence{Since: l.followers.heard(now), Asking: l.reads.waiting()}
+	s := Silence{Since: l.followers.heard(now), Asking: l.reads.waiting(), NextRound: l.reads.started + 1}
 	if l.reads.owedSince == 0 {
 		return s
 	}

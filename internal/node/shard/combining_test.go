@@ -167,7 +167,7 @@ func TestAnInquiryFindsACombinedWriteWhereverItIs(t *testing.T) {
 	st := combining(t)
 	st.flood(20*time.Millisecond, 5, func() *wire.Request { return st.increment(1) })
 	st.run(50 * time.Millisecond)
-	st.drop = func(_, to string, _ *wire.PeerMessage) bool { return to == "a" }
+	st.actors["b"].stuck, st.actors["c"].stuck = true, true
 	st.send("a", st.increment(1))
 	st.run(time.Microsecond)
 	writes := []*wire.Request{st.increment(1), st.increment(1), st.putOwn(10)}
@@ -190,8 +190,9 @@ func TestAnInquiryFindsACombinedWriteWhereverItIs(t *testing.T) {
 	}
 	wantSeen("a")
 
-	st.drop = nil
 	st.kill("a")
+	st.actors["b"].unstick()
+	st.actors["c"].unstick()
 	st.wantCount(1, 103, "a")
 	wantSeen(st.leader(1))
 }

@@ -99,6 +99,7 @@ func (g *group) flush() {
 		g.lead.readLog()
 		due = earliest(earliest(due, g.lead.maintenanceDue), g.lead.impatience.due)
 		due = earliest(due, g.lead.writes.crowds.review(g.s.server))
+		due = earliest(due, g.lead.proofs.review(g.lead))
 	}
 	g.s.runQueue.schedule(g, earliest(due, g.merger.review()))
 	g.s.reports.note(g.s.now, g)

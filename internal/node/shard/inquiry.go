@@ -12,8 +12,7 @@ import (
 // An inquiryJob tells a router which of the writes that it is about to refuse have taken effect, or may yet.
 //
 // A write is under way at its leader from its arrival until it has been refused or applied, and on record from then on. So one that is neither,
-// looked at in that order, has not been logged here. Nor has it anywhere else, if the leader has committed an entry and holds its lease. A round of
-// heartbeats would show that with no clock, but would make a storm of retries a storm between the nodes.
+// looked at in that order, has not been logged here. Nor has it anywhere else, if the leader has committed an entry, and then proves that it had no successor.
 type inquiryJob struct {
 	Job
 	s    *server
@@ -24,6 +23,7 @@ type inquiryJob struct {
 	recorded [][16]byte // the writes whose results the job has found
 	routes   []*wire.Route
 	ran      bool
+	awaited  int // proofs
 }
 
 // A witness is one replica's part in an inquiry.
@@ -32,6 +32,9 @@ type witness struct {
 	finding wire.Finding // Unseen if it can tell, and otherwise why not
 	inLog   [][16]byte
 	basis   partition.Basis
+
+	lead            *leadership
+	proving, proved bool
 }
 
 func inquire(s *server, c *call) {
@@ -73,6 +76,7 @@ func (j *inquiryJob) ask(g *group) *witness {
 	case !g.lead.open() || merge.Frozen(g.applied()) || g.replica.AsLeader().LeaseUntil() <= now:
 		w.finding = wire.AskAgain
 	default:
+		w.lead = g.lead
 		w.holding, w.finding, w.inLog, w.basis = holdingOf(g), wire.Unseen, g.lead.writes.inLog(), partition.BasisOf(g.replica.State(), 0)
 	}
 	return w
@@ -90,13 +94,33 @@ func (j *inquiryJob) run(disk store.Reader, _ int) bool {
 	return true
 }
 
+// finish has each leader that is to deny a write prove that it may.
 func (j *inquiryJob) finish() {
-	j.s.recalls--
 	for _, name := range j.recorded {
 		j.s.unseen.retract(j.call.req.Table, name)
 	}
+	j.awaited = 1
 	for i, w := range j.witness {
-		if j.findings[i] == wire.Unseen && !(j.ran && w.lasts()) {
+		if j.findings[i] == wire.Unseen && j.ran && !w.proving && w.g.lead == w.lead && w.g.leads() {
+			w.proving = true
+			j.awaited++
+			w.lead.proofs.ask(w.lead, func(proved bool) {
+				w.proved = proved && w.lasts()
+				j.conclude()
+			})
+		}
+	}
+	j.conclude()
+}
+
+// conclude replies once nothing more is awaited.
+func (j *inquiryJob) conclude() {
+	if j.awaited--; j.awaited > 0 {
+		return
+	}
+	j.s.recalls--
+	for i, w := range j.witness {
+		if j.findings[i] == wire.Unseen && !w.proved {
 			j.findings[i] = wire.AskAgain
 		}
 	}

@@ -50,6 +50,7 @@ type leadership struct {
 	impatience impatience
 	bars       bars
 	replays    replays
+	proofs     proofs // for inquiries
 
 	feeding feeding // if the table has global indexes
 	entries entries // if it is one
@@ -163,6 +164,7 @@ func (l *leadership) applied(cmd *wire.Command, took bool) {
 	} else if cmd.GetEntries() != nil {
 		l.entries.applied(took)
 	}
+	l.proofs.reached(0, cmd.Proposal)
 	for len(l.proposed) > 0 && l.proposed[0].id == cmd.Proposal { // a crowd may wait for it, or nobody
 		p := l.proposed[0]
 		l.proposed[0] = proposal{}
@@ -175,6 +177,7 @@ func (l *leadership) applied(cmd *wire.Command, took bool) {
 }
 
 func (l *leadership) confirmed(round uint64) {
+	l.proofs.reached(round, 0)
 	for len(l.reads) > 0 && l.reads[0].round <= round {
 		c := l.reads[0].call
 		l.reads[0] = pendingRead{}
@@ -263,6 +266,7 @@ func (l *leadership) reroute(calls []*call) {
 
 // abandon answers everyone who waits, so that they can try elsewhere. The group must no longer lead.
 func (l *leadership) abandon() {
+	l.proofs.abandon()
 	l.feeding.end()
 	l.entries.abandon()
 	for _, p := range l.proposed {

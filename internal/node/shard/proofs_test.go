@@ -2,17 +2,14 @@ package shard
 
 import (
 	"testing"
+	"time"
 
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/node/replica"
 	"heatsink/internal/rpc/wire"
 )
 
 // Its followers take a refused connection for a crash, and don't wait for its lease to end.
 func TestALeaderBehindAFirewallDoesNotDenyItsSuccessorsWrite(t *testing.T) {
-	if knownbug.Fails(t, "D80") {
-		return
-	}
 	st := newStage(t, "a", "b", "c")
 	st.do(st.increment(1))
 	for _, name := range []string{"b", "c"} { // a is not told
@@ -24,10 +21,28 @@ func TestALeaderBehindAFirewallDoesNotDenyItsSuccessorsWrite(t *testing.T) {
 	}
 	leaseEnds, write := st.now+replica.LeaseTerm, st.increment(1)
 	if st.do(write, "a"); st.now >= leaseEnds {
-		return // the successor has waited for it
+		t.Fatal("the story needs the write to be stored while the old lease lasts")
 	}
 	inquiry := &wire.Request{Table: write.Table, Hash: write.Hash, Kind: wire.Request_INQUIRY, Body: wire.AppendInquired(nil, write)}
 	if findings := st.ask("a", inquiry).GetBody(); len(findings) == 1 && findings[0] == wire.Unseen {
 		t.Error("a says that the write has not taken effect, so its retry would be throttled")
+	}
+}
+
+func TestAStormOfInquiriesTakesFewMessages(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.do(st.increment(1))
+	before := st.sent
+	asked := st.flood(time.Second, 2, func() *wire.Request {
+		return &wire.Request{Table: testTable, Hash: 1, Kind: wire.Request_INQUIRY, Body: wire.AppendInquired(nil, st.increment(1))}
+	})
+	st.run(proofGap + time.Millisecond)
+	for i, k := range asked {
+		if findings := k.reply.GetBody(); len(findings) != 1 || findings[0] != wire.Unseen {
+			t.Fatalf("inquiry %d got %v", i, k.reply)
+		}
+	}
+	if sent := st.sent - before; sent > 3*int(time.Second/proofGap) {
+		t.Errorf("%d inquiries took %d messages", len(asked), sent)
 	}
 }
