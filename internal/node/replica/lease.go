@@ -38,7 +38,7 @@ type lease struct {
 	inherited time.Duration // a founder's, from the partition that split
 }
 
-// LeaseUntil returns until when the leader may mint. Budgets rely on it, and so does the answer that a refused write has no earlier attempt. Reads and writes never do.
+// LeaseUntil returns until when the leader may mint. Budgets rely on it. Reads and writes never do.
 func (l *Leader) LeaseUntil() time.Duration {
 	if l == nil {
 		return 0
