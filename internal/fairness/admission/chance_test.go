@@ -7,7 +7,6 @@ import (
 	"heatsink/internal/fairness/admission"
 	"heatsink/internal/fairness/budget"
 	"heatsink/internal/fairness/heat"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -55,9 +54,6 @@ func TestAPlayerWhoCatchesUpAfterAnOutageIsNotRefused(t *testing.T) {
 
 // Cold keys keep a queue of a second. A player's request and two retries are suspects at first, and then take their places by age.
 func TestAPlayersRetriesWaitNoLongerThanOthersBehindABacklog(t *testing.T) {
-	if knownbug.Fails(t, "F9") {
-		return
-	}
 	n := newLone(1e6, 100)
 	served, refused, longest := n.outcomes(5*time.Second, func(ms int) (player, others []*wire.Request) {
 		switch {
@@ -98,7 +94,7 @@ func TestWhatARouterHeldIsNotRefusedForComingBeforeItsLeaderMints(t *testing.T) 
 	}
 }
 
-// The same backlog, where that rule doesn't reach. Each table has the budget to serve all of it within a second of the lease.
+// The same backlog, in harder cases. Each table has the budget to serve all of it within a second of the lease.
 func TestWhatARouterHeldIsNotRefusedAsHotByALeaderThatBeginsWithNothing(t *testing.T) {
 	for name, c := range map[string]struct {
 		budget, keys   uint64
@@ -109,9 +105,6 @@ func TestWhatARouterHeldIsNotRefusedAsHotByALeaderThatBeginsWithNothing(t *testi
 		"a hundred such keys":         {budget: 10_000, keys: 100, leaseMs: 10},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if knownbug.Fails(t, "F18") {
-				return
-			}
 			n := newLone(c.budget, 50_000)
 			n.lease = 0
 			n.Lead(n.now, whole, n.now, nil)

@@ -21,9 +21,6 @@ func TestAnOpeningOnASmallBudgetRefusesNoNewPlayerOrSteadyKey(t *testing.T) {
 
 // The tournament's reads go to the few players that it has written so far. So each comes every few seconds, as the coolest hot keys do.
 func TestAnOpeningOnASmallBudgetRefusesNoReturningPlayer(t *testing.T) {
-	if knownbug.Fails(t, "F6") {
-		return
-	}
 	t.Parallel()
 	s := smallOpening()
 	s.Traffic.Returning = 0.7
@@ -32,9 +29,6 @@ func TestAnOpeningOnASmallBudgetRefusesNoReturningPlayer(t *testing.T) {
 
 // Players come back every 10 s or more on average, and so now and then twice in a second, as the crowd's keys do.
 func TestACrowdOfSlowKeysGetsNoReturningPlayerRefused(t *testing.T) {
-	if knownbug.Fails(t, "F17") {
-		return
-	}
 	t.Parallel()
 	s := slowCrowd(250)
 	s.Traffic.Players = 300
@@ -43,11 +37,19 @@ func TestACrowdOfSlowKeysGetsNoReturningPlayerRefused(t *testing.T) {
 
 // At one request a second, the crowd's keys often have no evidence against them.
 func TestACrowdOfKeysThatComeOnceASecondGetsNoPlayerRefused(t *testing.T) {
+	t.Parallel()
+	wantNoBystanderRefused(t, slowCrowd(500))
+}
+
+// Bystanders use four fifths of the budget, so the crowd's first visits alone take seconds to serve.
+func TestACrowdOfSlowKeysKeepsNoPlayerWaitingThoughTheBudgetWasNearlySpent(t *testing.T) {
 	if knownbug.Fails(t, "F17") {
 		return
 	}
 	t.Parallel()
-	wantNoBystanderRefused(t, slowCrowd(500), OpenBug("F17", NotKeptWaiting))
+	s := slowCrowd(200)
+	s.Traffic.Cold, s.Traffic.Returning = 160, 0.5
+	wantNoBystanderRefused(t, s)
 }
 
 // wantNoBystanderRefused plays three seeds.
