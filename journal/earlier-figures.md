@@ -17,7 +17,7 @@ Unless a figure says otherwise it is from `f6d0e98`, on a quiet 32-core virtual 
 | Other partitions' p99 at most 1.2 times after a failover | **1.5 to 2.1** for reads when the pool's node is paused, and **3.3 to 6.6** in the first 2 s. After other faults the medians meet it, but single runs had **up to 1.52**, and once **9.83** in the first 2 s |
 | Hot keys share equally (Jain's index 0.9) | **0.8** where a share is only two or three requests, and **0.25 to 0.7** where they have habits and can't be split apart |
 | A refusal costs a router a third of a served request | **0.36 to 0.38**: serving has become cheaper, and refusing has not |
-| 1.5 million requests a second on 600 nodes | Refusals from **380,000**, and a [**collapse** at 500,000](../docs/scale.md) |
+| 1.5 million requests a second on 600 nodes | Refusals from **380,000**, and a [**collapse** at 500,000](scale.md#what-gave-way) |
 | From 3 to 24 machines at 85% of linear | **74%** |
 | Control under one core, at 600 nodes | 0.85 to **1.04** under traffic |
 

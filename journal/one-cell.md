@@ -1,5 +1,7 @@
 # One cell on separate machines
 
+**Decision.** A node keeps its 24 peers, and sends to them at once unless it is late. Slots of 2 ms lost. Eight peers are quicker on full machines, and lost only narrowly: see [the trade-off](#fewer-packets-between-nodes).
+
 ## The questions
 
 Cells, their pools and the answer to lateness have run only in the simulation and on a few dozen processes. One machine of 32 cores can't stand in for a cell at its true rate:
@@ -21,7 +23,7 @@ At `6f839f66`, with [switches](../experiments/cells/peers-and-slots.patch) for t
 At 300,000 the nodes served 273,000 a second, and 196,000 with a zone lost. **That trial's answers count as unchecked**: our script allowed the generators 12 s to finish, and two thirds of them needed more.
 
 **We had expected packets to be the limit, and it was the storage machines' processors.** A machine sent 15,000 packets a second, and the busiest 23,600, for which the tunnel took 0.5 of a core.
-Of its four cores, the two nodes got 1.8, the tunnel 0.5 and other work in the kernel 0.6, and the host withheld 0.5. The nodes were 10 ms late from about 120,000 a second on, and paced their batches.
+Of its four cores, the two nodes got 1.8, the tunnel 0.5 and the machine's other work 0.6, and the host withheld 0.5. The nodes were 10 ms late from about 120,000 a second on, and paced their batches.
 Twice the load then took only 7% more packets. So the second question no longer decides anything, and we didn't run a test of packets alone.
 
 A node's profile was flat: 10.5% in the memtable's inserts, 11% in writing and syncing files, 15% in sockets, 7% in allocation and 4.5% in Go's scheduler. A request cost the nodes 357 µs, or 220 when they were saturated.
@@ -39,3 +41,52 @@ Nodes have since got event loops and a log of their own, which should cut exactl
 3. Do 8 peers gain anything beside a plain trial of the same length? The first set had none, and its slow machine came and went.
 
 That takes 60 storage machines. Since the number of machines proved not to matter, the routers now share 67, three to each.
+
+## The second set
+
+At `15be8c16`. [The results](../docs/scale.md#one-cell) answer the first two questions: two nodes on four cores still have no room, and with four cores each no ordinary request was refused, though latency missed its targets.
+
+**The faster paths gained far less on nodes than we expected.** These are one trial each, at 150,000 a second with two nodes on a machine:
+
+| | nodes' CPU for a request | router's | reads' p50 and p99, ms |
+|---|--:|--:|---|
+| `6f839f66` | 344 µs | 279 µs | 30, 211 |
+| `15be8c16` | 331 µs | 213 µs | 30, 180 |
+
+We didn't find out why. A full machine batches just enough to keep up, so a saving could show as less lateness and not as less CPU, but lateness fell only from 6.4 to 5.5 ms.
+Searching the memtable's list was still 10% of a node's profile, and writing to sockets 11%. The old build also did far better here than on the first set, so **the two sets can't be compared**,
+and neither shows what the quicker relief gains by itself.
+
+What we had put down to the kernel proved to be mostly the virtual machine's own service process and the kernel's workers, which grow with the load.
+Of the 44 bystanders' requests that two-core nodes refused before the zone was lost, 34 were refused as hot. The likely cause is that late nodes rank keys that come in bursts, and we didn't trace it.
+
+## Fewer packets between nodes
+
+One trial each, in the calm, with two nodes on a machine. Compare rows only within a set. † had a machine that lacked over half of its cores.
+
+| set | offered | design | packets that nodes send for a request | nodes' cores on a machine | reads' p50 and p99, ms | bystanders refused: calm, surge |
+|--:|--:|---|--:|--:|---|---|
+| 1 | 150,000 | 24 peers† (a longer trial, and the machines' first) | 3.0 | 1.79 | 57, 750 | 149, 16 |
+| 1 | | 24 peers, and the [gap](congestion.md) from 1,000 requests a second | 2.7 | 1.75 | 48, 279 | 6, 0 |
+| 1 | | 8 peers† | 2.6 | 1.73 | 38, 340 | 6, 93 |
+| 1 | | 8 peers and slots† | 2.2 | 1.73 | 39, 220 | 0, 10 |
+| 1 | 300,000 | 24 peers: 273,000 served | 1.8 | 2.00 | | |
+| 1 | | 8 peers and slots: 287,000 served | 1.6 | 1.99 | 211, 3,659 | 12,230, 12,552 |
+| 2 | 150,000 | **24 peers** | 3.6 | 1.66 | 30, 180 | 0, 0 |
+| 2 | | 8 peers | 2.9 | 1.64 | 21, 96 | 0, 0 |
+
+**Slots** saved a further 15% of the packets, but no CPU and nothing of the median. They were meant for machines that run out of packets, and these ran out of CPU, by when the pace is already longer than a slot.
+To spare a network with room, they would also need a rule for when to begin. An **earlier gap** has such a rule, but would take distant zones or a slow disk for congestion at production's ordinary rate.
+
+**Eight peers** saved up to a fifth of the packets and about 30% of the median, and add no delay. We had feared that new nodes couldn't be filled, but [in placement's test world](../experiments/cells/rearranging.patch) they reached 122 replicas of 150, against 131.
+The price is in failures. The busiest peer sends 27 of a dead node's 150 replicas, against 17, so a rebuild takes 1.6 times as long; an earlier count, without cells, gave 3.5 times. And each survivor takes on 12% more leaders, against 4%.
+
+We kept 24. The gain was seen only on machines that were too small anyway, the price is paid on any, and no fault was run with eight. It is one constant, `peersForNewTables`, and the first thing to try if the full size falls just short.
+
+## The simulation at twice the full size
+
+1,200 nodes served 3 million requests in one simulated second, and [only routers' packets had grown](../docs/scale.md#many-cells-simulated). The usual three seconds would have taken over an hour, and no fault was played.
+The first try never began: its largest table asked for more than the 10,000 partitions that one may start with. The simulation's own check also sorts a table's whole map for each request, which [the patch](../experiments/cells/what-grows.patch) skips.
+Control's longest flush in the calm was 31 ms, and 428 ms while 60,000 tables were created at once. A benchmark found more that grew than the simulation did: [control's plans](cells.md#controls-plans), once a zone is dead.
+
+The machines took 283 core-hours in all.

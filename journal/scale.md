@@ -1,6 +1,6 @@
 # Scale: what 800 processes showed
 
-The latest results are in [docs/scale.md](../docs/scale.md), and [earlier ones](#earlier-results) at the end of this page. This is how we got them. The full shape is dear to run, and was run once for each
+The latest results are in [docs/scale.md](../docs/scale.md), and [one cell on separate machines](one-cell.md) says how we got them. This page has the runs before cells. The full shape is dear to run, and was run once for each
 setting. So most changes' own figures come from a smaller benchmark.
 
 ## First, count the chores
@@ -155,17 +155,17 @@ machine. It slept 2 ms at a time, synced a file, echoed UDP packets to the other
 
 ## Production's load, on separate machines
 
-A record of every attempt would be 12 GB, so `bench fleet` checks answers on each machine and merges histograms. [docs/scale.md](../docs/scale.md) describes the machines. These are all the runs, one each.
+A record of every attempt would be 12 GB, so `bench fleet` checks answers on each machine and merges histograms. The machines are [described below](#the-machines). These are all the runs, one each.
 
 | | size, and requests a second | what differed | result |
 |--:|---|---|---|
 | 1 | a tenth, 151,000 | two threads a node, and a slower disk | Calm p99 253 ms. Fell apart in the router restarts, with 39 "wrong answers". Both were the benchmark's faults |
 | 2 | the same, no faults | eight threads | Calm p99 173 ms, and 2.1 times that in the surge. None refused |
 | 3 | the same | batches held for at most 2 ms, not 8 | p99 2 s, and 9% of bystanders refused in the calm |
-| 4 | the same, all faults | the benchmark mended | In docs/scale.md |
+| 4 | the same, all faults | the benchmark mended | [Below](#runs-4-and-7) |
 | 5 | a tenth, 75,000 | tables created while nodes were still joining | Two thirds of all attempts not served, hot ones included. No report |
 | 6 | full, a ramp to 1.5 million | | Collapsed on the ramp. Routers' CPU ran away at about a million offered. The generators hadn't finished 35 s after the end, so there is no report, and its answers count as unchecked |
-| 7 | full, a ramp to 500,000 | a new cluster on the same machines | Refusals from 380,000, and collapse at 500,000. In docs/scale.md |
+| 7 | full, a ramp to 500,000 | a new cluster on the same machines | Refusals from 380,000, and collapse at 500,000. [Below](#runs-4-and-7) |
 
 **Run 1.** The generator's stand-in for a load balancer sent an unanswered write to a second router. If that one refused it, the write was recorded as refused, though the first try might have taken effect, and a read of it was condemned.
 It is now recorded as unknown, and the check is unchanged. We didn't trace the 39 one by one: all were of that kind and came after the first such time-outs, and runs 4 and 7 had none.
@@ -178,6 +178,82 @@ A node's profile at that load is flat: 22% in system calls, 8% in the memtable, 
 Wait until `heatsink status` shows every node before creating tables.
 
 **Run 4's 30 bystanders** were refused as hot (11) or busy (18), and one's outcome was unknown. Thirteen came in the second after the first routers restarted. We didn't trace them.
+
+### Runs 4 and 7
+
+| | target | a tenth (`b07aff2`, with this benchmark added) | full size (commit `0205efa`) |
+|---|---|---|---|
+| Nodes, routers, tables, partitions | 600, 200, 30,000, 100,000 | 60, 20, 3,000, 10,000 | 600, 200, 30,000, over 100,000 |
+| Requests served a second | 1,500,000 | 151,000, all that was offered | **357,000** in the last second with no refusal, and that on a ramp. At **500,000** it [collapsed](#what-gave-way) |
+| Wrong answers | 0 | 0 in 31 million attempts | 0 in 75 million, of which 8 million were served |
+| Bystanders refused: the tournament, with retries | 0 | 0 of 103,488 | **nearly all**: it had collapsed before the surge |
+| then the hot leader's machine is lost | 0 | 0 of 103,836 | not reached |
+| then routers restart, a tenth at a time | 0 | **13** of 293,881 | not reached |
+| then a zone is lost | 0 | **17** of 189,752 | not reached |
+| Other keys that aren't hot, refused | 0 | **4** of 12.7 million | **nearly all** |
+| Most of the budget admitted in 10 s | 110% | 99.8% | not tested |
+| Bystanders' reads in the calm, p50 and p99 | | **42 and 151 ms** | p99 **142 ms** at 357,000 |
+| Their p99 in the surge | 1.1 times calm | **1.5 times** | |
+| in the three faults | | **3.0, 1.9 and 5.9 times** | |
+| Their longest wait | 50 ms | **1.1 s** in the calm, **2.6 s** in a fault | |
+| Cores of nodes, routers and control | control under 2 | 66, 21 and 0.5 in the calm; control at most 0.6 | 332, 92 and **2.1** at 325,000; control **3.4** after the collapse |
+| One key read strongly 50,000 times a second, through 200 routers | 99% served | 99.8%, and 99.7% of its writes | |
+| Those reads' p99 | 3 times calm | 2.9 times (1.9 to 4.4), and **3.3** for its bystanders | |
+| Their leader | under 1 core | 1.5 cores, or **1.2** more than in the calm | |
+| From 3 to 24 storage machines | 85% of linear | not run again; [**74%** before](#from-3-to-24-storage-machines) | |
+
+```sh
+heatsink bench fleet --preset tenth --create --endpoints …       # once, when all nodes are up
+heatsink bench fleet --preset tenth --overload 2 --event machine=12s --event routers=24s --event zone=58s \
+  --endpoints … --spares … --machines 10 --machine $I --start-at $START --record $I.rec
+heatsink bench shared --runs 1 --baseline-every 0 --endpoints … --machines 10 …     # 20 routers on each machine
+heatsink bench merge *.rec --by-second
+```
+
+The full size had `--preset production --rate 400000 --warm-up 24s --calm 6s --surge 70s --machines 100`. A run at the preset's own rate had collapsed before it.
+
+### The machines
+
+Virtual machines of 8 cores, in three zones with no delay added: one for every four nodes (`--shards 2 --cache 1024`), and one for every two routers and their load. That is 25 at a tenth, and 250 at full size.
+Control had three of 4 cores, and `--grace 10m`. CPU was read from `/proc`. The data fitted in memory.
+
+**They are much worse than real ones.** All of a machine's packets pass through one thread in user space, an idle round trip took 2 to 3 ms, and the hosts withheld up to half of a machine's cores.
+At a tenth, storage machines were three quarters busy and that thread up to 92%, so nodes [held their batches back](congestion.md). Of a calm request's 49 ms, 44 were in the network and the log.
+
+A lost machine's processes were frozen. In the lost zone, nodes and control were frozen and routers killed. Generators stood in for a load balancer. The hot keys' generators fell behind during the faults,
+and never sent 42,003 of their 13 million attempts.
+
+### Second by second
+
+At a tenth, the p99 of bystanders' reads, in ms:
+
+| from second | +0 | +1 | +2 | +3 | +4 | +5 | +6 | +7 | +8 | +9 |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 40 (calm) | 129 | 129 | 121 | 108 | 110 | 157 | 536 | 151 | 108 | 160 |
+| 50 (surge) | 167 | 207 | 203 | 142 | 211 | 177 | 195 | 184 | 327 | 467 |
+| 60 (machine at 62) | 180 | 327 | 1,256 | 486 | 431 | 268 | 279 | 258 | 308 | 375 |
+| 70 (routers from 74) | 536 | 796 | 569 | 243 | 211 | 216 | 224 | 263 | 233 | 390 |
+| 80 | 279 | 327 | 707 | 258 | 163 | 423 | 375 | 414 | 327 | 263 |
+| 90 | 268 | 279 | 233 | 184 | 233 | 495 | 308 | 290 | 347 | 273 |
+| 100 (zone at 108) | 290 | 248 | 248 | 258 | 224 | 263 | 229 | 845 | 2,144 | 1,414 |
+| 110 | 879 | 495 | 320 | 211 | 188 | 191 | 224 | 229 | 383 | 314 |
+| 120 | 308 | 248 | 243 | 448 | 290 | 229 | 211 | 243 | 314 | 320 |
+
+At full size, traffic grew to 500,000 a second over 18 s, and stayed there:
+
+| second | 0 | 4 | 8 | 11 | 12 | 13 | 15 | 18 | 20 | 21 | 22 | 23 | 24 | 60 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| served, thousands | 114 | 204 | 291 | 357 | 382 | 403 | 448 | 499 | 483 | 435 | 207 | 6 | 0.1 | 0.2 |
+| bystanders' reads, p99 ms | 55 | 49 | 77 | 142 | 154 | 308 | 383 | 666 | 1,256 | 2,020 | 2,613 | 2,414 | 1,256 | 9,656 |
+| not served | 0 | 0 | 0 | 0 | 26 | 588 | 893 | 4,283 | 20,749 | 68,620 | 296,481 | 497,288 | 504,310 | 488,810 |
+
+### What gave way
+
+First the packets. With 120,000 streams between routers and nodes, hardly anything shares a packet, and a request cost the nodes 1.0 ms of CPU, against 0.43 ms at a tenth.
+The busiest storage machine's network thread reached 91% as refusals began, and then all of them filled.
+
+**Then Heatsink made it worse.** Nodes that were late were given up by routers and peers. Looking for new leaders then took more packets than serving had, so the cluster served under 3%
+of its load for as long as that lasted. Since then, [lateness reduces traffic](../docs/overload.md).
 
 ### The collapse came back
 
