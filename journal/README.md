@@ -88,7 +88,7 @@ wrong answers don't suffer from that. Latencies do.
 - [event-loops](event-loops.md): streams, shards' turns and quick jobs on the thread that a packet woke
 - [congestion](congestion.md): larger batches and fewer leaders for a node that is behind
 - [scale](scale.md)
-- [one cell on separate machines](one-cell.md)
+- [one cell on separate machines](one-cell.md): what runs out first, and why a node keeps 24 peers
 - [promises-checked-after-the-fixes](promises-checked-after-the-fixes.md): 83 runs on real processes, and what each broke
 - [promises-checked-a-second-time](promises-checked-a-second-time.md): 88 more runs, after the second set of fixes
 - [promises-checked-a-third-time](promises-checked-a-third-time.md): 232 more, before and after the third set
@@ -251,7 +251,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [F11](bug-f11-a-delay-that-fills-nothing.md) | a delay that fills nothing gets half to three quarters of all requests refused | **partly open** |
 | [F12](bug-f12-slow-recovery.md) | after an overload, service could take over 15 s to return for good | **partly open** |
 | [F13](bug-f13-slowed-neighbours.md) | a surge slows bystanders up to twice, and another table's batches 13 times | **open** |
-| [F14](bug-f14-full-size.md) | the store collapsed at production's size, and the cure has been run only on 72 nodes | **open** |
+| [F14](bug-f14-full-size.md) | the store collapsed at production's size, and the cure has been run only on a tenth of it | **open** |
 | [F15](bug-f15-onset-of-a-plateau.md) | the onset of an overload of the network can cause elections, and leave writes in doubt | **partly open** |
 | [F16](bug-f16-leaders-flap.md) | leaders flapped on and off a node whose link stayed slow | **partly open** |
 | [F17](bug-f17-a-router-that-keeps-stalling.md) | beside a router that keeps stalling, a crowd keeps bystanders waiting for seconds; with no stall, it got them refused | **partly open** |

@@ -22,7 +22,7 @@ At `6f839f66`, with [switches](../experiments/cells/peers-and-slots.patch) for t
 16 in the surge, 94 after the machine was lost, 164 while routers restarted, and 8,892 in 142,688 after the zone was lost. All 30.6 million answers were right.
 At 300,000 the nodes served 273,000 a second, and 196,000 with a zone lost. **That trial's answers count as unchecked**: our script allowed the generators 12 s to finish, and two thirds of them needed more.
 
-**We had expected packets to be the limit, and it was the storage machines' processors.** A machine sent 15,000 packets a second, and the busiest 23,600, for which the tunnel took 0.5 of a core.
+**We had expected packets to be the limit, and it was the storage machines' processors.** A machine sent 15,000 packets a second, and the busiest 22,700 in the surge, for which the tunnel took 0.5 of a core.
 Of its four cores, the two nodes got 1.8, the tunnel 0.5 and the machine's other work 0.6, and the host withheld 0.5. The nodes were 10 ms late from about 120,000 a second on, and paced their batches.
 Twice the load then took only 7% more packets. So the second question no longer decides anything, and we didn't run a test of packets alone.
 
