@@ -28,6 +28,7 @@ const (
 type Fleet struct {
 	Create     bool                     `help:"Only create this machine's part of the many tables. Do that once; each run on them then needs another --seed, from 1 to 8."`
 	Event      map[string]time.Duration `help:"Report apart from this time into the surge, when you will make something happen." placeholder:"NAME=TIME"`
+	Flood      float64                  `help:"Raise the many tables' rate to this through the first third of the surge, keep it there for the second, and then go back to --rate." placeholder:"RATE"`
 	ManyTables `embed:""`
 	Opening    `embed:""`
 	Flags      `embed:"" json:"-"`
@@ -60,7 +61,8 @@ func (b *Fleet) Run(ctx context.Context, cli *kong.Context, s Subject) error {
 }
 
 func (b *Fleet) check() error {
-	err := cmp.Or(need(!b.own(), "this benchmark needs a running cluster"), b.checkTables(), b.checkShape())
+	err := cmp.Or(need(!b.own(), "this benchmark needs a running cluster"), b.checkTables(), b.checkShape(),
+		need(b.Flood == 0 || b.Flood > b.Rate, "--flood must be above --rate"))
 	for _, at := range b.Event {
 		err = cmp.Or(err, need(0 < at && at < b.Surge && at%time.Second == 0, "an --event must come a whole number of seconds into the surge"))
 	}
@@ -85,9 +87,7 @@ func (b *Fleet) play(ctx context.Context, r *rig) error {
 	if keys := t.stream(hot).Keys; len(keys) > 0 {
 		r.progress.say("the hottest key is %s of %s", load.KeyName(keys[0]), t.Tables[0].Name)
 	}
-	// Traffic grows through most of the warm-up, which shows the rate at which a cluster that is too small gives way.
-	rate := load.Ramp{{}, {At: b.WarmUp * 3 / 4, Rate: b.Rate}}
-	b.addBackground(t, b.tables(r), &b.Opening, b.Players*uint32(b.Seed%uint64(load.MaxKey/b.Players)), b.Players, rate)
+	b.addBackground(t, b.tables(r), &b.Opening, b.Players*uint32(b.Seed%uint64(load.MaxKey/b.Players)), b.Players, b.rate())
 
 	// The partitions aren't watched: a hundred machines that did so would be most of control's work.
 	if err := r.play(ctx, t); err != nil {
@@ -98,6 +98,16 @@ func (b *Fleet) play(ctx context.Context, r *rig) error {
 	}
 	b.condense(t)
 	return nil
+}
+
+// rate is that of the many tables. It grows through most of the warm-up, which shows the rate at which a cluster that is too small gives way.
+func (b *Fleet) rate() load.Ramp {
+	rate := load.Ramp{{}, {At: b.WarmUp * 3 / 4, Rate: b.Rate}}
+	if b.Flood == 0 {
+		return rate
+	}
+	peaks, ends := b.surgeAt()+b.Surge/3, b.surgeAt()+b.Surge*2/3
+	return slices.Concat(rate, load.Ramp{{At: b.surgeAt(), Rate: b.Rate}, {At: peaks, Rate: b.Flood}, {At: ends, Rate: b.Flood}, {At: ends, Rate: b.Rate}})
 }
 
 // condense replaces the trial's samples with their digest, and forgets what only they needed.
