@@ -108,7 +108,9 @@ func (ss *strays) hearOfDropped(now time.Duration, n *node, dropped []uint64) {
 			continue
 		}
 		ss.catchUp.decisions.noteMissed(now)
-		if ss.tables.byID[id] == nil && ss.byID[id] == nil { // those end when their nodes are asked
+		if s := ss.byID[id]; s != nil { // whoever listed it may not know its other nodes
+			s.addHosts(n.identity().Address)
+		} else if ss.tables.byID[id] == nil { // one that the catalog has ends when its nodes are asked
 			ss.log.Warn("the catalog had missed that a table was made and deleted", "id", keyspace.Format(id))
 			ss.tables.entomb(&wire.TableTombstone{Id: id}) // so that the next founding doesn't take it for news
 		}

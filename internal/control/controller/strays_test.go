@@ -407,3 +407,25 @@ func TestATableWithoutADescriptionIsLeftAlone(t *testing.T) {
 		t.Error("a node has dropped it")
 	}
 }
+
+// Its replica there was still waiting for a first snapshot, so it names no other node that could be asked.
+func TestANodeThatKnowsOnlyTheIDOfAForgottenTableDropsIt(t *testing.T) {
+	for place := range 3 { // in the order of the reports
+		w := newWorld(t, 3)
+		away := w.hosts[place]
+		var id uint64
+		w.losing(func() {
+			id = w.activeTable("players", 1).Id
+			away.down = true
+			w.must(w.DeleteTable(w.clock, w.call(), "players"))
+			w.run(10 * time.Second)
+			for _, g := range w.groups {
+				delete(g.created, away.id.Address)
+			}
+			away.down, away.directories[id] = false, &wire.Directory{}
+		})
+		if w.run(5 * time.Second); !away.dropped[id] {
+			t.Errorf("node %d keeps the table", place)
+		}
+	}
+}
