@@ -40,6 +40,8 @@ type room struct {
 	dir                     string
 	reserve, last, margin   int64
 	memTable, ballastWanted int64
+	stopping                <-chan struct{}
+	exit                    func()
 
 	free    atomic.Int64 // at the last look
 	credit  atomic.Int64 // bytes that may be written before the next look
@@ -55,7 +57,7 @@ type room struct {
 
 func newRoom(o Options) *room {
 	last := min(o.Reserve/2, maxLastRoom)
-	r := &room{fs: o.fs, dir: o.Dir, reserve: o.Reserve, last: last, margin: last / 8, changed: make(chan struct{}, 1)}
+	r := &room{fs: o.fs, dir: o.Dir, reserve: o.Reserve, last: last, margin: last / 8, stopping: o.Stopping, exit: o.exit, changed: make(chan struct{}, 1)}
 	r.memTable, r.ballastWanted = sizeMemTableAndBallast(o.Cache, last)
 	r.free.Store(math.MaxInt64)
 	r.credit.Store(lookEveryBytes)
@@ -160,6 +162,8 @@ func (r *room) patiently(write func() error) error {
 	const retryEvery = 100 * time.Millisecond
 	// Whoever is filling the disk must run out of room first, or it would take the ballast's too.
 	const keepBallastFor = 2 * time.Second
+	// Pebble can't be closed during a write. Exiting is as safe as a crash, and by then the node has handed over what it led.
+	const stopAfter = 5 * time.Second
 	err := write()
 	if !isNoRoom(err) {
 		return err
@@ -167,9 +171,18 @@ func (r *room) patiently(write func() error) error {
 	slog.Error("the disk has no room at all; waiting for some", "dir", r.dir, "err", err)
 	r.starved.Add(1)
 	defer r.starved.Add(-1)
-	for began := time.Now(); isNoRoom(err); err = write() {
+	for began, running := time.Now(), time.Now(); isNoRoom(err); err = write() {
 		if time.Sleep(retryEvery); time.Since(began) > keepBallastFor {
 			r.dropBallast()
+		}
+		select {
+		case <-r.stopping:
+			if time.Since(running) > stopAfter {
+				slog.Error("told to stop while the disk has no room; exiting without closing the store", "dir", r.dir)
+				r.exit()
+			}
+		default:
+			running = time.Now()
 		}
 	}
 	return err
