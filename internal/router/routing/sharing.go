@@ -12,6 +12,10 @@ import (
 // than leastToShare left goes by itself, and doesn't cut short the others' wait for a leader.
 const leastToShare = 2 * time.Second
 
+// Answers of over staggerBytes are given out over so many of the router's gaps, which is a little less than one of the leader's.
+// All at once they would take every core for milliseconds, and other keys' requests would wait.
+const staggerBytes, staggerGaps = 4 << 10, 3
+
 // A group is the calls that one read will answer. Each holds its part of the router's capacity until then.
 type group = share.Group[*call]
 
@@ -52,6 +56,8 @@ func (r *Router) readFor(t *Table, g *group) {
 func (r *Router) spread(g *group, reply *wire.Reply) {
 	for c, granted := range g.Grants(reply) {
 		switch {
+		case granted > 0 && len(reply.Body) > staggerBytes && reply.GatherNs > 0:
+			r.at(min(r.now+time.Duration(r.random.Int64N(staggerGaps*reply.GatherNs)), c.deadline), func() { r.answer(c, reply) })
 		case granted > 0 || reply.Status != wire.Reply_DONE:
 			r.answer(c, reply)
 		case reply.GatherNs != 0:
