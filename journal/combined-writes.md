@@ -58,3 +58,18 @@ A page of over about 50 KiB doesn't fit a ceiling of 500 even at the longest wai
 ## Results
 
 [Performance](../docs/performance.md#a-crowd-on-one-key) has the figures. The crowd's own targets are met, and the bystanders' target of 1.2 times calm is not.
+
+A crowd is served in lumps, so we tried three ways to change them. These are medians and ranges of six runs each, in turn, on a quiet machine of 32 cores, just before `7447f12`. The ratios are p99 over calm.
+
+| | other partitions' reads | bystanders | the crowd's median, ms |
+|---|--:|--:|--:|
+| `counter` | 1.65 (1.50 to 1.74) | 1.66 (1.39 to 3.18) | 4.8 |
+| with routers sending its writes only every 2 ms | 1.57 (1.51 to 1.77) | 1.78 (1.69 to 1.96) | 6.2 |
+| with 8 ms between entries | 1.86 (1.69 to 1.97) | 2.26 (1.97 to 2.64) | 9.5 |
+| `top-100` | 1.39 (1.32 to 1.50) | 1.44 (1.28 to 1.56) | 8.1 |
+| **with large answers staggered** | 1.26 (1.15 to 1.37) | 1.29 (1.07 to 1.40) | 10.9 |
+
+We kept the last ([the patch](../experiments/crowd/variants.patch) has all three). We had guessed that fewer entries would spare the nodes. They did save an eighth of the nodes' CPU, but made the tail worse, so it is the size of a lump that hurts.
+At `b99e287`, before nodes and routers ran on event loops and nodes had their own log, the first figure was 1.23 to 1.33. We did not trace which of those changed it. The next thing to try is to stagger an entry's answers as well.
+
+In 2 of those 18 runs of `counter`, about 150 of 50,000 writes were refused, 0.6 to 0.7 s into the surge. That is just before the key is split off. The simulation does the same once the crowd and its neighbours together pass the ceiling, and refuses nobody after the split.
