@@ -56,6 +56,7 @@ Both kinds of certainty are recorded, for each table and each node. An ordinary 
 - And a third, which takes going back twice. One copy had a creation that reached no node, and the next catalog gave the name to another table. Back on the first copy, control carried on creating, and so had two tables under one name.
   An old catalog now resumes a creation only after the roll call. A later table takes the name from one that doesn't serve, and nothing is dropped for that.
 - A fourth left an empty replica on a node for good. That node knew only the ID of a table that had been deleted while it was down. If it reported first, control ignored the others' word that they had dropped the table, expecting to ask them, and had no list of them to ask.
+- A fifth described a table as `DELETING` after it had been gone: the catalog went back before the nodes had dropped it. A deletion from before the founding is now finished without being described, and `DescribeTable` waits for that.
 - The simulation's check of bystanders took a partition's members from control's map, and so blamed blackouts on the store when control had none.
 
 ## What it costs

@@ -540,3 +540,23 @@ func TestARebuildOfAFalseMapLetsTheCatalogCatchUp(t *testing.T) {
 		t.Error("routers aren't told to drop their maps")
 	}
 }
+
+func TestATableThatWasGoneIsNeverDescribedAgain(t *testing.T) {
+	w := newWorld(t, 3)
+	w.missing(func() {
+		w.activeTable("players", 1)
+		w.deliver = func(c Command) bool { return c.Op.GetDropTable() == nil }
+		w.must(w.DeleteTable(w.clock, w.call(), "players"))
+		w.run(time.Second)
+		_, err := w.DescribeTable("players")
+		wantCode(t, "after its deletion", err, codes.NotFound)
+	})
+	w.deliver = func(c Command) bool { _, lists := c.Op.Kind.(*wire.AdminOp_ListWrites); return !lists } // so that it can't end again
+	w.run(5 * time.Second)
+	_, err := w.DescribeTable("players")
+	wantCode(t, "while its deletion is repeated", err, codes.Unavailable)
+	w.deliver = nil
+	w.run(5 * time.Second)
+	_, err = w.DescribeTable("players")
+	wantCode(t, "in the end", err, codes.NotFound)
+}

@@ -204,6 +204,9 @@ func (s *Controller) DescribeTable(name string) (*wire.Table, error) {
 	if !t.vouchedFor() {
 		return nil, t.checkCurrent()
 	}
+	if t.Settings.Deleted && t.Settings.Version>>versionShift < s.cfg.Founding { // another copy of the catalog may have said that it is gone
+		return nil, status.Errorf(codes.Unavailable, "the catalog may be an old copy, and control is finishing the deletion of table %s", name)
+	}
 	found := s.tables.describe(t)
 	found.Preparation, found.Spread = t.Table.Preparation, s.preparations.describe(t)
 	if found.Restore != nil {
