@@ -89,7 +89,7 @@ wrong answers don't suffer from that. Latencies do.
 - [event-loops](event-loops.md): streams, shards' turns and quick jobs on the thread that a packet woke
 - [congestion](congestion.md): larger batches and fewer leaders for a node that is behind
 - [scale](scale.md)
-- [one cell on separate machines](one-cell.md)
+- [one cell on separate machines](one-cell.md): what runs out first, and why a node keeps 24 peers
 - [promises-checked-after-the-fixes](promises-checked-after-the-fixes.md): 83 runs on real processes, and what each broke
 - [promises-checked-a-second-time](promises-checked-a-second-time.md): 88 more runs, after the second set of fixes
 - [promises-checked-a-third-time](promises-checked-a-third-time.md): 232 more, before and after the third set
@@ -98,6 +98,7 @@ wrong answers don't suffer from that. Latencies do.
 - [retries-and-pages-checked](retries-and-pages-checked.md): the new rules for throttled writes and for pages, on real processes
 - [old-catalogs-and-upgrades-checked](old-catalogs-and-upgrades-checked.md): the catch-up and cluster levels, tried from outside
 - [indexes-events-and-blobs-checked](indexes-events-and-blobs-checked.md): local indexes, announcements, copies and blob files, likewise (H47)
+- [ring-and-loops-checked](ring-and-loops-checked.md): the ring and the event loops under power cuts, damage and stalls (D81, H40, H41)
 - [fixes-in-0.3](fixes-in-0.3.md): the long list behind the changelog
 - [what-the-features-cost](what-the-features-cost.md): the peak and three tournaments, before and after levels, inquiries, local indexes and separated values
 - [what-the-fixes-cost](what-the-fixes-cost.md): the peak and the tournament, before and after the fixes of the bugs below
@@ -173,7 +174,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [Unknown on a slow disk](bug-writes-unknown-on-a-slow-disk.md) | writes ended as unknown with no fault | fixed |
 | [D70, D71](bug-d70-d71-wrong-copies-verified.md) | `import --from` overwrote newer writes, left some items unchecked, and called the copy verified | fixed |
 | [D60 to D64](old-catalogs-and-upgrades-checked.md) | after an old or empty catalog, a moved partition passed for lost, live tables for missing, old settings for the latest, a deleted table for live, and late copies reached the next table of a name | fixed |
-| [D80](bug-d80-a-deposed-leader-denies-a-write.md) | a leader behind a firewall throttles the retry of a write that its successor stored | open |
+| [D80](bug-d80-a-deposed-leader-denies-a-write.md) | a leader behind a firewall throttles the retry of a write that its successor stored | fixed |
 | [time to live's status](bug-disabled-too-soon.md) | it was `DISABLED` while items could still be deleted | fixed |
 
 **Hangs, crashes, and majorities that don't serve**
@@ -252,7 +253,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [F11](bug-f11-a-delay-that-fills-nothing.md) | a delay that fills nothing gets half to three quarters of all requests refused | **partly open** |
 | [F12](bug-f12-slow-recovery.md) | after an overload, service could take over 15 s to return for good | **partly open** |
 | [F13](bug-f13-slowed-neighbours.md) | a surge slows bystanders up to twice, and another table's batches 13 times | **open** |
-| [F14](bug-f14-full-size.md) | the store collapsed at production's size, and the cure has been run only on 72 nodes | **open** |
+| [F14](bug-f14-full-size.md) | the store collapsed at production's size, and the cure has been run only on a tenth of it | **open** |
 | [F15](bug-f15-onset-of-a-plateau.md) | the onset of an overload of the network can cause elections, and leave writes in doubt | **partly open** |
 | [F16](bug-f16-leaders-flap.md) | leaders flapped on and off a node whose link stayed slow | **partly open** |
 | [F17](bug-f17-a-router-that-keeps-stalling.md) | beside a router that keeps stalling, a crowd keeps bystanders waiting for seconds; with no stall, it got them refused | **partly open** |
