@@ -34,11 +34,38 @@ B's queue, with the decision made from *demand*. A backlog isn't new demand, so 
 4. **Behind a backlog, while new demand fits, suspects wait as ordinary keys.** That is what is left of probation and going first.
 5. **Full pools are found at the budget's pool**, where the sum of all nodes' queues is exactly flat. One node's is not, since connections move to whichever node still lets them wait.
 
-RESULTS
+## Results
+
+Nothing was tuned on these seeds, 7001 to 7005 of all 40 shapes, before they were played.
+
+| | `6f839f66` | `ca6b1b4f` |
+|---|--:|--:|
+| refused, of 687,000 | 2,232 | 200 |
+| took over 1 s | 4,602 | 2,451 |
+| backlog seeds that fail, of 150 new ones (before: `b6f1a38e`). None refused anybody | 11 | 7 |
+| other seeds that fail, of about 450 (likewise) | 0 | 1 |
+
+Two faults that these showed were mended afterwards. In `warm`, 24 requests were refused because hot keys with baselines made the steady keys' line grow. And in the one seed, steady keys' retries counted as new keys' demand.
+
+On real processes, on 32 quiet cores, `b6f1a38e` and `aa1fde0e` ran `heatsink bench tournament` in turn, one `quick` opening each with seeds 411 to 413. No answer was wrong.
+
+| opening | refused, before | after | p99 in ms, before | after | longest wait in ms, before | after |
+|---|---|---|---|---|---|---|
+| `crammed` | 0 | 0 | 3.4, 3.7, 2.7 | 3.0, 2.8, 2.8 | 298, 567, 278 | 476, 1,132, 232 |
+| `retries` | 0 | 0 | 6.4, 5.7, 5.8 | 6.5, 6.3, 5.8 | 20, 16, 16 | 17, 17, 14 |
+| `laptop,twice`, on a budget of 500 | 30, 73, 81 | 0, 1, 0 | 243, 705, 707 | 77, 1,020, 575 | 703, 1,646, 1,582 | 584, 3,002, 2,137 |
+
+**What it costs.**
+
+- Some who were refused now wait instead. Beside ticks, under 1% of bystanders wait over a second, where none did.
+- Beside a router that keeps stalling, hot keys get 77% of the room, where they got all. That was not traced.
+- After a failover in an unannounced crowd, a hot key's longest wait for a refusal rose from 0.3 to 2.1 s. That came with the fix of [F18](bug-f18-a-backlog-before-its-leader-mints.md).
+- There are fewer rules, but no less code, and the named constants went from 170 to 178.
+- While old and new builds run side by side, neither hears the other's word that an excess lasts, so such requests can wait up to 3 s (reasoned).
 
 ## What each part gains
 
-These are the tuning seeds, 1 to 4 unless a row says otherwise, of 11 to 16 hard shapes. Each row was measured at its own stage of the work, so rows can't be compared with each other.
+These are three to five tuning seeds, of 11 to 16 hard shapes unless a row names some. Each row was measured at its own stage of the work, so rows can't be compared with each other.
 
 | change | without it | with it |
 |---|---|---|
