@@ -23,3 +23,17 @@ To let compactions take the last of the room would stall the log. A cure would p
 **Test.** `TestDeletesGoOnAfterANodeHasCaughtUpOnANearlyFullDisk`, on real processes. It is a race, which 2 runs of 4 showed.
 
 **Not settled.** Whether the entries in flight when the disk fills can do the same alone. With room on the other two disks, two runs passed, but so did three with as small a backlog and full ones.
+
+## With separated values and the ring
+
+A test of the store alone overwrites 40 MiB of items on a disk with 22 MiB free and a reserve of 24, and waits whenever the disk is exhausted. These are the MiB that it got through, in two runs:
+
+| items of | before | [separated values](separated-values.md) | and [the ring](ring.md) |
+|---|---|---|---|
+| 100 KiB | 7, 7 | all | all |
+| 2,500 bytes | 11, 12 | all | all |
+| 400 bytes | 10, 10 | 9, 9 | 18, 18 |
+
+We had expected the ring to end this bug. It was separated values that ended it for large items, since their compactions move only keys. The test on real processes passed four runs of four with the ring, and as many without.
+Small items stay among the keys, so the compaction that would drop their old versions still doesn't fit. The ring only keeps their entries out of it.
+**That stays open**, with `TestAFullDiskCatchesUpOnSmallItems`.

@@ -47,3 +47,93 @@ An older tree is then either brought up to date or found to need blocks that are
 
 **Migration.** Once the cluster's level allows it, the store makes a ring with one empty record, and syncs it. Then one batch, synced through Pebble's log, raises the label's format and writes the first link that names a record. From then on Pebble's log is discarded.
 A crash before that batch leaves the old store and a ring that is ignored. A crash after it leaves a new one. No data is moved: the old entries are simply entries that are in the tree already.
+
+## What the argument missed
+
+- **The label.** A history that has lost its *start* leaves one link, like a whole one. What gave it away was that the label, the first thing written, was gone too. The migration wrote a new label, and so hid the loss of Pebble's first log.
+  The search that deletes each file in turn found it. The migration now appends to the label, and a label without its first part is damage.
+- **Logs were far too long for any ring.** 480 replicas each kept up to 1,024 entries and 128 spare ones, so nearly every entry would have been copied into the tree. A replica now cuts what every member has, once that is 16 KiB.
+  The price is that a member which returns on an old copy of its disk nearly always needs a snapshot.
+- **Each item was in the ring twice**, in its entry and in the batch that applied it. That batch now holds only the place of the first copy, a *quote*. It is made only if the entry is in the index, with the checksum of the one being applied.
+  An entry in the index lies after the tail of every earlier link, so by rule 5 a replay can read it.
+- **The ring could itself exhaust a disk.** After a catch-up, a few uncut entries held the tail two memtables back, and nothing more was written to move it. We reasoned that from one failed run in four, and a test of the store now sets it up.
+  On a full disk the ring moves its entries into the tree, half a memtable at a time, and removes its spare files. Ten of ten runs passed afterwards.
+
+## Options
+
+| option | why not |
+|---|---|
+| A store for Raft's logs alone, beside Pebble's log | Two orders, so splits, merges and snapshots would each need a replay of their own. And two syncs (reasoned) |
+| One file of a fixed size | `dev` would pay for all of it, and a commit would have to wait for room while holding the lock that freeing it needs. Files that are renamed cost one sync of the folder each, in the background (reasoned) |
+| Copying old entries forward in the ring | They would be copied at every lap, and logs for a dead follower have no useful bound (reasoned) |
+| `O_DIRECT` | It gained nothing that we could measure, below. Recent entries would need a cache of ours, and some file systems refuse it. So the ring uses only calls that every system has |
+| Pebble's `DisableWAL` | It is read as the database opens, and a new cluster gets its level afterwards. Pebble is given files that discard what it writes. That costs a copy and a checksum of each batch, and a sync of the folder for each memtable |
+| Waiting for the flush after a queued ingestion | Simpler than ingesting again, but a shard would stop for the flush of up to 256 MiB (reasoned) |
+| The prototype's hash table in place of memtables | It has no order, so every scan forced a checkpoint. Much of its 27% was probably there: the skiplist is still a node's largest cost |
+
+One sync of 4 KiB, on ext4 on a busy virtual machine, three runs of 1,500:
+
+| | µs of CPU | bytes charged to the process |
+|---|---|--:|
+| Append, `fdatasync` | 302, 247, 319 | 4,100 |
+| Overwrite, `fdatasync` | 124, 192, 223 | **about 1,000,000** |
+| The same, after dropping the file from the cache | 168, 184, 159 | 4,096 |
+| `O_DIRECT`, `fdatasync` | 218, 188, 200 | 4,096 |
+| `O_DIRECT` and `O_DSYNC` | 103, 198, 192 | 4,096 |
+
+The second row was a surprise. Linux had cached the file in pieces of a megabyte, since it was filled by writes of that size, and counts a whole piece as dirty. So a file is dropped from the cache before it is overwritten, and is not read ahead.
+
+## What each change gains
+
+`heatsink bench disk --mb 250 --memory 256 --parts overwrite`, one run each on a busy machine, so we give no speeds. With 480 partitions and so little data, the first two rows hardly ever cut a log.
+
+| | written for each byte: loading | overwriting | space | most memory, MiB |
+|---|--:|--:|--:|--:|
+| Before | 4.6 | 5.9 | 5.9 | 375 |
+| The ring alone | 4.7 | 4.5 | 6.2 | 364 |
+| And early cuts | 3.6 | 4.8 | 1.9 | 353 |
+| And quotes | 2.5 | 3.8 | 1.8 | 355 |
+
+All three together, old and new in turn on a 32-core virtual machine, with `--cores 16 --memory 90 --mb 200 --partitions 120 --parts overwrite`. The host was busy during the third pair, which ran out of time.
+
+| | old | new |
+|---|---|---|
+| Written for each byte, loading | 4.8, 4.8, 4.8 | 2.5, 2.5, 2.5 |
+| Overwriting | 6.0, 6.7 | 3.6, 3.7, 3.5 |
+| Space | 4.0, 3.4 | 1.73, 1.69, 1.76 |
+| Loading, MB a second | 55, 54, 33 | 63, 65, **24** |
+| Overwriting, MB a second | 45, 43 | 47, 50, **11** |
+| Scanning, MB a second | 144, 152 | **117, 114** |
+| Most memory, MiB | 193, 193 | 191, 186 |
+
+**Scans were a fifth slower, and we don't know why.** They don't touch the ring. In the single runs above the new build scanned faster than the old.
+A comparison with 700 MB ran out of time in five runs of six. The sixth, of the new build, wrote each byte 4.5 times and took 1.73 times the items' size.
+**Space misses its target of 1.6**, and the bytes written grow with the data: taking the entries' and items' saved copies from the model's 8.3 and 10.2 leaves about 6 at 75 GB, and 8 at 225 (reasoned). The rest is Pebble rewriting values.
+
+**CPU was measured only roughly.** On four cores of a busy machine, nodes took 75, 95 and 93 µs for a request of `bench peak` before, and 80, 69 and 85 with the ring.
+On the 32-core machine we stopped the benchmark before it printed its costs. Its peak made 435, 364 and 266 thousand attempts before, and 480, 466 and 200 thousand with the ring; the last pair met the busy host.
+
+**A restart** of the store alone, with 256 MiB memtables and nothing cached, took 2.5 s with small items and 2.2 s with large ones. It read rings of 512 and 832 MiB, and replayed 144 and 222 MiB.
+Half of that time is filling the memtable, so a kill with four full ones could take 10 s (reasoned).
+
+**A filter for request IDs.** Looking for a new ID in the memtables was a tenth of a node's CPU at the peak. A Bloom filter now covers just the IDs that are unflushed, so it is small and a replay rebuilds it.
+A lookup fell from 5.0 to 2.2 µs (`BenchmarkNewID`, one run on a busy machine). A filter of all IDs would save the rest, but would have to be read from the tree at each start, and would grow with the load.
+
+## Tests
+
+One test runs a node's mix of writes through a migration and round the ring, and opens what a power cut would leave before each call that changes the disk. Some of those lose power again at each call of their recovery.
+24 seeds of about 1,100 cuts each passed. Others damage every block of a ring in seven ways, and pair every tree with every ring of twelve moments.
+
+We removed eleven safeguards in turn, such as the sync before a flush. Ten made a test fail. The eleventh, writing the last blocks again, needed a model of the kernel's cache, and has one now.
+
+On real processes, power cuts on ext4 images, old and overlaid folders and full disks gave no wrong answer, and no power cut cost a store.
+In the run with repeated cuts, 20 of 12,035 refusals of hot keys were slow. Its four cores were up to 97% busy, and we did not run the old build beside it.
+
+## What it doesn't mend
+
+- **[H35](bug-h35-a-catch-up-spends-the-disk.md#with-separated-values-and-the-ring)** remains for small items.
+- **[H8](bug-h8-full-disk-and-a-crash.md#what-is-open).** A nearly full node keeps up to 16 MiB of the ring ready, and an exhausted follower could log a short backlog there. But each partition may have 8 MiB in flight, and a node that overran that room could no longer vote.
+  That is worse than H8. It needs an allowance that leaders know of, which was not built.
+- **[H31](bug-h31-results-fill-the-disk.md#what-is-open).** Logs for a dead member move into the tree, and still fill it.
+
+So the compactions of cut logs stay. So does the room that is held beyond the end of Pebble's log, since a store uses that log until its cluster's upgrade is finished.
