@@ -108,6 +108,7 @@ All three together, old and new in turn on a 32-core virtual machine, with `--co
 
 **Scans were a fifth slower, and we don't know why.** They don't touch the ring. In the single runs above the new build scanned faster than the old.
 A comparison with 700 MB ran out of time in five runs of six. The sixth, of the new build, wrote each byte 4.5 times and took 1.73 times the items' size.
+One run with 940 MB, on a busy machine, gave 4.1 and 1.75, where two earlier ones without the ring had given 8.3 to 8.9 and 2.8 to 2.9.
 **Space misses its target of 1.6**, and the bytes written grow with the data: taking the entries' and items' saved copies from the model's 8.3 and 10.2 leaves about 6 at 75 GB, and 8 at 225 (reasoned). The rest is Pebble rewriting values.
 
 **CPU was measured only roughly.** On four cores of a busy machine, nodes took 75, 95 and 93 µs for a request of `bench peak` before, and 80, 69 and 85 with the ring.
