@@ -46,6 +46,7 @@ Nothing was tuned on these seeds, 7001 to 7005 of all 40 shapes, before they wer
 | other seeds that fail, of about 450 (likewise) | 0 | 1 |
 
 Two faults that these showed were mended afterwards. In `warm`, 24 requests were refused because hot keys with baselines made the steady keys' line grow. And in the one seed, steady keys' retries counted as new keys' demand.
+On seeds 830001 to 830005, the mended build (`aa1fde0e`) refused 225 where `6f839f66` refused 2,449, and 2,652 took over a second where 5,666 had.
 
 On real processes, on 32 quiet cores, `b6f1a38e` and `aa1fde0e` ran `heatsink bench tournament` in turn, one `quick` opening each with seeds 411 to 413. No answer was wrong.
 
