@@ -19,14 +19,15 @@ A power cut shut down an ext4 image without flushing it, and removed the node's 
 
 | faults | runs | result |
 |---|---|---|
-| Power cuts of some or all, again during the replay, and during a refill | 2 | held |
-| Power cuts within 60 ms of a snapshot's files being kept, while a node was drained and refilled and tables were deleted | 2 | held |
-| A roll from the last release, back, and forward again; then `upgrade --finish`, with a power cut of all as the first ring appeared. One run began instead from the folders of the release before | 3 | held |
-| Ring files flipped, zeroed, shortened, swapped or lost, an older ring, and an older tree: 12 times, each while the only other holder of the last writes was paused | 1 | held. The store was set aside each time |
-| Frozen file systems, SIGSTOP, SIGTERM, and a node down for 25 s, which is about five laps. One run was under the race detector | 2 | held, with no race |
+| Power cuts of some or all, again during the replay, and during a refill | 3 | held. The first also reported wrong prices, on a table with local indexes, which the checker can't price |
+| Power cuts within 60 ms of a snapshot's files being kept, while a node was drained and refilled and tables were deleted | 3 | held |
+| A roll from the last release, back, and forward again; then `upgrade --finish`, with a power cut of all as the first ring appeared. One run began instead from the folders of the release before | 4 | held |
+| Ring files flipped, zeroed, shortened, swapped or lost, an older ring, and an older tree: 12 times, each while the only other holder of the last writes was paused | 2 | held. The store was set aside each time. A node that was damaged while it ran exited, as documented |
+| Frozen file systems, SIGSTOP, SIGTERM, and a node down for 25 s, which is several laps. One run was under the race detector | 3 | held, with no race |
 | Disks filled to the last byte, and their nodes then restarted | 2 | H41 in the first. The second had its fix |
 | Under the race detector, clients that pipeline, send in fragments, half close or walk away, during 437 short pauses; then SIGTERM of the router with 100 requests in hand | 1 | 10,358 right answers or refusals, and all 100 were served |
 
+Each of the first six rows has a run after the last fix, and together they made 357,000 attempts.
 Over 400 MB of log, a ring stayed within 7 MiB and a node within 110 MB of memory. That took four minutes: no long run was made, and none with large memtables at a high rate. Slow disks were not tried, only stalled ones.
 
 Those images lose unsynced writes, but seldom tear them. The store's own tests do tear them, but always recovered from a first run.
