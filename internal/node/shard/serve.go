@@ -53,6 +53,8 @@ type call struct {
 	fellows   fellows       // of a write
 	watch     *stopwatch    // nil unless the request is timed
 
+	passedOver bool // its item's queue has found it to repeat a write that is ahead of it
+
 	standing standing // of a write
 	inLog    bool     // its entry has been proposed, and has yet to be applied
 	told     bool     // its router has had the reply

@@ -57,7 +57,7 @@ func (w *writeQueues) add(c *call) {
 	if c.combines {
 		w.crowds.of(c.req.Hash).excuse(w.l.s.now, c)
 	}
-	q.waiting = append(q.waiting, c)
+	q.waiting, c.passedOver = append(q.waiting, c), false
 	q.advance()
 	if c.patience != 0 { // a hot key's writes are spared the rest of a slow job, and of those that are ahead of them
 		q.turnAway(func(c *call) bool { return c.expired(w.l.s.now) })
@@ -99,6 +99,14 @@ func (q *itemQueue) advance() {
 
 func (q *itemQueue) release() {
 	q.busy, q.taken = false, nil
+	q.reconsider()
+}
+
+// reconsider is advance for when writes have left taken or unapplied, so that their retries may have no more reason to wait.
+func (q *itemQueue) reconsider() {
+	for _, c := range q.waiting {
+		c.passedOver = false
+	}
 	q.advance()
 }
 
@@ -113,11 +121,15 @@ func (q *itemQueue) repeats(c *call, ahead []*call) bool {
 // A crowd passes over its retries, or each of them would hold it up for a round trip.
 func (q *itemQueue) next() int {
 	for i, c := range q.waiting {
+		if c.passedOver { // a search for each retry, for each write that is taken, would hold up the shard for up to a second
+			continue
+		}
 		if !q.repeats(c, q.taken) {
 			return i
 		} else if !c.combines {
 			break
 		}
+		c.passedOver = true
 	}
 	return -1
 }
@@ -188,7 +200,7 @@ func (w *writeQueues) applied(cmd *wire.WriteCommand) {
 		q, writes := w.byPlace[string(partition.Place(w.l.g.name.Table, it.Hash, it.Key))], max(1, it.Combined)
 		clear(q.unapplied[:writes])
 		q.unapplied = q.unapplied[writes:]
-		q.advance()
+		q.reconsider()
 	}
 }
 
