@@ -194,7 +194,8 @@ func TestHardlyAnyBystanderWaitsInAnyPreset(t *testing.T) {
 	t.Parallel()
 	mayWait := map[string]float64{
 		"packed": 0.002, "warm": 0.004, "fixed": 0.002, "large-items": 0.001, "large-items, packed": 0.004, "300 KB": 0.002,
-		"300 KB, packed": 0.004, "sudden, packed": 0.002, "changing": 0.001, "one partition": 0.015, "small-table": 0.04,
+		"300 KB, packed": 0.004, "sudden, packed": 0.002, "changing": 0.001, "one partition": 0.015,
+		"small-table": 0.06, // what docs/known-issues.md admits to. The next test has the target
 	}
 	for _, o := range sim.Presets() {
 		if mayWait[o.Name] == 0 {
@@ -202,7 +203,7 @@ func TestHardlyAnyBystanderWaitsInAnyPreset(t *testing.T) {
 		}
 		t.Run(o.Name, func(t *testing.T) {
 			t.Parallel()
-			if waited, requests := bystandersThatWait(t, o.Scenario); waited > mayWait[o.Name]*requests && o.Name != "small-table" { // whose waits have the next test
+			if waited, requests := bystandersThatWait(t, o.Scenario); waited > mayWait[o.Name]*requests {
 				t.Errorf("%v of %v waited", waited, requests)
 			}
 		})

@@ -91,6 +91,9 @@ func TestAWriteIsNotLoggedOnceAnotherLeaderMayHaveChangedItsItem(t *testing.T) {
 	st.wantCount(1, 2)
 	st.do(write)
 	st.wantCount(1, 3)
+	if n := a.shard.Stats().InFlight; n != 0 { // its reply came before its job did, and so doesn't show that it has ended
+		t.Errorf("%d calls are still in flight", n)
+	}
 }
 
 func TestWritesLoggedBehindASplitEachTakeEffectOnce(t *testing.T) {
