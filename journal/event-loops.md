@@ -47,7 +47,23 @@ The first two steps together, on nine cores of a machine that ran nothing else, 
 | Nodes at 5,000 | 628, 759, 780 | 572, 608, 603 |
 | p99 there, ms | 19.2, 9.8, 7.5 | **23.7, 11.4, 12.4** |
 
-[Performance](../docs/performance.md#speed) has the final figures.
+Last, on nine cores whose host took nothing away (`--duration 5s --cores 9`, all else by default). The later commit also has the ring, its filter for request IDs, a new queue for admission, and a system call for each write that asks whether its client has gone.
+
+| | `6f839f6` | `226a060` |
+|---|---|---|
+| Router at 5,000 | 176, 172, 169 | 101, 99, 99 |
+| Nodes at 5,000 | 634, 619, 609 | 481, 475, 476 |
+| Wake-ups there | 15.0, 15.1, 15.1 | 7.8, 8.1, 8.2 |
+| p50 there, ms | 1.27, 1.24, 1.24 | **1.43, 1.37, 1.42** |
+| p99 there, ms | 2.65, 2.48, 2.49 | **3.20, 3.03, 3.25** |
+| Served a second at the peak | 87,761, 88,555, 98,675 | **81,069, 93,083, 90,465** |
+| Router at the peak | 42, 42, 37 | **45, 39, 40** |
+| Nodes at the peak | 49, 49, 43 | **50, 44, 45** |
+| A refusal | 30, 30, 29 | 29, 23, 27 |
+
+**So the gain at the peak that four cores showed is not there on nine, and latency at the fixed rate is worse.** Neither was profiled. Our guess for the first is that six loops pass each request's memory between cores as the goroutines did.
+For the second it is what the earlier attempt found: sends that ran side by side, and beside the commit, now run in turn. Other partitions' p99 beside a crowd (`bench crowd --preset counter`) also rose over about the same commits, from 1.2 or 1.3 times calm to between 1.5 and 1.7.
+The loops were kept because [the nodes' CPU](one-cell.md) is what limits a large cluster. The next run to make has nodes with no loops, which is `evloop.Start(0)` in `node.go`.
 
 ## What was tried and left
 
