@@ -163,3 +163,17 @@ The last four columns give the worst run. The figures for `d4b09e7` are single o
 - The long waits are for tokens, in the first seconds, while [hot keys can't yet be told from returning players](../docs/fairness.md#where-it-stops).
   In those seconds the ratio under `crammed` was **2.4, 102 and 521**.
 - With seed 72, `large-items,packed` refused **54 to 124** bystanders' requests in 5 runs of 17, and its ratio was once **1.39**. [That has been mended since](a-quiet-past.md).
+
+## Speed before the event loops
+
+Three runs each, in turn on nine quiet cores. `bb0afcb` still had reads that peek, and one of its runs† lost much CPU to the host.
+
+| | `c80e2ca` | `bb0afcb` | target |
+|---|--:|--:|--:|
+| CPU for a request at 5,000 a second on three nodes, µs | 960, 917, 958 | **840, 887†, 814** | 555 |
+| p99 at that rate, ms | 2.7, 2.5, 2.6 | 2.6, **3.8**†, 2.5 | no worse |
+| The peak, against etcd's on the same nine cores | 1.44, 1.45, 1.62 | **1.56, 1.35†, 1.40** | 2 |
+| CPU for each at the peak, against etcd's | 0.69, 0.68, 0.60 | **0.63, 0.66†, 0.70** | 0.5 |
+
+At `f6d0e98` the peak was 82,043, 98,712 and 82,960 a second, against etcd's 56,015, 68,286 and 62,760. At 5,000 a second a request took 981, 899 and 940 µs, against 940, 920 and 881.
+[The baseline](baseline.md), run in turn with those, served 55,957, 73,835 and 50,816. At `a6e4dc9` the peak was 90,014, 94,678 and 97,117, against 82,119, 87,864 and 89,511 at `d4b09e7`.

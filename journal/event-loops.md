@@ -63,7 +63,17 @@ Last, on nine cores whose host took nothing away (`--duration 5s --cores 9`, all
 
 **So the gain at the peak that four cores showed is not there on nine, and latency at the fixed rate is worse.** Neither was profiled. Our guess for the first is that six loops pass each request's memory between cores as the goroutines did.
 For the second it is what the earlier attempt found: sends that ran side by side, and beside the commit, now run in turn. Other partitions' p99 beside a crowd (`bench crowd --preset counter`) also rose over about the same commits, from 1.2 or 1.3 times calm to between 1.5 and 1.7.
-The loops were kept because [the nodes' CPU](one-cell.md) is what limits a large cluster. The next run to make has nodes with no loops, which is `evloop.Start(0)` in `node.go`.
+
+Three more pairs, with `--parts rate`, gave the nodes' loops their own figures. Without them is `226a060` with `evloop.Start(0)` in `node.go`, and with them is `8c91599`.
+
+| at 5,000 | without | with |
+|---|---|---|
+| Nodes | 706, 655, 692 | 518, 497, 516 |
+| p50, ms | 1.66, 1.47, 1.53 | **1.80, 1.69, 1.74** |
+| p99, ms | 3.71, 3.23, 3.22 | **4.23, 3.99, 4.22** |
+
+So it is a trade: a quarter of the nodes' CPU, for 0.5 to 1 ms at the p99. We kept the loops because [the nodes' CPU](one-cell.md) is what limits a large cluster.
+The next thing to try is sending a turn's messages, and starting its sync, before the rest of the turn.
 
 ## What was tried and left
 
@@ -85,7 +95,7 @@ The loops were kept because [the nodes' CPU](one-cell.md) is what limits a large
 ## What is left
 
 **The router's peak was not halved, and a refusal doesn't cost 12 µs.** At the peak 43% of its time is in system calls on sockets, most of it the kernel delivering the response, which on loopback is charged to the sender. For a refusal, reading, writing and epoll
-alone took 11 µs. The rest is flat: the signature is 5%, JSON about 6%, routing 9%, and allocating 3%, and much of each is the first touch of memory that has left the cache. A `GetItem` allocates 5 times in the front door, a `PutItem` 6 and an `UpdateItem` 16.
+alone took 11 µs. The rest is flat: the signature is 5%, JSON about 6%, routing about 9%, and allocating 3%, and much of each is the first touch of memory that has left the cache. A `GetItem` allocates 5 times in the front door, a `PutItem` 6 and an `UpdateItem` 16.
 
 On nodes, with [the ring](ring.md), the largest costs were these:
 
