@@ -184,7 +184,11 @@ func (w *loadedWrite) effort(old row, limit int) int {
 // decide returns the write's result and, if that is OK, the item that it leaves. Err is that of loadWrite.
 func (w *loadedWrite) decide(old row, l layout, err error) (*wire.WriteResult, row) {
 	if err == nil && w.Kind == wire.Write_PUT { // routers check the local indexes, but may not know of a global one yet
-		err = index.CheckPut(l.globals, w.Item)
+		if err := index.CheckPut(l.globals, w.Item); err != nil {
+			result := invalid(err)
+			result.Misfit = true
+			return result, row{}
+		}
 	}
 	if err := cmp.Or(err, expr.CheckEffort(old.item, w.condition, w.update)); err != nil {
 		return invalid(err), row{}

@@ -36,6 +36,7 @@ type entry struct {
 	compiled *wire.Request
 	reply    *wire.Reply
 	err      error // why it wasn't processed
+	misfit   bool  // its leader has logged that it doesn't fit a global index
 }
 
 // prepare finds everything that is wrong with a batch before any of it is sent.
@@ -177,6 +178,9 @@ func (c *call) batchGet() error {
 // If any item's outcome is unknown, so is the call's. A refusal isn't enough either, since another attempt may write the item,
 // so the refused items' leaders must bar every earlier one, or say that it has been written.
 // The call is refused if all of its items are, and as over a limit only if all of them are that.
+//
+// An item may not fit a global index of which the router has yet to hear. If others have been written, it is
+// too late to reject the call. So that item goes unprocessed, and is rejected when the client sends it again.
 func (c *call) batchWrite() error {
 	if err := c.enterBatch(Write); err != nil {
 		return err
@@ -199,13 +203,16 @@ func (c *call) batchWrite() error {
 	attempt := attemptOf(&c.http.Header)
 	c.sendAll(parts)
 
-	var rejected, unavailable error
+	var rejected, misfit, unavailable error
 	unsure := false
 	for _, p := range parts {
 		for _, e := range p.entries {
-			e.err = c.written(&p.table, e.reply, new(wire.WriteResult))
+			var result wire.WriteResult
+			e.err = c.written(&p.table, e.reply, &result)
 			if e.err == error(errWriteUnknown) {
 				unsure = true
+			} else if result.Misfit {
+				e.misfit, misfit = true, cmp.Or(misfit, e.err)
 			} else if e.err != nil && e.reply.Status == wire.Reply_DONE {
 				rejected = cmp.Or(rejected, e.err)
 			} else if e.reply.Status == wire.Reply_REFUSED && !e.reply.Refusal.OverALimit() && mayRepeat(c) {
@@ -217,7 +224,7 @@ func (c *call) batchWrite() error {
 	case unsure:
 		return errWriteUnknown
 	case !processed:
-		return cmp.Or(rejected, unavailable, firstError)
+		return cmp.Or(rejected, unavailable, misfit, firstError)
 	case rejected != nil: // a rejection would promise that nothing was written
 		return errUnknown("Some items of the batch were written, and at least one was rejected. For that item: " + rejected.Error())
 	case firstError != nil && attempt != onlyAttempt && !barRefused(parts, attempt != anyAttempt, c.deadline()):
@@ -249,7 +256,7 @@ func barRefused(parts []*part, anyDate bool, deadline time.Time) bool {
 	var doubt atomic.Bool
 	for _, p := range parts {
 		for _, e := range p.entries {
-			if e.err == nil {
+			if e.err == nil || e.misfit {
 				continue
 			} else if e.reply.Status != wire.Reply_REFUSED {
 				doubt.Store(true) // its table is gone, and one that has taken the name may have the item

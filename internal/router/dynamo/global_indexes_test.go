@@ -18,6 +18,7 @@ func openGuilds(t *testing.T, fed bool) *door {
 		for _, state := range players.partitions.Overlapping(keyspace.All) {
 			if fed {
 				state.Settings.Indexed = players.meta.Indexed()
+				state.Feed = &wire.FeedState{Backfills: []*wire.Backfill{{Index: 7}}} // or each partition's first write would be fenced off
 			}
 		}
 	})
@@ -37,6 +38,21 @@ func TestLeadersDecideWhetherABatchFitsAGlobalIndex(t *testing.T) {
 		d.call("BatchWriteItem", batch).is(`{'UnprocessedItems':{}}`)
 		d.call("Scan", count).is(`{'Count':2,'ScannedCount':2}`)
 	})
+	// No fault has happened, so the outcome isn't unknown. Nor may the batch be rejected, since ann has been written.
+	for name, headers := range map[string][]string{
+		"no ID":                nil,
+		"an SDK's retry":       {"amz-sdk-invocation-id", "one", "amz-sdk-request", "attempt=2; max=4"},
+		"the application's ID": {"X-Heatsink-Request-Id", "mine"},
+	} {
+		t.Run("it is new, and the router has not heard/"+name, func(t *testing.T) {
+			const misfit = `{'players':[{'PutRequest':{'Item':{'pk':{'S':'bob'},'guild':{'N':'7'}}}}]}`
+			d := openGuilds(t, true)
+			d.with(func() { d.tables["players"].meta.GlobalIndexes = nil })
+			d.call("BatchWriteItem", batch, headers...).is(`{'UnprocessedItems':` + misfit + `}`)
+			d.call("BatchWriteItem", `{'RequestItems':`+misfit+`}`).fails(400, "ValidationException", "IndexName: by-guild")
+			d.call("Scan", count).is(`{'Count':1,'ScannedCount':1}`)
+		})
+	}
 }
 
 func TestAnIndexThatIsOverItsBudgetCostsOnlyTheWritesThatFeedIt(t *testing.T) {

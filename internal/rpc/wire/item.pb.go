@@ -334,6 +334,7 @@ type WriteResult struct {
 	CollectionLeastGb uint32       `protobuf:"varint,5,opt,name=collection_least_gb,json=collectionLeastGb,proto3" json:"collection_least_gb,omitempty"` // bounds on the size of the item's collection, rounded down
 	CollectionMostGb  uint32       `protobuf:"varint,6,opt,name=collection_most_gb,json=collectionMostGb,proto3" json:"collection_most_gb,omitempty"`
 	FeedUnits         []*FeedUnits `protobuf:"bytes,240,rep,name=feed_units,json=feedUnits,proto3" json:"feed_units,omitempty"` // for each global index that it changes. They are no part of the reply's units
+	Misfit            bool         `protobuf:"varint,310,opt,name=misfit,proto3" json:"misfit,omitempty"`                       // it is an INVALID put whose item doesn't fit a global index. That is its ID's result, so no attempt has written it
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -415,6 +416,13 @@ func (x *WriteResult) GetFeedUnits() []*FeedUnits {
 		return x.FeedUnits
 	}
 	return nil
+}
+
+func (x *WriteResult) GetMisfit() bool {
+	if x != nil {
+		return x.Misfit
+	}
+	return false
 }
 
 // A RangeRead asks for the next items of a page of a Query or a Scan.
@@ -647,7 +655,7 @@ const file_item_proto_rawDesc = "" +
 	"\aALL_OLD\x10\x01\x12\x0f\n" +
 	"\vUPDATED_OLD\x10\x02\x12\v\n" +
 	"\aALL_NEW\x10\x03\x12\x0f\n" +
-	"\vUPDATED_NEW\x10\x04\"\x90\x03\n" +
+	"\vUPDATED_NEW\x10\x04\"\xa9\x03\n" +
 	"\vWriteResult\x127\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1f.heatsink.v1.WriteResult.StatusR\x06status\x12\x12\n" +
 	"\x04item\x18\x02 \x01(\fR\x04item\x12\x18\n" +
@@ -657,7 +665,8 @@ const file_item_proto_rawDesc = "" +
 	"\x13collection_least_gb\x18\x05 \x01(\rR\x11collectionLeastGb\x12,\n" +
 	"\x12collection_most_gb\x18\x06 \x01(\rR\x10collectionMostGb\x126\n" +
 	"\n" +
-	"feed_units\x18\xf0\x01 \x03(\v2\x16.heatsink.v1.FeedUnitsR\tfeedUnits\"c\n" +
+	"feed_units\x18\xf0\x01 \x03(\v2\x16.heatsink.v1.FeedUnitsR\tfeedUnits\x12\x17\n" +
+	"\x06misfit\x18\xb6\x02 \x01(\bR\x06misfit\"c\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x14\n" +
 	"\x10CONDITION_FAILED\x10\x01\x12\v\n" +

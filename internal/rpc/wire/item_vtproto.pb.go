@@ -63,6 +63,7 @@ func (m *WriteResult) CloneVT() *WriteResult {
 	r.Message = m.Message
 	r.CollectionLeastGb = m.CollectionLeastGb
 	r.CollectionMostGb = m.CollectionMostGb
+	r.Misfit = m.Misfit
 	if rhs := m.Item; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -239,6 +240,9 @@ func (this *WriteResult) EqualVT(that *WriteResult) bool {
 				return false
 			}
 		}
+	}
+	if this.Misfit != that.Misfit {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -439,6 +443,18 @@ func (m *WriteResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Misfit {
+		i--
+		if m.Misfit {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.FeedUnits) > 0 {
 		for iNdEx := len(m.FeedUnits) - 1; iNdEx >= 0; iNdEx-- {
@@ -755,6 +771,9 @@ func (m *WriteResult) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Misfit {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1309,6 +1328,26 @@ func (m *WriteResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Misfit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Misfit = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
