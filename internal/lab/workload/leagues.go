@@ -54,14 +54,17 @@ type division struct {
 	leagues []string
 	states  map[string][]attributes // by player and version; nil where it was deleted
 	floors  map[entryName]int       // the least version that each entry may still show
+	newest  map[itemName]int        // the latest version that each index has shown of a player, under any key
 }
 
 type entryName struct{ index, league, sort, player string }
 
+type itemName struct{ index, player string }
+
 // Create makes the table, with this budget for its reads and its writes, and for each index's.
 func (l *Leagues) Create(ctx context.Context, budget int) error {
 	for i := range l.Clients + 1 {
-		l.divisions = append(l.divisions, &division{l, Keys(fmt.Sprint("league", i), leaguesEach), map[string][]attributes{}, map[entryName]int{}})
+		l.divisions = append(l.divisions, &division{l, Keys(fmt.Sprint("league", i), leaguesEach), map[string][]attributes{}, map[entryName]int{}, map[itemName]int{}})
 	}
 	err := Until(ctx, func() error {
 		return l.Client.CreateTable(ctx, client.Table{Name: l.Table, ReadBudget: budget, WriteBudget: budget, Indexes: LeagueIndexes})
@@ -207,7 +210,11 @@ func (d *division) compare(ctx context.Context, x client.Index) error {
 			if version >= len(states) || entry["league"].S != league || !reflect.DeepEqual(entry, entryOf(x, states[version])) {
 				return fmt.Errorf("%s shows %v under %s, a state that its item never had", x.Name, entry, league)
 			}
-			shown[nameOf(x, entry)] = version
+			player := itemName{x.Name, entry["pk"].S}
+			if version < d.newest[player] {
+				return fmt.Errorf("%s shows %v, after it has shown version %d of that item", x.Name, entry, d.newest[player])
+			}
+			shown[nameOf(x, entry)], d.newest[player] = version, version
 		}
 	}
 	for _, states := range d.states {
