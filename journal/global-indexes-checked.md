@@ -9,7 +9,7 @@ Everything ran on three cores of a busy machine, so it says nothing about speed.
 In the three *mixed runs*, 16 writers recorded every state of their items, and three readers checked each entry that they got against that record.
 The table had three global indexes and a local one, time to live, combined writes and shared reads. Together the runs had 62,534 writes, 672,686 entries read, 643 splits and 50 faults.
 Nodes were killed (one, two or all), paused and wiped, routers were killed and paused, and control was killed, sometimes all of it together with a node.
-Only the third run had merges, 163 of them, because an announced event forbade them in the first two.
+Only the third run had merges, 163 of them, because an announced event forbade them in the first two. A fourth run, after the fix, had 154 merges and 9 faults, and found nothing either.
 
 | promise | how it was tried | result |
 |---|---|---|
