@@ -75,6 +75,31 @@ Three more pairs, with `--parts rate`, gave the nodes' loops their own figures. 
 So it is a trade: a quarter of the nodes' CPU, for 0.5 to 1 ms at the p99. We kept the loops because [the nodes' CPU](one-cell.md) is what limits a large cluster.
 The next thing to try is sending a turn's messages, and starting its sync, before the rest of the turn.
 
+## What they cost bystanders, and starting a second loop sooner
+
+The tournament got worse too. These are from `bench tournament --preset retries,quick --openings 1 --seed 917` on 32 quiet cores, with the builds of each group in turn. No bystander was refused, and no answer was wrong.
+
+| build | bystanders' p99 in calm, ms | in the surge | cores |
+|---|---|---|---|
+| `6f839f6`, with no loops and no ring | 2.2, 2.2, 2.3 | 7.2 (its host was busy), 3.9, 4.5 | |
+| `29b7a83` | **3.3, 2.8, 2.9** | **6.6, 6.1, 5.9** | |
+| | | | |
+| No loops on nodes | 2.9, 2.8, 2.7 | 7.1, 5.9, 5.6 | |
+| With them | 3.2, 3.5, 2.8 | 6.6, 8.5, 6.2 | |
+| | | | |
+| Another loop at 24 pieces of work | 3.3, 2.6, 2.7 | 8.2, 6.1, 5.7 | 10.1, 9.5, 9.7 |
+| The same, but a round also runs the tasks that it wakes | 2.7, 2.9, 3.1 | 6.0, 6.0, 6.4 | 9.4, 9.8, 10.3 |
+| **Another loop at 4** | 2.7, 2.6, 2.6 | **4.2, 4.4, 4.5** | 11.6, 11.8, 12.0 |
+
+We had blamed the nodes' loops, and taking them away won little back. What mattered was how much work may queue behind one thread, since a strong read passes four such queues.
+So the number is now 4. That was chosen on this one preset and seed, and no other value was tried. It has a price:
+
+| `bench peak --runs 1 --duration 5s --cores 9` | 24 | 4 |
+|---|---|---|
+| Served a second at the peak | 81,777, 83,401, 79,324 | 82,286, **74,162**, 78,671 |
+| CPU at 5,000 | 626, 614, 626 | **636, 693, 654** |
+| p99 there, ms | 3.75, 3.75, 3.97 | 3.27, 3.74, 3.46 |
+
 ## What was tried and left
 
 - **Sleeping in the kernel without telling Go** (`experiments/event-loops`). We expected this to be essential, since an ordinary blocking call makes Go's monitor thread poll every 20 µs. But a loop can also wait as any goroutine does, on an outer epoll that watches ours

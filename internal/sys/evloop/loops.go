@@ -22,8 +22,9 @@ const (
 	EventsPerRound = 32
 	// never is the time of no alarm.
 	never = math.MaxInt64
-	// behind is how many pieces of work must be waiting, for each loop, before another is started. A piece takes about 10 µs, and waking a thread about 50.
-	behind = 24
+	// behind is how many pieces of work must be waiting, for each loop, before another is started. A piece takes 10 µs or more, and waking a thread about 50.
+	// A larger number saves CPU, but bystanders then wait longer in a surge.
+	behind = 4
 )
 
 // A Backlog is work that several loops can do at once.
