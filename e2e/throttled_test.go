@@ -42,7 +42,9 @@ func TestAWriteThatEndsAsThrottledWasNotStored(t *testing.T) {
 				players.Go(func() { game.play(playing) })
 			}
 			time.Sleep(2 * time.Second) // for the key to be found hot
-			for range c.times {
+			// A leader may find its followers silent before it has logged another write, so they pause again until one is caught in its log.
+			const mostMore = 12
+			for i := 0; i < c.times || c.wantUnknown && game.unknown.Load() == 0 && i < c.times+mostMore; i++ {
 				if c.wantUnknown {
 					partitions, err := rig.Describe(t.Context(), Table)
 					Check(t, err)

@@ -2,6 +2,8 @@ package disks
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -15,6 +17,8 @@ func TestANodeThatWaitsForRoomStopsWhenItIsToldTo(t *testing.T) {
 	t.Parallel()
 	rig := startOnDisks(t, []int{96, 96, 96}, "--reserve", "4")
 	node := rig.Machines.Members(cluster.Node)[0]
+	node.Kill()
+	Check(t, os.Remove(filepath.Join(node.Dir, "BALLAST"))) // or giving it up could end the wait
 	_, err := fillUp(node)
 	Check(t, errors.Join(err, node.Restart(), workload.Until(Patiently(t), func() error {
 		if !strings.Contains(node.LogTail(5), "no room at all") {
