@@ -325,8 +325,16 @@ func TestAChangeThatLooksCompleteOutlivesAnOldCatalog(t *testing.T) {
 	c.call("UpdateTable", Fields{"TableName": Table, "DeletionProtectionEnabled": false}) // waits until control has heard from the nodes
 	c.cutFromControl(c.Machines.Members(cluster.Node)...)
 	outcome := c.heldUp("UpdateTable", fmt.Sprintf(`{"TableName":%q,"DeletionProtectionEnabled":true}`, Table))
+	Check(t, c.control.Restart()) // its successor finds the call decided, and must not answer it either
+	answered := make(chan error, 1)
+	go func() { answered <- outcome() }()
+	select {
+	case err := <-answered:
+		t.Fatalf("no partition has the change, and yet the next controller answered: %v", err)
+	case <-time.After(4 * time.Second):
+	}
 	c.Machines.Heal()
-	Check(t, outcome())
+	Check(t, <-answered)
 	c.goBack()
 	c.want(0, "DescribeTable", named(Table), `"DeletionProtectionEnabled":true`)
 }

@@ -18,7 +18,7 @@ func TestANodeThatWaitsForRoomStopsWhenItIsToldTo(t *testing.T) {
 	rig := startOnDisks(t, []int{96, 96, 96}, "--reserve", "4")
 	node := rig.Machines.Members(cluster.Node)[0]
 	node.Kill()
-	Check(t, os.Remove(filepath.Join(node.Dir, "BALLAST"))) // or giving it up could end the wait
+	Check(t, os.RemoveAll(filepath.Join(node.Dir, "BALLAST"))) // if it has made one yet, giving it up could end the wait
 	_, err := fillUp(node)
 	Check(t, errors.Join(err, node.Restart(), workload.Until(Patiently(t), func() error {
 		if !strings.Contains(node.LogTail(5), "no room at all") {

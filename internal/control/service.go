@@ -228,16 +228,22 @@ func (s *service) changeTable(ctx context.Context, name string, change func(st *
 		table, err := controller.Once(st, now, origin,
 			func() (*wire.Table, error) { return change(st, now, origin.Call) },
 			func(first *wire.Decision) (*wire.Table, error) { return st.DescribeDecided(first, name), nil })
-		if err == nil && !st.Settled(table.Id) {
+		if err != nil {
+			return nil, err
+		}
+		receipt = st.Receipt(table.Id) // even if it seems settled, as every ACTIVE table does to a new controller
+		if !st.Settled(table.Id) {
 			if l.settling[table.Id] == nil {
 				l.settling[table.Id] = make(chan struct{})
 			}
-			settled, receipt = l.settling[table.Id], st.Receipt(table.Id)
+			settled = l.settling[table.Id]
 		}
-		return table, err
+		return table, nil
 	})
-	if err == nil && settled != nil {
-		l.await(ctx, settled, settleWait)
+	if err == nil {
+		if settled != nil {
+			l.await(ctx, settled, settleWait)
+		}
 		l.with(func(*controller.Controller, time.Duration) { err = receipt() })
 	}
 	return table, keepCaller(ctx, err)

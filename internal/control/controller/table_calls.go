@@ -28,9 +28,12 @@ func (s *Controller) Settled(id uint64) bool {
 // table is ACTIVE, and a change of tags or protection leaves it so. By then a partition must have it, or an old catalog would lose it.
 func (s *Controller) Receipt(id uint64) (check func() error) {
 	t := s.tables.byID[id]
+	if t == nil || t.Table.Status != wire.Table_ACTIVE {
+		return func() error { return nil }
+	}
 	version := t.Settings.Version
 	return func() error {
-		if t.Table.Status != wire.Table_ACTIVE || !s.tables.holds(t) {
+		if !s.tables.holds(t) {
 			return nil
 		}
 		var err error
