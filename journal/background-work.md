@@ -53,3 +53,9 @@ In the model, work takes 18, 58 and 290 MB a second of disks that have 50, 200 a
 - The simulation runs without the budget.
 - An ordinary key's large writes are never refused. They only make background work give way.
 - Flushes and compactions keep [their own pace](tail-latency.md), since writes stall if they fall behind.
+
+## Small writes that were taken for large
+
+`TestARebuildKeepsToItsPace` failed once at full size: for 0.8 s, small writes were refused as `hot-key` with 9% of the budget in use. Its 200 keys come ten times a second, and so count as hot.
+A write's size was guessed from the mean of its partition's items, and 64 items of 64 KiB kept that over 16 KiB until enough small ones had been written. Such a write now gives way only by its own key's price.
+With two copies of the test on each four cores, 16 runs of 16 failed before, and none after.

@@ -42,10 +42,11 @@ func (s *Shard) LimitWriting(bytes int64) {
 // key's large writes share the node's disk with its background work, and like that they give way to ordinary requests.
 func (s *server) admitBulk(c *call, st *wire.PartitionState) bool {
 	// An update may have paid for one unit, and read a large item only to find that it owes more.
+	// That guess may make it wait, but not get it refused: a hot key's ticket has the price of its own items.
 	units := max(c.ticket.Units, item.WriteUnits(int(st.Bytes/max(st.Items, 1))))
 	switch b := &s.bulk; {
 	case units < bulkyUnits*b.limit/maxBulk:
-	case c.bulk == 0 && c.ticket.Hot && units >= bulkyUnits && !s.host.cfg.Background.AdmitWrite(s.now, int(units)*item.WriteUnitBytes):
+	case c.bulk == 0 && c.ticket.Hot && c.ticket.Units >= bulkyUnits && !s.host.cfg.Background.AdmitWrite(s.now, int(c.ticket.Units)*item.WriteUnitBytes):
 		s.refuse(c, wire.Refusal_HOT_KEY, busyRetry)
 		return false
 	case c.bulk > 0 || b.units < b.limit && b.waiting.Len() == 0:
