@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +20,7 @@ import (
 const (
 	// A few transfers at a time finish sooner, one by one, than many at once, and each
 	// holds back its partition's log while it lasts.
-	maxSending, maxReceiving = 4, 4
+	maxSending, maxReceiving = 8, 16
 	// chunkBytes keeps the bursts on the network and the disk short.
 	chunkBytes = 128 << 10
 	// snapshotPatience is how long a transfer may go without progress.
@@ -104,7 +103,11 @@ func (s *snapshots) stream(snap *shard.Snapshot) error {
 	if err != nil {
 		return err
 	}
-	chunk, size := &wire.SnapshotChunk{Header: snap.Header}, 0
+	chunk, copies := &wire.SnapshotChunk{Header: snap.Header}, []byte(nil)
+	add := func(b []byte) {
+		copies = append(copies, b...)
+		chunk.Pairs = append(chunk.Pairs, copies[len(copies)-len(b):])
+	}
 	flush := func() error {
 		if err := s.out.pass(ctx, chunk); err != nil {
 			return err
@@ -115,17 +118,18 @@ func (s *snapshots) stream(snap *shard.Snapshot) error {
 				return err
 			}
 		}
-		wait.For(ctx, liveness.SnapshotPause(s.node.mesh.latenessTo(snap.Address), size))
+		wait.For(ctx, liveness.SnapshotPause(s.node.mesh.latenessTo(snap.Address), len(copies)))
 		allow(snapshotPatience)
-		chunk, size = &wire.SnapshotChunk{}, 0
+		chunk.Header, chunk.Pairs, copies = nil, chunk.Pairs[:0], copies[:0]
 		return nil
 	}
 	if err := flush(); err != nil {
 		return err
 	}
 	snap.View.Each(func(key, value []byte) bool {
-		chunk.Pairs = append(chunk.Pairs, bytes.Clone(key), bytes.Clone(value))
-		if size += len(key) + len(value); size >= chunkBytes {
+		add(key)
+		add(value)
+		if len(copies) >= chunkBytes {
 			err = flush()
 		}
 		return err == nil

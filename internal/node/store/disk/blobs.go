@@ -8,7 +8,6 @@ import (
 	"hash/crc32"
 	"math/bits"
 	"path/filepath"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -92,8 +91,7 @@ func (e blobs) checkSizes() error {
 // Pebble checks it too, but on some paths it then panics instead of reporting the damage, so every start would meet it again.
 type blobReader struct {
 	readFile
-	ends  [4]atomic.Int64 // of some recent reads
-	reads atomic.Uint32
+	ahead readAhead
 }
 
 func (f *blobReader) ReadAt(p []byte, offset int64) (int, error) {
@@ -101,25 +99,10 @@ func (f *blobReader) ReadAt(p []byte, offset int64) (int, error) {
 	if n == len(p) && !isSoundBlock(p) && !isSoundFooter(p) {
 		f.engine.fail(fmt.Errorf("%w: %s has a wrong checksum at %d", errDamaged, f.name, offset))
 	}
-	f.readAhead(offset, offset+int64(n))
-	return n, err
-}
-
-// readAhead serves scans. One takes turns among many blob files and reads each in order,
-// but Pebble follows only five at a time, so it would wait for the disk once for every value.
-func (f *blobReader) readAhead(start, end int64) {
-	const window = 64 << 10
-	for i := range f.ends {
-		// A gap is values that are dead, or were in the cache.
-		if last := f.ends[i].Load(); last > 0 && last <= start && start < last+window/2 {
-			f.ends[i].Store(end)
-			if last/window != end/window {
-				_ = f.Prefetch(end, 2*window) // it is only advice
-			}
-			return
-		}
+	if from, length := f.ahead.after(offset, offset+int64(n)); length > 0 {
+		_ = f.Prefetch(from, length) // it is only advice
 	}
-	f.ends[f.reads.Add(1)%uint32(len(f.ends))].Store(end)
+	return n, err
 }
 
 const checksumSize, footerSize = 4, 38

@@ -9,10 +9,6 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"heatsink/internal/node/store"
 )
 
@@ -24,7 +20,8 @@ var errFull = errors.New("the disk is full")
 
 // Stage implements store.Engine.
 func (e *Engine) Stage(spans []store.Span) store.Staged {
-	return &staged{engine: e, id: fmt.Sprintf("%016x", rand.Uint64()), spans: spans}
+	id := fmt.Sprintf("%016x", rand.Uint64())
+	return &staged{engine: e, id: id, spans: spans, unfiled: slices.Clone(spans), tables: stagedTables{engine: e, id: id}}
 }
 
 // StageInReserve is Stage for data that may take the reserve of a full disk, though not its last room. It fails if about so many bytes wouldn't fit.
@@ -37,108 +34,79 @@ func (e *Engine) StageInReserve(spans []store.Span, bytes int64) (store.Staged, 
 	return s, nil
 }
 
-// staged holds pairs in memory until there are too many, and from then on writes a table
-// file for each span. Each file carries a tombstone for its whole span, which hides what
-// was there before but not the file's own pairs.
+// staged holds pairs in memory, for a batch. A span whose pairs would make that too large goes to table files instead.
 type staged struct {
-	engine *Engine
-	id     string
-	spans  []store.Span
-	last   []byte
-
+	engine    *Engine
+	id        string
 	inReserve bool
 
-	held []pair
-	size int
+	spans   []store.Span
+	last    []byte // the latest key
+	current int    // the index of its span
 
-	files []string
-	table *sstable.Writer // the last of files, while it is open
-	kept  int             // how many have second names
+	unfiled []store.Span // the spans that the batch replaces
+	held    []pair       // and what with
+	size    int
+
+	tables stagedTables
+	sealed bool
+	kept   int // how many of the files have second names
 }
 
 type pair struct{ key, value []byte }
 
 func (s *staged) Add(key, value []byte) error {
-	if bytes.Compare(key, s.last) <= 0 || !slices.ContainsFunc(s.spans, func(s store.Span) bool { return s.Contains(key) }) {
+	i := slices.IndexFunc(s.spans, func(s store.Span) bool { return s.Contains(key) })
+	if bytes.Compare(key, s.last) <= 0 || i < 0 {
 		return fmt.Errorf("key %x is out of order or outside the staged spans", key)
 	}
 	if room := s.engine.room; room.full.Load() && (!s.inReserve || room.free.Load() < room.last) {
 		return errFull
 	}
-	s.last = append(s.last[:0], key...)
+	if i != s.current {
+		if err := s.tables.end(s.spans[s.current].End); err != nil {
+			return err
+		}
+	}
+	s.last, s.current = append(s.last[:0], key...), i
+	if s.tables.open() {
+		return s.tables.set(key, value)
+	}
 	s.held = append(s.held, pair{bytes.Clone(key), bytes.Clone(value)})
 	if s.size += len(key) + len(value); s.size <= maxStagedBatch {
 		return nil
 	}
-	for _, p := range s.held {
-		for s.table == nil || !s.spans[len(s.files)-1].Contains(p.key) {
-			if err := s.startTable(s.spans[len(s.files)]); err != nil {
-				return err
-			}
-		}
-		if err := s.table.Set(p.key, p.value); err != nil {
-			return err
-		}
-	}
-	s.held = s.held[:0]
-	return nil
+	return s.file(s.spans[i])
 }
 
-// startTable ends the open file and begins another, which clears the spans.
-func (s *staged) startTable(clears ...store.Span) error {
-	if err := s.endTable(); err != nil {
-		return err
-	}
-	e := s.engine
-	name := e.installs.stagedPath(s.id, len(s.files))
-	file, err := e.fs.Create(name, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	file = &slicedFile{File: file} // the transfer sets the pace
-	s.files = append(s.files, name)
-	s.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.pebble.MakeWriterOptions(0, e.db.TableFormat()))
-	for _, span := range clears {
-		if err := s.table.DeleteRange(span.Start, span.End); err != nil {
-			return err
+// file takes the latest span out of the batch, and begins its files.
+func (s *staged) file(span store.Span) error {
+	first := slices.IndexFunc(s.held, func(p pair) bool { return span.Contains(p.key) })
+	err := s.tables.begin(span.Start)
+	for _, p := range s.held[first:] {
+		if err == nil {
+			err = s.tables.set(p.key, p.value)
 		}
+		s.size -= len(p.key) + len(p.value)
 	}
-	return nil
-}
-
-func (s *staged) endTable() error {
-	if s.table == nil {
-		return nil
-	}
-	defer func() { s.table = nil }()
-	return s.table.Close()
+	s.held = slices.Delete(s.held, first, len(s.held))
+	s.unfiled = slices.DeleteFunc(s.unfiled, func(other store.Span) bool { return other.Contains(span.Start) })
+	return err
 }
 
 func (s *staged) Finish() error {
-	if s.files == nil {
+	if s.tables.names == nil || s.sealed {
 		return nil
 	}
-	if err := s.seal(); err != nil || s.kept > 0 || s.engine.history.ring.Load() == nil {
+	s.sealed = true
+	if err := s.tables.end(s.spans[s.current].End); err != nil {
 		return err
 	}
-	s.kept = len(s.files)
+	if err := s.tables.addAlone(s.receiptKey()); err != nil || s.engine.history.ring.Load() == nil {
+		return err
+	}
+	s.kept = len(s.tables.names)
 	return s.engine.installs.keep(s.id, s.kept)
-}
-
-// seal ends the files with one that holds the receipt, unless that has been done.
-func (s *staged) seal() error {
-	if len(s.files) > len(s.spans) {
-		return nil
-	}
-	for len(s.files) < len(s.spans) {
-		if err := s.startTable(s.spans[len(s.files)]); err != nil {
-			return err
-		}
-	}
-	if err := s.startTable(); err != nil {
-		return err
-	}
-	return errors.Join(s.table.Set(s.receiptKey(), nil), s.endTable())
 }
 
 func (s *staged) intentKey() []byte  { return []byte(intents + s.id) }
@@ -153,13 +121,13 @@ func (s *staged) outcomeKey() []byte { return []byte(outcomes + s.id) }
 func (s *staged) Install(also func(store.Writer)) {
 	e := s.engine
 	b := e.newBatch()
-	if s.files == nil {
-		for _, span := range s.spans {
-			b.DeleteSpan(span)
-		}
-		for _, p := range s.held {
-			b.Set(p.key, p.value)
-		}
+	for _, span := range s.unfiled {
+		b.DeleteSpan(span)
+	}
+	for _, p := range s.held {
+		b.Set(p.key, p.value)
+	}
+	if s.tables.names == nil {
 		also(b)
 		b.Commit()
 		return
@@ -174,21 +142,17 @@ func (s *staged) Install(also func(store.Writer)) {
 	// The sync is also for earlier batches: an ingestion may bypass the log, and would then outlive them.
 	e.put(s.intentKey(), b.encode())
 	e.installs.undurable.Add(1)
-	e.check(e.db.Ingest(context.Background(), s.files))
+	e.check(e.db.Ingest(context.Background(), s.tables.names))
 	e.installs.kept.Store(s.id, s.kept)
 	e.keeper.treeChanged()
 	b.citations = citations{} // an inspection must be able to read the outcome
 	b.Delete(s.intentKey())
-	b.Set(s.outcomeKey(), []byte(strconv.Itoa(len(s.files))))
-	s.files = nil
+	b.Set(s.outcomeKey(), []byte(strconv.Itoa(len(s.tables.names))))
+	s.tables.names = nil
 	b.Commit() // not deferred: after a panic it would record data that was never ingested
 }
 
 func (s *staged) Discard() {
-	_ = s.endTable() // the file is about to go, and whatever stays goes at the next start
-	for _, name := range s.files {
-		_ = s.engine.fs.Remove(name)
-	}
+	s.tables.discard()
 	s.engine.installs.drop(s.id, s.kept)
-	s.files = nil
 }
