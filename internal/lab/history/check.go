@@ -24,7 +24,10 @@ const (
 	WithinBudget  Promise = "a table stays within 110% of its budget"
 	WithinCeiling Promise = "a partition stays within its ceiling"
 	NotRefused    Promise = "a bystander is not refused"
-	// These two are checked beside a history, which has only single items.
+	Serializable  Promise = "transactions are atomic and strictly serializable"
+	CancelledVoid Promise = "a cancelled transaction never shows"
+	GoldKept      Promise = "transfers neither make nor lose gold"
+	// These two are checked beside a history, which has no indexes.
 	IndexesCatchUp Promise = "a global index shows only what was written, never goes back, and catches up"
 	IndexesExact   Promise = "a local index equals its table"
 )
@@ -40,6 +43,7 @@ type Report struct {
 	Refusals            map[string]int // by reason
 	Replays             int            // decided answers to a write that already had one
 	Undecided           int            // writes whose fate no client learned
+	Commits             int            // transactions that were acknowledged as made
 	BystandersThrottled int
 	BackupReads         int     // items whose state in a backup was checked
 	IndexComparisons    int     // of a table with its indexes
@@ -54,7 +58,8 @@ type reporter func(format string, args ...any)
 // should end with a strong read of each key.
 func Check(h *History) *Report {
 	items := itemsOf(h)
-	r := summarize(h, items)
+	transactions := transactionsOf(h, items)
+	r := summarize(h, items, transactions)
 	for _, it := range items {
 		checkKept(it, r.reporter(WritesKept))
 		checkRefusals(it, r.reporter(RefusalsVoid))
@@ -62,17 +67,21 @@ func Check(h *History) *Report {
 		checkWritten(it, r.reporter(OnlyWritten))
 		checkOnce(it, r.reporter(AtMostOnce))
 		checkCounter(it, r.reporter(CountersExact))
-		checkLinearizable(it, r.reporter(Linearizable))
+		if !it.transacted {
+			checkLinearizable(it, r.reporter(Linearizable))
+		}
 	}
+	checkTransactions(transactions, r)
+	checkSerializable(items, transactions, r.reporter(Serializable))
 	checkAnswers(h, r.reporter(Answered))
 	checkUnknown(h, r.reporter(UnknownIsRare))
 	checkBystanders(h, r.reporter(NotRefused))
 	checkCeilings(h, items, r.reporter(WithinCeiling))
-	r.BudgetPeak = checkBudgets(h, items, r.reporter(WithinBudget))
+	r.BudgetPeak = checkBudgets(h, append(items, charges(transactions)), r.reporter(WithinBudget))
 	return r
 }
 
-func summarize(h *History, items []*item) *Report {
+func summarize(h *History, items []*item, transactions *item) *Report {
 	r := &Report{Seed: h.Seed, Outcomes: map[Outcome]int{}, Refusals: map[string]int{}, Faults: map[string]int{}, Violations: map[Promise][]string{}}
 	for _, f := range h.Faults {
 		r.Faults[f.Kind]++
@@ -94,16 +103,30 @@ func summarize(h *History, items []*item) *Report {
 	}
 	r.Operations = len(requests)
 	for _, it := range items {
-		r.Replays += len(it.answers)
-		for _, o := range it.ops {
-			if o.result != nil {
-				r.Replays--
-			} else if o.undecided() {
-				r.Undecided++
+		for op, w := range it.writes {
+			if transactions.writes[op] == nil {
+				r.countWrite(w)
 			}
 		}
 	}
+	for _, t := range transactions.writes {
+		r.countWrite(t)
+		if t.applied() {
+			r.Commits++
+		}
+	}
 	return r
+}
+
+func (r *Report) countWrite(w *operation) {
+	if w.undecided() {
+		r.Undecided++
+	}
+	for _, a := range w.attempts {
+		if a.Outcome.Decided() && a != w.result {
+			r.Replays++
+		}
+	}
 }
 
 func (r *Report) reporter(p Promise) reporter {
@@ -138,9 +161,9 @@ func (r *Report) String() string {
 		violations += len(all)
 	}
 	return fmt.Sprintf("faults: %s\nattempts: %s\nrefusals: %s\n"+
-		"replays %d, writes left undecided %d, bystanders throttled %d, items checked in backups %d, comparisons with indexes %d, most of a budget used %.1f%%\n"+
+		"replays %d, writes left undecided %d, transactions committed %d, bystanders throttled %d, items checked in backups %d, comparisons with indexes %d, most of a budget used %.1f%%\n"+
 		"seed %d: %d operations, %d violations",
-		tally(r.Faults), tally(r.Outcomes), tally(r.Refusals), r.Replays, r.Undecided, r.BystandersThrottled, r.BackupReads, r.IndexComparisons, 100*r.BudgetPeak,
+		tally(r.Faults), tally(r.Outcomes), tally(r.Refusals), r.Replays, r.Undecided, r.Commits, r.BystandersThrottled, r.BackupReads, r.IndexComparisons, 100*r.BudgetPeak,
 		r.Seed, r.Operations, violations)
 }
 

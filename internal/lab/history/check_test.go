@@ -228,11 +228,11 @@ func honest(rng *rand.Rand, n, overlap int, kinds []Kind) *History {
 		case a.IfLast != 0 && a.IfLast != now.Last():
 			a.Outcome = ConditionFailed
 		case a.Kind == Append:
-			now = Value{append(slices.Clip(now.List), a.Op), now.Count + 1}
+			now = Value{List: append(slices.Clip(now.List), a.Op), Count: now.Count + 1}
 		case a.Kind == Delete:
 			now = Value{}
 		default:
-			now = Value{[]uint64{a.Op}, now.Count + 1}
+			now = Value{List: []uint64{a.Op}, Count: now.Count + 1}
 		}
 		if lost {
 			a.Outcome, a.Saw = Unknown, Value{}

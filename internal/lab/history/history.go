@@ -6,9 +6,11 @@
 // last overwritten, and a counter. Every write returns the item as it was before.
 // So a value names the writes that made it, and an answered write names its
 // predecessor, which keeps checking close to linear even on one very hot key.
+// A transaction gives its one number to all of its writes (transactions.go, serialize.go).
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 )
@@ -64,10 +66,18 @@ const (
 	Reset      Kind = "reset"  // leaves only itself in the list, and adds one to the counter
 	Put        Kind = "put"    // replaces the item with one that lists only itself
 	Delete     Kind = "delete"
+
+	// These two have Parts in place of a table and a key.
+	TransactRead  Kind = "transact-read"
+	TransactWrite Kind = "transact-write"
+	// ConditionCheck is a part of a TransactWrite that has an IfLast, and changes nothing.
+	ConditionCheck Kind = "condition-check"
 )
 
-// Writes reports whether the kind changes its item.
-func (k Kind) Writes() bool { return k != StrongRead && k != EventualRead && k != BackupRead }
+// Writes reports whether the kind is sent under a request ID, to take effect at most once.
+func (k Kind) Writes() bool {
+	return k != StrongRead && k != EventualRead && k != BackupRead && k != TransactRead
+}
 
 // A Request is what a client wants done. All attempts at it share a request ID.
 type Request struct {
@@ -76,15 +86,18 @@ type Request struct {
 	Kind       Kind
 	IfLast     uint64 `json:",omitempty"` // if not zero, the condition that this write, which the client has seen, ends the list
 	Bystander  bool   `json:",omitempty"` // the key is never busy
+	Parts      []Part `json:",omitempty"` // of a transaction
+	Audit      bool   `json:",omitempty"` // it is a TransactRead of all the items among which gold moves, so theirs adds up to zero
 }
 
 // An Outcome is how one attempt ended.
 type Outcome string
 
-// The first five outcomes are the answers that the interface allows to a sound request.
+// The first six outcomes are the answers that the interface allows to a sound request.
 const (
 	Done            Outcome = "done"
 	ConditionFailed Outcome = "condition-failed"
+	Conflicted      Outcome = "conflicted" // a transaction was cancelled, but not by a condition, so a retry may succeed
 	Throttled       Outcome = "throttled"
 	Unavailable     Outcome = "unavailable"
 	Unknown         Outcome = "unknown"
@@ -99,12 +112,13 @@ func (o Outcome) Decided() bool { return o == Done || o == ConditionFailed }
 // Harmless reports whether the attempt is promised to have no effect, ever.
 func (o Outcome) Harmless() bool { return o.refused() || o == Unsent }
 
-func (o Outcome) refused() bool { return o == Throttled || o == Unavailable }
+func (o Outcome) refused() bool { return o == Throttled || o == Unavailable || o == Conflicted }
 
 // A Value is an item's content. The zero Value is no item.
 type Value struct {
 	List  []uint64 `json:",omitempty"`
 	Count uint64   `json:",omitempty"`
+	Gold  int64    `json:",omitempty"` // only transactions move it, and it may be negative
 }
 
 // Last returns the write that made the value, or zero if there is no item.
@@ -131,17 +145,24 @@ type Attempt struct {
 	Partition   string `json:",omitempty"`
 	Units       int    `json:",omitempty"` // what a decided attempt cost, if more than one
 	Saw         Value  `json:",omitzero"`  // what a read returned, or a write found
+	// Results has one for each part of a TransactRead that is Done, or of a TransactWrite whose condition failed.
+	Results []Result `json:",omitempty"`
 	// Replicas are the nodes that held the key at about that time. They are looked up only for a bystander that was refused.
 	Replicas []string `json:",omitempty"`
 	// Groups are the same nodes, as each description of its partition listed them. No majority is counted across two.
 	Groups [][]string `json:",omitempty"`
 	// Former are its groups of Settling before. They are judged only by outages that were under way then.
 	Former [][]string `json:",omitempty"`
+
+	whole *Attempt // the transaction, if this is one item's view of it
 }
 
 // RefusedBystander reports whether the attempt needs an excuse.
 func (a *Attempt) RefusedBystander() bool { return a.Bystander && a.Outcome.refused() }
 
 func (a *Attempt) String() string {
+	if t := cmp.Or(a.whole, a); t.Parts != nil {
+		return fmt.Sprintf("op %d (%s of %v, %v to %v, %s)", t.Op, t.Kind, t.Parts, t.Sent, t.Ended, t.Outcome)
+	}
 	return fmt.Sprintf("op %d (%s of %s/%s, %v to %v, %s)", a.Op, a.Kind, a.Table, a.Key, a.Sent, a.Ended, a.Outcome)
 }

@@ -37,14 +37,17 @@ type item struct {
 	answers []*Attempt // the decided attempts, replays included, in the order that they came back
 	ops     []*operation
 	writes  map[uint64]*operation
+
+	transacted bool // some transaction names it
 }
 
 func itemsOf(h *History) []*item {
 	attempts := map[[2]string][]*Attempt{}
 	for i := range h.Attempts {
-		a := &h.Attempts[i]
-		key := [2]string{a.Table, a.Key}
-		attempts[key] = append(attempts[key], a)
+		for _, a := range h.Attempts[i].byItem() {
+			key := [2]string{a.Table, a.Key}
+			attempts[key] = append(attempts[key], a)
+		}
 	}
 	var items []*item
 	for key, list := range attempts {
@@ -58,6 +61,7 @@ func newItem(name string, attempts []*Attempt) *item {
 	slices.SortStableFunc(attempts, func(a, b *Attempt) int { return cmp.Compare(a.Ended, b.Ended) })
 	it := &item{name: name, writes: map[uint64]*operation{}}
 	for _, a := range attempts {
+		it.transacted = it.transacted || a.whole != nil
 		if a.Outcome.Decided() {
 			it.answers = append(it.answers, a)
 		}

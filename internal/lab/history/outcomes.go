@@ -23,13 +23,10 @@ func checkUnknown(h *History, breach reporter) {
 	}
 }
 
-// checkThrottled finds retries that were refused as over a limit, though an attempt before them took effect.
+// checkThrottled finds retries that were refused as over a limit, or cancelled for a conflict, though an attempt before them took effect.
 func checkThrottled(it *item, breach reporter) {
 	for _, w := range it.ops {
-		proof := w.seen
-		if w.result != nil && (proof == nil || w.result.Ended < proof.Ended) {
-			proof = w.result
-		}
+		proof := w.proof()
 		if proof == nil {
 			continue
 		}
@@ -38,7 +35,7 @@ func checkThrottled(it *item, breach reporter) {
 			mayHaveComeLater := func(a *Attempt) bool {
 				return !a.Outcome.Harmless() && a.Sent < proof.Ended && (a.Ended > retry.Sent || a.Direct || a.Outcome != Unknown && a.Outcome != Unanswered)
 			}
-			if retry.Outcome == Throttled && !retry.Direct && w.start < retry.Sent &&
+			if (retry.Outcome == Throttled || retry.Outcome == Conflicted) && !retry.Direct && w.start < retry.Sent &&
 				(proof.Ended < retry.Sent || !slices.ContainsFunc(w.attempts, mayHaveComeLater)) {
 				breach("%v was refused as %s, but %v shows that an earlier attempt took effect", retry, retry.Detail, proof)
 			}

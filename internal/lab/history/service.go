@@ -67,7 +67,7 @@ func admitted[K comparable](items []*item, group func(*operation) K) map[K][]*op
 	groups := map[K][]*operation{}
 	for _, it := range items {
 		for _, o := range it.ops {
-			if o.result != nil && o.Kind != BackupRead {
+			if o.result != nil && o.Kind != BackupRead && o.result.whole == nil {
 				groups[group(o)] = append(groups[group(o)], o)
 			}
 		}

@@ -55,7 +55,7 @@ func checkWritten(it *item, breach reporter) {
 	for _, a := range it.answers {
 		for i, op := range a.Saw.List {
 			switch w := it.writes[op]; {
-			case w == nil || w.Kind == Delete:
+			case w == nil || w.Kind == Delete || w.Kind == ConditionCheck:
 				breach("%v saw op %d, which never wrote to this key", a, op)
 			case w.result != nil && w.result.Outcome == ConditionFailed:
 				breach("%v saw op %d, whose condition failed", a, op)
