@@ -141,8 +141,8 @@ func (s site) killImport(from site, table string) int {
 	cmd := s.importFrom(from, door.URL, table)
 	check(s.t, cmd.Start())
 	s.await("every segment has been asked for", func() bool { return scans.Load() > 16 })
-	s.await("a segment has been saved", func() bool {
-		return exec.Command("grep", "-r", `"Ended":true`, s.Dir()+"/import-progress").Run() == nil
+	s.await("a segment has been saved", func() bool { // and is not merely in the temporary file
+		return exec.Command("grep", "-r", "--include=*.json", `"Ended":true`, s.Dir()+"/import-progress").Run() == nil
 	})
 	check(s.t, cmd.Process.Kill())
 	_ = cmd.Wait()
