@@ -68,6 +68,8 @@ type Stats struct {
 
 // A Router holds what a router's tables share. After any call, Tick must be called by the time that Due says.
 type Router struct {
+	Transactions Coordinator
+
 	env     Env
 	random  *rand.Rand
 	shedder *heat.Shedder
@@ -91,7 +93,9 @@ type Router struct {
 
 // New returns a Router that knows no table. It gives the shedder the hints that it hears.
 func New(env Env, shedder *heat.Shedder, random *rand.Rand) *Router {
-	return &Router{env: env, shedder: shedder, random: random, nodes: map[string]*node{}, holds: map[holdKey]*hold{}, outOfReach: map[string]complaint{}}
+	r := &Router{env: env, shedder: shedder, random: random, nodes: map[string]*node{}, holds: map[holdKey]*hold{}, outOfReach: map[string]complaint{}}
+	r.Transactions.r = r
+	return r
 }
 
 // nodeAt returns the node at an address. That opens no connection.

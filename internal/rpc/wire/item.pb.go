@@ -30,6 +30,7 @@ const (
 	Write_PUT    Write_Kind = 0
 	Write_UPDATE Write_Kind = 1
 	Write_DELETE Write_Kind = 2
+	Write_CHECK  Write_Kind = 3 // only in a transaction: it has a condition, and changes nothing
 )
 
 // Enum value maps for Write_Kind.
@@ -38,11 +39,13 @@ var (
 		0: "PUT",
 		1: "UPDATE",
 		2: "DELETE",
+		3: "CHECK",
 	}
 	Write_Kind_value = map[string]int32{
 		"PUT":    0,
 		"UPDATE": 1,
 		"DELETE": 2,
+		"CHECK":  3,
 	}
 )
 
@@ -636,20 +639,21 @@ var File_item_proto protoreflect.FileDescriptor
 const file_item_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"item.proto\x12\vheatsink.v1\x1a\vindex.proto\"\xe1\x02\n" +
+	"item.proto\x12\vheatsink.v1\x1a\vindex.proto\"\xec\x02\n" +
 	"\x05Write\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.heatsink.v1.Write.KindR\x04kind\x12\x12\n" +
 	"\x04item\x18\x02 \x01(\fR\x04item\x12\x1c\n" +
 	"\tcondition\x18\x03 \x01(\fR\tcondition\x12\x16\n" +
 	"\x06update\x18\x04 \x01(\fR\x06update\x124\n" +
 	"\areturns\x18\x05 \x01(\x0e2\x1a.heatsink.v1.Write.ReturnsR\areturns\x121\n" +
-	"\x15return_old_on_failure\x18\x06 \x01(\bR\x12returnOldOnFailure\"'\n" +
+	"\x15return_old_on_failure\x18\x06 \x01(\bR\x12returnOldOnFailure\"2\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
 	"\x06UPDATE\x10\x01\x12\n" +
 	"\n" +
-	"\x06DELETE\x10\x02\"O\n" +
+	"\x06DELETE\x10\x02\x12\t\n" +
+	"\x05CHECK\x10\x03\"O\n" +
 	"\aReturns\x12\b\n" +
 	"\x04NONE\x10\x00\x12\v\n" +
 	"\aALL_OLD\x10\x01\x12\x0f\n" +

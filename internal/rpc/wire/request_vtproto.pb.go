@@ -190,6 +190,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Refusal = m.Refusal
 	r.RetryAfterMs = m.RetryAfterMs
 	r.SendAgain = m.SendAgain
+	r.Part = m.Part
 	r.DiskFull = m.DiskFull
 	r.Index = m.Index
 	r.TagWouldHelp = m.TagWouldHelp
@@ -622,6 +623,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.SendAgain != that.SendAgain {
+		return false
+	}
+	if this.Part != that.Part {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1311,6 +1315,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Part != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Part))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.SendAgain {
 		i--
 		if m.SendAgain {
@@ -1851,6 +1862,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.SendAgain {
 		n += 3
+	}
+	if m.Part != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Part))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3657,6 +3671,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SendAgain = bool(v != 0)
+		case 340:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Part", wireType)
+			}
+			m.Part = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Part |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

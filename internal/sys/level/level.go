@@ -34,6 +34,7 @@ const (
 	Ring           Level = 3 // a node keeps a log of its own, and Pebble none
 	GlobalIndexes  Level = 3
 	CombinedWrites Level = 3
+	Transactions   Level = 3
 
 	latest Level = 3
 )
@@ -64,6 +65,9 @@ var introduced = map[Level][]string{
 		// Combined writes and shared queries.
 		"Settings.combine_writes", "WriteCommand.combined", "WriteCommand.records", "WriteCommand.other_items",
 		"Reply.tag_would_help", "BusyKey.sharing_would_help", "BusyKey.combining_would_help",
+
+		// Transactions.
+		"Write.CHECK", "Reply.part",
 
 		// Inquiries.
 

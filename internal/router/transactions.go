@@ -1,0 +1,22 @@
+package router
+
+import (
+	"time"
+
+	"heatsink/internal/router/dispatch"
+	"heatsink/internal/router/dynamo"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
+)
+
+// Allows implements dynamo.Backend.
+func (b *backend) Allows(l level.Level) bool { return b.dispatcher.Allows(l) }
+
+// Transact implements dynamo.Backend.
+func (b *backend) Transact(tables []dynamo.Table, requests []*wire.Request, deadline time.Time, gone func() bool, answer func(*wire.Reply)) {
+	routed := make([]*dispatch.Table, len(tables))
+	for i, t := range tables {
+		routed[i] = t.(*table).Table
+	}
+	b.dispatcher.Transact(routed, requests, deadline, gone, answer)
+}
