@@ -8,6 +8,7 @@ import (
 	"heatsink/internal/fairness/traffic"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/clock"
+	"heatsink/internal/sys/level"
 )
 
 // A Backend is the cluster, as the front door needs it. Its methods, and those of
@@ -32,6 +33,13 @@ type Backend interface {
 	// Forget drops what is known of a table, because it has been deleted. Another table of its name stays
 	// known, since the news may be old, and control may be down when that one is next wanted.
 	Forget(name string, id uint64)
+
+	// Allows reports whether the cluster is known to have reached a level.
+	Allows(level.Level) bool
+
+	// Transact is Table.Send for a transaction: GETs, or WRITEs under one ID, each for the table of the same index. It does its own shedding.
+	// A reply that is DONE holds a wire.TransactionResult. Any other's Part says which request met it.
+	Transact(tables []Table, requests []*wire.Request, deadline time.Time, gone func() bool, answer func(*wire.Reply))
 
 	// Clock tells the date, against which signatures are checked.
 	Clock() *clock.Clock

@@ -54,10 +54,9 @@ func (c *call) prepare(batch request.Batch, right Right, id []byte) ([]*part, er
 		}
 		p := &part{Part: asked, table: t}
 		for i, compiled := range requests {
-			compiled.Hash, compiled.RequestId = t.hash(compiled.Key), id
+			compiled.Hash = t.hash(compiled.Key)
 			if right == Write {
-				compiled.SignedMs, compiled.RandomId, compiled.MayRepeat = c.signedMs, isRandomID(c, id), mayRepeat(c)
-				if err := checkEarlier(c, t.EarlierWrites(), compiled); err != nil {
+				if err := identifyWrite(c, &t, compiled, id, mayRepeat(c)); err != nil {
 					return nil, err
 				}
 			}
@@ -103,18 +102,28 @@ func (c *call) sendEntry(t *table, e *entry, done func()) {
 // enterBatch returns once a batch may be decoded and sent. Those for several tables share one table's turns.
 func (c *call) enterBatch(right Right) error {
 	name, entries := c.params.BatchOutline()
+	if err := enterMany(c, right, name, entries, right == Write && mayRepeat(c)); err != nil || c.mayWait {
+		return err
+	}
+	return errMustWait
+}
+
+// enterMany returns once a call for so many items may be decoded, in the turn of the table that it names.
+func enterMany(c *call, right Right, name []byte, entries int, mayRepeat bool) error {
 	var t table
 	// Another's table is treated as one that doesn't exist, up to the denial that both get once the batch is decoded.
 	if found := c.server.backend.KnownTable(name); found != nil && c.caller.Covers(found.Meta().Name) {
 		t = tableOf(found)
 	}
-	switch err := c.weigh(&t, right == Write, len(c.body)+entries*entryBytes); {
-	case err == error(&c.shed) && right == Write && mayRepeat(c): // only the decoding that is being refused could show that nothing was written
-		return &refusal{reason: wire.Refusal_BUSY, detail: "The table is so far over its budget that the router can't check whether an earlier attempt at this batch was written"}
-	case err != nil || c.mayWait:
-		return err
+	return weighMany(c, &t, right, len(c.body)+entries*entryBytes, mayRepeat)
+}
+
+func weighMany(c *call, t *table, right Right, work int, mayRepeat bool) error {
+	err := c.weigh(t, right == Write, work)
+	if err == error(&c.shed) && mayRepeat { // only the work that is being refused could show that nothing was written
+		return &refusal{reason: wire.Refusal_BUSY, detail: "The table is so far over its budget that the router can't check whether an earlier attempt at this call was written"}
 	}
-	return errMustWait
+	return err
 }
 
 func replyBytes(parts []*part) (total int) {

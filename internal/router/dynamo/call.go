@@ -155,9 +155,14 @@ func (c *call) send(compiled *wire.Request, conclude func(*call) error) error {
 
 // replied may be holding up the replies to other calls.
 func (c *call) replied(reply *wire.Reply) {
-	c.reply = reply
 	c.table.Counter().CountReply(c.sent, reply)
 	c.tellTiming(reply.Timing)
+	concludeWith(c, reply, c.sent.Kind == wire.Request_WRITE)
+}
+
+// concludeWith takes a call's second step: at once, or on a goroutine if the reply is large.
+func concludeWith(c *call, reply *wire.Reply, write bool) {
+	c.reply = reply
 	if c.costly() {
 		c.server.waste.note(time.Now(), c.account, reply, c.work)
 	}
@@ -166,7 +171,7 @@ func (c *call) replied(reply *wire.Reply) {
 		return
 	}
 	c.runAside(func(c *call) error {
-		if c.sent.Kind != wire.Request_WRITE {
+		if !write {
 			if err := c.prepareResponse(c.table.flow(), len(reply.Body)); err != nil {
 				return err
 			}

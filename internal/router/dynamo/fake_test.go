@@ -49,6 +49,7 @@ type fakeCluster struct {
 	forgotten func(name string)
 	awaitKey  func(id string)
 	deadline  time.Time // of the latest request
+	upgrading bool
 }
 
 type fakeTable struct {

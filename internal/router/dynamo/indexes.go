@@ -32,6 +32,17 @@ type price struct {
 	units   uint32
 	indexes [index.MaxLocal]uint32
 	global  []*wire.FeedUnits // on top of the units. An index may be listed many times
+	side    string            // the member in which a transaction repeats each figure
+}
+
+const readUnits, writeUnits = `,"ReadCapacityUnits":`, `,"WriteCapacityUnits":`
+
+func (p price) appendUnits(out []byte, units uint32) []byte {
+	out = strconv.AppendUint(append(out, `"CapacityUnits":`...), uint64(units), 10)
+	if p.side != "" {
+		out = strconv.AppendUint(append(out, p.side...), uint64(units), 10)
+	}
+	return out
 }
 
 // priceOf takes the parts as a WriteResult has them.
@@ -42,7 +53,7 @@ func priceOf(units uint32, indexes []uint32, global ...*wire.FeedUnits) price {
 }
 
 func (p *price) add(other price) {
-	p.units, p.global = p.units+other.units, append(p.global, other.global...)
+	p.units, p.global, p.side = p.units+other.units, append(p.global, other.global...), other.side
 	for i, units := range other.indexes {
 		p.indexes[i] += units
 	}
@@ -67,7 +78,7 @@ func (p price) ofGlobal(index uint64) (units uint32) {
 // appendParts appends the members that ReturnConsumedCapacity INDEXES adds, each after a comma. An index that cost nothing is left out.
 func (p price) appendParts(out []byte, t *table) []byte {
 	member := func(name string, units uint32) { // no name of an index needs escaping
-		out = append(strconv.AppendUint(append(append(append(out, '"'), name...), `":{"CapacityUnits":`...), uint64(units), 10), "},"...)
+		out = append(p.appendUnits(append(append(append(out, '"'), name...), `":{`...), units), "},"...)
 	}
 	own := p.units
 	if p.indexes != (price{}).indexes {

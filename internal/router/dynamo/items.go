@@ -207,7 +207,7 @@ func (c *call) written(t *table, reply *wire.Reply, result *wire.WriteResult) er
 	case wire.WriteResult_INVALID:
 		return rejection(kindValidation, result.Message)
 	case wire.WriteResult_COLLECTION_FULL:
-		return rejection(kindCollectionFull, "Collection size exceeded.")
+		return rejection(kindCollectionFull, collectionFull)
 	case wire.WriteResult_MISMATCH:
 		return rejection(kindMismatch, "The request ID was already used for a different write to this item")
 	}
@@ -264,12 +264,12 @@ func (c *call) writeItem(kind wire.Write_Kind) error {
 		_, err = write.Compile(c.table.schema, c.table.indexesToBlame())
 		return c.misfit(&c.table, err)
 	}
-	if compiled.RequestId, err = c.requestID(); err != nil {
+	id, err := c.requestID()
+	if err != nil {
 		return err
 	}
-	compiled.SignedMs, compiled.RandomId, c.capacity = c.signedMs, isRandomID(c, compiled.RequestId), write.Capacity
-	compiled.MayRepeat, compiled.Retry = mayRepeat(c), c.seen
-	if err := checkEarlier(c, c.table.EarlierWrites(), compiled); err != nil {
+	c.capacity, compiled.Retry = write.Capacity, c.seen
+	if err := identifyWrite(c, &c.table, compiled, id, mayRepeat(c)); err != nil {
 		return err
 	}
 	return c.send(compiled, (*call).wroteItem)
@@ -282,7 +282,7 @@ func (c *call) wroteItem() error {
 	}
 	c.namePartition(c.reply.Partition)
 	if result.Status == wire.WriteResult_CONDITION_FAILED {
-		failed := rejection(kindConditionFailed, "The conditional request failed")
+		failed := rejection(kindConditionFailed, conditionFailed)
 		failed.item = result.Item
 		return failed
 	}

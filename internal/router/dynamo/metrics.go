@@ -18,7 +18,7 @@ func newMetrics(registry prometheus.Registerer) metrics {
 	return metrics{
 		requests: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "heatsink_requests_total",
-			Help: "Requests from clients, by call and by outcome: done, rejected, unknown, or the reason for a refusal.",
+			Help: "Requests from clients, by call and by outcome: done, rejected, unknown, conflict, or the reason for a refusal.",
 		}, []string{"call", "outcome"}),
 		seconds: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "heatsink_request_seconds",

@@ -42,12 +42,18 @@ var errEarlierTable = &refusal{
 		"If it is a new write, sign it anew under a new request ID, and check the client's clock",
 }
 
+// identifyWrite gives a write all that its attempts are told apart by. It fails for what may be a late copy.
+func identifyWrite(c *call, t *table, write *wire.Request, id []byte, mayRepeat bool) error {
+	write.RequestId, write.SignedMs, write.RandomId, write.MayRepeat = id, c.signedMs, isRandomID(c, id), mayRepeat
+	return checkEarlier(c, t.EarlierWrites(), write)
+}
+
 // checkEarlier refuses a write that an earlier table of the same name may have taken.
 func checkEarlier(c *call, earlier *wire.EarlierWrites, write *wire.Request) error {
 	if earlier.GetRetriesUntilMs() != 0 {
 		// The signature's date gives away a retry that was held up, and the present date one from a fast clock.
 		now := c.server.backend.Clock().Read(clock.At(c.start))
-		if latecopy.BarsRetriesAt(earlier, min(write.SignedMs, now.Best.UnixMilli())) && (mayBeRetry(c) || write.SignedMs <= earlier.CopiesUntilMs) {
+		if latecopy.BarsRetriesAt(earlier, min(write.SignedMs, now.Best.UnixMilli())) && (write.MayRepeat || countMayBeForged(c) || write.SignedMs <= earlier.CopiesUntilMs) {
 			return &refusal{reason: wire.Refusal_UNREACHABLE, retryAfterMs: uint32(dateStep.Milliseconds()), detail: latecopy.WhyRetriesAreBarred(earlier)}
 		}
 	}
@@ -57,12 +63,11 @@ func checkEarlier(c *call, earlier *wire.EarlierWrites, write *wire.Request) err
 	return nil
 }
 
-// mayBeRetry believes an SDK that counts this as its first attempt, unless the count is easier to forge than the ID.
-// A copy of a first attempt has its date, which gives it away.
-func mayBeRetry(c *call) bool {
+// countMayBeForged reports whether an SDK's count of its attempts is easier to forge than the ID.
+// If not, it is believed: a copy of a first attempt has its date, which gives it away.
+func countMayBeForged(c *call) bool {
 	_, signed, _ := clientsID(c)
-	attempt := attemptOf(&c.http.Header)
-	return attempt == laterAttempt || attempt == anyAttempt || signed && !c.auth.Covers(sdkCountHeader)
+	return signed && !c.auth.Covers(sdkCountHeader)
 }
 
 // clientsID returns the ID that the client gave its request, if it gave one. It points into the request.

@@ -28,6 +28,7 @@ const (
 	done     = outcome(wire.Refusal_NOT_REFUSED)
 	unknown  = outcome(wire.Refusal_BUSY) + 1
 	rejected = unknown + 1
+	conflict = rejected + 1 // a transaction was cancelled for another's sake
 )
 
 // outcomeNames are labels of metrics, and the values of X-Heatsink-Refusal.
@@ -40,6 +41,7 @@ var outcomeNames = [...]string{
 	wire.Refusal_BUSY:              "busy",
 	unknown:                        "unknown",
 	rejected:                       "rejected",
+	conflict:                       "conflict",
 }
 
 // DynamoDB's error types. Clients look only at what follows the #.
@@ -48,6 +50,7 @@ const (
 	ofService  = "com.amazon.coral.service#"
 
 	kindConditionFailed     = ofDynamoDB + "ConditionalCheckFailedException"
+	kindCancelled           = ofDynamoDB + "TransactionCanceledException"
 	kindThroughput          = ofDynamoDB + "ProvisionedThroughputExceededException"
 	kindUnavailable         = ofDynamoDB + "ServiceUnavailable"
 	kindInternal            = ofDynamoDB + "InternalServerError"
@@ -68,11 +71,15 @@ const (
 	kindUnrecognizedClient  = ofService + "UnrecognizedClientException"
 )
 
+// DynamoDB's words, for a call and for an action of a transaction.
+const conditionFailed, collectionFull = "The conditional request failed", "Collection size exceeded."
+
 // A failure is any answer but success or a refusal.
 type failure struct {
 	status        int
 	kind, message string
-	item          item.Item // of a failed condition, if it was asked for
+	item          item.Item    // of a failed condition, if it was asked for
+	reasons       cancellation // of a transaction
 }
 
 func (f *failure) Error() string { return f.message }
@@ -146,6 +153,10 @@ const defaultRetryAfterMs = 250
 
 // maxMessage cuts short the messages that quote the request.
 const maxMessage = 4 << 10
+
+func shortened(message string) string {
+	return strings.ToValidUTF8(message[:min(len(message), maxMessage)], "?")
+}
 
 // respond fills in the response with what the call has written to out, or else the error.
 func (c *call) respond(err error) outcome {
@@ -228,12 +239,17 @@ func (c *call) refuse(r *refusal) outcome {
 
 func (c *call) fail(f *failure) outcome {
 	c.http.Status = f.status
-	c.beginError(f.kind, strings.ToValidUTF8(f.message[:min(len(f.message), maxMessage)], "?"))
+	c.beginError(f.kind, shortened(f.message))
 	if len(f.item) > 0 {
 		c.out = f.item.AppendJSON(append(c.out, `,"Item":`...))
 	}
+	if f.reasons != nil {
+		f.reasons.putIn(c)
+	}
 	c.put("}")
 	switch f.kind {
+	case kindCancelled:
+		return f.reasons.outcome()
 	case kindConditionFailed:
 		return done
 	case kindInternal:

@@ -5,7 +5,6 @@ package dynamo
 
 import (
 	"bytes"
-	"strconv"
 
 	"heatsink/internal/data/item"
 	"heatsink/internal/router/dynamo/request"
@@ -32,7 +31,8 @@ func (c *call) putEnd(closer string) {
 
 // putCapacity writes a ConsumedCapacity, and a comma.
 func (c *call) putCapacity(detail request.Capacity, t *table, cost price) {
-	c.put(`{"TableName":"`, wire.OwnerOf(t.name), `","CapacityUnits":`, strconv.FormatUint(uint64(cost.total()), 10))
+	c.put(`{"TableName":"`, wire.OwnerOf(t.name), `",`)
+	c.out = cost.appendUnits(c.out, cost.total())
 	if detail == request.CapacityByIndex {
 		c.out = cost.appendParts(c.out, t)
 	}

@@ -46,8 +46,12 @@ func (p *Params) BatchOutline() (table []byte, entries int) {
 		}
 		return d.Skip()
 	})
+	return table, mostEntries(items)
+}
+
+func mostEntries(text []byte) int {
 	const objectsPerEntry = 2 // at least: a key, and a value in it
-	return table, min(bytes.Count(items, []byte("{"))/objectsPerEntry, maxBatchGets)
+	return min(bytes.Count(text, []byte("{"))/objectsPerEntry, max(maxBatchGets, maxActions))
 }
 
 // BatchGet decodes a BatchGetItem.

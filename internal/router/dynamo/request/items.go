@@ -64,7 +64,7 @@ func (r Reading) Compile(schema item.Schema, attributes item.Item) (*wire.Reques
 	return &wire.Request{Kind: wire.Request_GET, Key: key, Strong: r.Strong, Units: 1}, cmp.Or(err, r.Projection.CheckKeyPaths(schema))
 }
 
-// A Write is a PutItem, an UpdateItem or a DeleteItem.
+// A Write is a PutItem, an UpdateItem, a DeleteItem, or an action of a TransactWriteItems.
 type Write struct {
 	Kind       wire.Write_Kind
 	Attributes item.Item // the item to put, or else the key
@@ -123,13 +123,15 @@ func (p *Params) bareWrite(kind wire.Write_Kind) Write {
 // Reveals reports whether the write asks for stored attributes in return.
 func (w *Write) Reveals() bool { return w.returns != wire.Write_NONE || w.returnOldOnFailure }
 
+func (w *Write) size() int { return w.Attributes.Size() + w.condition.Size() + w.update.Size() }
+
 // maxWriteBytes bounds a compiled write. It has room
 // for an item and the largest expressions, but the older parameters have no other limit.
 const maxWriteBytes = 4 << 20
 
 // Compile returns the request, without its hash and ID.
 func (w *Write) Compile(schema item.Schema, indexes []index.Index) (*wire.Request, error) {
-	request := &wire.Request{Kind: wire.Request_WRITE, Units: item.WriteUnits(w.Attributes.Size() + w.condition.Size() + w.update.Size())}
+	request := &wire.Request{Kind: wire.Request_WRITE, Units: item.WriteUnits(w.size())}
 	body := wire.Write{Kind: w.Kind, Item: w.Attributes, Returns: w.returns, ReturnOldOnFailure: w.returnOldOnFailure}
 	var err error
 	switch w.Kind {
@@ -141,7 +143,7 @@ func (w *Write) Compile(schema item.Schema, indexes []index.Index) (*wire.Reques
 		if request.Key, err = schema.Key(w.Attributes); err == nil {
 			err = expr.CheckUpdate(w.update, schema)
 		}
-	case wire.Write_DELETE:
+	case wire.Write_DELETE, wire.Write_CHECK:
 		request.Key, err = schema.Key(w.Attributes)
 		body.Item = nil
 	}

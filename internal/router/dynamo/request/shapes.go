@@ -29,14 +29,15 @@ var itemCall = func() *shape {
 	}
 	for of, names := range map[*shape][]string{
 		text: {
-			"TableName", "IndexName", "Select", "Action", "ComparisonOperator", "ConditionalOperator",
+			"TableName", "IndexName", tokenParam, "Select", "Action", "ComparisonOperator", "ConditionalOperator",
 			"ConditionExpression", "UpdateExpression", "ProjectionExpression", "FilterExpression", "KeyConditionExpression",
 			"ReturnValues", "ReturnValuesOnConditionCheckFailure", "ReturnConsumedCapacity", "ReturnItemCollectionMetrics",
 		},
 		number:               {"Limit", "Segment", "TotalSegments"},
 		boolean:              {"ConsistentRead", "ScanIndexForward", "Exists"},
 		value:                {"Value"},
-		call:                 {"PutRequest", "DeleteRequest"},
+		call:                 {"PutRequest", "DeleteRequest", "Get", "Put", "Update", "Delete", "ConditionCheck"},
+		listOf(call):         {"TransactItems"},
 		listOf(text):         {"AttributesToGet"},
 		listOf(value):        {"AttributeValueList"},
 		listOf(mapOf(value)): {"Keys"},

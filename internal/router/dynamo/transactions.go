@@ -1,0 +1,255 @@
+package dynamo
+
+import (
+	"slices"
+	"time"
+
+	"heatsink/internal/data/item"
+	"heatsink/internal/router/dynamo/request"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
+)
+
+// A transaction is a TransactGetItems or a TransactWriteItems. Like a call for one item it has two steps, and a small one needs no goroutine.
+//
+// The first step finds all that can be wrong with it, so that nothing is locked for a request that will be rejected. The Backend then
+// sheds it or sees it through, and the second step words the result.
+type transaction struct {
+	*call
+	request.Transaction
+	right   Right    // Read or Write
+	parts   []*part  // one for each table
+	actions []action // in the request's order
+}
+
+// An action is one item of a transaction, and the part that has it.
+type action struct {
+	*entry
+	part *part
+}
+
+var errUnfinishedUpgrade = item.Invalidf(`Transactions need cluster level %d: an operator must finish the upgrade, with "heatsink upgrade --finish"`, level.Transactions)
+
+func (s *Server) routeTransactions() {
+	for name, right := range map[string]Right{"TransactGetItems": Read, "TransactWriteItems": Write} {
+		begin := func(c *call) error { return (&transaction{call: c, right: right}).begin() }
+		s.route(dynamoDB+name, route{answer: func(c *call) error { return c.forItems(begin) }, needs: right, quick: true})
+	}
+}
+
+func (t *transaction) begin() (err error) {
+	first, actions := t.params.TransactionOutline()
+	if err := enterMany(t.call, t.right, first, actions, t.mayRepeat()); err != nil {
+		return err
+	}
+	if t.right == Write {
+		t.Transaction, err = t.params.TransactWrite()
+	} else {
+		t.Transaction, err = t.params.TransactGet()
+	}
+	if err != nil {
+		return err
+	}
+	for _, step := range [...]func(*transaction) error{(*transaction).openTables, (*transaction).compile, (*transaction).identify} {
+		if err := step(t); err != nil {
+			return err
+		}
+	}
+	return t.send()
+}
+
+// mayRepeat can't go by an SDK's count if there is a token: an application that sends its own again does so in a new call, which counts from 1.
+func (t *transaction) mayRepeat() bool {
+	return t.right == Write && (t.params.HasToken() || mayRepeat(t.call))
+}
+
+// openTables checks every right before it looks up any table. A ConditionCheck needs the right to write, since it locks its item and spends the write budget.
+func (t *transaction) openTables() error {
+	for _, a := range t.Actions {
+		err := authorize(t.caller, t.right, a.Table)
+		if err == nil && a.Write != nil && a.Write.Reveals() {
+			err = authorize(t.caller, Read, a.Table)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	entries := make([]entry, len(t.Actions))
+	for i, a := range t.Actions {
+		at := slices.IndexFunc(t.parts, func(p *part) bool { return p.Table == a.Table })
+		if at < 0 {
+			opened, err := t.open(a.Table, t.right)
+			if err != nil {
+				return err
+			}
+			at, t.parts = len(t.parts), append(t.parts, &part{Part: request.Part{Table: a.Table}, table: opened})
+		}
+		p := t.parts[at]
+		p.entries, t.actions = append(p.entries, &entries[i]), append(t.actions, action{&entries[i], p})
+	}
+	if !t.server.backend.Allows(level.Transactions) {
+		return errUnfinishedUpgrade
+	}
+	work := t.work + t.Work
+	for _, p := range t.parts {
+		if err := weighMany(t.call, &p.table, t.right, work, t.mayRepeat()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *transaction) compile() error {
+	var reasons cancellation
+	var unfit *table
+	for i, a := range t.actions {
+		on := &a.part.table
+		var err error
+		if a.compiled, err = t.Actions[i].Compile(on.schema, on.indexes()); err == nil {
+			a.compiled.Hash = on.hash(a.compiled.Key)
+			if slices.ContainsFunc(t.actions[:i], a.sameItem) {
+				return item.Invalid("Transaction request cannot include multiple operations on one item")
+			}
+			continue
+		}
+		_, err = t.Actions[i].Compile(on.schema, on.indexesToBlame())
+		if !isKeyMismatch(err.Error()) {
+			return t.misfit(on, err)
+		}
+		if reasons == nil {
+			reasons, unfit = make(cancellation, len(t.actions)), on
+		}
+		reasons[i] = reason{code: codeInvalid, message: err.Error()}
+	}
+	if reasons != nil {
+		return t.misfit(unfit, reasons.failure())
+	}
+	return nil
+}
+
+func (a action) sameItem(b action) bool {
+	return a.part == b.part && a.compiled.Hash == b.compiled.GetHash() && slices.Equal(a.compiled.Key, b.compiled.GetKey())
+}
+
+// identify gives each write the transaction's ID. A token is in the body, so it is always signed.
+func (t *transaction) identify() (err error) {
+	if t.right == Read {
+		return nil
+	}
+	id, repeats := t.Token, t.mayRepeat()
+	if id == nil {
+		if id, err = t.requestID(); err != nil {
+			return err
+		}
+	}
+	for _, a := range t.actions {
+		if err := identifyWrite(t.call, &a.part.table, a.compiled, id, repeats); err != nil {
+			return err
+		}
+		a.compiled.QueuedMs = uint32(time.Since(t.start).Milliseconds())
+	}
+	return nil
+}
+
+func (t *transaction) send() error {
+	tables, requests := make([]Table, len(t.actions)), make([]*wire.Request, len(t.actions))
+	for i, a := range t.actions {
+		tables[i], requests[i] = a.part.table.Table, a.compiled
+	}
+	t.leaveLane()
+	t.mayWait, t.table, t.call.conclude = false, t.parts[0].table, t.conclude
+	t.server.backend.Transact(tables, requests, t.deadline(), t.clientGone, t.replied)
+	return errSent
+}
+
+// replied counts a refusal only against the item that met it.
+func (t *transaction) replied(reply *wire.Reply) {
+	for i, a := range t.actions {
+		if reply.Status == wire.Reply_DONE || i == int(reply.Part) {
+			a.part.table.Counter().CountReply(a.compiled, reply)
+		}
+	}
+	t.account.table = t.actions[reply.Part].part.table.id
+	concludeWith(t.call, reply, t.right == Write)
+}
+
+func (t *transaction) conclude(*call) error {
+	if err := t.undone(&t.actions[t.reply.Part].part.table, t.reply, t.right == Write); err != nil {
+		return err
+	}
+	var result wire.TransactionResult
+	switch err := result.UnmarshalVT(t.reply.Body); {
+	case err == nil && result.Status == wire.TransactionResult_MISMATCH:
+		return rejection(kindMismatch, "The client request token or request ID was already used for a different request on one of these items")
+	case err != nil || len(result.Parts) != len(t.actions):
+		return errWriteUnknown
+	case result.Status != wire.TransactionResult_COMMITTED:
+		return whyCancelled(&result, t.right == Write)
+	}
+	replies := make([]wire.Reply, len(t.actions))
+	for i, a := range t.actions {
+		a.reply = &replies[i]
+		a.reply.Status, a.reply.Body, a.reply.Units = wire.Reply_DONE, result.Parts[i].Body, result.Parts[i].Units
+	}
+	if t.right == Read {
+		return t.putItems()
+	}
+	t.putCommit(result.Replayed)
+	return nil
+}
+
+func (t *transaction) putItems() error {
+	results, size := make([]wire.ReadResult, len(t.actions)), uint32(0)
+	for i, a := range t.actions {
+		if err := t.read(&a.part.table, a.reply, &results[i]); err != nil {
+			return err
+		}
+		size += results[i].Bytes
+		if size > request.MaxTransactionBytes {
+			return request.ErrTransactionTooLarge
+		}
+		a.part.cost.add(price{units: a.reply.Units, side: readUnits})
+	}
+	t.put(`{"Responses":[`)
+	for i, a := range t.Actions {
+		t.put("{")
+		for _, it := range results[i].Items {
+			if shown := a.Get.Projection.Apply(it); len(shown) > 0 { // unlike GetItem, it returns no empty item
+				t.putItem(`"Item":`, shown)
+			}
+		}
+		t.putEnd("},")
+		if len(t.out) > maxBatchJSON {
+			return item.Invalidf("The transaction's items take more than %d MiB as JSON", maxBatchJSON>>20)
+		}
+	}
+	t.putEnd("],")
+	t.finishBatch(t.Capacity, t.parts)
+	return nil
+}
+
+// transactionFactor is how many times as much an item costs in a transaction. Its entries in global indexes cost the usual.
+const transactionFactor = 2
+
+// putCommit reports a replay as DynamoDB does, at the price of reading its items.
+func (t *transaction) putCommit(replayed bool) {
+	for _, a := range t.actions {
+		if replayed {
+			bytes := int(a.reply.Units) / transactionFactor * item.WriteUnitBytes
+			a.part.cost.add(price{units: transactionFactor * item.ReadUnits(bytes), side: readUnits})
+			continue
+		}
+		result := a.result()
+		cost := priceOf(a.reply.Units, result.IndexUnits, result.FeedUnits...)
+		for i := range cost.indexes {
+			cost.indexes[i] *= transactionFactor
+		}
+		cost.side = writeUnits
+		a.part.cost.add(cost)
+	}
+	t.put("{")
+	if t.Metrics {
+		t.out = appendCollections(t.out, t.parts)
+	}
+	t.finishBatch(t.Capacity, t.parts)
+}
