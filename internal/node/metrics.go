@@ -74,6 +74,7 @@ func (c collector) shards(e emitter) {
 	e.counter("splits", "Splits led.", float64(s.Splits))
 	e.counter("merges", "Merges led.", float64(s.Merges))
 	e.counter("snapshots", "Snapshots installed.", float64(s.Snapshots))
+	e.counter("delegated_snapshots", "Snapshots that followers here sent for their leaders.", float64(s.Delegated))
 	e.counter("admitted_units", "Read and write units admitted.", float64(s.Admission.Units))
 	e.counter("borrowed_units", "Units borrowed from tables' pools.", s.Admission.Borrowed)
 	e.counter("shared_reads", "Reads that each answered more than one client.", float64(s.Shared.Reads))

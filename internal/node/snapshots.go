@@ -144,7 +144,7 @@ func (s *snapshots) stream(snap *shard.Snapshot) error {
 
 type snapshotStream = link.Stream[wire.SnapshotAck, wire.SnapshotChunk]
 
-// serveSnapshot takes a partition's data from its leader.
+// serveSnapshot takes a partition's data from its leader, or from a follower in the leader's name.
 func (n *node) serveSnapshot(ctx context.Context, stream snapshotStream) error {
 	ctx, allow, done := impatient(ctx)
 	defer done()

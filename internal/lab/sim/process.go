@@ -59,7 +59,7 @@ func newProcess(m *machine, self *wire.Identity, run *incarnation.Incarnation) *
 		k.shard = shard.Open(p.now(), shard.Config{
 			Self: self, FirstBoot: run.First, Index: i, Count: count, Engine: watchedDisk{m.disk.Engine, p}, Env: k, Hints: &p.hints, LogLimits: m.logLimits,
 			ItemCache: m.itemCache, Minted: p.minted, Level: w.level, TombstoneReview: pick(w, ms, 3*time.Second),
-			Rand: rand.New(rand.NewPCG(w.id(), 0)), Log: slog.New(slog.DiscardHandler),
+			Rand: rand.New(rand.NewPCG(w.id(), 0)), Log: slog.New(slog.DiscardHandler), Background: snapshotRate(self),
 		})
 	}
 	p.tellConditions()
@@ -81,6 +81,7 @@ func (p *process) countStats() {
 		p.w.counts["merges"] += int(s.Merges)
 		p.w.counts["replicas that yielded"] += int(s.Yields)
 		p.w.counts["snapshots"] += int(s.Snapshots)
+		p.w.counts["snapshots sent by followers"] += int(s.Delegated)
 		p.w.counts["readers shared at leaders"] += int(s.Shared.Readers)
 		p.w.counts["writes combined"] += int(s.Combined.Writes)
 		p.w.counts["units borrowed"] += int(s.Admission.Borrowed)

@@ -4,12 +4,18 @@ import (
 	"errors"
 	"time"
 
+	"heatsink/internal/node/background"
 	"heatsink/internal/node/shard"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 )
 
 var errSnapshotLost = errors.New("the connection broke, or the sender is out of touch")
+
+// snapshotRate gives three runs in four a --snapshot-rate, and not all the same, so that many snapshots are left to followers. It slows nothing.
+func snapshotRate(run *wire.Identity) *background.Budget {
+	return background.New(map[background.Kind]int{background.SendingSnapshots: int(run.Boot%4) << 20})
+}
 
 // SendSnapshot offers the snapshot, lets time pass, and installs it. The sender may give up at any point.
 func (k *worker) SendSnapshot(snap *shard.Snapshot) {

@@ -6,6 +6,7 @@
 package background
 
 import (
+	"cmp"
 	"math"
 	"sync"
 	"time"
@@ -98,10 +99,7 @@ func (b *Budget) charge(now time.Duration, kind Kind, bytes int, credit time.Dur
 			sharing++
 		}
 	}
-	rate := b.rate / sharing
-	if limit := b.limits[kind]; limit > 0 {
-		rate = min(rate, limit)
-	}
+	rate := min(b.rate/sharing, cmp.Or(b.limits[kind], ceiling))
 	b.paidAt[kind] = max(b.paidAt[kind], now-credit) + time.Duration(float64(bytes)/rate*float64(time.Second))
 	b.spent += float64(bytes)
 }
@@ -127,6 +125,15 @@ func (b *Budget) Rate(now time.Duration) float64 {
 	defer b.mu.Unlock()
 	b.adjust(now)
 	return b.rate
+}
+
+// RateFor returns the most that one kind of work may now use, and whether requests or an operator have lowered that.
+func (b *Budget) RateFor(now time.Duration, kind Kind) (rate float64, lowered bool) {
+	if b == nil {
+		return ceiling, false
+	}
+	rate = min(b.Rate(now), cmp.Or(b.limits[kind], ceiling))
+	return rate, rate < ceiling
 }
 
 // adjust ends a period, if one is over.

@@ -28,12 +28,12 @@ func (l *Leader) requestSnapshot(now time.Duration, m *raftpb.Message) {
 	}
 }
 
-// SnapshotFor returns the header of a snapshot of the present state, and where to send it,
-// or nil if the follower no longer wants one. The caller must Flush.
-func (l *Leader) SnapshotFor(follower uint64) (h *wire.SnapshotHeader, address string) {
+// SnapshotFor returns the header of a snapshot of the present state, or nil if the follower no longer wants one.
+// The caller must Flush.
+func (l *Leader) SnapshotFor(follower uint64) *wire.SnapshotHeader {
 	f := l.follower(follower)
 	if f == nil || f.rebuild.phase != snapshotQueued {
-		return nil, ""
+		return nil
 	}
 	if f.rebuild.begin(); f.rebuild.from < l.log.record.Truncated {
 		// Raft would go on from where it asked for the snapshot, find that cut off, and ask for another. It must ask now.
@@ -45,7 +45,7 @@ func (l *Leader) SnapshotFor(follower uint64) (h *wire.SnapshotHeader, address s
 	return &wire.SnapshotHeader{
 		Sender: l.host.Self(), ToStore: to.Store, From: l.name.Replica, To: follower, Term: l.term, State: l.state.CloneVT(),
 		Needed: l.followers.short && to.Votes(),
-	}, to.Address
+	}
 }
 
 // SnapshotSent ends what Owner.Lagging began.

@@ -46,6 +46,12 @@ func (s *Shard) Deliver(now time.Duration, from *wire.Identity, m *wire.PeerMess
 			t.feeder.Receive(now, from.Address, kind.FeedReceipt)
 		}
 		return
+	case *wire.PeerMessage_Delegation:
+		s.snapshots.requests = append(s.snapshots.requests, m)
+		return
+	case *wire.PeerMessage_DelegationResult:
+		s.snapshots.hear(kind.DelegationResult)
+		return
 	case *wire.PeerMessage_Holder:
 		s.hearOf(kind.Holder)
 		return

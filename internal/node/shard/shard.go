@@ -80,6 +80,8 @@ type Snapshot struct {
 	Address string
 	Header  *wire.SnapshotHeader
 	View    store.View
+
+	delegation *wire.Delegation // nil if the leader is here
 }
 
 // Conditions are the node's circumstances.
@@ -105,6 +107,7 @@ type Stats struct {
 
 	RequestStats
 	Elections, Snapshots uint64 // won and installed here
+	Delegated            uint64 // snapshots that followers here have delivered for their leaders
 	Handovers            uint64 // the elections that the last leader asked for
 	Yields               uint64 // of replicas that stood in a newer partition's way
 	Splits, Merges       uint64 // led here
@@ -126,7 +129,7 @@ type Shard struct {
 	runQueue   runQueue
 	footprint  footprint
 	early      earlyMessages
-	snapshots  snapshotQueue
+	snapshots  snapshotSender
 	reports    reports
 	collector  collector
 	recordings recordings
@@ -137,7 +140,7 @@ type Shard struct {
 func Open(now time.Duration, cfg Config) *Shard {
 	s := &Shard{clock: &clock{now}, cfg: cfg}
 	s.host = newHost(&s.cfg)
-	s.collector.host = s.host
+	s.collector.host, s.snapshots.s = s.host, s
 	s.early.peer = s.host.Peer
 	s.server = &server{clock: s.clock, host: s.host, runQueue: &s.runQueue, bulk: bulk{limit: maxBulk}}
 	keeper := gatekeeper{s.server}
@@ -241,7 +244,7 @@ func (s *Shard) Flush(now time.Duration) (next time.Duration) {
 	s.server.catchUps.release(now, &s.footprint)
 	s.server.handOutJobs()
 	s.server.overdue.refuse(s.server)
-	s.startSnapshots()
+	s.snapshots.start()
 
 	next = earliest(earliest(s.runQueue.next(now), s.early.next()), s.server.sharing.next())
 	next = earliest(earliest(next, s.server.overdue.due), s.server.catchUps.next(&s.footprint))

@@ -10,55 +10,12 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// maxSnapshotsOut bounds the frozen views that one shard keeps open: each pins files and memory.
-const maxSnapshotsOut = 2
-
 var errRangeHeld = errors.New("the range is still held by a replica that has yet to split, or to be removed")
-
-// snapshotQueue holds followers that need a snapshot, in the order that they came to. Each is in it at most once a term.
-type snapshotQueue struct {
-	wanted []wantedSnapshot
-	out    int
-}
-
-type wantedSnapshot struct {
-	group    *group
-	follower uint64
-}
-
-func (q *snapshotQueue) want(g *group, follower uint64) {
-	q.wanted = append(q.wanted, wantedSnapshot{g, follower})
-}
-
-// startSnapshots runs after the batch is committed, when the disk holds just what the states say.
-func (s *Shard) startSnapshots() {
-	q := &s.snapshots
-	for q.out < maxSnapshotsOut && len(q.wanted) > 0 {
-		w := q.wanted[0]
-		q.wanted = q.wanted[1:]
-		header, address := w.group.replica.AsLeader().SnapshotFor(w.follower)
-		if header == nil || w.group.retired {
-			continue
-		}
-		s.runQueue.add(w.group)
-		header.Directory = w.group.table.directory
-		q.out++
-		s.cfg.Env.SendSnapshot(&Snapshot{address, header, s.cfg.Engine.View(partition.Spans(header.State))})
-	}
-}
 
 // SnapshotSent answers Env.SendSnapshot.
 func (s *Shard) SnapshotSent(now time.Duration, snap *Snapshot, err error) {
 	s.now = now
-	s.snapshots.out--
-	desc := snap.Header.State.Desc
-	if g := s.tables.group(desc.Table, desc.Id); g != nil {
-		if err != nil {
-			s.cfg.Log.Debug("snapshot not taken", append(g.logAttrs(), "to", snap.Address, "error", err)...)
-		}
-		g.replica.AsLeader().SnapshotSent(now, snap.Header, err == nil)
-		s.runQueue.add(g)
-	}
+	s.snapshots.sent(snap, err)
 }
 
 // OfferSnapshot decides whether a snapshot is worth receiving, and returns the spans to stage it in.

@@ -69,7 +69,7 @@ func (x AdminResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AdminResult_Status.Descriptor instead.
 func (AdminResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{18, 0}
+	return file_node_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // An Identity names one run of one store.
@@ -455,6 +455,8 @@ type PeerMessage struct {
 	//	*PeerMessage_Holder
 	//	*PeerMessage_FeedBatch
 	//	*PeerMessage_FeedReceipt
+	//	*PeerMessage_Delegation
+	//	*PeerMessage_DelegationResult
 	Kind          isPeerMessage_Kind `protobuf_oneof:"kind"`
 	ToStore       uint64             `protobuf:"fixed64,9,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"` // a new store at the same address must not take its predecessor's messages
 	unknownFields protoimpl.UnknownFields
@@ -616,6 +618,24 @@ func (x *PeerMessage) GetFeedReceipt() *FeedReceipt {
 	return nil
 }
 
+func (x *PeerMessage) GetDelegation() *Delegation {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_Delegation); ok {
+			return x.Delegation
+		}
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetDelegationResult() *DelegationResult {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_DelegationResult); ok {
+			return x.DelegationResult
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetToStore() uint64 {
 	if x != nil {
 		return x.ToStore
@@ -667,6 +687,14 @@ type PeerMessage_FeedReceipt struct {
 	FeedReceipt *FeedReceipt `protobuf:"bytes,241,opt,name=feed_receipt,json=feedReceipt,proto3,oneof"` // likewise, for the table that feeds it
 }
 
+type PeerMessage_Delegation struct {
+	Delegation *Delegation `protobuf:"bytes,380,opt,name=delegation,proto3,oneof"`
+}
+
+type PeerMessage_DelegationResult struct {
+	DelegationResult *DelegationResult `protobuf:"bytes,381,opt,name=delegation_result,json=delegationResult,proto3,oneof"`
+}
+
 func (*PeerMessage_Raft) isPeerMessage_Kind() {}
 
 func (*PeerMessage_RecoveryRequest) isPeerMessage_Kind() {}
@@ -686,6 +714,10 @@ func (*PeerMessage_Holder) isPeerMessage_Kind() {}
 func (*PeerMessage_FeedBatch) isPeerMessage_Kind() {}
 
 func (*PeerMessage_FeedReceipt) isPeerMessage_Kind() {}
+
+func (*PeerMessage_Delegation) isPeerMessage_Kind() {}
+
+func (*PeerMessage_DelegationResult) isPeerMessage_Kind() {}
 
 // A RecoveryRequest asks another replica what it knows of the group.
 type RecoveryRequest struct {
@@ -885,7 +917,7 @@ func (x *RecoveryResponse) GetOtherStore() bool {
 
 type SnapshotHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sender        *Identity              `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	Sender        *Identity              `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"` // the leader's node, even if a follower sends the data
 	ToStore       uint64                 `protobuf:"fixed64,2,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"`
 	From          uint64                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"` // replica IDs
 	To            uint64                 `protobuf:"varint,4,opt,name=to,proto3" json:"to,omitempty"`
@@ -1080,6 +1112,143 @@ func (*SnapshotAck) Descriptor() ([]byte, []int) {
 	return file_node_proto_rawDescGZIP(), []int{9}
 }
 
+// A Delegation asks a follower to send a snapshot in its leader's name. It is always answered.
+type Delegation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Header        *SnapshotHeader        `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`          // without the state, which is the follower's own
+	Generation    uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"` // that the state must be of
+	Earliest      uint64                 `protobuf:"varint,4,opt,name=earliest,proto3" json:"earliest,omitempty"`     // the index that it must have reached: the leader keeps the entries after this one
+	Rate          float64                `protobuf:"fixed64,5,opt,name=rate,proto3" json:"rate,omitempty"`            // the bytes a second at which the leader could send it now
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Delegation) Reset() {
+	*x = Delegation{}
+	mi := &file_node_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Delegation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Delegation) ProtoMessage() {}
+
+func (x *Delegation) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Delegation.ProtoReflect.Descriptor instead.
+func (*Delegation) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Delegation) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Delegation) GetHeader() *SnapshotHeader {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *Delegation) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Delegation) GetEarliest() uint64 {
+	if x != nil {
+		return x.Earliest
+	}
+	return 0
+}
+
+func (x *Delegation) GetRate() float64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+type DelegationResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Boot          uint64                 `protobuf:"fixed64,2,opt,name=boot,proto3" json:"boot,omitempty"` // of the leader's node, whose next run uses the same IDs
+	Delivered     bool                   `protobuf:"varint,3,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DelegationResult) Reset() {
+	*x = DelegationResult{}
+	mi := &file_node_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DelegationResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DelegationResult) ProtoMessage() {}
+
+func (x *DelegationResult) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DelegationResult.ProtoReflect.Descriptor instead.
+func (*DelegationResult) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *DelegationResult) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *DelegationResult) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *DelegationResult) GetDelivered() bool {
+	if x != nil {
+		return x.Delivered
+	}
+	return false
+}
+
 type AdminRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ops           []*AdminOp             `protobuf:"bytes,1,rep,name=ops,proto3" json:"ops,omitempty"`
@@ -1091,7 +1260,7 @@ type AdminRequest struct {
 
 func (x *AdminRequest) Reset() {
 	*x = AdminRequest{}
-	mi := &file_node_proto_msgTypes[10]
+	mi := &file_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1272,7 @@ func (x *AdminRequest) String() string {
 func (*AdminRequest) ProtoMessage() {}
 
 func (x *AdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[10]
+	mi := &file_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1285,7 @@ func (x *AdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminRequest.ProtoReflect.Descriptor instead.
 func (*AdminRequest) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{10}
+	return file_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AdminRequest) GetOps() []*AdminOp {
@@ -1150,7 +1319,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_node_proto_msgTypes[11]
+	mi := &file_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1331,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[11]
+	mi := &file_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1344,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{11}
+	return file_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AdminResponse) GetResults() []*AdminResult {
@@ -1224,7 +1393,7 @@ type AdminOp struct {
 
 func (x *AdminOp) Reset() {
 	*x = AdminOp{}
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1405,7 @@ func (x *AdminOp) String() string {
 func (*AdminOp) ProtoMessage() {}
 
 func (x *AdminOp) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1418,7 @@ func (x *AdminOp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminOp.ProtoReflect.Descriptor instead.
 func (*AdminOp) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{12}
+	return file_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AdminOp) GetTable() uint64 {
@@ -1524,7 +1693,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1705,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1718,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{13}
+	return file_node_proto_rawDescGZIP(), []int{15}
 }
 
 // A Recall is answered with the status of every replica that has data, the table's directory, and the latest settings that any has logged.
@@ -1562,7 +1731,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1743,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1756,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{14}
+	return file_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Recall) GetKnownVersion() uint64 {
@@ -1608,7 +1777,7 @@ type CreateReplica struct {
 
 func (x *CreateReplica) Reset() {
 	*x = CreateReplica{}
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1789,7 @@ func (x *CreateReplica) String() string {
 func (*CreateReplica) ProtoMessage() {}
 
 func (x *CreateReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1802,7 @@ func (x *CreateReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateReplica.ProtoReflect.Descriptor instead.
 func (*CreateReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{15}
+	return file_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CreateReplica) GetDesc() *Descriptor {
@@ -1667,7 +1836,7 @@ type MergeOrder struct {
 
 func (x *MergeOrder) Reset() {
 	*x = MergeOrder{}
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1848,7 @@ func (x *MergeOrder) String() string {
 func (*MergeOrder) ProtoMessage() {}
 
 func (x *MergeOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1861,7 @@ func (x *MergeOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeOrder.ProtoReflect.Descriptor instead.
 func (*MergeOrder) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{16}
+	return file_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MergeOrder) GetRightGeneration() uint64 {
@@ -1719,7 +1888,7 @@ type MoveReplica struct {
 
 func (x *MoveReplica) Reset() {
 	*x = MoveReplica{}
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1900,7 @@ func (x *MoveReplica) String() string {
 func (*MoveReplica) ProtoMessage() {}
 
 func (x *MoveReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1913,7 @@ func (x *MoveReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplica.ProtoReflect.Descriptor instead.
 func (*MoveReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{17}
+	return file_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MoveReplica) GetFromStore() uint64 {
@@ -1777,7 +1946,7 @@ type AdminResult struct {
 
 func (x *AdminResult) Reset() {
 	*x = AdminResult{}
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1958,7 @@ func (x *AdminResult) String() string {
 func (*AdminResult) ProtoMessage() {}
 
 func (x *AdminResult) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1971,7 @@ func (x *AdminResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResult.ProtoReflect.Descriptor instead.
 func (*AdminResult) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{18}
+	return file_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AdminResult) GetStatus() AdminResult_Status {
@@ -1882,7 +2051,7 @@ type RecentWrites struct {
 
 func (x *RecentWrites) Reset() {
 	*x = RecentWrites{}
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +2063,7 @@ func (x *RecentWrites) String() string {
 func (*RecentWrites) ProtoMessage() {}
 
 func (x *RecentWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +2076,7 @@ func (x *RecentWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentWrites.ProtoReflect.Descriptor instead.
 func (*RecentWrites) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{19}
+	return file_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecentWrites) GetFirst() uint64 {
@@ -2019,7 +2188,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2200,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2213,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{20}
+	return file_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PartitionStatus) GetRoute() *Route {
@@ -2193,7 +2362,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2205,7 +2374,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2218,7 +2387,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{21}
+	return file_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NodeReport) GetMembership() *Membership {
@@ -2409,7 +2578,7 @@ type NodeReportAck struct {
 
 func (x *NodeReportAck) Reset() {
 	*x = NodeReportAck{}
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2421,7 +2590,7 @@ func (x *NodeReportAck) String() string {
 func (*NodeReportAck) ProtoMessage() {}
 
 func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2434,7 +2603,7 @@ func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReportAck.ProtoReflect.Descriptor instead.
 func (*NodeReportAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{22}
+	return file_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NodeReportAck) GetLevel() uint32 {
@@ -2533,7 +2702,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2545,7 +2714,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2558,7 +2727,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{23}
+	return file_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NodeList) GetAddresses() []string {
@@ -2593,7 +2762,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2774,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2787,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{24}
+	return file_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Membership) GetCell() uint32 {
@@ -2675,7 +2844,7 @@ const file_node_proto_rawDesc = "" +
 	"\x04ping\x18\x04 \x01(\v2\x11.heatsink.v1.PingR\x04ping\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.heatsink.v1.PeerMessageR\bmessages\x12\x15\n" +
 	"\x06gap_ns\x18\x05 \x01(\x03R\x05gapNs\x12\x12\n" +
-	"\x04last\x18\x06 \x01(\bR\x04last\"\xbd\x05\n" +
+	"\x04last\x18\x06 \x01(\bR\x04last\"\xc8\x06\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x12\n" +
@@ -2692,7 +2861,11 @@ const file_node_proto_rawDesc = "" +
 	"\x06holder\x18> \x01(\v2\x17.heatsink.v1.DescriptorH\x00R\x06holder\x128\n" +
 	"\n" +
 	"feed_batch\x18\xf0\x01 \x01(\v2\x16.heatsink.v1.FeedBatchH\x00R\tfeedBatch\x12>\n" +
-	"\ffeed_receipt\x18\xf1\x01 \x01(\v2\x18.heatsink.v1.FeedReceiptH\x00R\vfeedReceipt\x12\x19\n" +
+	"\ffeed_receipt\x18\xf1\x01 \x01(\v2\x18.heatsink.v1.FeedReceiptH\x00R\vfeedReceipt\x12:\n" +
+	"\n" +
+	"delegation\x18\xfc\x02 \x01(\v2\x17.heatsink.v1.DelegationH\x00R\n" +
+	"delegation\x12M\n" +
+	"\x11delegation_result\x18\xfd\x02 \x01(\v2\x1d.heatsink.v1.DelegationResultH\x00R\x10delegationResult\x12\x19\n" +
 	"\bto_store\x18\t \x01(\x06R\atoStoreB\x06\n" +
 	"\x04kindJ\x04\b\x18\x10\x19\"\xa7\x01\n" +
 	"\x0fRecoveryRequest\x12\x14\n" +
@@ -2730,7 +2903,20 @@ const file_node_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\v2\x1b.heatsink.v1.SnapshotHeaderR\x06header\x12\x14\n" +
 	"\x05pairs\x18\x02 \x03(\fR\x05pairs\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\bR\x04last\"\r\n" +
-	"\vSnapshotAck\"\x83\x01\n" +
+	"\vSnapshotAck\"\xa1\x01\n" +
+	"\n" +
+	"Delegation\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
+	"\x06header\x18\x02 \x01(\v2\x1b.heatsink.v1.SnapshotHeaderR\x06header\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x12\x1a\n" +
+	"\bearliest\x18\x04 \x01(\x04R\bearliest\x12\x12\n" +
+	"\x04rate\x18\x05 \x01(\x01R\x04rate\"T\n" +
+	"\x10DelegationResult\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x1c\n" +
+	"\tdelivered\x18\x03 \x01(\bR\tdelivered\"\x83\x01\n" +
 	"\fAdminRequest\x12&\n" +
 	"\x03ops\x18\x01 \x03(\v2\x14.heatsink.v1.AdminOpR\x03ops\x12\x1d\n" +
 	"\n" +
@@ -2916,7 +3102,7 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_node_proto_goTypes = []any{
 	(AdminResult_Status)(0),  // 0: heatsink.v1.AdminResult.Status
 	(*Identity)(nil),         // 1: heatsink.v1.Identity
@@ -2929,109 +3115,114 @@ var file_node_proto_goTypes = []any{
 	(*SnapshotHeader)(nil),   // 8: heatsink.v1.SnapshotHeader
 	(*SnapshotChunk)(nil),    // 9: heatsink.v1.SnapshotChunk
 	(*SnapshotAck)(nil),      // 10: heatsink.v1.SnapshotAck
-	(*AdminRequest)(nil),     // 11: heatsink.v1.AdminRequest
-	(*AdminResponse)(nil),    // 12: heatsink.v1.AdminResponse
-	(*AdminOp)(nil),          // 13: heatsink.v1.AdminOp
-	(*Empty)(nil),            // 14: heatsink.v1.Empty
-	(*Recall)(nil),           // 15: heatsink.v1.Recall
-	(*CreateReplica)(nil),    // 16: heatsink.v1.CreateReplica
-	(*MergeOrder)(nil),       // 17: heatsink.v1.MergeOrder
-	(*MoveReplica)(nil),      // 18: heatsink.v1.MoveReplica
-	(*AdminResult)(nil),      // 19: heatsink.v1.AdminResult
-	(*RecentWrites)(nil),     // 20: heatsink.v1.RecentWrites
-	(*PartitionStatus)(nil),  // 21: heatsink.v1.PartitionStatus
-	(*NodeReport)(nil),       // 22: heatsink.v1.NodeReport
-	(*NodeReportAck)(nil),    // 23: heatsink.v1.NodeReportAck
-	(*NodeList)(nil),         // 24: heatsink.v1.NodeList
-	(*Membership)(nil),       // 25: heatsink.v1.Membership
-	nil,                      // 26: heatsink.v1.NodeReport.DirectoriesEntry
-	nil,                      // 27: heatsink.v1.NodeReport.SettingsVersionsEntry
-	(*RaftMessage)(nil),      // 28: heatsink.v1.RaftMessage
-	(*AdmissionMessage)(nil), // 29: heatsink.v1.AdmissionMessage
-	(*LogPosition)(nil),      // 30: heatsink.v1.LogPosition
-	(*Descriptor)(nil),       // 31: heatsink.v1.Descriptor
-	(*FeedBatch)(nil),        // 32: heatsink.v1.FeedBatch
-	(*FeedReceipt)(nil),      // 33: heatsink.v1.FeedReceipt
-	(*PartitionState)(nil),   // 34: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 35: heatsink.v1.Directory
-	(*Levels)(nil),           // 36: heatsink.v1.Levels
-	(*Settings)(nil),         // 37: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 38: heatsink.v1.HeatQuestion
-	(*HeatReport)(nil),       // 39: heatsink.v1.HeatReport
-	(*DateRange)(nil),        // 40: heatsink.v1.DateRange
-	(*Route)(nil),            // 41: heatsink.v1.Route
-	(*IndexCount)(nil),       // 42: heatsink.v1.IndexCount
-	(*FeedStatus)(nil),       // 43: heatsink.v1.FeedStatus
+	(*Delegation)(nil),       // 11: heatsink.v1.Delegation
+	(*DelegationResult)(nil), // 12: heatsink.v1.DelegationResult
+	(*AdminRequest)(nil),     // 13: heatsink.v1.AdminRequest
+	(*AdminResponse)(nil),    // 14: heatsink.v1.AdminResponse
+	(*AdminOp)(nil),          // 15: heatsink.v1.AdminOp
+	(*Empty)(nil),            // 16: heatsink.v1.Empty
+	(*Recall)(nil),           // 17: heatsink.v1.Recall
+	(*CreateReplica)(nil),    // 18: heatsink.v1.CreateReplica
+	(*MergeOrder)(nil),       // 19: heatsink.v1.MergeOrder
+	(*MoveReplica)(nil),      // 20: heatsink.v1.MoveReplica
+	(*AdminResult)(nil),      // 21: heatsink.v1.AdminResult
+	(*RecentWrites)(nil),     // 22: heatsink.v1.RecentWrites
+	(*PartitionStatus)(nil),  // 23: heatsink.v1.PartitionStatus
+	(*NodeReport)(nil),       // 24: heatsink.v1.NodeReport
+	(*NodeReportAck)(nil),    // 25: heatsink.v1.NodeReportAck
+	(*NodeList)(nil),         // 26: heatsink.v1.NodeList
+	(*Membership)(nil),       // 27: heatsink.v1.Membership
+	nil,                      // 28: heatsink.v1.NodeReport.DirectoriesEntry
+	nil,                      // 29: heatsink.v1.NodeReport.SettingsVersionsEntry
+	(*RaftMessage)(nil),      // 30: heatsink.v1.RaftMessage
+	(*AdmissionMessage)(nil), // 31: heatsink.v1.AdmissionMessage
+	(*LogPosition)(nil),      // 32: heatsink.v1.LogPosition
+	(*Descriptor)(nil),       // 33: heatsink.v1.Descriptor
+	(*FeedBatch)(nil),        // 34: heatsink.v1.FeedBatch
+	(*FeedReceipt)(nil),      // 35: heatsink.v1.FeedReceipt
+	(*PartitionState)(nil),   // 36: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 37: heatsink.v1.Directory
+	(*Levels)(nil),           // 38: heatsink.v1.Levels
+	(*Settings)(nil),         // 39: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 40: heatsink.v1.HeatQuestion
+	(*HeatReport)(nil),       // 41: heatsink.v1.HeatReport
+	(*DateRange)(nil),        // 42: heatsink.v1.DateRange
+	(*Route)(nil),            // 43: heatsink.v1.Route
+	(*IndexCount)(nil),       // 44: heatsink.v1.IndexCount
+	(*FeedStatus)(nil),       // 45: heatsink.v1.FeedStatus
 }
 var file_node_proto_depIdxs = []int32{
 	1,  // 0: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
 	3,  // 1: heatsink.v1.PeerBatch.lineage:type_name -> heatsink.v1.Lineage
 	2,  // 2: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
 	5,  // 3: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
-	28, // 4: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
+	30, // 4: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
 	6,  // 5: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
 	7,  // 6: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
-	29, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	30, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
-	31, // 9: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
-	32, // 10: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
-	33, // 11: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
-	30, // 12: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	31, // 13: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	31, // 14: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	30, // 15: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
-	1,  // 16: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	34, // 17: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	35, // 18: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
-	8,  // 19: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
-	13, // 20: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	36, // 21: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
-	19, // 22: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
-	16, // 23: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	37, // 24: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
-	14, // 25: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	18, // 26: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
-	14, // 27: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
-	14, // 28: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	35, // 29: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
-	14, // 30: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	31, // 31: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	15, // 32: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
-	38, // 33: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	17, // 34: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	31, // 35: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	37, // 36: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	35, // 37: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 38: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 39: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	21, // 40: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	39, // 41: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	20, // 42: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	37, // 43: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
-	35, // 44: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
-	40, // 45: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	40, // 46: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	41, // 47: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	42, // 48: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
-	43, // 49: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
-	25, // 50: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
-	1,  // 51: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	36, // 52: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
-	21, // 53: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	21, // 54: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	26, // 55: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	31, // 56: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	27, // 57: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
-	13, // 58: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	24, // 59: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	25, // 60: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
-	11, // 61: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	12, // 62: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	62, // [62:63] is the sub-list for method output_type
-	61, // [61:62] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	31, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
+	32, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
+	33, // 9: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
+	34, // 10: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
+	35, // 11: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
+	11, // 12: heatsink.v1.PeerMessage.delegation:type_name -> heatsink.v1.Delegation
+	12, // 13: heatsink.v1.PeerMessage.delegation_result:type_name -> heatsink.v1.DelegationResult
+	32, // 14: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	33, // 15: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	33, // 16: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	32, // 17: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	1,  // 18: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
+	36, // 19: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	37, // 20: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	8,  // 21: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
+	8,  // 22: heatsink.v1.Delegation.header:type_name -> heatsink.v1.SnapshotHeader
+	15, // 23: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
+	38, // 24: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
+	21, // 25: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	18, // 26: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
+	39, // 27: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	16, // 28: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
+	20, // 29: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	16, // 30: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
+	16, // 31: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
+	37, // 32: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	16, // 33: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
+	33, // 34: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	17, // 35: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
+	40, // 36: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	19, // 37: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	33, // 38: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	39, // 39: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	37, // 40: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	1,  // 41: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 42: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	23, // 43: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	41, // 44: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	22, // 45: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	39, // 46: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
+	37, // 47: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
+	42, // 48: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	42, // 49: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	43, // 50: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	44, // 51: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
+	45, // 52: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
+	27, // 53: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
+	1,  // 54: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	38, // 55: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
+	23, // 56: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	23, // 57: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	28, // 58: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	33, // 59: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	29, // 60: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
+	15, // 61: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	26, // 62: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	27, // 63: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
+	13, // 64: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	14, // 65: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	65, // [65:66] is the sub-list for method output_type
+	64, // [64:65] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -3058,8 +3249,10 @@ func file_node_proto_init() {
 		(*PeerMessage_Holder)(nil),
 		(*PeerMessage_FeedBatch)(nil),
 		(*PeerMessage_FeedReceipt)(nil),
+		(*PeerMessage_Delegation)(nil),
+		(*PeerMessage_DelegationResult)(nil),
 	}
-	file_node_proto_msgTypes[12].OneofWrappers = []any{
+	file_node_proto_msgTypes[14].OneofWrappers = []any{
 		(*AdminOp_Create)(nil),
 		(*AdminOp_Configure)(nil),
 		(*AdminOp_Split)(nil),
@@ -3082,7 +3275,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -31,6 +31,8 @@ const (
 	SeparatedValues Level = 2 // Pebble keeps large values in files of their own
 	Cells           Level = 2
 
+	DelegatedSnapshots Level = 3
+
 	Ring           Level = 3 // a node keeps a log of its own, and Pebble none
 	GlobalIndexes  Level = 3
 	CombinedWrites Level = 3
@@ -53,6 +55,9 @@ var introduced = map[Level][]string{
 		"TableChange.preparation", "ClusterStatus.announcements", "Request.announced",
 	},
 	3: {
+		// Snapshots that followers send.
+		"PeerMessage.delegation", "PeerMessage.delegation_result",
+
 		// Feeding a global index.
 		"Index.partition_key", "IndexedTable.feeds", "Settings.index_of", "Directory.feeds", "PartitionState.feed", "PartitionState.fed_epoch",
 		"Change.global_entries", "SweptItem.global_entries", "EntryChange.global_index", "Command.feed", "Command.entries",
