@@ -75,6 +75,7 @@ wrong answers don't suffer from that. Latencies do.
 - [access](access.md): a certificate for each role, rotation without an authority's key, and limits with no counter
 - [false-reports](false-reports.md): control calls back before a report changes the catalog
 - [console](console.md)
+- [causes of refusals, and a status without control](causes-and-probes.md)
 - [trouble](trouble.md): routers count what clients were told, and the catalog remembers it for a day
 - [tree](tree.md): the controller in parts, a second binary, and tests side by side
 

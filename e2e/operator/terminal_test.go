@@ -1,12 +1,16 @@
 package operator
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
 
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/router/dynamo"
@@ -25,7 +29,7 @@ func TestFindingAHotKeyAndWhatWasDoneAboutIt(t *testing.T) {
 	if out := s.await("tables --busiest", "eu.match"); strings.Contains(out, "eu.quiet") {
 		t.Errorf("an idle table is among the busiest:\n%s", out)
 	}
-	if out := s.await("hot-keys eu.match", strconv.Quote(hostile)); strings.Contains(out, "\x1b") {
+	if out := s.await("hot-keys eu.match", strconv.Quote(hostile), "refused because a partition is at its ceiling"); strings.Contains(out, "\x1b") {
 		t.Error("a key's name reached the terminal unescaped")
 	}
 	s.await("splits eu.match", "demand stayed")
@@ -125,6 +129,32 @@ func TestAWaitingReplicaSaysForWhomAndCanBeReleased(t *testing.T) {
 			s.await("status", " 0 leaderless")
 		})
 	}
+}
+
+func TestStatusSaysWhatIsKnownWithoutControl(t *testing.T) {
+	t.Parallel()
+	b := openBrowser(t)
+	s := start(t, cluster.Config{Controls: 3}, "players")
+	b.do(chromedp.Navigate("http://" + s.Manifest().Endpoints()[0]))
+	b.logIn(s.id, s.secret)
+	b.see("3 of 3")
+	s.heat("players")
+	s.await("splits players", "demand stayed") // by when the router has long had the list of nodes
+	controls, nodes := s.Members(cluster.Control), s.Members(cluster.Node)
+	controls[0].Kill()
+	controls[1].Kill()
+	nodes[0].Kill()
+
+	eventually(t, func() error {
+		began := time.Now()
+		out, err := s.try("status")
+		if took := time.Since(began); err == nil || took > 3*time.Second {
+			return fmt.Errorf("after %v it ended with %v", took, err)
+		}
+		return lacks(strings.Join(strings.Fields(out), " "), "control has no majority", "HOT KEY players",
+			controls[0].Address+" silent", controls[2].Address+" up", nodes[0].Address+" silent", nodes[1].Address+" up")
+	})
+	b.see("Control has no majority", "silent", nodes[1].Address)
 }
 
 func TestErrorsSayWhatToDo(t *testing.T) {

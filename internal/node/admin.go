@@ -38,6 +38,9 @@ func (n *node) Admin(ctx context.Context, req *wire.AdminRequest) (*wire.AdminRe
 	if req.ListNodes {
 		response.Nodes = n.allNodes.latest.Load().GetAddresses()
 	}
+	if req.DescribeHealth {
+		response.Health = n.health(ctx)
+	}
 	return response, nil
 }
 

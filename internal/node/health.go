@@ -136,6 +136,15 @@ func (n *node) ready() error {
 	return nil
 }
 
+func (n *node) health(ctx context.Context) *wire.NodeHealth {
+	s := n.stats(ctx)
+	health := &wire.NodeHealth{Replicas: uint32(s.Replicas), Leaders: uint32(s.Leaders), Leaderless: uint32(s.Leaderless)}
+	if err := n.ready(); err != nil {
+		health.Waiting = err.Error()
+	}
+	return health
+}
+
 // awaitsRefills keeps a node that has lost its disk from calling itself ready before its partitions have noticed. Whoever
 // then rebooted the next node would leave them waiting for an operator. Control's word may be its last, so it lapses.
 func (n *node) awaitsRefills() bool { return n.refillsToBegin.Load() && n.now() < refillPatience }

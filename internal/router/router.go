@@ -11,6 +11,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"time"
 
 	"heatsink/internal/control/client"
 	"heatsink/internal/router/console"
@@ -71,6 +72,8 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	inspect.AddCalls(door, backend)
+	recent := &recentTraffic{source: backend.takeTraffic, since: time.Now()}
+	inspect.Prober{Controls: control.Probe, Nodes: dispatcher.Health, Traffic: recent.rates}.AddCall(door)
 	door.Mount(console.New(door, backend, backend.date.Now))
 	listener, err := net.Listen("tcp", cfg.Listen)
 	if err != nil {
@@ -89,7 +92,7 @@ func Run(ctx context.Context, cfg Config) error {
 	var reporting sync.WaitGroup
 	reporting.Go(func() {
 		client.Reporter{
-			Role: wire.Process_ROUTER, Address: address, Ready: ready, Level: keeper, Traffic: backend.takeTraffic,
+			Role: wire.Process_ROUTER, Address: address, Ready: ready, Level: keeper, Traffic: recent.take,
 			OutOfReach: dispatcher.OutOfReach, BadLinks: dispatcher.BadLinks,
 		}.Run(behind, control)
 	})

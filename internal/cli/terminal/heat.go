@@ -82,6 +82,9 @@ func showHeat(p *page, heat inspect.Heat) {
 		showSecond(p, heat.Picture, heat.Seconds[len(heat.Seconds)-1])
 	}
 	showKeys(p, heat.Keys)
+	for _, cause := range heat.Causes {
+		p.line("Requests are refused because %s.", cause.Text)
+	}
 }
 
 func showSecond(p *page, table heatmap.Picture, s heatmap.Second) {

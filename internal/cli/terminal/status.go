@@ -29,7 +29,7 @@ type Status struct {
 
 // Run runs the command.
 func (c *Status) Run(ctx context.Context) error {
-	s, err := c.describeCluster(ctx)
+	s, err := c.describeOrProbe(ctx)
 	if err == nil && c.Check && len(faults(s)) == 0 {
 		if err = sleep(ctx, newsDelay); err == nil {
 			s, err = c.describeCluster(ctx)
@@ -114,13 +114,13 @@ func showSummary(p *page, s inspect.Cluster) {
 // showTraffic lists the tables that hurt, the worst first, and the hottest keys.
 func showTraffic(p *page, t inspect.Traffic, unit string) {
 	if hurting := slices.DeleteFunc(slices.Clone(t.Tables), func(t inspect.TableTraffic) bool { return !t.Hurting() }); len(hurting) > 0 {
-		p.line("\nHURTING TABLE\tLEADERLESS\tUNAVAILABLE%[1]s\tOVER BUDGET%[1]s\tAT A CEILING%[1]s\tHOT KEY%[1]s\tSERVED%[1]s\tNOT SERVED", unit)
+		p.line("\nHURTING TABLE\tLEADERLESS\tUNAVAILABLE%[1]s\tOF WHICH BUSY\tOVER BUDGET%[1]s\tAT A CEILING%[1]s\tHOT KEY%[1]s\tSERVED%[1]s\tNOT SERVED", unit)
 		for _, t := range hurting {
 			share := ""
 			if failed := t.Refused + t.Unavailable; failed > 0 {
 				share = fmt.Sprintf("%.0f%%", 100*failed/(failed+t.Served))
 			}
-			p.row(t.Table, t.LeaderlessPartitions, t.Unavailable, t.TableBudget, t.PartitionCeiling, t.HotKey, t.Served, share)
+			p.row(t.Table, t.LeaderlessPartitions, t.Unavailable, t.Busy, t.TableBudget, t.PartitionCeiling, t.HotKey, t.Served, share)
 		}
 	}
 	if len(t.Keys) > 0 {

@@ -172,3 +172,21 @@ func BenchmarkRecord(b *testing.B) {
 		n.Record(time.Duration(i)*10*time.Microsecond, e)
 	}
 }
+
+func TestEveryLimitIsNamedOnceWhileItRefuses(t *testing.T) {
+	for number, name := range wire.Limit_name {
+		n, refused := lookAt(0), hot(write(lowerHalf, 5, "hot"))
+		refused.Refused, refused.Limit = true, wire.Limit(number)
+		n.record(time.Second, 1, write(lowerHalf, 9, "served"))
+		n.record(time.Second, 1, refused)
+		at := func(then time.Duration) []Cause {
+			return Merge(askAt(then), []*wire.HeatReport{n.report(then), n.report(then)}).Causes
+		}
+		if got := at(2 * time.Second); len(got) != 1 || "LIMIT_"+strings.ToUpper(got[0].Limit) != name {
+			t.Errorf("%s is shown as %v", name, got)
+		}
+		if got := at(time.Second + adviceLife); len(got) > 0 {
+			t.Errorf("%v is still shown", got)
+		}
+	}
+}

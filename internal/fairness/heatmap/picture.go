@@ -21,6 +21,7 @@ type Picture struct {
 	Seconds []Second // the ones before it, oldest first
 	Keys    []Key    // the most wanted first
 	Splits  []Split  // the latest first
+	Causes  []Cause  // of the last few seconds' refusals
 
 	// Since each node started: reads that each answered more than one client, and those clients.
 	SharedReads, SharedReaders uint64
@@ -72,7 +73,7 @@ type Split struct {
 
 // Merge adds up the nodes' answers to a question.
 func Merge(q *wire.HeatQuestion, reports []*wire.HeatReport) Picture {
-	p := Picture{Until: q.Since, Seconds: []Second{}, Keys: mergeKeys(reports, int(q.Keys)), Splits: mergeSplits(reports)}
+	p := Picture{Until: q.Since, Seconds: []Second{}, Keys: mergeKeys(reports, int(q.Keys)), Splits: mergeSplits(reports), Causes: mergeCauses(reports)}
 	if len(reports) == 0 {
 		return p
 	}

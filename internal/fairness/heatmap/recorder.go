@@ -31,7 +31,7 @@ const (
 	// bystanders for exposure, whatever splits follow. Fewer happen in any calm, at the tail of a burst.
 	surgeRequests = 50
 	exposure      = time.Minute
-	// adviceLife is for how long after a refusal its key is shown as one that a tag would help.
+	// adviceLife is for how long after a refusal its limit is shown, and its key as one that a tag would help.
 	adviceLife = 5 * time.Second
 
 	// MaxKeys is how many of the busiest keys a node reports, at most.
@@ -63,7 +63,8 @@ type Event struct {
 	Readers   uint32 // of a shared read, those that were served
 	Took      time.Duration
 
-	TagWouldHelp bool // as in its reply
+	Limit        wire.Limit // if it was refused
+	TagWouldHelp bool       // as in its reply
 }
 
 func (e Event) kind() heat.Kind {
@@ -94,13 +95,14 @@ type Recorder struct {
 
 	exposed keyspace.Map[time.Duration]          // until when
 	names   map[uint64]string                    // empty for a name that is wanted and hasn't been seen
+	limits  map[wire.Limit]time.Duration         // until when each is shown
 	advised map[uint64][heat.Kinds]time.Duration // until when a key is shown as one that a tag would help
 }
 
 // NewRecorder starts recording because of this question.
 func NewRecorder(now time.Duration, q *wire.HeatQuestion) *Recorder {
 	r := &Recorder{offset: time.Duration(q.WallMs)*time.Millisecond - now, until: now + linger, partial: true, names: map[uint64]string{}}
-	r.advised = map[uint64][heat.Kinds]time.Duration{}
+	r.advised, r.limits = map[uint64][heat.Kinds]time.Duration{}, map[wire.Limit]time.Duration{}
 	r.second = r.secondAt(now)
 	return r
 }
@@ -116,6 +118,9 @@ func (r *Recorder) Record(now time.Duration, e Event) {
 	r.open.add(e, r.crowd(now, e))
 	if e.Request.Kind != wire.Request_SCAN {
 		r.learnName(e)
+	}
+	if e.Refused {
+		r.limits[e.Limit] = now + adviceLife
 	}
 	if e.TagWouldHelp && len(r.advised) < maxNames {
 		until := r.advised[e.Request.Hash]
@@ -185,13 +190,14 @@ func (r *Recorder) Report(now time.Duration, q *wire.HeatQuestion, budgets *wire
 	}
 	r.names = names
 	maps.DeleteFunc(r.advised, func(_ uint64, until [heat.Kinds]time.Duration) bool { return slices.Max(until[:]) <= now })
+	maps.DeleteFunc(r.limits, func(_ wire.Limit, until time.Duration) bool { return until <= now })
 
 	skew := (time.Duration(q.WallMs)*time.Millisecond - now - r.offset).Round(time.Second)
 	until := r.second + int64(skew/time.Second)
 	wanted := max(0, min(until-max(0, q.Since), int64(len(r.closed))))
 	return &wire.HeatReport{
 		Until: until, Seconds: slices.Clone(r.closed[len(r.closed)-int(wanted):]),
-		Keys: keys[:min(len(keys), int(q.Keys))], Budgets: budgets,
+		Keys: keys[:min(len(keys), int(q.Keys))], Budgets: budgets, Limits: slices.Sorted(maps.Keys(r.limits)),
 	}
 }
 

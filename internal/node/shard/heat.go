@@ -85,8 +85,23 @@ func (g *group) record(c *call, r *wire.Reply, used uint32) {
 	arrived := c.deadline - time.Duration(c.req.TimeoutMs)*time.Millisecond
 	g.table.recorder.Record(g.s.now, heatmap.Event{
 		Request: c.req, Partition: g.replica.State().Desc, Refused: refused, Units: used, Readers: r.Readers, Took: g.s.now - arrived,
-		TagWouldHelp: r.TagWouldHelp, Hot: c.ticket.Hot || c.req.PaysFirst() || r.Refusal == wire.Refusal_HOT_KEY,
+		Limit: limitOf(c, r), TagWouldHelp: r.TagWouldHelp, Hot: c.ticket.Hot || c.req.PaysFirst() || r.Refusal == wire.Refusal_HOT_KEY,
 	})
+}
+
+// limitOf goes by the reply if that names a limit, since some requests are refused outside admission.
+func limitOf(c *call, r *wire.Reply) wire.Limit {
+	switch {
+	case r.DiskFull:
+		return wire.Limit_LIMIT_DISK
+	case r.Index != "":
+		return wire.Limit_LIMIT_INDEX
+	case r.Refusal == wire.Refusal_TABLE_BUDGET:
+		return wire.Limit_LIMIT_BUDGET
+	case r.Refusal == wire.Refusal_PARTITION_CEILING:
+		return wire.Limit_LIMIT_CEILING
+	}
+	return c.ticket.Limit
 }
 
 // logSplit notes a split whether or not anybody looks: they are rare, and it is afterwards that one asks why.

@@ -15,6 +15,7 @@ import (
 type Outcomes struct {
 	Served      float64
 	Unavailable float64 // unreachable, busy or unknown
+	Busy        float64 // the part of those that met an overload or a full disk
 	Refused     float64 // the sum of the next three
 
 	HotKey, PartitionCeiling, TableBudget float64
@@ -49,7 +50,7 @@ type HotKey struct {
 func showOutcomes(list []float64) Outcomes {
 	o := traffic.OutcomesOf(list)
 	return Outcomes{
-		Served: o[wire.Refusal_NOT_REFUSED], Unavailable: o.Unavailable(), Refused: o.Refused(),
+		Served: o[wire.Refusal_NOT_REFUSED], Unavailable: o.Unavailable(), Busy: o[wire.Refusal_BUSY], Refused: o.Refused(),
 		HotKey: o[wire.Refusal_HOT_KEY], PartitionCeiling: o[wire.Refusal_PARTITION_CEILING], TableBudget: o[wire.Refusal_TABLE_BUDGET],
 	}
 }

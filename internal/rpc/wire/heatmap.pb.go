@@ -23,6 +23,65 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// A Limit is what a refused request found no room in. A Refusal names the key instead, if that is hot.
+type Limit int32
+
+const (
+	Limit_LIMIT_REPLICAS Limit = 0 // every bound on work that waits or is unfinished
+	Limit_LIMIT_CEILING  Limit = 1
+	Limit_LIMIT_BUDGET   Limit = 2
+	Limit_LIMIT_NODE     Limit = 3
+	Limit_LIMIT_INDEX    Limit = 4
+	Limit_LIMIT_DISK     Limit = 5
+)
+
+// Enum value maps for Limit.
+var (
+	Limit_name = map[int32]string{
+		0: "LIMIT_REPLICAS",
+		1: "LIMIT_CEILING",
+		2: "LIMIT_BUDGET",
+		3: "LIMIT_NODE",
+		4: "LIMIT_INDEX",
+		5: "LIMIT_DISK",
+	}
+	Limit_value = map[string]int32{
+		"LIMIT_REPLICAS": 0,
+		"LIMIT_CEILING":  1,
+		"LIMIT_BUDGET":   2,
+		"LIMIT_NODE":     3,
+		"LIMIT_INDEX":    4,
+		"LIMIT_DISK":     5,
+	}
+)
+
+func (x Limit) Enum() *Limit {
+	p := new(Limit)
+	*p = x
+	return p
+}
+
+func (x Limit) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Limit) Descriptor() protoreflect.EnumDescriptor {
+	return file_heatmap_proto_enumTypes[0].Descriptor()
+}
+
+func (Limit) Type() protoreflect.EnumType {
+	return &file_heatmap_proto_enumTypes[0]
+}
+
+func (x Limit) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Limit.Descriptor instead.
+func (Limit) EnumDescriptor() ([]byte, []int) {
+	return file_heatmap_proto_rawDescGZIP(), []int{0}
+}
+
 // A HeatQuestion also keeps the node recording the table for a while.
 // Times in the answer are on the asker's clock, so nodes' clocks needn't agree.
 type HeatQuestion struct {
@@ -88,8 +147,9 @@ func (x *HeatQuestion) GetKeys() uint32 {
 // A HeatReport is one node's part of the picture.
 type HeatReport struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Until   int64                  `protobuf:"varint,1,opt,name=until,proto3" json:"until,omitempty"`    // the first second that isn't over
-	Seconds []*HeatSecond          `protobuf:"bytes,2,rep,name=seconds,proto3" json:"seconds,omitempty"` // the last few before it, in order and without gaps
+	Limits  []Limit                `protobuf:"varint,430,rep,packed,name=limits,proto3,enum=heatsink.v1.Limit" json:"limits,omitempty"` // for which it has refused requests in the last few seconds
+	Until   int64                  `protobuf:"varint,1,opt,name=until,proto3" json:"until,omitempty"`                                   // the first second that isn't over
+	Seconds []*HeatSecond          `protobuf:"bytes,2,rep,name=seconds,proto3" json:"seconds,omitempty"`                                // the last few before it, in order and without gaps
 	Keys    []*BusyKey             `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
 	Splits  *SplitLog              `protobuf:"bytes,4,opt,name=splits,proto3" json:"splits,omitempty"`
 	Budgets *Budgets               `protobuf:"bytes,5,opt,name=budgets,proto3" json:"budgets,omitempty"`
@@ -128,6 +188,13 @@ func (x *HeatReport) ProtoReflect() protoreflect.Message {
 // Deprecated: Use HeatReport.ProtoReflect.Descriptor instead.
 func (*HeatReport) Descriptor() ([]byte, []int) {
 	return file_heatmap_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *HeatReport) GetLimits() []Limit {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
 }
 
 func (x *HeatReport) GetUntil() int64 {
@@ -685,9 +752,10 @@ const file_heatmap_proto_rawDesc = "" +
 	"\fHeatQuestion\x12\x17\n" +
 	"\awall_ms\x18\x01 \x01(\x03R\x06wallMs\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x12\n" +
-	"\x04keys\x18\x03 \x01(\rR\x04keys\"\xa8\x02\n" +
+	"\x04keys\x18\x03 \x01(\rR\x04keys\"\xd5\x02\n" +
 	"\n" +
-	"HeatReport\x12\x14\n" +
+	"HeatReport\x12+\n" +
+	"\x06limits\x18\xae\x03 \x03(\x0e2\x12.heatsink.v1.LimitR\x06limits\x12\x14\n" +
 	"\x05until\x18\x01 \x01(\x03R\x05until\x121\n" +
 	"\aseconds\x18\x02 \x03(\v2\x17.heatsink.v1.HeatSecondR\aseconds\x12(\n" +
 	"\x04keys\x18\x03 \x03(\v2\x14.heatsink.v1.BusyKeyR\x04keys\x12-\n" +
@@ -748,7 +816,16 @@ const file_heatmap_proto_rawDesc = "" +
 	"\x05first\x18\x04 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x05 \x01(\x06R\x04last\x12\x16\n" +
 	"\x06pieces\x18\x06 \x01(\rR\x06pieces\x12\x16\n" +
-	"\x06reason\x18\a \x01(\tR\x06reasonB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
+	"\x06reason\x18\a \x01(\tR\x06reason*q\n" +
+	"\x05Limit\x12\x12\n" +
+	"\x0eLIMIT_REPLICAS\x10\x00\x12\x11\n" +
+	"\rLIMIT_CEILING\x10\x01\x12\x10\n" +
+	"\fLIMIT_BUDGET\x10\x02\x12\x0e\n" +
+	"\n" +
+	"LIMIT_NODE\x10\x03\x12\x0f\n" +
+	"\vLIMIT_INDEX\x10\x04\x12\x0e\n" +
+	"\n" +
+	"LIMIT_DISK\x10\x05B\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
 var (
 	file_heatmap_proto_rawDescOnce sync.Once
@@ -762,39 +839,42 @@ func file_heatmap_proto_rawDescGZIP() []byte {
 	return file_heatmap_proto_rawDescData
 }
 
+var file_heatmap_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_heatmap_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_heatmap_proto_goTypes = []any{
-	(*HeatQuestion)(nil), // 0: heatsink.v1.HeatQuestion
-	(*HeatReport)(nil),   // 1: heatsink.v1.HeatReport
-	(*Budgets)(nil),      // 2: heatsink.v1.Budgets
-	(*HeatSecond)(nil),   // 3: heatsink.v1.HeatSecond
-	(*Flow)(nil),         // 4: heatsink.v1.Flow
-	(*Experience)(nil),   // 5: heatsink.v1.Experience
-	(*BusyKey)(nil),      // 6: heatsink.v1.BusyKey
-	(*SplitLog)(nil),     // 7: heatsink.v1.SplitLog
-	(*SplitRecord)(nil),  // 8: heatsink.v1.SplitRecord
-	nil,                  // 9: heatsink.v1.HeatSecond.DemandEntry
-	nil,                  // 10: heatsink.v1.HeatSecond.RefusedEntry
-	nil,                  // 11: heatsink.v1.Experience.ReadsEntry
-	nil,                  // 12: heatsink.v1.Experience.WritesEntry
+	(Limit)(0),           // 0: heatsink.v1.Limit
+	(*HeatQuestion)(nil), // 1: heatsink.v1.HeatQuestion
+	(*HeatReport)(nil),   // 2: heatsink.v1.HeatReport
+	(*Budgets)(nil),      // 3: heatsink.v1.Budgets
+	(*HeatSecond)(nil),   // 4: heatsink.v1.HeatSecond
+	(*Flow)(nil),         // 5: heatsink.v1.Flow
+	(*Experience)(nil),   // 6: heatsink.v1.Experience
+	(*BusyKey)(nil),      // 7: heatsink.v1.BusyKey
+	(*SplitLog)(nil),     // 8: heatsink.v1.SplitLog
+	(*SplitRecord)(nil),  // 9: heatsink.v1.SplitRecord
+	nil,                  // 10: heatsink.v1.HeatSecond.DemandEntry
+	nil,                  // 11: heatsink.v1.HeatSecond.RefusedEntry
+	nil,                  // 12: heatsink.v1.Experience.ReadsEntry
+	nil,                  // 13: heatsink.v1.Experience.WritesEntry
 }
 var file_heatmap_proto_depIdxs = []int32{
-	3,  // 0: heatsink.v1.HeatReport.seconds:type_name -> heatsink.v1.HeatSecond
-	6,  // 1: heatsink.v1.HeatReport.keys:type_name -> heatsink.v1.BusyKey
-	7,  // 2: heatsink.v1.HeatReport.splits:type_name -> heatsink.v1.SplitLog
-	2,  // 3: heatsink.v1.HeatReport.budgets:type_name -> heatsink.v1.Budgets
-	9,  // 4: heatsink.v1.HeatSecond.demand:type_name -> heatsink.v1.HeatSecond.DemandEntry
-	10, // 5: heatsink.v1.HeatSecond.refused:type_name -> heatsink.v1.HeatSecond.RefusedEntry
-	4,  // 6: heatsink.v1.HeatSecond.flows:type_name -> heatsink.v1.Flow
-	5,  // 7: heatsink.v1.HeatSecond.crowds:type_name -> heatsink.v1.Experience
-	11, // 8: heatsink.v1.Experience.reads:type_name -> heatsink.v1.Experience.ReadsEntry
-	12, // 9: heatsink.v1.Experience.writes:type_name -> heatsink.v1.Experience.WritesEntry
-	8,  // 10: heatsink.v1.SplitLog.records:type_name -> heatsink.v1.SplitRecord
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	0,  // 0: heatsink.v1.HeatReport.limits:type_name -> heatsink.v1.Limit
+	4,  // 1: heatsink.v1.HeatReport.seconds:type_name -> heatsink.v1.HeatSecond
+	7,  // 2: heatsink.v1.HeatReport.keys:type_name -> heatsink.v1.BusyKey
+	8,  // 3: heatsink.v1.HeatReport.splits:type_name -> heatsink.v1.SplitLog
+	3,  // 4: heatsink.v1.HeatReport.budgets:type_name -> heatsink.v1.Budgets
+	10, // 5: heatsink.v1.HeatSecond.demand:type_name -> heatsink.v1.HeatSecond.DemandEntry
+	11, // 6: heatsink.v1.HeatSecond.refused:type_name -> heatsink.v1.HeatSecond.RefusedEntry
+	5,  // 7: heatsink.v1.HeatSecond.flows:type_name -> heatsink.v1.Flow
+	6,  // 8: heatsink.v1.HeatSecond.crowds:type_name -> heatsink.v1.Experience
+	12, // 9: heatsink.v1.Experience.reads:type_name -> heatsink.v1.Experience.ReadsEntry
+	13, // 10: heatsink.v1.Experience.writes:type_name -> heatsink.v1.Experience.WritesEntry
+	9,  // 11: heatsink.v1.SplitLog.records:type_name -> heatsink.v1.SplitRecord
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_heatmap_proto_init() }
@@ -807,13 +887,14 @@ func file_heatmap_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heatmap_proto_rawDesc), len(file_heatmap_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_heatmap_proto_goTypes,
 		DependencyIndexes: file_heatmap_proto_depIdxs,
+		EnumInfos:         file_heatmap_proto_enumTypes,
 		MessageInfos:      file_heatmap_proto_msgTypes,
 	}.Build()
 	File_heatmap_proto = out.File

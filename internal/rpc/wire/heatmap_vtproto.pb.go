@@ -50,6 +50,11 @@ func (m *HeatReport) CloneVT() *HeatReport {
 	r.Budgets = m.Budgets.CloneVT()
 	r.SharedReads = m.SharedReads
 	r.SharedReaders = m.SharedReaders
+	if rhs := m.Limits; rhs != nil {
+		tmpContainer := make([]Limit, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Limits = tmpContainer
+	}
 	if rhs := m.Seconds; rhs != nil {
 		tmpContainer := make([]*HeatSecond, len(rhs))
 		for k, v := range rhs {
@@ -338,6 +343,15 @@ func (this *HeatReport) EqualVT(that *HeatReport) bool {
 	}
 	if this.SharedReaders != that.SharedReaders {
 		return false
+	}
+	if len(this.Limits) != len(that.Limits) {
+		return false
+	}
+	for i, vx := range this.Limits {
+		vy := that.Limits[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -706,6 +720,29 @@ func (m *HeatReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Limits) > 0 {
+		var pksize2 int
+		for _, num := range m.Limits {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num1 := range m.Limits {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.SharedReaders != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SharedReaders))
@@ -1308,6 +1345,13 @@ func (m *HeatReport) SizeVT() (n int) {
 	if m.SharedReaders != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SharedReaders))
 	}
+	if len(m.Limits) > 0 {
+		l = 0
+		for _, e := range m.Limits {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1836,6 +1880,75 @@ func (m *HeatReport) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 430:
+			if wireType == 0 {
+				var v Limit
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= Limit(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Limits = append(m.Limits, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				if elementCount != 0 && len(m.Limits) == 0 {
+					m.Limits = make([]Limit, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v Limit
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= Limit(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Limits = append(m.Limits, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Limits", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -69,7 +69,7 @@ func (x AdminResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AdminResult_Status.Descriptor instead.
 func (AdminResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{18, 0}
+	return file_node_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // An Identity names one run of one store.
@@ -1081,12 +1081,13 @@ func (*SnapshotAck) Descriptor() ([]byte, []int) {
 }
 
 type AdminRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ops           []*AdminOp             `protobuf:"bytes,1,rep,name=ops,proto3" json:"ops,omitempty"`
-	ListNodes     bool                   `protobuf:"varint,96,opt,name=list_nodes,json=listNodes,proto3" json:"list_nodes,omitempty"`
-	Levels        *Levels                `protobuf:"bytes,130,opt,name=levels,proto3" json:"levels,omitempty"` // the caller's
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Ops            []*AdminOp             `protobuf:"bytes,1,rep,name=ops,proto3" json:"ops,omitempty"`
+	ListNodes      bool                   `protobuf:"varint,96,opt,name=list_nodes,json=listNodes,proto3" json:"list_nodes,omitempty"`
+	DescribeHealth bool                   `protobuf:"varint,430,opt,name=describe_health,json=describeHealth,proto3" json:"describe_health,omitempty"`
+	Levels         *Levels                `protobuf:"bytes,130,opt,name=levels,proto3" json:"levels,omitempty"` // the caller's
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AdminRequest) Reset() {
@@ -1133,6 +1134,13 @@ func (x *AdminRequest) GetListNodes() bool {
 	return false
 }
 
+func (x *AdminRequest) GetDescribeHealth() bool {
+	if x != nil {
+		return x.DescribeHealth
+	}
+	return false
+}
+
 func (x *AdminRequest) GetLevels() *Levels {
 	if x != nil {
 		return x.Levels
@@ -1144,6 +1152,7 @@ type AdminResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Results       []*AdminResult         `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"` // one for each op, in order
 	Nodes         []string               `protobuf:"bytes,96,rep,name=nodes,proto3" json:"nodes,omitempty"`    // if asked for: all the cluster's, as control last listed them to this one
+	Health        *NodeHealth            `protobuf:"bytes,430,opt,name=health,proto3" json:"health,omitempty"` // if asked for
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1192,6 +1201,82 @@ func (x *AdminResponse) GetNodes() []string {
 	return nil
 }
 
+func (x *AdminResponse) GetHealth() *NodeHealth {
+	if x != nil {
+		return x.Health
+	}
+	return nil
+}
+
+// NodeHealth is what a node can say of itself without control.
+type NodeHealth struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replicas      uint32                 `protobuf:"varint,1,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Leaders       uint32                 `protobuf:"varint,2,opt,name=leaders,proto3" json:"leaders,omitempty"`
+	Leaderless    uint32                 `protobuf:"varint,3,opt,name=leaderless,proto3" json:"leaderless,omitempty"` // replicas that know of no leader
+	Waiting       string                 `protobuf:"bytes,4,opt,name=waiting,proto3" json:"waiting,omitempty"`        // why it isn't ready
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeHealth) Reset() {
+	*x = NodeHealth{}
+	mi := &file_node_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeHealth) ProtoMessage() {}
+
+func (x *NodeHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeHealth.ProtoReflect.Descriptor instead.
+func (*NodeHealth) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *NodeHealth) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
+func (x *NodeHealth) GetLeaders() uint32 {
+	if x != nil {
+		return x.Leaders
+	}
+	return 0
+}
+
+func (x *NodeHealth) GetLeaderless() uint32 {
+	if x != nil {
+		return x.Leaderless
+	}
+	return 0
+}
+
+func (x *NodeHealth) GetWaiting() string {
+	if x != nil {
+		return x.Waiting
+	}
+	return ""
+}
+
 // Every AdminOp may be repeated. Those marked "leader" go to the leader of the
 // partition that holds hash, and are answered once they have applied.
 type AdminOp struct {
@@ -1224,7 +1309,7 @@ type AdminOp struct {
 
 func (x *AdminOp) Reset() {
 	*x = AdminOp{}
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1321,7 @@ func (x *AdminOp) String() string {
 func (*AdminOp) ProtoMessage() {}
 
 func (x *AdminOp) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1334,7 @@ func (x *AdminOp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminOp.ProtoReflect.Descriptor instead.
 func (*AdminOp) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{12}
+	return file_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AdminOp) GetTable() uint64 {
@@ -1524,7 +1609,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1621,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1634,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{13}
+	return file_node_proto_rawDescGZIP(), []int{14}
 }
 
 // A Recall is answered with the status of every replica that has data, the table's directory, and the latest settings that any has logged.
@@ -1562,7 +1647,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1659,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1672,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{14}
+	return file_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Recall) GetKnownVersion() uint64 {
@@ -1608,7 +1693,7 @@ type CreateReplica struct {
 
 func (x *CreateReplica) Reset() {
 	*x = CreateReplica{}
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1705,7 @@ func (x *CreateReplica) String() string {
 func (*CreateReplica) ProtoMessage() {}
 
 func (x *CreateReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1718,7 @@ func (x *CreateReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateReplica.ProtoReflect.Descriptor instead.
 func (*CreateReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{15}
+	return file_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CreateReplica) GetDesc() *Descriptor {
@@ -1667,7 +1752,7 @@ type MergeOrder struct {
 
 func (x *MergeOrder) Reset() {
 	*x = MergeOrder{}
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1764,7 @@ func (x *MergeOrder) String() string {
 func (*MergeOrder) ProtoMessage() {}
 
 func (x *MergeOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1777,7 @@ func (x *MergeOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeOrder.ProtoReflect.Descriptor instead.
 func (*MergeOrder) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{16}
+	return file_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MergeOrder) GetRightGeneration() uint64 {
@@ -1719,7 +1804,7 @@ type MoveReplica struct {
 
 func (x *MoveReplica) Reset() {
 	*x = MoveReplica{}
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1816,7 @@ func (x *MoveReplica) String() string {
 func (*MoveReplica) ProtoMessage() {}
 
 func (x *MoveReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1829,7 @@ func (x *MoveReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplica.ProtoReflect.Descriptor instead.
 func (*MoveReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{17}
+	return file_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MoveReplica) GetFromStore() uint64 {
@@ -1777,7 +1862,7 @@ type AdminResult struct {
 
 func (x *AdminResult) Reset() {
 	*x = AdminResult{}
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1874,7 @@ func (x *AdminResult) String() string {
 func (*AdminResult) ProtoMessage() {}
 
 func (x *AdminResult) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1887,7 @@ func (x *AdminResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResult.ProtoReflect.Descriptor instead.
 func (*AdminResult) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{18}
+	return file_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AdminResult) GetStatus() AdminResult_Status {
@@ -1882,7 +1967,7 @@ type RecentWrites struct {
 
 func (x *RecentWrites) Reset() {
 	*x = RecentWrites{}
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +1979,7 @@ func (x *RecentWrites) String() string {
 func (*RecentWrites) ProtoMessage() {}
 
 func (x *RecentWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +1992,7 @@ func (x *RecentWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentWrites.ProtoReflect.Descriptor instead.
 func (*RecentWrites) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{19}
+	return file_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecentWrites) GetFirst() uint64 {
@@ -2019,7 +2104,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2116,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2129,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{20}
+	return file_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PartitionStatus) GetRoute() *Route {
@@ -2193,7 +2278,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2205,7 +2290,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2218,7 +2303,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{21}
+	return file_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeReport) GetMembership() *Membership {
@@ -2409,7 +2494,7 @@ type NodeReportAck struct {
 
 func (x *NodeReportAck) Reset() {
 	*x = NodeReportAck{}
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2421,7 +2506,7 @@ func (x *NodeReportAck) String() string {
 func (*NodeReportAck) ProtoMessage() {}
 
 func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2434,7 +2519,7 @@ func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReportAck.ProtoReflect.Descriptor instead.
 func (*NodeReportAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{22}
+	return file_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NodeReportAck) GetLevel() uint32 {
@@ -2533,7 +2618,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2545,7 +2630,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2558,7 +2643,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{23}
+	return file_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NodeList) GetAddresses() []string {
@@ -2593,7 +2678,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2690,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2703,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{24}
+	return file_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Membership) GetCell() uint32 {
@@ -2730,15 +2815,25 @@ const file_node_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\v2\x1b.heatsink.v1.SnapshotHeaderR\x06header\x12\x14\n" +
 	"\x05pairs\x18\x02 \x03(\fR\x05pairs\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\bR\x04last\"\r\n" +
-	"\vSnapshotAck\"\x83\x01\n" +
+	"\vSnapshotAck\"\xad\x01\n" +
 	"\fAdminRequest\x12&\n" +
 	"\x03ops\x18\x01 \x03(\v2\x14.heatsink.v1.AdminOpR\x03ops\x12\x1d\n" +
 	"\n" +
-	"list_nodes\x18` \x01(\bR\tlistNodes\x12,\n" +
-	"\x06levels\x18\x82\x01 \x01(\v2\x13.heatsink.v1.LevelsR\x06levels\"Y\n" +
+	"list_nodes\x18` \x01(\bR\tlistNodes\x12(\n" +
+	"\x0fdescribe_health\x18\xae\x03 \x01(\bR\x0edescribeHealth\x12,\n" +
+	"\x06levels\x18\x82\x01 \x01(\v2\x13.heatsink.v1.LevelsR\x06levels\"\x8b\x01\n" +
 	"\rAdminResponse\x122\n" +
 	"\aresults\x18\x01 \x03(\v2\x18.heatsink.v1.AdminResultR\aresults\x12\x14\n" +
-	"\x05nodes\x18` \x03(\tR\x05nodes\"\x80\a\n" +
+	"\x05nodes\x18` \x03(\tR\x05nodes\x120\n" +
+	"\x06health\x18\xae\x03 \x01(\v2\x17.heatsink.v1.NodeHealthR\x06health\"|\n" +
+	"\n" +
+	"NodeHealth\x12\x1a\n" +
+	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +
+	"\aleaders\x18\x02 \x01(\rR\aleaders\x12\x1e\n" +
+	"\n" +
+	"leaderless\x18\x03 \x01(\rR\n" +
+	"leaderless\x12\x18\n" +
+	"\awaiting\x18\x04 \x01(\tR\awaiting\"\x80\a\n" +
 	"\aAdminOp\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x1e\n" +
@@ -2916,7 +3011,7 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_node_proto_goTypes = []any{
 	(AdminResult_Status)(0),  // 0: heatsink.v1.AdminResult.Status
 	(*Identity)(nil),         // 1: heatsink.v1.Identity
@@ -2931,107 +3026,109 @@ var file_node_proto_goTypes = []any{
 	(*SnapshotAck)(nil),      // 10: heatsink.v1.SnapshotAck
 	(*AdminRequest)(nil),     // 11: heatsink.v1.AdminRequest
 	(*AdminResponse)(nil),    // 12: heatsink.v1.AdminResponse
-	(*AdminOp)(nil),          // 13: heatsink.v1.AdminOp
-	(*Empty)(nil),            // 14: heatsink.v1.Empty
-	(*Recall)(nil),           // 15: heatsink.v1.Recall
-	(*CreateReplica)(nil),    // 16: heatsink.v1.CreateReplica
-	(*MergeOrder)(nil),       // 17: heatsink.v1.MergeOrder
-	(*MoveReplica)(nil),      // 18: heatsink.v1.MoveReplica
-	(*AdminResult)(nil),      // 19: heatsink.v1.AdminResult
-	(*RecentWrites)(nil),     // 20: heatsink.v1.RecentWrites
-	(*PartitionStatus)(nil),  // 21: heatsink.v1.PartitionStatus
-	(*NodeReport)(nil),       // 22: heatsink.v1.NodeReport
-	(*NodeReportAck)(nil),    // 23: heatsink.v1.NodeReportAck
-	(*NodeList)(nil),         // 24: heatsink.v1.NodeList
-	(*Membership)(nil),       // 25: heatsink.v1.Membership
-	nil,                      // 26: heatsink.v1.NodeReport.DirectoriesEntry
-	nil,                      // 27: heatsink.v1.NodeReport.SettingsVersionsEntry
-	(*RaftMessage)(nil),      // 28: heatsink.v1.RaftMessage
-	(*AdmissionMessage)(nil), // 29: heatsink.v1.AdmissionMessage
-	(*LogPosition)(nil),      // 30: heatsink.v1.LogPosition
-	(*Descriptor)(nil),       // 31: heatsink.v1.Descriptor
-	(*FeedBatch)(nil),        // 32: heatsink.v1.FeedBatch
-	(*FeedReceipt)(nil),      // 33: heatsink.v1.FeedReceipt
-	(*PartitionState)(nil),   // 34: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 35: heatsink.v1.Directory
-	(*Levels)(nil),           // 36: heatsink.v1.Levels
-	(*Settings)(nil),         // 37: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 38: heatsink.v1.HeatQuestion
-	(*HeatReport)(nil),       // 39: heatsink.v1.HeatReport
-	(*DateRange)(nil),        // 40: heatsink.v1.DateRange
-	(*Route)(nil),            // 41: heatsink.v1.Route
-	(*IndexCount)(nil),       // 42: heatsink.v1.IndexCount
-	(*FeedStatus)(nil),       // 43: heatsink.v1.FeedStatus
+	(*NodeHealth)(nil),       // 13: heatsink.v1.NodeHealth
+	(*AdminOp)(nil),          // 14: heatsink.v1.AdminOp
+	(*Empty)(nil),            // 15: heatsink.v1.Empty
+	(*Recall)(nil),           // 16: heatsink.v1.Recall
+	(*CreateReplica)(nil),    // 17: heatsink.v1.CreateReplica
+	(*MergeOrder)(nil),       // 18: heatsink.v1.MergeOrder
+	(*MoveReplica)(nil),      // 19: heatsink.v1.MoveReplica
+	(*AdminResult)(nil),      // 20: heatsink.v1.AdminResult
+	(*RecentWrites)(nil),     // 21: heatsink.v1.RecentWrites
+	(*PartitionStatus)(nil),  // 22: heatsink.v1.PartitionStatus
+	(*NodeReport)(nil),       // 23: heatsink.v1.NodeReport
+	(*NodeReportAck)(nil),    // 24: heatsink.v1.NodeReportAck
+	(*NodeList)(nil),         // 25: heatsink.v1.NodeList
+	(*Membership)(nil),       // 26: heatsink.v1.Membership
+	nil,                      // 27: heatsink.v1.NodeReport.DirectoriesEntry
+	nil,                      // 28: heatsink.v1.NodeReport.SettingsVersionsEntry
+	(*RaftMessage)(nil),      // 29: heatsink.v1.RaftMessage
+	(*AdmissionMessage)(nil), // 30: heatsink.v1.AdmissionMessage
+	(*LogPosition)(nil),      // 31: heatsink.v1.LogPosition
+	(*Descriptor)(nil),       // 32: heatsink.v1.Descriptor
+	(*FeedBatch)(nil),        // 33: heatsink.v1.FeedBatch
+	(*FeedReceipt)(nil),      // 34: heatsink.v1.FeedReceipt
+	(*PartitionState)(nil),   // 35: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 36: heatsink.v1.Directory
+	(*Levels)(nil),           // 37: heatsink.v1.Levels
+	(*Settings)(nil),         // 38: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 39: heatsink.v1.HeatQuestion
+	(*HeatReport)(nil),       // 40: heatsink.v1.HeatReport
+	(*DateRange)(nil),        // 41: heatsink.v1.DateRange
+	(*Route)(nil),            // 42: heatsink.v1.Route
+	(*IndexCount)(nil),       // 43: heatsink.v1.IndexCount
+	(*FeedStatus)(nil),       // 44: heatsink.v1.FeedStatus
 }
 var file_node_proto_depIdxs = []int32{
 	1,  // 0: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
 	3,  // 1: heatsink.v1.PeerBatch.lineage:type_name -> heatsink.v1.Lineage
 	2,  // 2: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
 	5,  // 3: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
-	28, // 4: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
+	29, // 4: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
 	6,  // 5: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
 	7,  // 6: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
-	29, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	30, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
-	31, // 9: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
-	32, // 10: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
-	33, // 11: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
-	30, // 12: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	31, // 13: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	31, // 14: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	30, // 15: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	30, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
+	31, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
+	32, // 9: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
+	33, // 10: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
+	34, // 11: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
+	31, // 12: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	32, // 13: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	32, // 14: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	31, // 15: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
 	1,  // 16: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	34, // 17: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	35, // 18: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	35, // 17: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	36, // 18: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
 	8,  // 19: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
-	13, // 20: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	36, // 21: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
-	19, // 22: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
-	16, // 23: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	37, // 24: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
-	14, // 25: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	18, // 26: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
-	14, // 27: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
-	14, // 28: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	35, // 29: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
-	14, // 30: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	31, // 31: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	15, // 32: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
-	38, // 33: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	17, // 34: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	31, // 35: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	37, // 36: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	35, // 37: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 38: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 39: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	21, // 40: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	39, // 41: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	20, // 42: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	37, // 43: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
-	35, // 44: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
-	40, // 45: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	40, // 46: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	41, // 47: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	42, // 48: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
-	43, // 49: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
-	25, // 50: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
-	1,  // 51: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	36, // 52: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
-	21, // 53: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	21, // 54: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	26, // 55: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	31, // 56: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	27, // 57: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
-	13, // 58: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	24, // 59: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	25, // 60: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
-	11, // 61: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	12, // 62: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	62, // [62:63] is the sub-list for method output_type
-	61, // [61:62] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	14, // 20: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
+	37, // 21: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
+	20, // 22: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	13, // 23: heatsink.v1.AdminResponse.health:type_name -> heatsink.v1.NodeHealth
+	17, // 24: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
+	38, // 25: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	15, // 26: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
+	19, // 27: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	15, // 28: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
+	15, // 29: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
+	36, // 30: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	15, // 31: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
+	32, // 32: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	16, // 33: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
+	39, // 34: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	18, // 35: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	32, // 36: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	38, // 37: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	36, // 38: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	1,  // 39: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 40: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	22, // 41: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	40, // 42: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	21, // 43: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	38, // 44: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
+	36, // 45: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
+	41, // 46: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	41, // 47: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	42, // 48: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	43, // 49: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
+	44, // 50: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
+	26, // 51: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
+	1,  // 52: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	37, // 53: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
+	22, // 54: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	22, // 55: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	27, // 56: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	32, // 57: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	28, // 58: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
+	14, // 59: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	25, // 60: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	26, // 61: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
+	11, // 62: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	12, // 63: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	63, // [63:64] is the sub-list for method output_type
+	62, // [62:63] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -3059,7 +3156,7 @@ func file_node_proto_init() {
 		(*PeerMessage_FeedBatch)(nil),
 		(*PeerMessage_FeedReceipt)(nil),
 	}
-	file_node_proto_msgTypes[12].OneofWrappers = []any{
+	file_node_proto_msgTypes[13].OneofWrappers = []any{
 		(*AdminOp_Create)(nil),
 		(*AdminOp_Configure)(nil),
 		(*AdminOp_Split)(nil),
@@ -3082,7 +3179,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -6,12 +6,18 @@ import { announced, bytes, count, sum } from "./format.js";
 import { hottestKeys, hurtingTables, indexLink, tableLink } from "./traffic.js";
 
 // Members are listed in this order, so that trouble is at the top of six hundred.
-const tones = { down: "bad", lost: "bad", "disk-full": "bad", waiting: "warn", draining: "faint", drained: "faint", up: "good" };
+const tones = { down: "bad", silent: "bad", lost: "bad", "disk-full": "bad", waiting: "warn", draining: "faint", drained: "faint", up: "good" };
 const rank = node => Object.keys(tones).indexOf(node.State);
 
 export function showCluster({ root, signal }) {
+  let asking; // outlasts a round while control is down
   poll(signal, 1000, async () => {
-    const cluster = await call("DescribeCluster", {}, signal);
+    const described = asking ??= call("DescribeCluster", {}, signal).finally(() => { asking = null; });
+    if (!await Promise.race([described, new Promise(resolve => setTimeout(resolve, 1000))])) {
+      const probe = await call("ProbeCluster", {}, signal);
+      if (!probe.ControlHasMajority) return update(root, withoutControl(probe));
+    }
+    const cluster = await described;
     update(root,
       el("div.title", null, el("h1", null, "Cluster"), verdict(cluster),
         el("span.faint", null, `as seen by ${cluster.Elected}, elected among ${cluster.Controls.length} in control`)),
@@ -28,6 +34,20 @@ export function showCluster({ root, signal }) {
         el("div.stack", null, hottestKeys(cluster.Traffic, "requests a second", 10), busiestTables(cluster.Traffic.Tables))));
   });
 }
+
+const withoutControl = ({ Controls, Nodes, Traffic }) => [
+  el("div.title", null, el("h1", null, "Cluster"), state("bad", "Control has no majority"), el("span.faint", null, "as seen by this router and the nodes")),
+  el("div.columns", null,
+    el("div.stack", null,
+      hurtingTables(Traffic, "requests a second", "This router is serving every request."),
+      card("Control", "", grid(Controls, "", ["Address", "mono", p => p.Address], ["State", "plain", memberState])),
+      card("Nodes", "", grid(Nodes.toSorted((a, b) => rank(a) - rank(b)), "This router has not heard of any.",
+        ["Address", "mono", node => node.Address],
+        ["State", "plain", memberState],
+        ...["Replicas", "Leaders", "Leaderless"].map(field => [field, "number", node => count(node[field])]),
+        ["Note", "prose", node => node.Waiting]))),
+    el("div.stack", null, hottestKeys(Traffic, "requests a second", 10))),
+];
 
 const tables = n => (n === 1 ? "1 table" : `${count(n)} tables`);
 

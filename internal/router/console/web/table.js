@@ -73,6 +73,7 @@ function view({ root, signal, session }, name) {
     update(head, title(name, heat, verdict(heat, seconds), session.RulesCluster && el("a", { href: `#/history/0/0/${TableName}` }, "History")), tiles(heat, seconds),
       IndexName && notice("faint", "This is a global index of ", tableLink(TableName), ", whose page says how far behind it is."),
       event && notice("faint", `This table is ${announced(event)}`),
+      heat.Causes.map(cause => notice("warn", `Requests are refused because ${cause.Text}.`)),
       heat.Silent.length > 0 && notice("warn", `No answer from ${heat.Silent.join(", ")}. Whatever is served there is missing here.`));
     for (const plot of plots) plot.show(heat, seconds);
     indexes.hidden = heat.Indexes.length + heat.Lags.length === 0;

@@ -26,6 +26,7 @@ export function hurtingTables({ Tables }, unit, whenEmpty) {
       ["State", "plain", t => state(...condition(t, t.LeaderlessPartitions))],
       ["Leaderless", "number", t => figure(t.LeaderlessPartitions, "bad")],
       ["Unavailable", "number", t => figure(t.Unavailable, "bad")],
+      ["Of which busy", "number", t => figure(t.Busy, "bad")],
       ["Refused", "number", t => figure(t.Refused, "refused")],
       ["Served", "number", t => count(t.Served)],
       ["Not served", "number", t => percent(asked(t) - t.Served, asked(t))],
