@@ -22,6 +22,14 @@ type Result struct {
 	Saw    Value `json:",omitzero"`  // what was read, or what the false condition found
 }
 
+// Items returns the parts of a transaction, or else the request's only item.
+func (r *Request) Items() []Part {
+	if r.Parts != nil {
+		return r.Parts
+	}
+	return []Part{{Table: r.Table, Key: r.Key, Kind: r.Kind, IfLast: r.IfLast}}
+}
+
 // transactionUnits is the least that a transaction pays for each item.
 const transactionUnits = 2
 

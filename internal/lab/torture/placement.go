@@ -8,6 +8,7 @@ import (
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/lab/history"
+	"heatsink/internal/lab/workload"
 	"heatsink/internal/sys/wait"
 )
 
@@ -79,23 +80,49 @@ func (r *Rig) addCircumstances(ctx context.Context, h *history.History) error {
 		}
 		h.Outages = append(h.Outages, outage)
 	}
-	hashes := map[[2]string]client.Hash{}
+	hashes, needed := map[workload.Account]client.Hash{}, dependencies(h)
 	for i := range h.Attempts {
 		a := &h.Attempts[i]
 		if !a.RefusedBystander() {
 			continue
 		}
-		key := [2]string{a.Table, a.Key}
-		if _, known := hashes[key]; !known {
-			hash, err := r.Hash(ctx, a.Table, a.Key)
-			if err != nil {
-				return err
+		own := workload.Account{Table: a.Table, Key: a.Key}
+		for _, it := range append([]workload.Account{own}, needed(own, a.Ended)...) {
+			if _, known := hashes[it]; !known {
+				hash, err := r.Hash(ctx, it.Table, it.Key)
+				if err != nil {
+					return err
+				}
+				hashes[it] = hash
 			}
-			hashes[key] = hash
+			a.Groups = append(a.Groups, r.placements.groups(it.Table, hashes[it], a.Sent, a.Ended+surveyLag)...)
+			a.Former = append(a.Former, r.placements.groups(it.Table, hashes[it], a.Sent-history.Settling, a.Sent-history.Settling)...)
+			if it == own {
+				a.Replicas = slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.Groups...))))
+			}
 		}
-		a.Groups = r.placements.groups(a.Table, hashes[key], a.Sent, a.Ended+surveyLag)
-		a.Replicas = slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.Groups...))))
-		a.Former = r.placements.groups(a.Table, hashes[key], a.Sent-history.Settling, a.Sent-history.Settling)
 	}
 	return nil
+}
+
+// dependencies returns a function that lists the items which have shared a transaction with one, up to a time. It may be locked until
+// one of their partitions says how that transaction ended, so their loss of a majority excuses its refusal as its own would.
+func dependencies(h *history.History) func(of workload.Account, until time.Duration) []workload.Account {
+	transactions := map[workload.Account][]*history.Attempt{}
+	for i := range h.Attempts {
+		for _, p := range h.Attempts[i].Parts {
+			it := workload.Account{Table: p.Table, Key: p.Key}
+			transactions[it] = append(transactions[it], &h.Attempts[i])
+		}
+	}
+	return func(of workload.Account, until time.Duration) (others []workload.Account) {
+		for _, t := range transactions[of] {
+			for _, p := range t.Parts {
+				if it := (workload.Account{Table: p.Table, Key: p.Key}); t.Kind.Writes() && t.Sent < until && it != of && !slices.Contains(others, it) {
+					others = append(others, it)
+				}
+			}
+		}
+		return others
+	}
 }

@@ -2,6 +2,7 @@ package torture
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -234,7 +235,7 @@ func (r *Rig) Verdict(ctx context.Context) (*history.Report, error) {
 
 // unserved names the tables that acknowledged no write of the run, and the keys that acknowledged none after it.
 func unserved(run, after []history.Attempt) (evidence []string) {
-	for _, table := range neverWritten(run, func(a history.Attempt) string { return a.Table }) {
+	for _, table := range neverWritten(run, func(a history.Attempt) string { return cmp.Or(a.Table, "several items at once") }) {
 		evidence = append(evidence, "no write to "+table+" was acknowledged, so the run proves nothing of it")
 	}
 	for _, key := range neverWritten(after, func(a history.Attempt) string { return a.Table + "/" + a.Key }) {

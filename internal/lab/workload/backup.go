@@ -53,8 +53,10 @@ func (rec *Recorder) ReadBackup(ctx context.Context, c *client.Client, b Backup,
 		return err
 	}
 	for _, a := range played.Attempts {
-		if _, found := held[a.Key]; a.Table == b.Table && !found {
-			held[a.Key] = nil
+		for _, p := range a.Items() {
+			if _, found := held[p.Key]; p.Table == b.Table && !found {
+				held[p.Key] = nil
+			}
 		}
 	}
 	for key, item := range held {

@@ -25,6 +25,7 @@ type Crowd struct {
 	Bystander bool
 	Queries   bool // half of its reads are a Query of the key
 	Attempts  int  // if over rawAttempts, a client that isn't an SDK gives up only after so many
+	Bank      Bank // if its Mix has transactions
 }
 
 // Mixes of requests. One write in eight empties the list, which keeps items small.
@@ -80,7 +81,10 @@ func (rec *Recorder) play(ctx context.Context, rng *rand.Rand, c Crowd) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	var inFlight atomic.Int64
-	lastSeen := make([]atomic.Uint64, len(c.Keys))
+	last := lastWrites{}
+	for _, a := range slices.Concat(Accounts(c.Table, c.Keys), c.Bank.Accounts) {
+		last[a] = new(atomic.Uint64)
+	}
 	for next := time.Now().Add(c.After); wait.For(ctx, time.Until(next)); {
 		next = next.Add(time.Duration(rng.ExpFloat64() / c.Rate * float64(time.Second)))
 		own := rand.New(rand.NewPCG(rng.Uint64(), 0))
@@ -91,19 +95,23 @@ func (rec *Recorder) play(ctx context.Context, rng *rand.Rand, c Crowd) {
 		r := rec.NewRequest(c.Mix[own.IntN(len(c.Mix))], c.Table, c.Keys[key])
 		r.Padding, r.Bystander = c.Padding, c.Bystander
 		if r.Kind.Writes() && own.IntN(conditional) == 0 {
-			r.IfLast = lastSeen[key].Load()
+			r.IfLast = last[Account{r.Table, r.Key}].Load()
 		}
-		r.ByQuery = c.Queries && !r.Kind.Writes() && own.IntN(2) == 0
+		if r.Kind == history.TransactRead || r.Kind == history.TransactWrite {
+			r.Request = c.Bank.transaction(own, r.Request, last)
+		} else {
+			r.ByQuery = c.Queries && !r.Kind.Writes() && own.IntN(2) == 0
+		}
 		inFlight.Add(1)
 		requests.Go(func() {
 			defer inFlight.Add(-1)
-			rec.pursue(ctx, own, r, cmp.Or(c.Attempts, rawAttempts), &lastSeen[key])
+			rec.pursue(ctx, own, r, cmp.Or(c.Attempts, rawAttempts), last)
 		})
 	}
 }
 
 // pursue sends one request as one of several kinds of client would.
-func (rec *Recorder) pursue(ctx context.Context, rng *rand.Rand, r Request, attempts int, lastSeen *atomic.Uint64) {
+func (rec *Recorder) pursue(ctx context.Context, rng *rand.Rand, r Request, attempts int, last lastWrites) {
 	router := rng.IntN(max(1, len(rec.routers)-1))
 	if rng.IntN(viaQuietRouter) == 0 {
 		router = len(rec.routers) - 1
@@ -121,8 +129,10 @@ func (rec *Recorder) pursue(ctx context.Context, rng *rand.Rand, r Request, atte
 	for try := 1; try < attempts && !a.Outcome.Decided() && (attempts > rawAttempts || rng.IntN(abandoned) != 0) && wait.For(ctx, retryPause); try++ {
 		a = rec.Send(r, router+try)
 	}
-	if a.Outcome == history.Done && r.Kind.Writes() && r.Kind != history.Delete {
-		lastSeen.Store(r.Op)
+	for _, p := range r.Items() {
+		if a.Outcome == history.Done && p.Kind.Writes() && p.Kind != history.Delete && p.Kind != history.ConditionCheck {
+			last[Account{p.Table, p.Key}].Store(r.Op)
+		}
 	}
 	if r.Kind.Writes() && !a.Outcome.Harmless() && rng.IntN(replayed) == 0 && wait.For(ctx, time.Duration(rng.Int64N(int64(replayDelay)))) {
 		rec.Send(r, len(rec.routers)-1)
@@ -140,8 +150,10 @@ func (rec *Recorder) revisit(ctx context.Context, kind history.Kind) error {
 	const clients = 32
 	written := map[[2]string]bool{}
 	for _, a := range rec.History().Attempts {
-		if a.Kind.Writes() {
-			written[[2]string{a.Table, a.Key}] = true
+		for _, p := range a.Items() {
+			if p.Kind.Writes() {
+				written[[2]string{p.Table, p.Key}] = true
+			}
 		}
 	}
 	keys := make(chan [2]string, len(written))

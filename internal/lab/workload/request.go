@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -38,9 +39,11 @@ type attributes map[string]attribute
 
 func number(n uint64) attribute { return attribute{N: strconv.FormatUint(n, 10)} }
 
-// An input holds the parameters of any of the calls on an item.
+// An input holds the parameters of any of the calls on items, or of a transaction's action.
 type input struct {
-	TableName                           string
+	TableName                           string     `json:",omitempty"`
+	TransactItems                       []action   `json:",omitempty"`
+	ClientRequestToken                  string     `json:",omitempty"`
 	Key, Item                           attributes `json:",omitempty"`
 	ConsistentRead                      bool       `json:",omitempty"`
 	KeyConditionExpression              string     `json:",omitempty"`
@@ -53,6 +56,9 @@ type input struct {
 
 // call returns the name and the parameters of the call that makes the request.
 func (r Request) call() (string, input) {
+	if r.Parts != nil {
+		return r.transactionCall()
+	}
 	in := input{TableName: r.Table, Key: attributes{"pk": {S: r.Key}}}
 	if !r.Kind.Writes() {
 		in.ConsistentRead = r.Kind == history.StrongRead
@@ -89,10 +95,14 @@ func (r Request) call() (string, input) {
 // Send makes one raw attempt through a router, which is counted round from the first.
 func (rec *Recorder) Send(r Request, router int) history.Attempt {
 	name, in := r.call()
+	id := fmt.Sprintf("%s-%d", rec.run, r.Op)
+	if r.Kind == history.TransactWrite && r.Op%2 == 0 {
+		in.ClientRequestToken = id
+	}
 	body, _ := json.Marshal(in) // it has only strings in it
 	req := rec.signed(router, client.Dynamo+name, body)
-	if r.Kind.Writes() {
-		req.Header.Set("X-Heatsink-Request-Id", fmt.Sprintf("%s-%d", rec.run, r.Op))
+	if r.Kind.Writes() && in.ClientRequestToken == "" {
+		req.Header.Set("X-Heatsink-Request-Id", id)
 	}
 	a, _ := rec.exchange("raw", r, req)
 	return a
@@ -110,9 +120,9 @@ func judge(a *history.Attempt, response *http.Response, body []byte) {
 	is := func(status int, name string) bool { return err == nil && response.StatusCode == status && kind == name }
 	a.Partition, a.Detail = response.Header.Get("X-Heatsink-Partition"), response.Header.Get("X-Heatsink-Refusal")
 	switch {
-	case is(200, "") && (a.Partition != "" || answer.Items != nil && len(answer.Items) <= 1):
+	case is(200, "") && (a.Partition != "" || a.Parts != nil || answer.Items != nil && len(answer.Items) <= 1):
 		a.Outcome = history.Done
-	case is(400, "ConditionalCheckFailedException") && a.Partition != "":
+	case is(400, "ConditionalCheckFailedException") && a.Partition != "", is(400, "TransactionCanceledException") && a.Parts != nil:
 		a.Outcome = history.ConditionFailed
 	case is(400, "ProvisionedThroughputExceededException") && slices.Contains([]string{"hot-key", "partition-ceiling", "table-budget"}, a.Detail):
 		a.Outcome = history.Throttled
@@ -127,7 +137,9 @@ func judge(a *history.Attempt, response *http.Response, body []byte) {
 	} else if item == nil {
 		item = answer.Attributes
 	}
-	if a.Outcome.Decided() && item != nil {
+	if a.Outcome.Decided() && a.Parts != nil {
+		sound = judgeTransaction(a, body)
+	} else if a.Outcome.Decided() && item != nil {
 		a.Saw, sound = item.value(a.Key)
 	}
 	if a.Outcome == "" || !sound {
@@ -144,7 +156,8 @@ func (item attributes) value(key string) (v history.Value, sound bool) {
 		}
 		v.List = append(v.List, op)
 	}
-	var err error
+	var err, badGold error
 	v.Count, err = strconv.ParseUint(item["tally"].N, 10, 64)
-	return v, err == nil && item["pk"].S == key && item["writer"].N == number(v.Last()).N
+	v.Gold, badGold = strconv.ParseInt(cmp.Or(item["gold"].N, "0"), 10, 64)
+	return v, err == nil && badGold == nil && item["pk"].S == key && item["writer"].N == number(v.Last()).N
 }

@@ -76,6 +76,8 @@ func (rec *Recorder) invoke(ctx context.Context, r Request, via func(*dynamodb.O
 	returns := types.ReturnValue(in.ReturnValues)
 	onFailure := types.ReturnValuesOnConditionCheckFailure(in.ReturnValuesOnConditionCheckFailure)
 	switch name {
+	case "TransactGetItems", "TransactWriteItems":
+		err = rec.invokeTransaction(ctx, in.TransactItems, via)
 	case "GetItem":
 		_, err = rec.sdk.GetItem(ctx, &dynamodb.GetItemInput{
 			TableName: &in.TableName, Key: in.Key.forSDK(), ConsistentRead: &in.ConsistentRead,
