@@ -27,6 +27,7 @@ const (
 
 	Unknown  // the router says that the write may have taken effect
 	NoAnswer // the connection failed or timed out, so the same holds
+	Conflict // a transaction was cancelled for another's sake. It had no effect, and SDKs don't retry it
 	Rejected // it can never succeed
 	Wrong    // an answer that the protocol doesn't allow
 
@@ -36,7 +37,7 @@ const (
 
 // The names of refusals are those of the X-Heatsink-Refusal header.
 var outcomeNames = [Outcomes]string{"unsent", "done", "hot-key", "partition-ceiling", "table-budget",
-	"unreachable", "busy", "unknown", "no-answer", "rejected", "wrong"}
+	"unreachable", "busy", "unknown", "no-answer", "conflict", "rejected", "wrong"}
 
 func (o Outcome) String() string { return outcomeNames[o] }
 
@@ -69,6 +70,8 @@ func classify(resp *fasthttp.Response) Outcome {
 		return Done
 	case is(500, "InternalServerError") && string(resp.Header.Peek("X-Heatsink-Outcome")) == "unknown":
 		return Unknown
+	case is(400, `"Code":"TransactionConflict"`):
+		return Conflict
 	case is(400, "__type"):
 		return Rejected
 	}

@@ -27,22 +27,23 @@ import (
 
 // Commands are those of heatsink bench. Their Run methods need a context and a Subject bound in kong.
 type Commands struct {
-	Tournament Tournament `kong:"cmd,help='Pile traffic onto a few keys, and see what it costs the keys beside them.',set='pin=roles'"`
-	Neighbour  Neighbour  `kong:"cmd,help='Let one table misbehave, and see what it costs the others.',set='pin=roles',set='nodes=3',set='warmup=3s',set='calm=4s',set='surge=6s'"`
-	Shared     Shared     `kong:"cmd,help='Read one key far beyond its ceiling, on a table that shares reads.',set='pin=roles',set='routers=4',set='warmup=3s',set='calm=6s'"`
-	Index      Index      `kong:"cmd,help='See how far a global index is behind, and what its hot keys and its backfill cost others.',set='pin=roles'"`
-	Crowd      Crowd      `kong:"cmd,help='Let a crowd write and query one key, on a table that combines writes and shares reads.',set='pin=roles',set='routers=4',set='warmup=3s',set='calm=6s',set='surge=6s'"`
-	Season     Season     `kong:"cmd,help='Hold a hundred openings on one table, and see whether it comes out as it went in.',set='pin=roles',set='budget=5000',set='players=800000',set='pack=2',set='warmup=1s',set='calm=4s',set='surge=6s'"`
-	Budget     Budget     `cmd:"" help:"Offer a table more than its budget, and see how much is admitted."`
-	Failover   Failover   `kong:"cmd,help='Take down the leader of a hot partition while clients retry.',set='pin=roles',set='pack=1',set='retries=9',set='patience=100ms',set='reshape=off',set='calm=1s',set='surge=18s'"`
-	Peak       Peak       `kong:"cmd,help='Measure peak throughput, and the CPU that a request and a refusal cost.',set='nodes=3',set='routers=1',set='ceiling=10000000'"`
-	Disk       Disk       `kong:"cmd,help='Store many times more than fits in memory, and measure what that costs the disk and the requests.',set='nodes=3',set='routers=1',set='controls=1',set='ceiling=20000',set='warmup=3s',set='calm=15s',set='surge=15s'"`
-	Scale      Scale      `kong:"cmd,help='Hold a tournament among many tables, nodes and routers.',set='nodes=30',set='routers=10'"`
-	Fleet      Fleet      `kong:"cmd,help='Hold a long tournament on a running cluster at full load, while you break it.',set='retries=9',set='warmup=40s',set='surge=80s'"`
-	Overload   Overload   `kong:"cmd,help='Fill the links or the machines, and see what is served then and afterwards.',set='pin=roles',set='nodes=12',set='routers=16',set='controls=1',set='procs=1',set='ceiling=10000'"`
-	Suite      Suite      `cmd:"" help:"Run a list of cases, and end with one line for each."`
-	Merge      Merge      `cmd:"" help:"Report on a run whose load came from several machines."`
-	Generate   Generate   `cmd:"" hidden:""`
+	Tournament   Tournament   `kong:"cmd,help='Pile traffic onto a few keys, and see what it costs the keys beside them.',set='pin=roles'"`
+	Neighbour    Neighbour    `kong:"cmd,help='Let one table misbehave, and see what it costs the others.',set='pin=roles',set='nodes=3',set='warmup=3s',set='calm=4s',set='surge=6s'"`
+	Shared       Shared       `kong:"cmd,help='Read one key far beyond its ceiling, on a table that shares reads.',set='pin=roles',set='routers=4',set='warmup=3s',set='calm=6s'"`
+	Index        Index        `kong:"cmd,help='See how far a global index is behind, and what its hot keys and its backfill cost others.',set='pin=roles'"`
+	Crowd        Crowd        `kong:"cmd,help='Let a crowd write and query one key, on a table that combines writes and shares reads.',set='pin=roles',set='routers=4',set='warmup=3s',set='calm=6s',set='surge=6s'"`
+	Transactions Transactions `kong:"cmd,help='Move gold in transactions: between two items, and from a crowd into one.',set='pin=roles',set='routers=4',set='warmup=3s',set='calm=6s'"`
+	Season       Season       `kong:"cmd,help='Hold a hundred openings on one table, and see whether it comes out as it went in.',set='pin=roles',set='budget=5000',set='players=800000',set='pack=2',set='warmup=1s',set='calm=4s',set='surge=6s'"`
+	Budget       Budget       `cmd:"" help:"Offer a table more than its budget, and see how much is admitted."`
+	Failover     Failover     `kong:"cmd,help='Take down the leader of a hot partition while clients retry.',set='pin=roles',set='pack=1',set='retries=9',set='patience=100ms',set='reshape=off',set='calm=1s',set='surge=18s'"`
+	Peak         Peak         `kong:"cmd,help='Measure peak throughput, and the CPU that a request and a refusal cost.',set='nodes=3',set='routers=1',set='ceiling=10000000'"`
+	Disk         Disk         `kong:"cmd,help='Store many times more than fits in memory, and measure what that costs the disk and the requests.',set='nodes=3',set='routers=1',set='controls=1',set='ceiling=20000',set='warmup=3s',set='calm=15s',set='surge=15s'"`
+	Scale        Scale        `kong:"cmd,help='Hold a tournament among many tables, nodes and routers.',set='nodes=30',set='routers=10'"`
+	Fleet        Fleet        `kong:"cmd,help='Hold a long tournament on a running cluster at full load, while you break it.',set='retries=9',set='warmup=40s',set='surge=80s'"`
+	Overload     Overload     `kong:"cmd,help='Fill the links or the machines, and see what is served then and afterwards.',set='pin=roles',set='nodes=12',set='routers=16',set='controls=1',set='procs=1',set='ceiling=10000'"`
+	Suite        Suite        `cmd:"" help:"Run a list of cases, and end with one line for each."`
+	Merge        Merge        `cmd:"" help:"Report on a run whose load came from several machines."`
+	Generate     Generate     `cmd:"" hidden:""`
 }
 
 // A benchmark is a command's flags, which are all that it needs to know.
@@ -55,7 +56,7 @@ type benchmark interface {
 
 func (c *Commands) byName(name string) benchmark {
 	return map[string]benchmark{
-		"tournament": &c.Tournament, "neighbour": &c.Neighbour, "shared": &c.Shared, "crowd": &c.Crowd, "season": &c.Season, "index": &c.Index,
+		"tournament": &c.Tournament, "neighbour": &c.Neighbour, "shared": &c.Shared, "crowd": &c.Crowd, "season": &c.Season, "index": &c.Index, "transactions": &c.Transactions,
 		"budget": &c.Budget, "failover": &c.Failover, "peak": &c.Peak, "disk": &c.Disk, "scale": &c.Scale, "fleet": &c.Fleet, "overload": &c.Overload,
 	}[name]
 }

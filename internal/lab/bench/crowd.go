@@ -100,8 +100,7 @@ func (b *Crowd) prepare(ctx context.Context, r *rig, t *trial) error {
 	}
 	add := func(name string, kind load.Kind, rate float64) {
 		if rate > 0 {
-			step := load.Ramp{{At: b.surgeAt()}, {At: b.surgeAt(), Rate: rate}, {At: b.end(), Rate: rate}, {At: b.end()}}
-			t.addStream(load.Stream{Name: name, Keys: keys, Sizes: []int{b.HotSize}, Rest: kind, Rate: step})
+			t.addStream(load.Stream{Name: name, Keys: keys, Sizes: []int{b.HotSize}, Rest: kind, Rate: b.step(rate)})
 		}
 	}
 	add(joining, load.Join, b.SignUps)
@@ -140,7 +139,7 @@ func (b *Crowd) judge(r *report.Report, trials []*trial) {
 	r.Describe("After %v of calm, one key there gets %v sign-ups, %v scores and %v queries a second, for %v.", b.Calm, b.SignUps, b.Scores, b.Queries, b.Surge)
 	for _, stream := range runs[0].Plan.Streams {
 		if !stream.Protected {
-			b.judgeStream(r, runs, stream.Name)
+			judgeCrowd(r, runs, stream.Name, b.surge())
 		}
 	}
 	judgeQuietKeys(r, trials, &b.Phases, crowdSlowdown)
@@ -154,13 +153,14 @@ func (b *Crowd) judge(r *report.Report, trials []*trial) {
 	}
 }
 
-func (b *Crowd) judgeStream(r *report.Report, runs []*trial, name string) {
+// judgeCrowd reports on one stream that all goes to one key.
+func judgeCrowd(r *report.Report, runs []*trial, name string, surge window) {
 	r.Table("The "+name+" of each run", "sent", "failed", "attempts refused", "served a second", "p50 ms", "p99 ms", "nodes' cores", "routers' cores", "partitions added", "lag p99 ms")
 	var failed, rates, p99s spread
 	for _, t := range runs {
 		attempts := t.of(name)
 		calls := asCalls(attempts)
-		lost, rate := calls.count(isRefused), math.Round(calls.answeredIn(b.surge()).count(isDone)/b.Surge.Seconds())
+		lost, rate := calls.count(isRefused), math.Round(calls.answeredIn(surge).count(isDone)/surge.seconds())
 		failed, rates, p99s = append(failed, lost), append(rates, rate), append(p99s, calls.p99())
 		r.Row(t.Name, len(calls), lost, attempts.count(isRefused), rate, median(calls), calls.p99(), t.cores(string(cluster.Node)), t.cores(string(cluster.Router)),
 			len(t.Maps[len(t.Maps)-1].Partitions)-len(t.Maps[0].Partitions), attempts.lag(0.99))

@@ -132,17 +132,26 @@ func (p indexProbe) awaitEqual(ctx context.Context) error {
 type checksum struct{ items, hashes uint64 }
 
 func (p indexProbe) sumUp(ctx context.Context, scan map[string]any) (sum checksum, err error) {
+	err = scanAll(ctx, p.Client, scan, func(item json.RawMessage) error {
+		sum = checksum{sum.items + 1, sum.hashes + xxhash.Sum64(item)}
+		return nil
+	})
+	return sum, err
+}
+
+// scanAll follows a Scan to its end.
+func scanAll(ctx context.Context, c *client.Client, scan map[string]any, visit func(item json.RawMessage) error) error {
 	for {
 		var page struct {
 			Items            []json.RawMessage
 			LastEvaluatedKey json.RawMessage
 		}
-		err = p.Insist(ctx, client.Dynamo+"Scan", scan, &page)
+		err := c.Insist(ctx, client.Dynamo+"Scan", scan, &page)
 		for _, item := range page.Items {
-			sum = checksum{sum.items + 1, sum.hashes + xxhash.Sum64(item)}
+			err = cmp.Or(err, visit(item))
 		}
 		if scan["ExclusiveStartKey"] = page.LastEvaluatedKey; err != nil || page.LastEvaluatedKey == nil {
-			return sum, err
+			return err
 		}
 	}
 }

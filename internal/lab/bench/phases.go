@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"heatsink/internal/cli/client"
+	"heatsink/internal/lab/load"
 	"heatsink/internal/lab/report"
 )
 
@@ -21,6 +22,11 @@ func (p *Phases) surgeAt() time.Duration { return p.WarmUp + p.Calm }
 func (p *Phases) end() time.Duration     { return p.surgeAt() + p.Surge }
 func (p *Phases) calm() window           { return window{p.WarmUp, p.surgeAt()} }
 func (p *Phases) surge() window          { return window{p.surgeAt(), p.end()} }
+
+// step returns a rate that holds throughout the surge, and only then.
+func (p *Phases) step(rate float64) load.Ramp {
+	return load.Ramp{{At: p.surgeAt()}, {At: p.surgeAt(), Rate: rate}, {At: p.end(), Rate: rate}, {At: p.end()}}
+}
 
 func (p *Phases) marks() []report.Mark {
 	return []report.Mark{{Second: p.WarmUp.Seconds(), Label: "calm"}, {Second: p.surgeAt().Seconds(), Label: "surge"}}

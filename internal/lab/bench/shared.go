@@ -103,6 +103,9 @@ func playAlone(ctx context.Context, r *rig, rounds []round, prepare func(round) 
 		if err == nil {
 			err = r.play(ctx, t, append(scripts, r.watchMaps(t))...)
 		}
+		if err == nil && t.audit != nil {
+			err = t.audit()
+		}
 		if err == nil {
 			err = r.deleteTables(ctx, t.Tables)
 		}

@@ -21,7 +21,8 @@ type trial struct {
 	Metered  window         // in which Used is measured
 	Baseline bool           // the disturbance never comes
 	filled   bool
-	stalls   bool // every request may take as long as it is allowed
+	audit    func() error // if set, playAlone has it check the tables before they are deleted
+	stalls   bool         // every request may take as long as it is allowed
 	// generatorsBefore keeps this trial's versions apart from those of earlier trials on the same tables.
 	generatorsBefore uint32
 

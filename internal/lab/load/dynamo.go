@@ -95,6 +95,8 @@ func encode(b []byte, r *Request) (target string, body []byte) {
 	switch r.Kind {
 	case BatchRead:
 		return client.Dynamo + "BatchGetItem", appendBatch(b, r)
+	case Transfer:
+		return client.Dynamo + "TransactWriteItems", appendTransfer(b, r)
 	case Top:
 		return client.Dynamo + "Query", appendTop(b, r)
 	case Scan:

@@ -334,6 +334,9 @@ func (w *worker) compose(s *Sample, size int) *Request {
 	if s.Kind.Writes() {
 		r.ID = appendRequestID(r.ID, uint64(w.Start.UnixNano()), s.Version)
 	}
+	if t := &w.dealer.Transfers; s.Kind == Transfer {
+		r.Payees, r.Value, s.Units = t.payeesOf(s), append(r.Value, filler()[:t.Bytes]...), uint16(t.Units())
+	}
 	if s.Kind == Write || s.Kind == Score {
 		r.Value, r.IndexKeys = appendValue(r.Value, s, size), w.dealer.appendIndexKeys(nil, s)
 	}

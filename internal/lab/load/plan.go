@@ -60,6 +60,8 @@ type Stream struct {
 	// If Boards isn't zero, each item also has the keys of a global index: a board, which is one of so many, and a score, which every write changes.
 	FirstBoard, Boards uint32
 
+	Transfers Transfers // if that is what the Rest are, in place of Keys and Players
+
 	Rate    Ramp          // open loop: requests arrive at random, at this rate
 	Burst   int           // if over 1, they come in runs of so many for one key
 	Callers int           // closed loop, if not zero: so many callers each send as soon as they are answered
@@ -128,6 +130,8 @@ const (
 	Join  // adds one to a counter, under a condition, and is told the sum
 	Score // puts a new item under the key, whose sort key is its version
 	Top   // queries the highest of those, strongly consistent
+
+	Transfer // a transaction in which the key pays one gold to each of some others
 )
 
 // Writes reports whether requests of the kind come out of the write budget.

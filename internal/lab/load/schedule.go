@@ -55,6 +55,8 @@ type dealer struct {
 
 	written []Sample // first writes to players, in order
 	settled int      // how many of them are older than settleTime
+
+	transfers int // drawn so far
 }
 
 func newDealer(plan *Plan, index int, share float64, seed uint64) *dealer {
@@ -119,6 +121,11 @@ func (d *dealer) appendBurst(queue []Sample, at time.Duration) []Sample {
 
 func (d *dealer) draw(at time.Duration) Sample {
 	s := Sample{Due: at, Stream: d.index, Kind: d.kind(), Table: uint32(d.Table + d.tables.draw(d.random))}
+	if s.Kind == Transfer {
+		s.Key = d.Transfers.Payers[d.transfers%len(d.Transfers.Payers)]
+		d.transfers++
+		return s
+	}
 	if len(d.Keys) > 0 {
 		rank := d.keys.draw(d.random)
 		if d.Shift > 0 {

@@ -34,11 +34,12 @@ type Request struct {
 	Endpoint       int // counted round the target's
 	Table          string
 	Key, Value, ID []byte
-	Version        uint64 // of a write
-	Sorted         bool   // as in Plan
-	IndexKeys      []byte // more attributes, as JSON, each followed by a comma
-	List           int    // as in Stream
-	Timed          bool   // ask where the time goes
+	Version        uint64   // of a write
+	Payees         []uint32 // of a Transfer
+	Sorted         bool     // as in Plan
+	IndexKeys      []byte   // more attributes, as JSON, each followed by a comma
+	List           int      // as in Stream
+	Timed          bool     // ask where the time goes
 }
 
 // An Answer is what came of a Request. Only its Outcome and a read's Value are required of a driver.
