@@ -69,7 +69,7 @@ func (x AdminResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AdminResult_Status.Descriptor instead.
 func (AdminResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{20, 0}
+	return file_node_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // An Identity names one run of one store.
@@ -1250,12 +1250,13 @@ func (x *DelegationResult) GetDelivered() bool {
 }
 
 type AdminRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ops           []*AdminOp             `protobuf:"bytes,1,rep,name=ops,proto3" json:"ops,omitempty"`
-	ListNodes     bool                   `protobuf:"varint,96,opt,name=list_nodes,json=listNodes,proto3" json:"list_nodes,omitempty"`
-	Levels        *Levels                `protobuf:"bytes,130,opt,name=levels,proto3" json:"levels,omitempty"` // the caller's
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Ops            []*AdminOp             `protobuf:"bytes,1,rep,name=ops,proto3" json:"ops,omitempty"`
+	ListNodes      bool                   `protobuf:"varint,96,opt,name=list_nodes,json=listNodes,proto3" json:"list_nodes,omitempty"`
+	DescribeHealth bool                   `protobuf:"varint,430,opt,name=describe_health,json=describeHealth,proto3" json:"describe_health,omitempty"`
+	Levels         *Levels                `protobuf:"bytes,130,opt,name=levels,proto3" json:"levels,omitempty"` // the caller's
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AdminRequest) Reset() {
@@ -1302,6 +1303,13 @@ func (x *AdminRequest) GetListNodes() bool {
 	return false
 }
 
+func (x *AdminRequest) GetDescribeHealth() bool {
+	if x != nil {
+		return x.DescribeHealth
+	}
+	return false
+}
+
 func (x *AdminRequest) GetLevels() *Levels {
 	if x != nil {
 		return x.Levels
@@ -1313,6 +1321,7 @@ type AdminResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Results       []*AdminResult         `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"` // one for each op, in order
 	Nodes         []string               `protobuf:"bytes,96,rep,name=nodes,proto3" json:"nodes,omitempty"`    // if asked for: all the cluster's, as control last listed them to this one
+	Health        *NodeHealth            `protobuf:"bytes,430,opt,name=health,proto3" json:"health,omitempty"` // if asked for
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1361,6 +1370,82 @@ func (x *AdminResponse) GetNodes() []string {
 	return nil
 }
 
+func (x *AdminResponse) GetHealth() *NodeHealth {
+	if x != nil {
+		return x.Health
+	}
+	return nil
+}
+
+// NodeHealth is what a node can say of itself without control.
+type NodeHealth struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replicas      uint32                 `protobuf:"varint,1,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Leaders       uint32                 `protobuf:"varint,2,opt,name=leaders,proto3" json:"leaders,omitempty"`
+	Leaderless    uint32                 `protobuf:"varint,3,opt,name=leaderless,proto3" json:"leaderless,omitempty"` // replicas that know of no leader
+	Waiting       string                 `protobuf:"bytes,4,opt,name=waiting,proto3" json:"waiting,omitempty"`        // why it isn't ready
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeHealth) Reset() {
+	*x = NodeHealth{}
+	mi := &file_node_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeHealth) ProtoMessage() {}
+
+func (x *NodeHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeHealth.ProtoReflect.Descriptor instead.
+func (*NodeHealth) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *NodeHealth) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
+func (x *NodeHealth) GetLeaders() uint32 {
+	if x != nil {
+		return x.Leaders
+	}
+	return 0
+}
+
+func (x *NodeHealth) GetLeaderless() uint32 {
+	if x != nil {
+		return x.Leaderless
+	}
+	return 0
+}
+
+func (x *NodeHealth) GetWaiting() string {
+	if x != nil {
+		return x.Waiting
+	}
+	return ""
+}
+
 // Every AdminOp may be repeated. Those marked "leader" go to the leader of the
 // partition that holds hash, and are answered once they have applied.
 type AdminOp struct {
@@ -1393,7 +1478,7 @@ type AdminOp struct {
 
 func (x *AdminOp) Reset() {
 	*x = AdminOp{}
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1490,7 @@ func (x *AdminOp) String() string {
 func (*AdminOp) ProtoMessage() {}
 
 func (x *AdminOp) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1503,7 @@ func (x *AdminOp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminOp.ProtoReflect.Descriptor instead.
 func (*AdminOp) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{14}
+	return file_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AdminOp) GetTable() uint64 {
@@ -1693,7 +1778,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1790,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1803,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{15}
+	return file_node_proto_rawDescGZIP(), []int{16}
 }
 
 // A Recall is answered with the status of every replica that has data, the table's directory, and the latest settings that any has logged.
@@ -1731,7 +1816,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1828,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1841,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{16}
+	return file_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Recall) GetKnownVersion() uint64 {
@@ -1777,7 +1862,7 @@ type CreateReplica struct {
 
 func (x *CreateReplica) Reset() {
 	*x = CreateReplica{}
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1874,7 @@ func (x *CreateReplica) String() string {
 func (*CreateReplica) ProtoMessage() {}
 
 func (x *CreateReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1887,7 @@ func (x *CreateReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateReplica.ProtoReflect.Descriptor instead.
 func (*CreateReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{17}
+	return file_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CreateReplica) GetDesc() *Descriptor {
@@ -1836,7 +1921,7 @@ type MergeOrder struct {
 
 func (x *MergeOrder) Reset() {
 	*x = MergeOrder{}
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +1933,7 @@ func (x *MergeOrder) String() string {
 func (*MergeOrder) ProtoMessage() {}
 
 func (x *MergeOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +1946,7 @@ func (x *MergeOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeOrder.ProtoReflect.Descriptor instead.
 func (*MergeOrder) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{18}
+	return file_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MergeOrder) GetRightGeneration() uint64 {
@@ -1888,7 +1973,7 @@ type MoveReplica struct {
 
 func (x *MoveReplica) Reset() {
 	*x = MoveReplica{}
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +1985,7 @@ func (x *MoveReplica) String() string {
 func (*MoveReplica) ProtoMessage() {}
 
 func (x *MoveReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +1998,7 @@ func (x *MoveReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplica.ProtoReflect.Descriptor instead.
 func (*MoveReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{19}
+	return file_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MoveReplica) GetFromStore() uint64 {
@@ -1946,7 +2031,7 @@ type AdminResult struct {
 
 func (x *AdminResult) Reset() {
 	*x = AdminResult{}
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2043,7 @@ func (x *AdminResult) String() string {
 func (*AdminResult) ProtoMessage() {}
 
 func (x *AdminResult) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2056,7 @@ func (x *AdminResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResult.ProtoReflect.Descriptor instead.
 func (*AdminResult) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{20}
+	return file_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AdminResult) GetStatus() AdminResult_Status {
@@ -2051,7 +2136,7 @@ type RecentWrites struct {
 
 func (x *RecentWrites) Reset() {
 	*x = RecentWrites{}
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2148,7 @@ func (x *RecentWrites) String() string {
 func (*RecentWrites) ProtoMessage() {}
 
 func (x *RecentWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2161,7 @@ func (x *RecentWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentWrites.ProtoReflect.Descriptor instead.
 func (*RecentWrites) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{21}
+	return file_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecentWrites) GetFirst() uint64 {
@@ -2188,7 +2273,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +2285,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2298,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{22}
+	return file_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PartitionStatus) GetRoute() *Route {
@@ -2362,7 +2447,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2374,7 +2459,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2387,7 +2472,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{23}
+	return file_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NodeReport) GetMembership() *Membership {
@@ -2578,7 +2663,7 @@ type NodeReportAck struct {
 
 func (x *NodeReportAck) Reset() {
 	*x = NodeReportAck{}
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2675,7 @@ func (x *NodeReportAck) String() string {
 func (*NodeReportAck) ProtoMessage() {}
 
 func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2688,7 @@ func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReportAck.ProtoReflect.Descriptor instead.
 func (*NodeReportAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{24}
+	return file_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NodeReportAck) GetLevel() uint32 {
@@ -2702,7 +2787,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_node_proto_msgTypes[25]
+	mi := &file_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2714,7 +2799,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[25]
+	mi := &file_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2727,7 +2812,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{25}
+	return file_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NodeList) GetAddresses() []string {
@@ -2762,7 +2847,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_node_proto_msgTypes[26]
+	mi := &file_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2774,7 +2859,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[26]
+	mi := &file_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2787,7 +2872,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{26}
+	return file_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Membership) GetCell() uint32 {
@@ -2916,15 +3001,25 @@ const file_node_proto_rawDesc = "" +
 	"\x10DelegationResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x1c\n" +
-	"\tdelivered\x18\x03 \x01(\bR\tdelivered\"\x83\x01\n" +
+	"\tdelivered\x18\x03 \x01(\bR\tdelivered\"\xad\x01\n" +
 	"\fAdminRequest\x12&\n" +
 	"\x03ops\x18\x01 \x03(\v2\x14.heatsink.v1.AdminOpR\x03ops\x12\x1d\n" +
 	"\n" +
-	"list_nodes\x18` \x01(\bR\tlistNodes\x12,\n" +
-	"\x06levels\x18\x82\x01 \x01(\v2\x13.heatsink.v1.LevelsR\x06levels\"Y\n" +
+	"list_nodes\x18` \x01(\bR\tlistNodes\x12(\n" +
+	"\x0fdescribe_health\x18\xae\x03 \x01(\bR\x0edescribeHealth\x12,\n" +
+	"\x06levels\x18\x82\x01 \x01(\v2\x13.heatsink.v1.LevelsR\x06levels\"\x8b\x01\n" +
 	"\rAdminResponse\x122\n" +
 	"\aresults\x18\x01 \x03(\v2\x18.heatsink.v1.AdminResultR\aresults\x12\x14\n" +
-	"\x05nodes\x18` \x03(\tR\x05nodes\"\x80\a\n" +
+	"\x05nodes\x18` \x03(\tR\x05nodes\x120\n" +
+	"\x06health\x18\xae\x03 \x01(\v2\x17.heatsink.v1.NodeHealthR\x06health\"|\n" +
+	"\n" +
+	"NodeHealth\x12\x1a\n" +
+	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +
+	"\aleaders\x18\x02 \x01(\rR\aleaders\x12\x1e\n" +
+	"\n" +
+	"leaderless\x18\x03 \x01(\rR\n" +
+	"leaderless\x12\x18\n" +
+	"\awaiting\x18\x04 \x01(\tR\awaiting\"\x80\a\n" +
 	"\aAdminOp\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x1e\n" +
@@ -3102,7 +3197,7 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_node_proto_goTypes = []any{
 	(AdminResult_Status)(0),  // 0: heatsink.v1.AdminResult.Status
 	(*Identity)(nil),         // 1: heatsink.v1.Identity
@@ -3119,110 +3214,112 @@ var file_node_proto_goTypes = []any{
 	(*DelegationResult)(nil), // 12: heatsink.v1.DelegationResult
 	(*AdminRequest)(nil),     // 13: heatsink.v1.AdminRequest
 	(*AdminResponse)(nil),    // 14: heatsink.v1.AdminResponse
-	(*AdminOp)(nil),          // 15: heatsink.v1.AdminOp
-	(*Empty)(nil),            // 16: heatsink.v1.Empty
-	(*Recall)(nil),           // 17: heatsink.v1.Recall
-	(*CreateReplica)(nil),    // 18: heatsink.v1.CreateReplica
-	(*MergeOrder)(nil),       // 19: heatsink.v1.MergeOrder
-	(*MoveReplica)(nil),      // 20: heatsink.v1.MoveReplica
-	(*AdminResult)(nil),      // 21: heatsink.v1.AdminResult
-	(*RecentWrites)(nil),     // 22: heatsink.v1.RecentWrites
-	(*PartitionStatus)(nil),  // 23: heatsink.v1.PartitionStatus
-	(*NodeReport)(nil),       // 24: heatsink.v1.NodeReport
-	(*NodeReportAck)(nil),    // 25: heatsink.v1.NodeReportAck
-	(*NodeList)(nil),         // 26: heatsink.v1.NodeList
-	(*Membership)(nil),       // 27: heatsink.v1.Membership
-	nil,                      // 28: heatsink.v1.NodeReport.DirectoriesEntry
-	nil,                      // 29: heatsink.v1.NodeReport.SettingsVersionsEntry
-	(*RaftMessage)(nil),      // 30: heatsink.v1.RaftMessage
-	(*AdmissionMessage)(nil), // 31: heatsink.v1.AdmissionMessage
-	(*LogPosition)(nil),      // 32: heatsink.v1.LogPosition
-	(*Descriptor)(nil),       // 33: heatsink.v1.Descriptor
-	(*FeedBatch)(nil),        // 34: heatsink.v1.FeedBatch
-	(*FeedReceipt)(nil),      // 35: heatsink.v1.FeedReceipt
-	(*PartitionState)(nil),   // 36: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 37: heatsink.v1.Directory
-	(*Levels)(nil),           // 38: heatsink.v1.Levels
-	(*Settings)(nil),         // 39: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 40: heatsink.v1.HeatQuestion
-	(*HeatReport)(nil),       // 41: heatsink.v1.HeatReport
-	(*DateRange)(nil),        // 42: heatsink.v1.DateRange
-	(*Route)(nil),            // 43: heatsink.v1.Route
-	(*IndexCount)(nil),       // 44: heatsink.v1.IndexCount
-	(*FeedStatus)(nil),       // 45: heatsink.v1.FeedStatus
+	(*NodeHealth)(nil),       // 15: heatsink.v1.NodeHealth
+	(*AdminOp)(nil),          // 16: heatsink.v1.AdminOp
+	(*Empty)(nil),            // 17: heatsink.v1.Empty
+	(*Recall)(nil),           // 18: heatsink.v1.Recall
+	(*CreateReplica)(nil),    // 19: heatsink.v1.CreateReplica
+	(*MergeOrder)(nil),       // 20: heatsink.v1.MergeOrder
+	(*MoveReplica)(nil),      // 21: heatsink.v1.MoveReplica
+	(*AdminResult)(nil),      // 22: heatsink.v1.AdminResult
+	(*RecentWrites)(nil),     // 23: heatsink.v1.RecentWrites
+	(*PartitionStatus)(nil),  // 24: heatsink.v1.PartitionStatus
+	(*NodeReport)(nil),       // 25: heatsink.v1.NodeReport
+	(*NodeReportAck)(nil),    // 26: heatsink.v1.NodeReportAck
+	(*NodeList)(nil),         // 27: heatsink.v1.NodeList
+	(*Membership)(nil),       // 28: heatsink.v1.Membership
+	nil,                      // 29: heatsink.v1.NodeReport.DirectoriesEntry
+	nil,                      // 30: heatsink.v1.NodeReport.SettingsVersionsEntry
+	(*RaftMessage)(nil),      // 31: heatsink.v1.RaftMessage
+	(*AdmissionMessage)(nil), // 32: heatsink.v1.AdmissionMessage
+	(*LogPosition)(nil),      // 33: heatsink.v1.LogPosition
+	(*Descriptor)(nil),       // 34: heatsink.v1.Descriptor
+	(*FeedBatch)(nil),        // 35: heatsink.v1.FeedBatch
+	(*FeedReceipt)(nil),      // 36: heatsink.v1.FeedReceipt
+	(*PartitionState)(nil),   // 37: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 38: heatsink.v1.Directory
+	(*Levels)(nil),           // 39: heatsink.v1.Levels
+	(*Settings)(nil),         // 40: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 41: heatsink.v1.HeatQuestion
+	(*HeatReport)(nil),       // 42: heatsink.v1.HeatReport
+	(*DateRange)(nil),        // 43: heatsink.v1.DateRange
+	(*Route)(nil),            // 44: heatsink.v1.Route
+	(*IndexCount)(nil),       // 45: heatsink.v1.IndexCount
+	(*FeedStatus)(nil),       // 46: heatsink.v1.FeedStatus
 }
 var file_node_proto_depIdxs = []int32{
 	1,  // 0: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
 	3,  // 1: heatsink.v1.PeerBatch.lineage:type_name -> heatsink.v1.Lineage
 	2,  // 2: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
 	5,  // 3: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
-	30, // 4: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
+	31, // 4: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
 	6,  // 5: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
 	7,  // 6: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
-	31, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	32, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
-	33, // 9: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
-	34, // 10: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
-	35, // 11: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
+	32, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
+	33, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
+	34, // 9: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
+	35, // 10: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
+	36, // 11: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
 	11, // 12: heatsink.v1.PeerMessage.delegation:type_name -> heatsink.v1.Delegation
 	12, // 13: heatsink.v1.PeerMessage.delegation_result:type_name -> heatsink.v1.DelegationResult
-	32, // 14: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	33, // 15: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	33, // 16: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	32, // 17: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	33, // 14: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	34, // 15: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	34, // 16: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	33, // 17: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
 	1,  // 18: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	36, // 19: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	37, // 20: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	37, // 19: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	38, // 20: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
 	8,  // 21: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
 	8,  // 22: heatsink.v1.Delegation.header:type_name -> heatsink.v1.SnapshotHeader
-	15, // 23: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	38, // 24: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
-	21, // 25: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
-	18, // 26: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	39, // 27: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
-	16, // 28: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	20, // 29: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
-	16, // 30: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
-	16, // 31: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	37, // 32: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
-	16, // 33: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	33, // 34: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	17, // 35: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
-	40, // 36: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	19, // 37: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	33, // 38: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	39, // 39: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	37, // 40: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 41: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 42: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	23, // 43: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	41, // 44: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	22, // 45: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	39, // 46: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
-	37, // 47: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
-	42, // 48: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	42, // 49: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	43, // 50: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	44, // 51: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
-	45, // 52: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
-	27, // 53: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
-	1,  // 54: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	38, // 55: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
-	23, // 56: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	23, // 57: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	28, // 58: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	33, // 59: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	29, // 60: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
-	15, // 61: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	26, // 62: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	27, // 63: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
-	13, // 64: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	14, // 65: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	65, // [65:66] is the sub-list for method output_type
-	64, // [64:65] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	16, // 23: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
+	39, // 24: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
+	22, // 25: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	15, // 26: heatsink.v1.AdminResponse.health:type_name -> heatsink.v1.NodeHealth
+	19, // 27: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
+	40, // 28: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	17, // 29: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
+	21, // 30: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	17, // 31: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
+	17, // 32: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
+	38, // 33: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	17, // 34: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
+	34, // 35: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	18, // 36: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
+	41, // 37: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	20, // 38: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	34, // 39: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	40, // 40: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	38, // 41: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	1,  // 42: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 43: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	24, // 44: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	42, // 45: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	23, // 46: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	40, // 47: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
+	38, // 48: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
+	43, // 49: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	43, // 50: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	44, // 51: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	45, // 52: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
+	46, // 53: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
+	28, // 54: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
+	1,  // 55: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	39, // 56: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
+	24, // 57: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	24, // 58: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	29, // 59: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	34, // 60: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	30, // 61: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
+	16, // 62: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	27, // 63: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	28, // 64: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
+	13, // 65: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	14, // 66: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	66, // [66:67] is the sub-list for method output_type
+	65, // [65:66] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -3252,7 +3349,7 @@ func file_node_proto_init() {
 		(*PeerMessage_Delegation)(nil),
 		(*PeerMessage_DelegationResult)(nil),
 	}
-	file_node_proto_msgTypes[14].OneofWrappers = []any{
+	file_node_proto_msgTypes[15].OneofWrappers = []any{
 		(*AdminOp_Create)(nil),
 		(*AdminOp_Configure)(nil),
 		(*AdminOp_Split)(nil),
@@ -3275,7 +3372,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
