@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,9 +19,11 @@ import (
 )
 
 const (
-	// A few transfers at a time finish sooner, one by one, than many at once, and each
-	// holds back its partition's log while it lasts.
+	// One transfer mostly waits, for its sender's reads or its receiver's syncs, so it takes several to keep a disk busy.
+	// More would gain nothing, and each holds back its partition's log while it lasts.
 	maxSending, maxReceiving = 8, 16
+	// Under a very low --snapshot-rate there are fewer, or each would be too slow to show progress.
+	transfersPerMiB = 4
 	// chunkBytes keeps the bursts on the network and the disk short.
 	chunkBytes = 128 << 10
 	// snapshotPatience is how long a transfer may go without progress.
@@ -49,7 +52,8 @@ type direction struct {
 
 func newSnapshots(n *node) *snapshots {
 	s := &snapshots{node: n}
-	s.out.slots, s.in.slots = make(chan struct{}, maxSending), make(chan struct{}, maxReceiving)
+	most := cmp.Or(transfersPerMiB*n.cfg.SnapshotRate, maxReceiving)
+	s.out.slots, s.in.slots = make(chan struct{}, min(most, maxSending)), make(chan struct{}, min(most, maxReceiving))
 	s.out.pay, s.in.pay = n.payer(background.SendingSnapshots), n.payer(background.ReceivingSnapshots)
 	return s
 }
@@ -66,7 +70,10 @@ func (d *direction) enter(ctx context.Context) error {
 func (d *direction) leave() { <-d.slots }
 
 // pass waits until the chunk fits the pace.
-func (d *direction) pass(ctx context.Context, chunk *wire.SnapshotChunk) error {
+func (s *snapshots) pass(ctx context.Context, d *direction, header *wire.SnapshotHeader, chunk *wire.SnapshotChunk) error {
+	if header.Repair {
+		s.node.background.Repairing(s.node.now())
+	}
 	size := chunk.SizeVT()
 	d.bytes.Add(uint64(size))
 	return d.pay(ctx, size)
@@ -109,7 +116,7 @@ func (s *snapshots) stream(snap *shard.Snapshot) error {
 		chunk.Pairs = append(chunk.Pairs, copies[len(copies)-len(b):])
 	}
 	flush := func() error {
-		if err := s.out.pass(ctx, chunk); err != nil {
+		if err := s.pass(ctx, &s.out, snap.Header, chunk); err != nil {
 			return err
 		}
 		// The first and the last are acknowledged. After a failed Send, Recv has the reason.
@@ -188,7 +195,7 @@ func (s *snapshots) receive(ctx context.Context, stream snapshotStream, progress
 	if err != nil {
 		return err
 	}
-	if err := s.stage(ctx, stream, data, progress); err != nil {
+	if err := s.stage(ctx, stream, header, data, progress); err != nil {
 		data.Discard()
 		return err
 	}
@@ -227,14 +234,14 @@ func (s *snapshots) install(w *worker, header *wire.SnapshotHeader, staged store
 	return errors.Join(refusal, err)
 }
 
-func (s *snapshots) stage(ctx context.Context, stream snapshotStream, data store.Staged, progress func()) error {
+func (s *snapshots) stage(ctx context.Context, stream snapshotStream, header *wire.SnapshotHeader, data store.Staged, progress func()) error {
 	if err := stream.Send(&wire.SnapshotAck{}); err != nil {
 		return err
 	}
 	for {
 		chunk, err := stream.Recv()
 		if err == nil {
-			err = s.in.pass(ctx, chunk)
+			err = s.pass(ctx, &s.in, header, chunk)
 		}
 		for i := 1; err == nil && i < len(chunk.Pairs); i += 2 {
 			err = data.Add(chunk.Pairs[i-1], chunk.Pairs[i])

@@ -230,8 +230,8 @@ func TestTheMostEndangeredAreRepairedFirst(t *testing.T) {
 	w.set(name(2), Dead)
 	w.set(name(3), Draining)
 	steps := w.second()
-	if len(steps) != 2 || steps[0].Partition.First != 13 || steps[0].From != name(2) || steps[1].Partition.First != 7 {
-		t.Errorf("want the one with a second replica leaving, then the busy one, and no room for more: %+v", steps)
+	if len(steps) != 7 || steps[0].Partition.First != 13 || steps[0].From != name(2) || steps[1].Partition.First != 7 {
+		t.Errorf("want the one with a second replica leaving, then the busy one, and room for five more: %+v", steps)
 	}
 }
 

@@ -28,9 +28,11 @@ type Step struct {
 // Moves are paced by the traffic that they cause on the node that sends the snapshot and on
 // the one that receives it: one point for each, and more for a large or busy partition.
 const (
-	urgentTraffic  = 16 // for repair and draining
+	urgentTraffic  = 32 // for repair and draining
 	balanceTraffic = 4
-	heaviestMove   = urgentTraffic / 2
+	heaviestMove   = urgentTraffic / 4
+	// Size alone counts for less: nodes pace the bytes themselves, and one needs about eight snapshots at once to keep its disk busy.
+	largestMove = urgentTraffic / 8
 	// maxMoves bounds the load on the network between zones when many nodes are lost at once.
 	maxMoves = 512
 	// maxAttempts bounds the searches for a target in one Plan.
@@ -61,7 +63,10 @@ func (s *step) over(p Partition) bool {
 	return !p.Changing && (s.begun || !slices.Contains(p.Voters, s.from.address))
 }
 
-func (p *partition) traffic() int { return min(int(p.heldWeight().total()), heaviestMove) }
+func (p *partition) traffic() int {
+	w := p.heldWeight()
+	return min(int(min(w.bulk, largestMove)+w.heat), heaviestMove)
+}
 
 // Plan returns the steps to take now: repairs, then drains, then moves between cells, then whatever improves the balance.
 func (c *Cluster) Plan(now time.Duration) []Step {

@@ -64,7 +64,7 @@ func (s *spread) move(p *partition) bool {
 		if to.condition != Up || to.cell != p.cell() || s.held[to] >= s.held[from] || to.mayFillAgain(s.now) || to.sharesZone(others) > from.sharesZone(others) {
 			continue
 		}
-		if to.hasRoom(p, urgentTraffic/2) && p.leader.hasRoom(p, urgentTraffic/2) && s.moves < maxMoves/2 {
+		if to.hasRoom(p, heaviestMove) && p.leader.hasRoom(p, heaviestMove) && s.moves < maxMoves/2 {
 			s.take(Move, p, from, to, spreadReason)
 		}
 		return true

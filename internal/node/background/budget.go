@@ -49,6 +49,8 @@ type Budget struct {
 	paidAt [kinds]time.Duration // when each kind will have paid for what it has done
 	rate   float64
 
+	repairUntil time.Duration
+
 	began         time.Duration // the period
 	spent         float64       // bytes, in it
 	used          float64       // bytes a second, in the last few
@@ -74,6 +76,13 @@ func (b *Budget) Spend(now time.Duration, kind Kind, bytes int) (rest time.Durat
 	b.adjust(now)
 	b.charge(now, kind, bytes, workCredit)
 	return max(0, b.paidAt[kind]-now)
+}
+
+// Repairing says that some of the work restores a partition's third replica. It must be said again within a second.
+func (b *Budget) Repairing(now time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.repairUntil = now + time.Second
 }
 
 // AdmitWrite reports whether a hot key may make a large write now, and charges for it if so.
@@ -111,10 +120,14 @@ func (b *Budget) Served(now, took time.Duration, write bool) {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	factor := lateFactor
+	if now < b.repairUntil {
+		factor = repairFactor
+	}
 	if write {
-		b.writes.add(took)
+		b.writes.add(took, factor)
 	} else {
-		b.reads.add(took)
+		b.reads.add(took, factor)
 	}
 	b.adjust(now)
 }

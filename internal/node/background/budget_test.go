@@ -19,6 +19,7 @@ type machine struct {
 	usual    time.Duration // the mean time of a request
 	workers  []Kind        // each works whenever it may
 	writes   int           // of 390 KB, that a hot key tries each second
+	repair   bool
 
 	now    time.Duration
 	using  float64
@@ -41,7 +42,9 @@ func (m *machine) run(length time.Duration) (p99 time.Duration, got [kinds]float
 	for end := m.now + length; m.now < end; m.now += step {
 		for i, kind := range m.workers {
 			if m.now >= restsUntil[i] {
-				do(kind, stride)
+				if do(kind, stride); m.repair {
+					m.Repairing(m.now)
+				}
 				restsUntil[i] = m.now + m.Spend(m.now, kind, stride)
 			}
 		}
@@ -65,6 +68,22 @@ func TestWorkTakesWhatRequestsCanSpareOnAnyDisk(t *testing.T) {
 		p99, got := m.run(2 * time.Minute)
 		if p99 > 2*calm || got[Jobs] < capacity/8 {
 			t.Errorf("of %.0f MB/s it took %.0f, and the p99 went from %v to %v", capacity/mb, got[Jobs]/mb, calm, p99)
+		}
+	}
+}
+
+func TestARepairGetsMoreThanOtherWorkAndAboutDoublesTheTail(t *testing.T) {
+	for _, capacity := range []float64{50 * mb, 200 * mb, 700 * mb} {
+		m := newMachine(capacity, nil)
+		m.run(10 * time.Second)
+		calm, _ := m.run(10 * time.Second)
+		m.workers, m.repair = slices.Repeat([]Kind{SendingSnapshots}, 8), true
+		p99, repair := m.run(time.Minute)
+		m.repair = false
+		_, move := m.run(time.Minute)
+		t.Logf("of %.0f MB/s a repair took %.0f and a move %.0f, and the p99 went from %v to %v", capacity/mb, repair[SendingSnapshots]/mb, move[SendingSnapshots]/mb, calm, p99)
+		if p99 > calm*9/4 || repair[SendingSnapshots] < 1.3*move[SendingSnapshots] {
+			t.Fail()
 		}
 	}
 }

@@ -10,6 +10,8 @@ const (
 	tailShare = 0.02
 	// A request is late if it takes so many times the calm tail. Background work gives way once more than lateShare are.
 	lateFactor, lateShare = 1.5, 0.015
+	// A repair may slow requests more than other work, since until it ends one more failure can stop a partition.
+	repairFactor = 2
 	// gain is how far one request too many moves the tail, or the rate: by about a tenth.
 	gain = 0.1
 	// The tail moves by at most about a tenth in a period, so that one stall hardly shows in it.
@@ -29,12 +31,12 @@ type latencies struct {
 
 func newLatencies() latencies { return latencies{tail: float64(firstTail), calm: float64(firstTail)} }
 
-func (l *latencies) add(took time.Duration) {
+func (l *latencies) add(took time.Duration, factor float64) {
 	l.served++
 	if float64(took) > l.tail {
 		l.beyondTail++
 	}
-	if float64(took) > lateFactor*l.calm {
+	if float64(took) > factor*l.calm {
 		l.late++
 	}
 }

@@ -44,7 +44,7 @@ func (l *Leader) SnapshotFor(follower uint64) *wire.SnapshotHeader {
 	to := l.state.Desc.Member(follower)
 	return &wire.SnapshotHeader{
 		Sender: l.host.Self(), ToStore: to.Store, From: l.name.Replica, To: follower, Term: l.term, State: l.state.CloneVT(),
-		Needed: l.followers.short && to.Votes(),
+		Needed: l.followers.short && to.Votes(), Repair: !l.Healthy(),
 	}
 }
 

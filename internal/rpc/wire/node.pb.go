@@ -924,7 +924,8 @@ type SnapshotHeader struct {
 	Term          uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	State         *PartitionState        `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
 	Directory     *Directory             `protobuf:"bytes,7,opt,name=directory,proto3" json:"directory,omitempty"`
-	Needed        bool                   `protobuf:"varint,20,opt,name=needed,proto3" json:"needed,omitempty"` // the group has no majority without the receiver, so it may use the reserve of a full disk
+	Needed        bool                   `protobuf:"varint,20,opt,name=needed,proto3" json:"needed,omitempty"`  // the group has no majority without the receiver, so it may use the reserve of a full disk
+	Repair        bool                   `protobuf:"varint,380,opt,name=repair,proto3" json:"repair,omitempty"` // until it ends, the group is short of a replica
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1011,6 +1012,13 @@ func (x *SnapshotHeader) GetDirectory() *Directory {
 func (x *SnapshotHeader) GetNeeded() bool {
 	if x != nil {
 		return x.Needed
+	}
+	return false
+}
+
+func (x *SnapshotHeader) GetRepair() bool {
+	if x != nil {
+		return x.Repair
 	}
 	return false
 }
@@ -2974,7 +2982,7 @@ const file_node_proto_rawDesc = "" +
 	"\aapplied\x18\x1c \x01(\v2\x18.heatsink.v1.LogPositionR\aapplied\x12\x18\n" +
 	"\avouches\x18\x14 \x01(\bR\avouches\x12\x1f\n" +
 	"\vother_store\x18\x15 \x01(\bR\n" +
-	"otherStore\"\x93\x02\n" +
+	"otherStore\"\xac\x02\n" +
 	"\x0eSnapshotHeader\x12-\n" +
 	"\x06sender\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x06sender\x12\x19\n" +
 	"\bto_store\x18\x02 \x01(\x06R\atoStore\x12\x12\n" +
@@ -2983,7 +2991,8 @@ const file_node_proto_rawDesc = "" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x121\n" +
 	"\x05state\x18\x06 \x01(\v2\x1b.heatsink.v1.PartitionStateR\x05state\x124\n" +
 	"\tdirectory\x18\a \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\x12\x16\n" +
-	"\x06needed\x18\x14 \x01(\bR\x06needed\"n\n" +
+	"\x06needed\x18\x14 \x01(\bR\x06needed\x12\x17\n" +
+	"\x06repair\x18\xfc\x02 \x01(\bR\x06repair\"n\n" +
 	"\rSnapshotChunk\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.heatsink.v1.SnapshotHeaderR\x06header\x12\x14\n" +
 	"\x05pairs\x18\x02 \x03(\fR\x05pairs\x12\x12\n" +

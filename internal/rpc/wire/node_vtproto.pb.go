@@ -314,6 +314,7 @@ func (m *SnapshotHeader) CloneVT() *SnapshotHeader {
 	r.State = m.State.CloneVT()
 	r.Directory = m.Directory.CloneVT()
 	r.Needed = m.Needed
+	r.Repair = m.Repair
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1603,6 +1604,9 @@ func (this *SnapshotHeader) EqualVT(that *SnapshotHeader) bool {
 		return false
 	}
 	if this.Needed != that.Needed {
+		return false
+	}
+	if this.Repair != that.Repair {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3694,6 +3698,18 @@ func (m *SnapshotHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Repair {
+		i--
+		if m.Repair {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x17
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Needed {
 		i--
@@ -6088,6 +6104,9 @@ func (m *SnapshotHeader) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Needed {
+		n += 3
+	}
+	if m.Repair {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -8894,6 +8913,26 @@ func (m *SnapshotHeader) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Needed = bool(v != 0)
+		case 380:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Repair", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Repair = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
