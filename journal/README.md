@@ -56,6 +56,7 @@ wrong answers don't suffer from that. Latencies do.
 - [bad-disks](bad-disks.md): syncs that fail or hang, full disks and flipped bits, on real processes
 - [full-disks](full-disks.md): a compaction that waited for its own room, bursts, and ballast
 - [clocks](clocks.md): the time that most nodes agree on
+- [refilling](refilling.md): what really limited a refill, and why a follower may send a snapshot
 - [rebuilding](rebuilding.md): why a large partition under writes was never rebuilt, and why no test saw it
 - [replica-parts](replica-parts.md): one type of 120 methods becomes a dozen
 - [request-ids](request-ids.md): remembering every write for ten minutes

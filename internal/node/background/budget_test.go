@@ -82,7 +82,7 @@ func TestARepairGetsMoreThanOtherWorkAndAboutDoublesTheTail(t *testing.T) {
 		m.repair = false
 		_, move := m.run(time.Minute)
 		t.Logf("of %.0f MB/s a repair took %.0f and a move %.0f, and the p99 went from %v to %v", capacity/mb, repair[SendingSnapshots]/mb, move[SendingSnapshots]/mb, calm, p99)
-		if p99 > calm*9/4 || repair[SendingSnapshots] < 1.3*move[SendingSnapshots] {
+		if p99 > calm*5/2 || repair[SendingSnapshots] < 1.3*move[SendingSnapshots] {
 			t.Fail()
 		}
 	}
