@@ -48,15 +48,52 @@ type leader struct {
 	nextIdleAnswer time.Duration
 	settling       map[uint64]chan struct{} // closed when that table settles
 	lost           []uint64                 // as committed
+	planned        chan struct{}            // closed once the plan that is being made has been followed; nil if none is
 }
 
 // with gives f sole use of the controller. What it learns there may not be committed yet.
 func (l *leader) with(f func(s *controller.Controller, now time.Duration)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	for planned := l.planned; planned != nil; planned = l.planned {
+		l.mu.Unlock()
+		<-planned
+		l.mu.Lock()
+	}
+	f(l.controller, l.tick())
+}
+
+// besidePlan is like with, but doesn't wait for a plan. So f may call only what a [controller.Plan] allows.
+func (l *leader) besidePlan(f func(s *controller.Controller, now time.Duration)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	f(l.controller, l.tick())
+}
+
+func (l *leader) tick() (now time.Duration) {
 	tick := time.Now()
 	l.now, l.lastTick = l.now+min(tick.Sub(l.lastTick), longestTick), tick
-	f(l.controller, l.now)
+	return l.now
+}
+
+// A plan is a controller.Plan, or what a test puts in its place.
+type plan interface {
+	Make()
+	Follow(now time.Duration)
+}
+
+// beginPlan follows a Flush, in the same hold of the lock. Nothing can change until the plan is made, so the commits meanwhile need no Flush.
+func (l *leader) beginPlan(p plan) {
+	l.planned = make(chan struct{})
+	go func() {
+		p.Make()
+		l.besidePlan(func(_ *controller.Controller, now time.Duration) {
+			p.Follow(now)
+			close(l.planned)
+			l.planned = nil
+		})
+		l.nudge()
+	}()
 }
 
 // census counts every partition, and lets other calls have their turns meanwhile.
@@ -71,9 +108,14 @@ func (l *leader) census() (c *controller.Census) {
 func (l *leader) nudge() { wait.Wake(l.wake) }
 
 // decide returns f's answer once everything that it rests on is committed.
-func decide[T any](ctx context.Context, l *leader, f func(*controller.Controller, time.Duration) (T, error)) (answer T, err error) {
+func decide[T any](ctx context.Context, l *leader, f func(*controller.Controller, time.Duration) (T, error)) (T, error) {
+	return decideIn(ctx, l, l.with, f)
+}
+
+// decideIn is decide, with the way to get at the controller.
+func decideIn[T any](ctx context.Context, l *leader, turn func(func(*controller.Controller, time.Duration)), f func(*controller.Controller, time.Duration) (T, error)) (answer T, err error) {
 	var committed chan struct{}
-	l.with(func(s *controller.Controller, now time.Duration) {
+	turn(func(s *controller.Controller, now time.Duration) {
 		if answer, err = f(s, now); l.committed == nil {
 			l.committed = make(chan struct{})
 		}
@@ -108,7 +150,7 @@ func (l *leader) await(ctx context.Context, event <-chan struct{}, limit time.Du
 }
 
 // run commits and sends what the controller has decided, until the term ends.
-func (l *leader) run() error {
+func (l *leader) run(commit func(context.Context, map[string][]byte) error) error {
 	ticker := time.NewTicker(controller.RetryEvery)
 	defer ticker.Stop()
 	for cursor := uint64(0); ; {
@@ -116,8 +158,13 @@ func (l *leader) run() error {
 		var lost []uint64
 		var waiting []chan struct{}
 		var rest time.Duration
-		l.with(func(s *controller.Controller, now time.Duration) {
-			out, lost = s.Flush(now), s.Lost()
+		l.besidePlan(func(s *controller.Controller, now time.Duration) {
+			if out.Level, lost = l.level.Level(), l.lost; l.planned == nil {
+				out, lost = s.Flush(now), s.Lost()
+			}
+			if out.Plan != nil {
+				l.beginPlan(out.Plan)
+			}
 			rest = l.restAfter(out)
 			waiting = l.takeWaiting(out.Settled, cursor != s.Cursor())
 			cursor = s.Cursor()
@@ -126,13 +173,13 @@ func (l *leader) run() error {
 			return err
 		}
 		if len(out.Records)+len(out.Commands)+len(waiting) > 0 {
-			if err := l.term.Commit(l.ctx, out.Records); err != nil {
+			if err := commit(l.ctx, out.Records); err != nil {
 				return err
 			}
 			l.metrics.records.Add(float64(len(out.Records)))
 			l.metrics.commands.Add(float64(len(out.Commands)))
 		}
-		l.with(func(*controller.Controller, time.Duration) { l.lost = lost })
+		l.besidePlan(func(*controller.Controller, time.Duration) { l.lost = lost })
 		_ = l.level.Raise(out.Level) // it is supported
 		l.sender.dispatch(out.Commands)
 		for _, event := range waiting {

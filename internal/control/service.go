@@ -85,7 +85,7 @@ func (s *service) serveTerm(ctx context.Context, term *catalog.Term) {
 	managing.Go(func() { l.backups.Run(ctx) })
 	s.leader.Store(l)
 	slog.Info("elected", "loaded_in", time.Since(began))
-	err = l.run()
+	err = l.run(term.Commit)
 	s.level.StopIfUnknown(err)
 	s.leader.Store(nil)
 	end()
@@ -103,7 +103,7 @@ func (s *service) openController(ctx context.Context, term *catalog.Term) (*cont
 	cryptorand.Read(seed[:])
 	return controller.Open(controller.Config{
 		Policy: s.cfg.Policy, Founding: term.FoundingNumber(), Rand: rand.New(rand.NewChaCha8(seed)), Log: slog.Default(), Controls: s.cfg.Control, Date: s.time.date,
-		Level: s.level.Gate,
+		Level: s.level.Gate, OwnerPlans: true,
 		FirstKey: &wire.AccessKey{
 			Id: s.secrets.AccessKey, Secret: string(s.secrets.SecretKey), Tables: []string{"*"}, Read: true, Write: true, Admin: true,
 			Comment: "made by heatsink init", CreatedMs: s.time.date(),
@@ -295,7 +295,11 @@ func (s *service) ListTables(ctx context.Context, request *wire.ListTablesReques
 }
 
 func (s *service) GetRoutes(ctx context.Context, request *wire.TableNames) (*wire.RoutesList, error) {
-	return call(ctx, s, func(st *controller.Controller, _ time.Duration) (*wire.RoutesList, error) {
+	l, err := s.elected(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return decideIn(ctx, l, l.besidePlan, func(st *controller.Controller, _ time.Duration) (*wire.RoutesList, error) {
 		list := &wire.RoutesList{}
 		for i, routes := 0, 0; i < len(request.Names) && routes < routesInAnswer; i++ {
 			found := st.Routes(request.Names[i])
@@ -340,7 +344,7 @@ func (s *service) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.
 		l.await(ctx, nil, watchGap)
 	}
 	var changed chan struct{}
-	l.with(func(st *controller.Controller, _ time.Duration) {
+	l.besidePlan(func(st *controller.Controller, _ time.Duration) {
 		if st.Cursor() == request.Cursor {
 			changed = l.changed
 		}
@@ -350,7 +354,7 @@ func (s *service) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.
 	} else if changed != nil {
 		l.await(ctx, changed, client.WatchHold-watchGap)
 	}
-	return decide(ctx, l, func(st *controller.Controller, _ time.Duration) (*wire.Changes, error) {
+	return decideIn(ctx, l, l.besidePlan, func(st *controller.Controller, _ time.Duration) (*wire.Changes, error) {
 		changes := st.Changes(request.Cursor)
 		changes.Founding = l.term.Founding()
 		changes.Nodes, changes.NodesDigest = st.NodeAddresses(request.NodesDigest)

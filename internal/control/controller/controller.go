@@ -38,6 +38,8 @@ type Config struct {
 	CellSize int          // zero for placement.CellSize; only tests have another
 	Controls []string     // the addresses of all control processes
 	Date     func() int64 // milliseconds since 1970, for the history and for the dates of signatures; nil stops that clock
+	// OwnerPlans has Flush return each [Plan] unmade, for an owner that answers routers meanwhile.
+	OwnerPlans bool
 }
 
 // A Controller joins the parts that doc.go lists. It holds no state of theirs: it passes
@@ -138,9 +140,15 @@ func newController(cfg Config) *Controller {
 
 // Flush does what earlier calls have left, and whatever is due.
 func (s *Controller) Flush(now time.Duration) Output {
+	var plan *Plan
 	if now >= s.nextReview {
 		s.nextReview = now + reviewEvery
-		s.review(now)
+		plan = s.review(now)
+	}
+	if plan != nil && !s.cfg.OwnerPlans {
+		plan.Make()
+		plan.Follow(now)
+		plan = nil
 	}
 	s.strays.flush(now)
 	s.roll.count(now)
@@ -153,11 +161,12 @@ func (s *Controller) Flush(now time.Duration) Output {
 	s.indexes.flush(now)
 	s.decisions.flush(now)
 	out := s.out.take()
-	out.Level = s.Levels.current
+	out.Level, out.Plan = s.Levels.current, plan
 	return out
 }
 
-func (s *Controller) review(now time.Duration) {
+// review returns the plan that is to follow it, if any.
+func (s *Controller) review(now time.Duration) (plan *Plan) {
 	s.tickHistory(now)
 	s.allowances.review(now)
 	s.processes.review(now)
@@ -173,12 +182,9 @@ func (s *Controller) review(now time.Duration) {
 	s.credit.review(now)
 	s.earlier.review(now)
 	if s.nodes.warm(now) {
-		for _, step := range s.placement.Plan(now) {
-			s.takeStep(now, step)
-		}
-		s.preparations.review(now)
-		s.merger.review(now)
+		plan = &Plan{s: s, at: now}
 	}
+	return plan
 }
 
 // reconsider tells the parts that work from a table's description that this is new to them.

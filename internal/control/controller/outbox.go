@@ -21,6 +21,7 @@ func succeeded(result *wire.AdminResult) bool { return result.GetStatus() == wir
 
 // Output is what Flush leaves for the owner to do, in this order.
 type Output struct {
+	Plan     *Plan             // nil unless one is due, and the owner makes them
 	Records  map[string][]byte // to commit together; nil deletes
 	Level    level.Level       // the cluster's, of which others may then be told
 	Commands []Command

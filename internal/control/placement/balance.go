@@ -98,7 +98,7 @@ func (b *imbalance) persists(found bool, n *node, now, patience time.Duration) b
 }
 
 // maySearch reports whether to look for a step of the node's. Cells take turns at that, or all nodes' rests would end together,
-// and one plan would walk every partition while routers wait for their maps. A node that has found a step goes on.
+// and one plan would walk every partition while reports and changes wait. A node that has found a step goes on.
 func (pl *plan) maySearch(n *node, b imbalance) bool {
 	turns := min(pl.cells.count, mostTurns)
 	if turns == 0 || b.seen {

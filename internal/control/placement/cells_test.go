@@ -304,7 +304,7 @@ func BenchmarkRearranging(b *testing.B) {
 	b.Logf("%d moves in %v, with at most %d peers, and %v for a plan", moves, w.now, mostPeers, longest)
 }
 
-// BenchmarkPlanning times plans for production's cluster, and for twice that. Routers' calls for maps wait while one is made.
+// BenchmarkPlanning times plans for production's cluster, and for twice that. Reports and changes wait while one is made.
 func BenchmarkPlanning(b *testing.B) {
 	for _, nodes := range []int{600, 1200} {
 		for _, state := range []string{"calm", "zone dead", "getting cells"} {

@@ -10,7 +10,7 @@ import (
 const reviewedPerPlan = 25_000
 
 // A review decides which partitions are to change cells. It goes through the tables twice: to weigh the cells, and then to judge each table.
-// Routers' calls for maps wait while a plan is made, so in a large cluster a review takes several plans.
+// Reports and changes wait while a plan is made, so in a large cluster a review takes several plans.
 // What changes meanwhile can make its sums a little wrong, and the next review starts afresh.
 type review struct {
 	*survey

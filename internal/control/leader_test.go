@@ -1,0 +1,63 @@
+package control
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"heatsink/internal/control/controller"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
+)
+
+// A slowPlan is made once its channel is closed.
+type slowPlan chan struct{}
+
+func (p slowPlan) Make()              { <-p }
+func (slowPlan) Follow(time.Duration) {}
+
+func TestMapsDoNotWaitForAPlanButStillProveTheTerm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := new(level.Gate)
+		st, err := controller.Open(controller.Config{
+			Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.Default(), Level: gate, FirstKey: &wire.AccessKey{Id: "first"}, OwnerPlans: true,
+		}, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s := new(service)
+		s.metrics = newMetrics(prometheus.NewRegistry(), s)
+		l := &leader{
+			ctx: t.Context(), metrics: s.metrics, level: gate, controller: st, lastTick: time.Now(),
+			wake: make(chan struct{}, 1), changed: make(chan struct{}),
+		}
+		l.sender = newSender(l.ctx, nil, l.answer)
+		s.leader.Store(l)
+		var commits atomic.Int32
+		go l.run(func(context.Context, map[string][]byte) error { commits.Add(1); return nil })
+		synctest.Wait()
+
+		plan, before := make(slowPlan), commits.Load()
+		l.with(func(*controller.Controller, time.Duration) { l.beginPlan(plan) })
+		var changed atomic.Bool
+		go l.with(func(*controller.Controller, time.Duration) { changed.Store(true) })
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := s.GetRoutes(ctx, &wire.TableNames{Names: []string{"players"}}); err != nil || commits.Load() == before {
+			t.Errorf("a call for maps ended with %v, after %d commits", err, commits.Load()-before)
+		}
+		if synctest.Wait(); changed.Load() {
+			t.Error("the controller was changed while a plan was being made")
+		}
+		close(plan)
+		if synctest.Wait(); !changed.Load() {
+			t.Error("a change still waits after the plan")
+		}
+	})
+}
