@@ -9,9 +9,13 @@ import (
 // Send implements dynamo.Table. It marks the requests of announced keys, so that they give way here too when links are full.
 // A router that has missed an announcement loses only that: leaders have their own copy.
 func (t *table) Send(req *wire.Request, deadline time.Time, gone func() bool, answer func(*wire.Reply)) {
+	t.markIfAnnounced(req)
+	t.Table.Send(req, deadline, gone, answer)
+}
+
+func (t *table) markIfAnnounced(req *wire.Request) {
 	event := t.latest.Load().Preparation
 	req.Announced = event != nil && event.Names(t.date().UnixMilli(), req)
-	t.Table.Send(req, deadline, gone, answer)
 }
 
 // heardOfChange fetches a table's new preparation or indexes now, since control may be down when they are wanted.

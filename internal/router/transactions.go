@@ -16,6 +16,7 @@ func (b *backend) Allows(l level.Level) bool { return b.dispatcher.Allows(l) }
 func (b *backend) Transact(tables []dynamo.Table, requests []*wire.Request, deadline time.Time, gone func() bool, answer func(*wire.Reply)) {
 	routed := make([]*dispatch.Table, len(tables))
 	for i, t := range tables {
+		t.(*table).markIfAnnounced(requests[i])
 		routed[i] = t.(*table).Table
 	}
 	b.dispatcher.Transact(routed, requests, deadline, gone, answer)

@@ -59,7 +59,8 @@ func newProcess(m *machine, self *wire.Identity, run *incarnation.Incarnation) *
 		k.shard = shard.Open(p.now(), shard.Config{
 			Self: self, FirstBoot: run.First, Index: i, Count: count, Engine: watchedDisk{m.disk.Engine, p}, Env: k, Hints: &p.hints, LogLimits: m.logLimits,
 			ItemCache: m.itemCache, Minted: p.minted, Level: w.level, TombstoneReview: pick(w, ms, 3*time.Second),
-			Rand: rand.New(rand.NewPCG(w.id(), 0)), Log: slog.New(slog.DiscardHandler),
+			Nodes: func() []string { return m.allNodes },
+			Rand:  rand.New(rand.NewPCG(w.id(), 0)), Log: slog.New(slog.DiscardHandler),
 		})
 	}
 	p.tellConditions()
@@ -83,6 +84,7 @@ func (p *process) countStats() {
 		p.w.counts["snapshots"] += int(s.Snapshots)
 		p.w.counts["readers shared at leaders"] += int(s.Shared.Readers)
 		p.w.counts["writes combined"] += int(s.Combined.Writes)
+		p.w.counts["locks settled by nodes"] += int(s.LocksSettled)
 		p.w.counts["units borrowed"] += int(s.Admission.Borrowed)
 	}
 }

@@ -18,6 +18,9 @@ func (b Basis) Combine(stored []byte, writes []*wire.WriteCommand) *wire.WriteCo
 		if w.Change != nil {
 			last = w.Change
 		}
+		for _, c := range w.Commitments {
+			all.Commitments = append(all.Commitments, withoutHosts(c))
+		}
 		for r := range recordsIn(w) {
 			all.Records = records.pack(all.Records, r)
 		}
@@ -26,6 +29,15 @@ func (b Basis) Combine(stored []byte, writes []*wire.WriteCommand) *wire.WriteCo
 		all.Change = b.layout.change(all.Key, decodeRow(stored), decodeRow(last.Row))
 	}
 	return all
+}
+
+// withoutHosts returns a commitment in a third of the bytes. The hosts only spare a search if a router dies, and no client waits for that one.
+func withoutHosts(c *wire.Commitment) *wire.Commitment {
+	short := &wire.Commitment{Attempt: c.Attempt}
+	for _, party := range c.Locked {
+		short.Locked = append(short.Locked, &wire.Party{Table: party.Table, Hash: party.Hash})
+	}
+	return short
 }
 
 // recordsIn yields the records of one item's command: that of a lone write, or those that Combine has packed.

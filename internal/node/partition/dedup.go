@@ -49,9 +49,14 @@ func (b Basis) Recall(r store.Reader, req *wire.Request) (Outcome, bool) {
 	if req.Kind == wire.Request_PROBE {
 		return b.probe(r, req)
 	}
-	q := identify(req.Hash, req.Key, req.RequestId, wire.WriteDigest(req.Body))
+	q := identify(req.Hash, req.Key, req.RequestId, digestOf(req))
 	first, found, _ := q.recall(r, b)
-	return first, found && !q.mustRecordAgain(r, b, req, first)
+	if found && q.mustRecordAgain(r, b, req, first) {
+		return first, false
+	} else if req.Step != nil {
+		return b.recallStep(r, req, first)
+	}
+	return first, found
 }
 
 // HasResult reports whether the write of this wire.WriteName has a result on record.

@@ -21,6 +21,9 @@ func Join(w store.Writer, left, right *wire.PartitionState, joined *wire.Descrip
 
 	joinFeeds(left, right)
 	joinDedup(left, right)
+	if right.Transactions != nil {
+		raiseEpoch(left, right.Transactions.Epoch)
+	}
 	if x := left.Expiry; x != nil { // a pass that was under way starts again
 		left.Expiry = &wire.Expiry{Attribute: x.Attribute, Earliest: earlier(x.Earliest, right.Expiry.Earliest), RestUntilMs: x.RestUntilMs}
 	}

@@ -20,6 +20,7 @@
 //	Expiries  table hash key           → date                    (expiry.go)
 //	Changes   table hash sequence      → an index's change       (changelog.go)
 //	Locators  table hash key item      → size, order             (entries.go)
+//	Transactions  table hash kind … → a lock or a commitment     (locks.go)
 //	Indexes   table index hash key     → size, projected item    (indexes.go)
 //	Requests  table volume hash name   → digest, units, result   (dedup.go)
 //
@@ -46,11 +47,14 @@ type Outcome struct {
 	Index     string       // the name of that index
 	Underpaid bool         // no effect and no Body; it costs at least Units
 	NoRoom    bool         // no effect and no Body; see Basis.DisksFull
+	Waits     bool         // no effect and no Body: it is to be evaluated again once its item has no lock
+
+	status wire.StepResult_Status // if the Body is a StepResult
 }
 
 // Apply runs a command, changes the state in place, and reports whether the command took effect.
 // Every command must pass through it to advance the clock and the level, but it acts only on those that concern items, indexes and pledges.
-// The caller has checked that a write's hash lies in the partition.
+// The caller has checked that a write's hashes lie in the partition.
 func Apply(w store.Writer, st *wire.PartitionState, cmd *wire.Command) (took bool) {
 	if cmd.Kind == nil && len(cmd.ProtoReflect().GetUnknown()) > 0 { // a later release's, on which the replica stops
 		return false
@@ -68,6 +72,8 @@ func Apply(w store.Writer, st *wire.PartitionState, cmd *wire.Command) (took boo
 		return applyFeed(w, st, kind.Feed)
 	case *wire.Command_Entries:
 		return applyEntries(w, st, kind.Entries)
+	case *wire.Command_Transactions:
+		return applyTransactions(w, st, kind.Transactions)
 	case *wire.Command_Load:
 		return applyLoad(w, st, kind.Load)
 	case *wire.Command_Pledge:
@@ -95,7 +101,7 @@ func catchUp(w store.Writer, st *wire.PartitionState) {
 }
 
 // Spans returns, in order, where all the data of the partition lies.
-// They depend only on its table, its range, and what kinds of index it has had. A later state never has fewer.
+// They depend only on its table, its range, and whether it has had transactions and each kind of index. A later state never has fewer.
 func Spans(st *wire.PartitionState) []store.Span {
 	spans := []store.Span{familySpan(store.Items, st.Desc), familySpan(store.Expiries, st.Desc)}
 	if st.Feed != nil {
@@ -103,6 +109,9 @@ func Spans(st *wire.PartitionState) []store.Span {
 	}
 	if st.Settings.GetIndexOf() != 0 {
 		spans = append(spans, familySpan(store.Locators, st.Desc))
+	}
+	if st.Transactions != nil {
+		spans = append(spans, familySpan(store.Transactions, st.Desc))
 	}
 	for i := range st.Settings.GetIndexed().GetIndexes() {
 		spans = append(spans, indexSpan(st.Desc, uint32(i)))

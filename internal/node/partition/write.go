@@ -23,6 +23,7 @@ type Basis struct {
 	Backlog Backlog
 
 	table           uint64
+	epoch           uint64 // of transactions
 	inUse           [volumes]bool
 	signed          [volumes]signedDates
 	forgottenUUIDMs uint64
@@ -35,7 +36,7 @@ type Basis struct {
 // BasisOf takes the state as it is now. The wall time serves only to judge the dates of UUIDv7s and signatures.
 func BasisOf(st *wire.PartitionState, wallMs int64) Basis {
 	b := Basis{
-		Fence: st.Fence, table: st.Desc.Table, forgottenUUIDMs: st.Dedup.GetForgottenUuidMs(),
+		Fence: st.Fence, table: st.Desc.Table, epoch: st.Transactions.GetEpoch(), forgottenUUIDMs: st.Dedup.GetForgottenUuidMs(),
 		forgottenSigned: st.Dedup.GetForgottenSigned(), layout: layoutOf(st), wallMs: wallMs,
 	}
 	if b.layout.indexes != nil {
@@ -67,7 +68,7 @@ func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, pai
 	if req.Bar != 0 {
 		return b.evaluateBar(disk, req)
 	}
-	q := identify(req.Hash, req.Key, req.RequestId, wire.WriteDigest(req.Body))
+	q := identify(req.Hash, req.Key, req.RequestId, digestOf(req))
 	first, found, barred := q.recall(disk, b)
 	if barred.stops(req.SignedMs) {
 		return Evaluation{Outcome: Outcome{Refusal: barred.refusal}, Effort: lookupEffort}
@@ -84,7 +85,7 @@ func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, pai
 	}
 	// A write costs the largest of its request, its item before and its item after, whatever its result. The entries that it changes cost more.
 	old := decodeRow(stored)
-	units := max(req.Units, item.WriteUnits(old.size))
+	units := max(req.Units, priceFactor(req)*item.WriteUnits(old.size))
 	if units > paid {
 		return Evaluation{Outcome: Outcome{Underpaid: true, Units: units}, Effort: lookupEffort}
 	}
@@ -98,7 +99,7 @@ func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, pai
 	}
 	result, next := w.decide(old, b.layout, err)
 	var change *wire.Change
-	if result.Status == wire.WriteResult_OK {
+	if result.Status == wire.WriteResult_OK && w.Kind != wire.Write_CHECK {
 		change = b.layout.change(req.Key, old, next)
 	}
 	if !b.collection.admits(change) {
@@ -110,7 +111,7 @@ func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, pai
 	result.FeedUnits = feedUnits(change)
 	each, forIndexes := indexUnits(change)
 	result.IndexUnits, result.CollectionLeastGb, result.CollectionMostGb = each, b.collection.leastGB, b.collection.mostGB
-	if units = max(units, item.WriteUnits(next.size)) + forIndexes; units > paid {
+	if units = max(units, priceFactor(req)*item.WriteUnits(next.size)) + priceFactor(req)*forIndexes; units > paid {
 		return Evaluation{Outcome: Outcome{Underpaid: true, Units: units}, Effort: effort}
 	}
 	if b.DisksFull && result.Status != wire.WriteResult_OK && len(result.Item) > item.WriteUnitBytes {
@@ -151,6 +152,7 @@ func applyWrite(w store.Writer, st *wire.PartitionState, cmd *wire.WriteCommand)
 		for r := range recordsIn(it) {
 			r.store(w, st)
 		}
+		applyStep(w, st, it)
 	}
 	return true
 }
@@ -199,6 +201,9 @@ func (w *loadedWrite) decide(old row, l layout, err error) (*wire.WriteResult, r
 			result.Item = old.item
 		}
 		return result, row{}
+	}
+	if w.Kind == wire.Write_CHECK {
+		return new(wire.WriteResult), old
 	}
 	next, err := successor(&w.Write, w.update, old)
 	check := index.CheckPut

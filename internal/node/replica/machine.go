@@ -29,7 +29,7 @@ func (s *stateMachine) applyCommand(batch store.ReadWriter, cmd *wire.Command) (
 	if cmd.GetMerge() != nil { // even in a deleted table, whose frozen side can learn of that in no other way
 		return s.applyMerge(batch, cmd)
 	}
-	if w := cmd.GetWrite(); w != nil && !st.Desc.Range().Contains(w.Hash) || st.Settings.Deleted {
+	if w := cmd.GetWrite(); w != nil && !w.Within(st.Desc) || st.Settings.Deleted {
 		return false
 	}
 	took = partition.Apply(batch, st, cmd)

@@ -44,12 +44,14 @@ func (u *Undecided) add(e *raftpb.Entry) {
 		return
 	}
 	switch kind := decodeCommand(e.Data).Kind.(type) {
-	case nil, *wire.Command_Settle, *wire.Command_Credit, *wire.Command_Feed: // nil is a leader's first entry
+	case nil, *wire.Command_Settle, *wire.Command_Credit, *wire.Command_Feed, *wire.Command_Transactions: // nil is a leader's first entry
 	case *wire.Command_Pledge:
 		u.pledge = wire.JoinPledges(u.pledge, kind.Pledge.Pledge)
 	case *wire.Command_Write:
-		if kind.Write.Change != nil {
-			u.hashes = append(u.hashes, kind.Write.Hash)
+		for it := range kind.Write.Items {
+			if it.Change != nil || it.Lock != nil || it.Unlock {
+				u.hashes = append(u.hashes, it.Hash)
+			}
 		}
 	case *wire.Command_Entries:
 		for _, g := range kind.Entries.Groups {

@@ -11,12 +11,14 @@ import (
 
 var (
 	errNotLeading = errors.New("it doesn't lead that partition")
+	errLocked     = errors.New("a transaction is unfinished in that partition")
 	errNoRoom     = errors.New("the partition's disks are full")
 )
 
 // SnapshotItems freezes the table's items from the first hash on, as far as one partition reaches.
 // They are no older than the call: it logs an empty command, behind every write that has been
-// acknowledged, and looks once that is on the disk. It calls done once, now or from a later call.
+// acknowledged, waits for the locks that are there by then, and looks once all that is on the disk.
+// It calls done once, now or from a later call.
 func (s *Shard) SnapshotItems(now time.Duration, table uint64, hashes keyspace.Range, done func(*partition.Snapshot, error)) {
 	s.now = now
 	g := s.tables.holder(table, hashes.First)
@@ -26,14 +28,24 @@ func (s *Shard) SnapshotItems(now time.Duration, table uint64, hashes keyspace.R
 			return
 		}
 		applied := g.held // after a split, the other pieces have logs of their own
-		s.host.afterSync(func() {
+		look := func() {
 			if g.held == nil || !applied.Contains(hashes.First) || !g.held.Contains(hashes.First) {
 				done(nil, errNotApplied)
 				return
 			}
 			hashes.Last = min(hashes.Last, applied.Last, g.held.Last)
 			done(partition.TakeSnapshot(s.cfg.Engine, g.replica.State(), hashes), nil)
-		})
+		}
+		unlocked := func(gone bool) {
+			if gone {
+				s.host.afterSync(look)
+			} else {
+				done(nil, errLocked)
+			}
+		}
+		if !g.lead.locks.await(nil, hashes, s.now+staleCommitment, unlocked) {
+			unlocked(true)
+		}
 	})
 }
 

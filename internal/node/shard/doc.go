@@ -22,6 +22,9 @@
 //
 //	server         calls, from arrival to reply      serve.go
 //	writeQueues    a leader's writes, item by item   writes.go
+//	locks          who waits for transactions        locks.go
+//	team           one step's writes to many items   team.go
+//	settler        transactions that routers left    settler.go
 //	tableSet       tables, and their groups by hash  table.go
 //	runQueue       which groups have work, and when  runqueue.go
 //	peerSet        the nodes that groups depend on   peers.go

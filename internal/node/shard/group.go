@@ -98,6 +98,7 @@ func (g *group) flush() {
 		g.lead.review()
 		g.lead.readLog()
 		due = earliest(earliest(due, g.lead.maintenanceDue), g.lead.impatience.due)
+		due = earliest(earliest(due, g.lead.locks.review()), g.lead.settler.review())
 		due = earliest(due, g.lead.writes.crowds.review(g.s.server))
 		due = earliest(due, g.lead.proofs.review(g.lead))
 	}

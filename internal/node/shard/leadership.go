@@ -52,6 +52,11 @@ type leadership struct {
 	replays    replays
 	proofs     proofs // for inquiries
 
+	// For transactions:
+	locks   locks
+	stamps  stamps
+	settler settler
+
 	feeding feeding // if the table has global indexes
 	entries entries // if it is one
 
@@ -76,7 +81,7 @@ type pendingRead struct {
 func newLeadership(g *group, term uint64) *leadership {
 	l := &leadership{g: g, s: g.s.server, term: term, since: g.s.now, soleSince: g.s.now}
 	l.writes.l, l.sweep.l, l.impatience.l, l.room.l = l, l, l, l
-	l.feeding.l, l.entries.l = l, l
+	l.feeding.l, l.entries.l, l.locks.l, l.settler.l = l, l, l, l
 	return l
 }
 
@@ -153,11 +158,12 @@ func (l *leadership) await(id uint64, done func(took bool)) {
 func (l *leadership) applied(cmd *wire.Command, took bool) {
 	invariant.Hold(len(l.proposed) == 0 || l.proposed[0].id >= cmd.Proposal, "no proposal is passed over")
 	l.feeding.applied(cmd, took)
+	l.stamps.applied(cmd)
 	if cmd.GetSettings() != nil {
 		l.g.table.admission.Configure(l.s.now, l.g.replica.State().Settings)
 		l.maintainAt(l.s.now)
 	} else if write := cmd.GetWrite(); write != nil {
-		l.writes.applied(write)
+		l.writes.applied(write, took)
 		l.maintainAt(l.s.now + maintenanceDelay)
 	} else if cmd.GetSweep() != nil {
 		l.sweep.applied(cmd.GetSweep(), took)
@@ -282,6 +288,7 @@ func (l *leadership) abandon() {
 	}
 	l.proposed, l.reads = nil, nil
 	l.reroute(calls)
+	l.locks.abandon()
 }
 
 func (l *leadership) end() {

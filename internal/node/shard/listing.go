@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"slices"
 
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/node/partition"
@@ -18,9 +19,24 @@ func (s *server) listWrites(c adminCall, limit uint32) {
 		c.conclude(errNotDeletedHere)
 		return
 	}
+	if mayOweOutcomes(s, g) {
+		c.conclude(errOwesOutcomes)
+		return
+	}
 	j := &listingJob{call: c, holding: holdingOf(g), listing: partition.ListWrites(g.replica.State()), limit: int(limit)}
 	j.Job = Job{Terms{Flow: queue.Flow{ID: c.op.Table}}, j}
 	s.jobs = append(s.jobs, &j.Job)
+}
+
+var errOwesOutcomes = errors.New("transactions that were decided here may be unfinished in other tables")
+
+// mayOweOutcomes holds a table's deletion up, since control waits for the listing. A lock that found its anchor gone would be taken for aborted.
+// A deleted partition logs nothing more, so only its leader can tell which commitments are still needed.
+func mayOweOutcomes(s *server, g *group) bool {
+	if g.leads() && g.lead.admitting {
+		return g.lead.settler.owes()
+	}
+	return slices.ContainsFunc(partition.Unfinished(s.host.Reader(), g.replica.State()), func(cmd *wire.WriteCommand) bool { return cmd.Lock == nil })
 }
 
 type listingJob struct {

@@ -38,6 +38,9 @@ func (s *Shard) Deliver(now time.Duration, from *wire.Identity, m *wire.PeerMess
 	case *wire.PeerMessage_WhoHolds:
 		s.tellHolder(from, m.Table, kind.WhoHolds)
 		return
+	case *wire.PeerMessage_Settlement:
+		takeSettlement(s.server, from.Address, kind.Settlement)
+		return
 	case *wire.PeerMessage_FeedBatch:
 		takeBatch(s.server, from.Address, m.Table, kind.FeedBatch)
 		return

@@ -23,6 +23,18 @@ func (s *server) read(c *call) {
 	var place []byte
 	if c.req.Kind == wire.Request_GET {
 		place = partition.Place(c.req.Table, c.req.Hash, c.req.Key)
+	}
+	if g.replica.State().Transactions == nil || !g.lead.locks.delays(c, place) {
+		s.readUnlocked(g, c, place)
+	}
+}
+
+// readUnlocked goes on once the locks that a read found have gone. Place is nil for a page.
+func (s *server) readUnlocked(g *group, c *call, place []byte) {
+	if place != nil {
+		if c.req.Step.Is(wire.Step_READ_STAMPED) {
+			c.stamp = g.lead.stamps.of(g.lead, c.req, place)
+		}
 		if row, kept := s.host.disk.Kept(place); kept {
 			s.wasRead(c, result{g.name.Partition, partition.Get(row)})
 			return
@@ -41,6 +53,9 @@ func (s *server) read(c *call) {
 }
 
 func (s *server) wasRead(c *call, r result) {
+	if c.req.Step.Is(wire.Step_READ_ONCE) {
+		r.outcome.Units *= wire.TransactionPrice
+	}
 	if c.ticket.Read(r.outcome.Units, r.outcome.Unpaid) {
 		s.answer(c, r)
 		return

@@ -29,7 +29,7 @@ func (s *server) recall(g *group, c *call) {
 		return
 	}
 	s.recalls++
-	j := &recallJob{s: s, call: c, lead: g.lead, basis: partition.BasisOf(g.replica.State(), 0)}
+	j := &recallJob{s: s, call: c, lead: g.lead, holding: holdingOf(g), basis: partition.BasisOf(g.replica.State(), 0)}
 	j.ceiling = uint64(g.replica.State().Settings.Ceiling)
 	j.Job = jobFor(c, j)
 	s.jobs = append(s.jobs, &j.Job)
@@ -37,6 +37,7 @@ func (s *server) recall(g *group, c *call) {
 
 type recallJob struct {
 	Job
+	holding
 	s       *server
 	call    *call
 	lead    *leadership
@@ -54,6 +55,8 @@ func (j *recallJob) run(disk store.Reader, _ int) bool {
 
 func (j *recallJob) finish() {
 	switch j.s.recalls--; {
+	case j.call.req.Step != nil && !j.lasts(): // a step also goes by what isn't on the disk
+		j.s.route(j.call)
 	case !j.found:
 		j.call.recalled = true
 		j.s.route(j.call)

@@ -50,7 +50,10 @@ type call struct {
 	crowdGap  time.Duration // between that crowd's entries, once it is in one
 	leftCrowd bool          // it joins none, since the ceiling had no room for the last one's entry
 	recalled  bool          // its request ID has been looked for in vain
+	team      *team         // that it is a member of, if any
+	resting   bool          // see rest
 	fellows   fellows       // of a write
+	stamp     []byte        // of a transaction's read
 	watch     *stopwatch    // nil unless the request is timed
 
 	passedOver bool // its item's queue has found it to repeat a write that is ahead of it
@@ -129,6 +132,7 @@ type RequestStats struct {
 	Refused                       [wire.Refusal_BUSY + 1]uint64
 	Shared                        SharedStats
 	Combined                      CombinedStats
+	LocksSettled                  uint64 // without their routers
 }
 
 func (s *server) newCall(from Client, req *wire.Request) *call {
@@ -140,11 +144,22 @@ func (s *server) newCall(from Client, req *wire.Request) *call {
 }
 
 func (s *server) request(from Client, req *wire.Request) {
-	c, g := s.newCall(from, req), s.tables.holder(req.Table, req.Hash)
+	if len(req.Step.GetOthers()) > 0 {
+		if g := s.tables.holder(req.Table, req.Hash); g.leads() && !g.replica.State().Settings.Deleted {
+			formTeam(s, g, from, req)
+			return
+		}
+	}
+	s.begin(s.newCall(from, req))
+}
+
+func (s *server) begin(c *call) {
+	req := c.req
+	g := s.tables.holder(req.Table, req.Hash)
 	if req.Kind == wire.Request_WRITE {
 		s.unanswered.add(c)
 		s.overdue.watch(c)
-		if g.leads() {
+		if g.leads() && !req.Step.Finishes() {
 			c.standing = s.unseen.judge(c, g.lead.soleSince)
 		}
 	}
@@ -166,6 +181,7 @@ func (s *server) nextProposal() uint64 {
 
 func (s *server) route(c *call) {
 	c.watch.enter(s.now, phaseQueue)
+	c.resume()
 	g := s.tables.holder(c.req.Table, c.req.Hash)
 	switch {
 	case g == nil && s.tables.dropped(c.req.Table), g != nil && g.replica.State().Settings.Deleted:
@@ -188,6 +204,8 @@ func (s *server) route(c *call) {
 		s.reply(c, askAgain(), 0)
 	case !g.lead.open() && !g.lead.readsWithoutCommit(c.req):
 		s.holdOrRefuse(g, c)
+	case c.req.Step.Finishes():
+		finish(s, g, c)
 	case c.req.Bar != 0:
 		g.lead.bar(c)
 	case c.req.Kind == wire.Request_PROBE:
@@ -228,10 +246,14 @@ func (s *server) admit(g *group, c *call) {
 		}
 		return
 	}
+	if spoilsCrowd(s, g, c) {
+		sendBack(s, g, c, wire.StepResult_CROWDED)
+		return
+	}
 	c.admitter = g.table.admission
-	c.combines = !c.leftCrowd && combines(g, c.req)
+	c.combines = !c.leftCrowd && !c.joinsNoCrowd() && combines(g, c.req)
 	g.lead.writes.crowds.price(c)
-	d := c.admitter.Admit(s.now, &c.ticket, c.req)
+	d := c.admitter.Admit(s.now, &c.ticket, asCharged(c.req))
 	if !c.combines { // or else its entry will count
 		c.paced = c.ticket.Units
 		s.sharing.offered(g, c.req, float64(c.paced))
@@ -304,6 +326,12 @@ func (s *server) written(c *call, took bool, r result) {
 	switch c.inLog = false; {
 	case !took:
 		s.route(c)
+	case r.outcome.Waits:
+		if g := s.tables.holder(c.req.Table, c.req.Hash); g.leads() {
+			g.lead.locks.block(c)
+		} else {
+			s.route(c)
+		}
 	case r.outcome.Index != "":
 		s.stats.Refused[r.outcome.Refusal]++
 		s.reply(c, &wire.Reply{Status: wire.Reply_REFUSED, Refusal: r.outcome.Refusal, RetryAfterMs: uint32(heat.RetryAfter.Milliseconds()), Index: r.outcome.Index}, 0)
@@ -322,7 +350,7 @@ func (s *server) answer(c *call, r result) {
 		used = 0
 	}
 	s.stats.Served++
-	reply := &wire.Reply{Status: wire.Reply_DONE, Body: r.outcome.Body, Partition: r.partition, Units: r.outcome.Units, GatherNs: int64(c.crowdGap)}
+	reply := &wire.Reply{Status: wire.Reply_DONE, Body: r.outcome.Body, Partition: r.partition, Units: r.outcome.Units, GatherNs: int64(c.crowdGap), Stamp: c.stamp}
 	if c.req.Readers > 1 {
 		reply.Readers = c.ticket.Readers
 	}
@@ -363,15 +391,14 @@ func (s *server) leaveInDoubt(c *call) {
 // reply ends a call, which has cost the budget this many units.
 func (s *server) reply(c *call, r *wire.Reply, used uint32) {
 	s.release(c, used)
-	if !c.told {
-		s.tell(c, r, used)
-	}
+	s.tell(c, r, used)
 }
 
 // release gives back all that a call holds.
 func (s *server) release(c *call, used uint32) {
 	invariant.Hold(!c.ended, "a call ends once")
 	c.ended = true
+	c.resume()
 	if c.admitter != nil {
 		c.admitter.Finish(s.now, &c.ticket, used)
 	}
@@ -380,8 +407,11 @@ func (s *server) release(c *call, used uint32) {
 	s.stats.InFlight--
 }
 
-// tell sends a call's one reply.
+// tell sends a call's one reply, unless it has had that.
 func (s *server) tell(c *call, r *wire.Reply, used uint32) {
+	if c.told {
+		return
+	}
 	invariant.Hold(!c.inLog || r.Status == wire.Reply_UNKNOWN, "a write whose entry may yet apply is neither done nor refused")
 	c.told = true
 	misaddressed := r.Status == wire.Reply_MISADDRESSED && !r.SendAgain

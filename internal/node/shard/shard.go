@@ -68,6 +68,7 @@ type Config struct {
 	ItemCache       int                // bytes for the items read and written most lately
 	LogLimits       replica.LogLimits  // zero for the default
 	TombstoneReview time.Duration      // likewise
+	Nodes           func() []string    // the addresses of all the cluster's; may be nil
 	Minted          admission.Ledger   // may be nil
 	Background      *background.Budget // the node's; may be nil
 }

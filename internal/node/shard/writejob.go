@@ -29,6 +29,7 @@ type writeJob struct {
 	holding
 
 	combined bool // its writes share one log entry, and otherwise each has its own
+	together bool // they are a team's, and share one too
 	basis    partition.Basis
 	items    []itemWrites
 	first    [1]itemWrites // spares most jobs an allocation
@@ -44,6 +45,7 @@ type writeJob struct {
 type itemWrites struct {
 	queue *itemQueue
 	item  cached.Lookup
+	lock  *wire.Lock
 	calls []*call
 	paid  []uint32
 
@@ -92,7 +94,7 @@ func (j *writeJob) handOut() {
 	j.basis.Backlog = l.g.table.feeder.Backlog()
 	for i := range j.items {
 		it := &j.items[i]
-		it.item.Key = it.queue.place
+		it.item.Key, it.lock = it.queue.place, l.locks.logged(it.queue.place)
 		if it.item.Value, it.item.Known = it.queue.logged(st.Fence); !it.item.Known {
 			l.s.host.disk.Begin(&it.item)
 		}
@@ -102,6 +104,9 @@ func (j *writeJob) handOut() {
 
 // run goes on until the job has done its share of work. Only the first write may take it beyond that.
 func (j *writeJob) run(disk store.Reader, effort int) bool {
+	if j.together {
+		return teamJob{j}.run(disk, effort)
+	}
 	share := j.scale() * shortEffort
 	work := allowance{next: effort, left: min(effort, share), bytes: maxEntryBytes}
 	whole := true
@@ -132,17 +137,17 @@ func (it *itemWrites) evaluate(disk store.Reader, basis *partition.Basis, work *
 		return false
 	}
 	it.before = it.item.From(disk)
-	row, changeBytes := it.before, 0
+	state, changeBytes := partition.Item{Row: it.before, Lock: it.lock}, 0
 	for i, c := range it.calls {
-		e := basis.Evaluate(disk, c.req, row, it.paid[i], work.next)
+		e := basis.EvaluateOn(disk, c.req, state, it.paid[i], work.next)
 		if e.Effort > work.next {
 			break
 		}
 		if change := e.Command.GetChange(); change != nil {
 			size := change.SizeVT() // only the last is logged
-			row, changeBytes, work.bytes = change.Row, size, work.bytes+changeBytes-size
+			changeBytes, work.bytes = size, work.bytes+changeBytes-size
 		}
-		it.evaluations = append(it.evaluations, e)
+		state, it.evaluations = state.After(e.Command), append(it.evaluations, e)
 		work.left, work.bytes = work.left-e.Effort, work.bytes-len(e.Command.GetResult())
 		if work.spent() {
 			break
@@ -181,7 +186,7 @@ func (j *writeJob) finish() {
 	for i := range j.items {
 		l.s.host.disk.End(&j.items[i].item)
 	}
-	if !j.holds() {
+	if !j.holds() || j.together && !j.ran {
 		j.discard()
 		return
 	}
@@ -224,6 +229,10 @@ func (j *writeJob) redo() bool {
 
 // putBack returns the job's calls to the head of their queues.
 func (j *writeJob) putBack() {
+	if j.together {
+		j.discard()
+		return
+	}
 	for _, it := range j.items {
 		it.queue.waiting = slices.Insert(it.queue.waiting, 0, it.calls...)
 		it.queue.release()
@@ -312,16 +321,21 @@ func (j *writeJob) logged(commands []*wire.Command) []*wire.Command {
 				l.s.written(c, true, result{l.g.name.Partition, e.Outcome})
 				continue
 			}
-			if own == 0 || !j.combined {
+			if own == 0 || j.entry == nil {
 				own++
 			}
 			c.enterLog()
 			c.crowdGap = j.gap
 			l.impatience.begin(c)
 			c.watch.enterWrite(l.s)
-			it.queue.unapplied = append(it.queue.unapplied, e.Command)
+			if it.queue.unapplied = append(it.queue.unapplied, e.Command); e.Command.Lock != nil || e.Command.Unlock {
+				it.queue.locking++
+			}
 			l.sweep.wrote(e.Command)
 			l.proposed = append(l.proposed, proposal{id: commands[own-1].Proposal, call: c, outcome: e.Outcome})
+			if e.Command.Unlock {
+				l.locks.wake(string(it.queue.place))
+			}
 		}
 		it.queue.release()
 	}

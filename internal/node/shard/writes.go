@@ -32,6 +32,10 @@ type itemQueue struct {
 	claimed   bool                 // by a sweep, which has yet to delete the item
 	overtaken bool                 // a sweep has claimed the item since the latest evaluation began
 	unapplied []*wire.WriteCommand // in log order, and each as it would be logged alone. Nobody may wait for them any more
+	locking   int                  // how many of those lock or unlock the item
+
+	teams     []*team // that wait for it, oldest first. They and the other writes take turns
+	afterTeam bool
 }
 
 func (w *writeQueues) queue(place []byte) *itemQueue {
@@ -52,12 +56,20 @@ func (w *writeQueues) sorted() []*itemQueue {
 }
 
 func (w *writeQueues) add(c *call) {
+	if c.team != nil {
+		c.team.arrive(w, c)
+		return
+	}
 	q := w.queue(partition.Place(c.req.Table, c.req.Hash, c.req.Key))
 	c.watch.enter(w.l.s.now, phaseExecute)
 	if c.combines {
 		w.crowds.of(c.req.Hash).excuse(w.l.s.now, c)
 	}
-	q.waiting, c.passedOver = append(q.waiting, c), false
+	if c.passedOver = false; c.req.Step.Releases() { // the others would only find the lock
+		q.waiting = slices.Insert(q.waiting, 0, c)
+	} else {
+		q.waiting = append(q.waiting, c)
+	}
 	q.advance()
 	if c.patience != 0 { // a hot key's writes are spared the rest of a slow job, and of those that are ahead of them
 		q.turnAway(func(c *call) bool { return c.expired(w.l.s.now) })
@@ -86,6 +98,8 @@ func (q *itemQueue) advance() {
 		return
 	}
 	switch l, next := q.w.l, q.next(); {
+	case len(q.teams) > 0 && (next < 0 || !q.afterTeam):
+		q.teams[0].consider()
 	case next >= 0 && q.waiting[next].combines:
 		k := q.w.crowds.of(q.waiting[next].req.Hash)
 		q.busy, k.queues = true, append(k.queues, q)
@@ -167,7 +181,7 @@ func (q *itemQueue) evaluate() {
 
 // take removes up to so many waiting writes for a job, which is a crowd's or not.
 func (q *itemQueue) take(most int, combined bool) []*call {
-	q.overtaken = false
+	q.overtaken, q.afterTeam = false, false
 	for !q.claimed && len(q.taken) < most {
 		next := q.next()
 		if next < 0 || q.waiting[next].combines != combined {
@@ -179,6 +193,9 @@ func (q *itemQueue) take(most int, combined bool) []*call {
 			q.taken = append(q.taken, c)
 		} else {
 			q.w.l.s.route(c)
+		}
+		if c.req.Step.Is(wire.Step_COMMIT) { // only its evaluation tells which ID it records, and so whose retries must wait
+			break
 		}
 	}
 	return q.taken
@@ -195,11 +212,14 @@ func (q *itemQueue) logged(fence uint64) (row []byte, changed bool) {
 }
 
 // applied takes one of this leader's entries, whether or not it had an effect.
-func (w *writeQueues) applied(cmd *wire.WriteCommand) {
+func (w *writeQueues) applied(cmd *wire.WriteCommand, took bool) {
 	for it := range cmd.Items {
 		q, writes := w.byPlace[string(partition.Place(w.l.g.name.Table, it.Hash, it.Key))], max(1, it.Combined)
 		clear(q.unapplied[:writes])
-		q.unapplied = q.unapplied[writes:]
+		if q.unapplied = q.unapplied[writes:]; it.Lock != nil || it.Unlock {
+			q.locking--
+		}
+		w.l.locks.applied(it, took)
 		q.reconsider()
 	}
 }
@@ -218,6 +238,13 @@ func (w *writeQueues) takeWaiting() (calls []*call) {
 		k.queues = nil
 	}
 	w.evaluated, w.crowds = nil, nil
+	var teams []*team
+	for _, q := range w.sorted() {
+		teams, q.teams = append(teams, q.teams...), nil
+	}
+	for _, t := range teams {
+		calls, t.ready, t.queues = append(calls, t.ready...), nil, nil
+	}
 	for _, q := range w.sorted() {
 		calls, q.waiting = append(calls, q.waiting...), nil
 		q.advance()

@@ -15,16 +15,17 @@ import (
 type Family byte
 
 const (
-	Items    Family = 'd' // table, hash, encoded primary key
-	Expiries Family = 'e' // table, hash, …: when items expire
-	Changes  Family = 'f' // table, hash, sequence number: what global indexes have yet to be fed
-	Locators Family = 'g' // table, hash, …: where a global index has each item's entry
-	Indexes  Family = 'i' // table, one byte for the index, hash, the entry's key
-	Log      Family = 'l' // table, partition, index
-	Node     Family = 'n' // a name: the store's own identity
-	Replicas Family = 'p' // table, partition, one byte: a replica's records
-	Requests Family = 'r' // table, …: the results of recent writes
-	Tables   Family = 't' // table, one byte: what the node knows of a whole table
+	Items        Family = 'd' // table, hash, encoded primary key
+	Expiries     Family = 'e' // table, hash, …: when items expire
+	Changes      Family = 'f' // table, hash, sequence number: what global indexes have yet to be fed
+	Locators     Family = 'g' // table, hash, …: where a global index has each item's entry
+	Transactions Family = 'h' // table, hash, …: the locks and commitments of unfinished transactions
+	Indexes      Family = 'i' // table, one byte for the index, hash, the entry's key
+	Log          Family = 'l' // table, partition, index
+	Node         Family = 'n' // a name: the store's own identity
+	Replicas     Family = 'p' // table, partition, one byte: a replica's records
+	Requests     Family = 'r' // table, …: the results of recent writes
+	Tables       Family = 't' // table, one byte: what the node knows of a whole table
 )
 
 // Key returns the family's byte and then each number, big-endian so that keys sort as numbers do.
@@ -64,7 +65,7 @@ func (s Span) Contains(key []byte) bool {
 // TableSpans returns the spans of a table's data and replicas: all of it but its family of Tables.
 func TableSpans(table uint64) []Span {
 	var spans []Span
-	for _, f := range []Family{Items, Expiries, Changes, Locators, Indexes, Log, Replicas, Requests} {
+	for _, f := range []Family{Items, Expiries, Changes, Locators, Transactions, Indexes, Log, Replicas, Requests} {
 		spans = append(spans, Under(f.Key(table)))
 	}
 	return spans

@@ -26,6 +26,7 @@ type call struct {
 	weight    int64             // of the router's capacity
 	answer    func(*wire.Reply) // nil if the router has made it
 	gone      func() bool       // see Router.Send
+	step      bool              // it is a transaction's, and its answer is the Coordinator's
 	group     *group            // the readers of a shared read
 	inquirers []*call           // whose IDs an inquiry asks about
 	flight    *flight           // that counts it, if any
@@ -99,6 +100,18 @@ func (c *call) lastMoment() time.Duration {
 // The answer is a refusal to pass on, or else DONE: the leader has seen that ID, and the write is to be sent as a Retry.
 func (r *Router) Send(now time.Duration, t *Table, req *wire.Request, deadline time.Duration, gone func() bool, answer func(*wire.Reply)) {
 	r.now = now
+	switch c := newCall(r, t, req, deadline, gone, answer); {
+	case !r.capacity.enter(c.weight, req.Heat):
+		r.stats.OverCapacity++
+		r.env.Answer(answer, busy)
+	case !r.gather(c):
+		r.route(c)
+	}
+	r.settle()
+}
+
+func newCall(r *Router, t *Table, req *wire.Request, deadline time.Duration, gone func() bool, answer func(*wire.Reply)) *call {
+	now := r.now
 	req.Table = t.id
 	rank := r.shedder.Stamp(now, req)
 	c := &call{table: t, req: req, rank: rank, began: now, unread: r.unread(), deadline: deadline, weight: weigh(req), answer: answer, gone: gone}
@@ -108,14 +121,7 @@ func (r *Router) Send(now time.Duration, t *Table, req *wire.Request, deadline t
 	if req.Kind == wire.Request_INQUIRY {
 		c.outcome.withheld = hotKey
 	}
-	switch {
-	case !r.capacity.enter(c.weight, req.Heat):
-		r.stats.OverCapacity++
-		r.env.Answer(answer, busy)
-	case !r.gather(c):
-		r.route(c)
-	}
-	r.settle()
+	return c
 }
 
 // route finds a call its next place.
@@ -205,5 +211,9 @@ func (r *Router) finish(c *call, reply *wire.Reply) {
 func (r *Router) answer(c *call, reply *wire.Reply) {
 	r.capacity.leave(c.weight)
 	c.table.flights.leave(r.now, c, reply)
-	r.env.Answer(c.answer, reply)
+	if c.step {
+		r.Transactions.ended = append(r.Transactions.ended, endedStep{c.answer, reply})
+	} else {
+		r.env.Answer(c.answer, reply)
+	}
 }

@@ -119,6 +119,9 @@ func (r *Router) Nodes(yield func(string) bool) {
 
 // Due says when Tick next has work, or zero for never.
 func (r *Router) Due() time.Duration {
+	if len(r.Transactions.ended) > 0 {
+		return r.now
+	}
 	if len(r.agenda.items) == 0 {
 		return 0
 	}
@@ -198,6 +201,7 @@ func (r *Router) stir(n *node) {
 
 // settle ends every event. So the probes that an event gives rise to go out in one round for each node.
 func (r *Router) settle() {
+	r.Transactions.proceed()
 	for i := 0; i < len(r.stirred); i++ {
 		n := r.stirred[i]
 		n.stirred = false

@@ -29,6 +29,7 @@ type Table struct {
 	advice  advice
 	flights flights
 	dropped atomic.Bool
+	epoch   uint64 // of transactions: the latest that any of its partitions has told of
 
 	refreshing  bool
 	nextRefresh time.Duration

@@ -1,13 +1,61 @@
 package routing
 
 import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/invariant"
 )
 
-// A Coordinator takes transactions through their steps.
-type Coordinator struct{ r *Router }
+// A Coordinator takes transactions through their steps. Nothing that it holds is needed to finish one: see journal/transactions.md.
+//
+//	transaction.go  a client's call, from its arrival to its answer
+//	attempt.go      one run of two-phase commit
+//	anchor.go       which item decides it
+//	release.go      its end, after the client has been answered
+//	snapshot.go     reads, which first try without locks
+type Coordinator struct {
+	r       *Router
+	ended   []endedStep // whose transactions go on when the present event ends
+	crowds  crowds
+	forgets forgets
+}
+
+type endedStep struct {
+	then  func(*wire.Reply)
+	reply *wire.Reply
+}
+
+// A transaction is one call of a client's.
+type transaction struct {
+	*Coordinator
+	parts    []*part // in the order in which locks may be waited for
+	writes   bool
+	digest   uint64
+	arrived  time.Duration
+	deadline time.Duration
+	weight   int64
+	gone     func() bool
+	answer   func(*wire.Reply) // nil once it has been called
+	attempts int
+}
+
+// A part is one item of a transaction.
+type part struct {
+	index  int // among the client's requests
+	table  *Table
+	req    *wire.Request // as it was given
+	result *wire.TransactionResult_Part
+
+	contended bool // an attempt has found it locked, or changing
+	sentBack  bool // its leader has called it crowded, and won't be listened to again
+}
 
 // Run takes a transaction: requests for different items, each in the table of the same index. They are either all GETs,
 // or all WRITEs with the same request ID, date, RandomId and MayRepeat. Each is as it would be for [Router.Send], with the price
@@ -20,5 +68,211 @@ type Coordinator struct{ r *Router }
 // A transaction that MayRepeat is refused as over a limit only once no earlier attempt can have committed, or ever will.
 // So the caller must not shed that one: it is shed here.
 func (co *Coordinator) Run(now time.Duration, tables []*Table, requests []*wire.Request, deadline time.Duration, gone func() bool, answer func(*wire.Reply)) {
-	co.r.env.Answer(answer, unreachable) // nodes take no transactions yet, and the front door rejects them
+	r := co.r
+	r.now = now
+	defer r.settle()
+	t := &transaction{Coordinator: co, writes: requests[0].Kind == wire.Request_WRITE, deadline: deadline, gone: gone, answer: answer}
+	t.arrived = now - r.unread() - time.Duration(requests[0].QueuedMs)*time.Millisecond
+	var hottest float32
+	for i, req := range requests {
+		req.Table = tables[i].id
+		r.shedder.Stamp(now, req)
+		t.parts, t.weight, hottest = append(t.parts, &part{index: i, table: tables[i], req: req}), t.weight+weigh(req), max(hottest, req.Heat)
+	}
+	if !r.capacity.enter(t.weight, hottest) {
+		r.stats.OverCapacity++
+		r.env.Answer(answer, busy)
+		return
+	}
+	slices.SortFunc(t.parts, func(a, b *part) int {
+		return cmp.Or(cmp.Compare(a.req.Table, b.req.Table), cmp.Compare(a.req.Hash, b.req.Hash), bytes.Compare(a.req.Key, b.req.Key))
+	})
+	if shed := t.shed(); shed != nil {
+		t.refuse(shed, shed.table.ShedReply(now, t.writes))
+	} else if t.writes {
+		t.digest = digestOf(t.parts)
+		t.try()
+	} else {
+		readTwice(t)
+	}
+}
+
+// shed returns a part whose leader would refuse it anyway, or nil. Each key is asked about once, however many items it has.
+func (t *transaction) shed() *part {
+	for i, p := range t.parts {
+		asked := i > 0 && keyOf(t.parts[i-1]) == keyOf(p)
+		if !asked && t.r.shedder.Shed(t.r.now, p.req.Table, p.req.Hash, p.req.Key, t.writes) {
+			return p
+		}
+	}
+	return nil
+}
+
+// digestOf leaves out the tables' IDs and the order that follows from them, so that a retry is still known in a restored table.
+func digestOf(parts []*part) (sum uint64) {
+	for _, p := range parts {
+		d := xxhash.NewWithSeed(uint64(p.index))
+		_, _ = d.Write(binary.BigEndian.AppendUint64(nil, wire.WriteDigest(p.req.Body)))
+		_, _ = d.Write(p.req.Key)
+		sum += d.Sum64()
+	}
+	return sum
+}
+
+// request returns a new one for a step on a part.
+func (t *transaction) request(p *part, kind wire.Request_Kind, step *wire.Step) *wire.Request {
+	given := p.req
+	req := &wire.Request{
+		Kind: kind, Step: step, Hash: given.Hash, Key: given.Key, Units: given.Units, Announced: given.Announced,
+		RequestId: given.RequestId, SignedMs: given.SignedMs, RandomId: given.RandomId, Strong: kind == wire.Request_GET,
+		QueuedMs: uint32(max(t.r.now-t.r.unread()-t.arrived, 0).Milliseconds()),
+	}
+	if kind == wire.Request_WRITE || step.Is(wire.Step_READ_ONCE) {
+		req.Body, req.Units = given.Body, p.leastPrice()
+	}
+	return req
+}
+
+func (p *part) leastPrice() uint32 { return wire.TransactionPrice * max(1, p.req.Units) }
+
+// send starts a step, which takes the path of any request. Its transaction already has its share of the router's capacity.
+func (t *transaction) send(p *part, req *wire.Request, deadline time.Duration, then func(*wire.Reply)) *call {
+	c := newCall(t.r, p.table, req, deadline, t.gone, then)
+	c.weight, c.step = 0, true
+	t.r.route(c)
+	return c
+}
+
+// each sends a request for each of the parts, and calls then with all their replies.
+func (t *transaction) each(parts []*part, deadline time.Duration, request func(*part) *wire.Request, then func([]*wire.Reply)) {
+	replies, awaited := make([]*wire.Reply, len(parts)), len(parts)
+	if awaited == 0 {
+		then(nil)
+	}
+	for i, p := range parts {
+		t.send(p, request(p), deadline, func(reply *wire.Reply) {
+			replies[i] = reply
+			if awaited--; awaited == 0 {
+				then(replies)
+			}
+		})
+	}
+}
+
+// proceed carries on the transactions whose steps have ended.
+func (co *Coordinator) proceed() {
+	for i := 0; i < len(co.ended); i++ { // one may add another
+		co.ended[i].then(co.ended[i].reply)
+	}
+	clear(co.ended)
+	co.ended = co.ended[:0]
+}
+
+func (t *transaction) end(reply *wire.Reply) {
+	invariant.Hold(t.answer != nil, "a transaction is answered once")
+	t.r.capacity.leave(t.weight)
+	t.r.env.Answer(t.answer, reply)
+	t.answer = nil
+}
+
+// done returns a reply with the parts' results.
+func (t *transaction) done(status wire.TransactionResult_Status, replayed bool) *wire.Reply {
+	result := &wire.TransactionResult{Status: status, Replayed: replayed}
+	if status != wire.TransactionResult_MISMATCH {
+		result.Parts = make([]*wire.TransactionResult_Part, len(t.parts))
+		for _, p := range t.parts {
+			if result.Parts[p.index] = p.result; p.result == nil {
+				result.Parts[p.index] = &wire.TransactionResult_Part{Units: p.leastPrice()}
+			}
+		}
+	}
+	body, _ := result.MarshalVT() // generated code, which can't fail
+	return &wire.Reply{Status: wire.Reply_DONE, Body: body}
+}
+
+// conclude answers with what a step has found to hold for every attempt under the transaction's ID.
+func (t *transaction) conclude(status wire.StepResult_Status) {
+	switch status {
+	case wire.StepResult_FAILED:
+		t.end(t.done(wire.TransactionResult_CANCELLED, false))
+	case wire.StepResult_REJECTED:
+		t.end(t.done(wire.TransactionResult_TOO_LATE, false))
+	case wire.StepResult_MISMATCH:
+		t.end(t.done(wire.TransactionResult_MISMATCH, false))
+	default:
+		t.end(t.done(wire.TransactionResult_COMMITTED, status == wire.StepResult_REPLAYED))
+	}
+}
+
+// refuse ends a transaction that has had no effect, with a part's reply.
+func (t *transaction) refuse(p *part, reply *wire.Reply) {
+	if reply = blame(p, reply); reply.Refusal.OverALimit() {
+		t.denyUnlessSeen(reply)
+	} else {
+		t.end(reply)
+	}
+}
+
+// blame returns the answer for a step that isn't DONE, and that can't have committed its transaction.
+func blame(p *part, reply *wire.Reply) *wire.Reply {
+	if reply.Status == wire.Reply_UNKNOWN {
+		reply = unreachable
+	}
+	reply = reply.CloneVT()
+	reply.Part = uint32(p.index)
+	return reply
+}
+
+// denyUnlessSeen gives an answer from which a client concludes that the transaction never took effect.
+// An earlier attempt may have had any of the items for its anchor, so all their leaders are asked about it first (inquiry.go).
+func (t *transaction) denyUnlessSeen(denial *wire.Reply) {
+	if !t.writes || !t.parts[0].req.MayRepeat {
+		t.end(denial)
+		return
+	}
+	t.each(t.parts, t.deadline, func(p *part) *wire.Request { return t.request(p, wire.Request_INQUIRY, nil) }, func(replies []*wire.Reply) {
+		if i := slices.IndexFunc(replies, func(r *wire.Reply) bool { return r.Status == wire.Reply_DONE }); i >= 0 {
+			t.consult(t.parts[i])
+		} else if i := slices.IndexFunc(replies, func(r *wire.Reply) bool { return !r.Refusal.OverALimit() }); i >= 0 {
+			t.end(blame(t.parts[i], replies[i]))
+		} else {
+			t.end(denial)
+		}
+	})
+}
+
+// consult asks an item that has seen the transaction's ID for the result. If that is still on its way, the client must try again.
+func (t *transaction) consult(p *part) {
+	req := t.request(p, wire.Request_WRITE, &wire.Step{Role: wire.Step_REVIEW, Attempt: t.r.random.Uint64(), Digest: t.digest})
+	req.Retry = true
+	t.send(p, req, t.deadline, func(reply *wire.Reply) {
+		result := resultIn(reply)
+		if result == nil || !final(result.Status) {
+			t.end(blame(p, unasked))
+			return
+		}
+		t.forgetResults()
+		p.result = result.Parts[0]
+		t.conclude(result.Status)
+	})
+}
+
+func (t *transaction) forgetResults() {
+	for _, p := range t.parts {
+		p.result = nil
+	}
+}
+
+// resultIn returns nil unless the reply to a step is DONE.
+func resultIn(reply *wire.Reply) *wire.StepResult {
+	result := new(wire.StepResult)
+	if reply.Status != wire.Reply_DONE || result.UnmarshalVT(reply.Body) != nil {
+		return nil
+	}
+	return result
+}
+
+// final reports whether a status leaves no reason for another attempt, whichever step met it.
+func final(status wire.StepResult_Status) bool {
+	return status == wire.StepResult_FAILED || wire.StepResult_REJECTED <= status && status <= wire.StepResult_DECIDED
 }

@@ -453,6 +453,7 @@ type PeerMessage struct {
 	//	*PeerMessage_CannotLog
 	//	*PeerMessage_WhoHolds
 	//	*PeerMessage_Holder
+	//	*PeerMessage_Settlement
 	//	*PeerMessage_FeedBatch
 	//	*PeerMessage_FeedReceipt
 	Kind          isPeerMessage_Kind `protobuf_oneof:"kind"`
@@ -598,6 +599,15 @@ func (x *PeerMessage) GetHolder() *Descriptor {
 	return nil
 }
 
+func (x *PeerMessage) GetSettlement() *Settlement {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_Settlement); ok {
+			return x.Settlement
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetFeedBatch() *FeedBatch {
 	if x != nil {
 		if x, ok := x.Kind.(*PeerMessage_FeedBatch); ok {
@@ -659,6 +669,10 @@ type PeerMessage_Holder struct {
 	Holder *Descriptor `protobuf:"bytes,62,opt,name=holder,proto3,oneof"` // the answer, if one has
 }
 
+type PeerMessage_Settlement struct {
+	Settlement *Settlement `protobuf:"bytes,340,opt,name=settlement,proto3,oneof"` // for the table; the other addresses are zero
+}
+
 type PeerMessage_FeedBatch struct {
 	FeedBatch *FeedBatch `protobuf:"bytes,240,opt,name=feed_batch,json=feedBatch,proto3,oneof"` // for the table, which is a global index's; the other addresses are zero
 }
@@ -682,6 +696,8 @@ func (*PeerMessage_CannotLog) isPeerMessage_Kind() {}
 func (*PeerMessage_WhoHolds) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Holder) isPeerMessage_Kind() {}
+
+func (*PeerMessage_Settlement) isPeerMessage_Kind() {}
 
 func (*PeerMessage_FeedBatch) isPeerMessage_Kind() {}
 
@@ -2641,7 +2657,7 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"node.proto\x12\vheatsink.v1\x1a\n" +
-	"feed.proto\x1a\vindex.proto\x1a\x0fpartition.proto\x1a\rrequest.proto\x1a\x0fadmission.proto\x1a\rreplica.proto\x1a\rheatmap.proto\x1a\vlevel.proto\"N\n" +
+	"feed.proto\x1a\x10settlement.proto\x1a\vindex.proto\x1a\x0fpartition.proto\x1a\rrequest.proto\x1a\x0fadmission.proto\x1a\rreplica.proto\x1a\rheatmap.proto\x1a\vlevel.proto\"N\n" +
 	"\bIdentity\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x06R\x05store\x12\x12\n" +
@@ -2675,7 +2691,7 @@ const file_node_proto_rawDesc = "" +
 	"\x04ping\x18\x04 \x01(\v2\x11.heatsink.v1.PingR\x04ping\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.heatsink.v1.PeerMessageR\bmessages\x12\x15\n" +
 	"\x06gap_ns\x18\x05 \x01(\x03R\x05gapNs\x12\x12\n" +
-	"\x04last\x18\x06 \x01(\bR\x04last\"\xbd\x05\n" +
+	"\x04last\x18\x06 \x01(\bR\x04last\"\xf9\x05\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x12\n" +
@@ -2689,7 +2705,10 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"cannot_log\x182 \x01(\x04H\x00R\tcannotLog\x12\x1d\n" +
 	"\twho_holds\x18= \x01(\x06H\x00R\bwhoHolds\x121\n" +
-	"\x06holder\x18> \x01(\v2\x17.heatsink.v1.DescriptorH\x00R\x06holder\x128\n" +
+	"\x06holder\x18> \x01(\v2\x17.heatsink.v1.DescriptorH\x00R\x06holder\x12:\n" +
+	"\n" +
+	"settlement\x18\xd4\x02 \x01(\v2\x17.heatsink.v1.SettlementH\x00R\n" +
+	"settlement\x128\n" +
 	"\n" +
 	"feed_batch\x18\xf0\x01 \x01(\v2\x16.heatsink.v1.FeedBatchH\x00R\tfeedBatch\x12>\n" +
 	"\ffeed_receipt\x18\xf1\x01 \x01(\v2\x18.heatsink.v1.FeedReceiptH\x00R\vfeedReceipt\x12\x19\n" +
@@ -2950,18 +2969,19 @@ var file_node_proto_goTypes = []any{
 	(*AdmissionMessage)(nil), // 29: heatsink.v1.AdmissionMessage
 	(*LogPosition)(nil),      // 30: heatsink.v1.LogPosition
 	(*Descriptor)(nil),       // 31: heatsink.v1.Descriptor
-	(*FeedBatch)(nil),        // 32: heatsink.v1.FeedBatch
-	(*FeedReceipt)(nil),      // 33: heatsink.v1.FeedReceipt
-	(*PartitionState)(nil),   // 34: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 35: heatsink.v1.Directory
-	(*Levels)(nil),           // 36: heatsink.v1.Levels
-	(*Settings)(nil),         // 37: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 38: heatsink.v1.HeatQuestion
-	(*HeatReport)(nil),       // 39: heatsink.v1.HeatReport
-	(*DateRange)(nil),        // 40: heatsink.v1.DateRange
-	(*Route)(nil),            // 41: heatsink.v1.Route
-	(*IndexCount)(nil),       // 42: heatsink.v1.IndexCount
-	(*FeedStatus)(nil),       // 43: heatsink.v1.FeedStatus
+	(*Settlement)(nil),       // 32: heatsink.v1.Settlement
+	(*FeedBatch)(nil),        // 33: heatsink.v1.FeedBatch
+	(*FeedReceipt)(nil),      // 34: heatsink.v1.FeedReceipt
+	(*PartitionState)(nil),   // 35: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 36: heatsink.v1.Directory
+	(*Levels)(nil),           // 37: heatsink.v1.Levels
+	(*Settings)(nil),         // 38: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 39: heatsink.v1.HeatQuestion
+	(*HeatReport)(nil),       // 40: heatsink.v1.HeatReport
+	(*DateRange)(nil),        // 41: heatsink.v1.DateRange
+	(*Route)(nil),            // 42: heatsink.v1.Route
+	(*IndexCount)(nil),       // 43: heatsink.v1.IndexCount
+	(*FeedStatus)(nil),       // 44: heatsink.v1.FeedStatus
 }
 var file_node_proto_depIdxs = []int32{
 	1,  // 0: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
@@ -2974,64 +2994,65 @@ var file_node_proto_depIdxs = []int32{
 	29, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
 	30, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
 	31, // 9: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
-	32, // 10: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
-	33, // 11: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
-	30, // 12: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	31, // 13: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	31, // 14: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	30, // 15: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
-	1,  // 16: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	34, // 17: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	35, // 18: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
-	8,  // 19: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
-	13, // 20: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	36, // 21: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
-	19, // 22: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
-	16, // 23: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	37, // 24: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
-	14, // 25: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	18, // 26: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
-	14, // 27: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
-	14, // 28: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	35, // 29: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
-	14, // 30: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	31, // 31: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	15, // 32: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
-	38, // 33: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	17, // 34: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	31, // 35: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	37, // 36: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	35, // 37: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 38: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 39: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	21, // 40: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	39, // 41: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	20, // 42: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	37, // 43: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
-	35, // 44: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
-	40, // 45: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	40, // 46: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	41, // 47: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	42, // 48: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
-	43, // 49: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
-	25, // 50: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
-	1,  // 51: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	36, // 52: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
-	21, // 53: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	21, // 54: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	26, // 55: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	31, // 56: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	27, // 57: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
-	13, // 58: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	24, // 59: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	25, // 60: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
-	11, // 61: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	12, // 62: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	62, // [62:63] is the sub-list for method output_type
-	61, // [61:62] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	32, // 10: heatsink.v1.PeerMessage.settlement:type_name -> heatsink.v1.Settlement
+	33, // 11: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
+	34, // 12: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
+	30, // 13: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	31, // 14: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	31, // 15: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	30, // 16: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	1,  // 17: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
+	35, // 18: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	36, // 19: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	8,  // 20: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
+	13, // 21: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
+	37, // 22: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
+	19, // 23: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	16, // 24: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
+	38, // 25: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	14, // 26: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
+	18, // 27: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	14, // 28: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
+	14, // 29: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
+	36, // 30: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	14, // 31: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
+	31, // 32: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	15, // 33: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
+	39, // 34: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	17, // 35: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	31, // 36: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	38, // 37: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	36, // 38: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	1,  // 39: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 40: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	21, // 41: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	40, // 42: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	20, // 43: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	38, // 44: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
+	36, // 45: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
+	41, // 46: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	41, // 47: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	42, // 48: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	43, // 49: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
+	44, // 50: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
+	25, // 51: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
+	1,  // 52: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	37, // 53: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
+	21, // 54: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	21, // 55: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	26, // 56: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	31, // 57: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	27, // 58: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
+	13, // 59: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	24, // 60: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	25, // 61: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
+	11, // 62: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	12, // 63: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	63, // [63:64] is the sub-list for method output_type
+	62, // [62:63] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -3040,6 +3061,7 @@ func file_node_proto_init() {
 		return
 	}
 	file_feed_proto_init()
+	file_settlement_proto_init()
 	file_index_proto_init()
 	file_partition_proto_init()
 	file_request_proto_init()
@@ -3056,6 +3078,7 @@ func file_node_proto_init() {
 		(*PeerMessage_CannotLog)(nil),
 		(*PeerMessage_WhoHolds)(nil),
 		(*PeerMessage_Holder)(nil),
+		(*PeerMessage_Settlement)(nil),
 		(*PeerMessage_FeedBatch)(nil),
 		(*PeerMessage_FeedReceipt)(nil),
 	}

@@ -218,6 +218,15 @@ func (m *PeerMessage_Holder) CloneVT() isPeerMessage_Kind {
 	return r
 }
 
+func (m *PeerMessage_Settlement) CloneVT() isPeerMessage_Kind {
+	if m == nil {
+		return (*PeerMessage_Settlement)(nil)
+	}
+	r := new(PeerMessage_Settlement)
+	r.Settlement = m.Settlement.CloneVT()
+	return r
+}
+
 func (m *PeerMessage_FeedBatch) CloneVT() isPeerMessage_Kind {
 	if m == nil {
 		return (*PeerMessage_FeedBatch)(nil)
@@ -1360,6 +1369,31 @@ func (this *PeerMessage_FeedReceipt) EqualVT(thatIface isPeerMessage_Kind) bool 
 		}
 		if q == nil {
 			q = &FeedReceipt{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *PeerMessage_Settlement) EqualVT(thatIface isPeerMessage_Kind) bool {
+	that, ok := thatIface.(*PeerMessage_Settlement)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Settlement, that.Settlement; p != q {
+		if p == nil {
+			p = &Settlement{}
+		}
+		if q == nil {
+			q = &Settlement{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -3216,6 +3250,27 @@ func (m *PeerMessage_FeedReceipt) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		dAtA[i] = 0xf
 		i--
 		dAtA[i] = 0x8a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *PeerMessage_Settlement) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *PeerMessage_Settlement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Settlement != nil {
+		size, err := m.Settlement.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xa2
 	}
 	return len(dAtA) - i, nil
 }
@@ -5505,6 +5560,18 @@ func (m *PeerMessage_FeedReceipt) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *PeerMessage_Settlement) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Settlement != nil {
+		l = m.Settlement.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *RecoveryRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -7566,6 +7633,47 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &PeerMessage_FeedReceipt{FeedReceipt: v}
+			}
+			iNdEx = postIndex
+		case 340:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Settlement", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*PeerMessage_Settlement); ok {
+				if err := oneof.Settlement.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Settlement{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &PeerMessage_Settlement{Settlement: v}
 			}
 			iNdEx = postIndex
 		default:

@@ -1007,6 +1007,7 @@ type PartitionState struct {
 	Fence         uint64                 `protobuf:"varint,24,opt,name=fence,proto3" json:"fence,omitempty"`                                // raised by whatever voids the evaluations under way
 	Feed          *FeedState             `protobuf:"bytes,240,opt,name=feed,proto3" json:"feed,omitempty"`                                  // absent unless the table has had a global index
 	FedEpoch      uint64                 `protobuf:"varint,241,opt,name=fed_epoch,json=fedEpoch,proto3" json:"fed_epoch,omitempty"`         // of a global index's partition: the latest epoch of a batch that it has taken
+	Transactions  *TransactionState      `protobuf:"bytes,340,opt,name=transactions,proto3" json:"transactions,omitempty"`                  // absent until it has had a lock, a commitment or a question about one
 	UnsettledAt   uint64                 `protobuf:"varint,28,opt,name=unsettled_at,json=unsettledAt,proto3" json:"unsettled_at,omitempty"` // the generation that its own last split began, until the entry that settles it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1152,6 +1153,13 @@ func (x *PartitionState) GetFedEpoch() uint64 {
 		return x.FedEpoch
 	}
 	return 0
+}
+
+func (x *PartitionState) GetTransactions() *TransactionState {
+	if x != nil {
+		return x.Transactions
+	}
+	return nil
 }
 
 func (x *PartitionState) GetUnsettledAt() uint64 {
@@ -1603,6 +1611,7 @@ type Command struct {
 	//	*Command_Load
 	//	*Command_Feed
 	//	*Command_Entries
+	//	*Command_Transactions
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1765,6 +1774,15 @@ func (x *Command) GetEntries() *EntriesCommand {
 	return nil
 }
 
+func (x *Command) GetTransactions() *TransactionCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Transactions); ok {
+			return x.Transactions
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -1813,6 +1831,10 @@ type Command_Entries struct {
 	Entries *EntriesCommand `protobuf:"bytes,241,opt,name=entries,proto3,oneof"`
 }
 
+type Command_Transactions struct {
+	Transactions *TransactionCommand `protobuf:"bytes,340,opt,name=transactions,proto3,oneof"`
+}
+
 func (*Command_Write) isCommand_Kind() {}
 
 func (*Command_Split) isCommand_Kind() {}
@@ -1835,6 +1857,8 @@ func (*Command_Feed) isCommand_Kind() {}
 
 func (*Command_Entries) isCommand_Kind() {}
 
+func (*Command_Transactions) isCommand_Kind() {}
+
 // A WriteCommand is what the leader found that a write does. Applying it reads nothing.
 type WriteCommand struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1852,9 +1876,13 @@ type WriteCommand struct {
 	Bar           bool   `protobuf:"varint,16,opt,name=bar,proto3" json:"bar,omitempty"`                                            // the record is a bar, and has no digest: see package partition
 	RandomId      bool   `protobuf:"varint,17,opt,name=random_id,json=randomId,proto3" json:"random_id,omitempty"`                  // as in Request
 	// Of writes that share a log entry (partition.Combine):
-	Combined      uint32          `protobuf:"varint,270,opt,name=combined,proto3" json:"combined,omitempty"`                      // how many writes to the item the change stands for
-	Records       []byte          `protobuf:"bytes,271,opt,name=records,proto3" json:"records,omitempty"`                         // of their IDs, in place of the fields above
-	OtherItems    []*WriteCommand `protobuf:"bytes,272,rep,name=other_items,json=otherItems,proto3" json:"other_items,omitempty"` // of the same hash and fence, which take effect with this one
+	Combined   uint32          `protobuf:"varint,270,opt,name=combined,proto3" json:"combined,omitempty"`                      // how many writes to the item the change stands for
+	Records    []byte          `protobuf:"bytes,271,opt,name=records,proto3" json:"records,omitempty"`                         // of their IDs, in place of the fields above
+	OtherItems []*WriteCommand `protobuf:"bytes,272,rep,name=other_items,json=otherItems,proto3" json:"other_items,omitempty"` // of the same fence, which take effect with this one
+	// Of a transaction's step:
+	Lock          *Lock         `protobuf:"bytes,340,opt,name=lock,proto3" json:"lock,omitempty"`
+	Unlock        bool          `protobuf:"varint,341,opt,name=unlock,proto3" json:"unlock,omitempty"`
+	Commitments   []*Commitment `protobuf:"bytes,342,rep,name=commitments,proto3" json:"commitments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1990,6 +2018,27 @@ func (x *WriteCommand) GetRecords() []byte {
 func (x *WriteCommand) GetOtherItems() []*WriteCommand {
 	if x != nil {
 		return x.OtherItems
+	}
+	return nil
+}
+
+func (x *WriteCommand) GetLock() *Lock {
+	if x != nil {
+		return x.Lock
+	}
+	return nil
+}
+
+func (x *WriteCommand) GetUnlock() bool {
+	if x != nil {
+		return x.Unlock
+	}
+	return false
+}
+
+func (x *WriteCommand) GetCommitments() []*Commitment {
+	if x != nil {
+		return x.Commitments
 	}
 	return nil
 }
@@ -2753,7 +2802,7 @@ var File_partition_proto protoreflect.FileDescriptor
 
 const file_partition_proto_rawDesc = "" +
 	"\n" +
-	"\x0fpartition.proto\x12\vheatsink.v1\x1a\vindex.proto\"\xfd\x02\n" +
+	"\x0fpartition.proto\x12\vheatsink.v1\x1a\vindex.proto\x1a\x11transaction.proto\"\xfd\x02\n" +
 	"\n" +
 	"Descriptor\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x0e\n" +
@@ -2842,7 +2891,7 @@ const file_partition_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x06R\x05index\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\"\x1c\n" +
 	"\x04Cell\x12\x14\n" +
-	"\x05hosts\x18\x01 \x03(\tR\x05hosts\"\x86\x05\n" +
+	"\x05hosts\x18\x01 \x03(\tR\x05hosts\"\xca\x05\n" +
 	"\x0ePartitionState\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x12\x15\n" +
@@ -2859,7 +2908,8 @@ const file_partition_proto_rawDesc = "" +
 	"\x06expiry\x18\x17 \x01(\v2\x13.heatsink.v1.ExpiryR\x06expiry\x12\x14\n" +
 	"\x05fence\x18\x18 \x01(\x04R\x05fence\x12+\n" +
 	"\x04feed\x18\xf0\x01 \x01(\v2\x16.heatsink.v1.FeedStateR\x04feed\x12\x1c\n" +
-	"\tfed_epoch\x18\xf1\x01 \x01(\x04R\bfedEpoch\x12!\n" +
+	"\tfed_epoch\x18\xf1\x01 \x01(\x04R\bfedEpoch\x12B\n" +
+	"\ftransactions\x18\xd4\x02 \x01(\v2\x1d.heatsink.v1.TransactionStateR\ftransactions\x12!\n" +
 	"\funsettled_at\x18\x1c \x01(\x04R\vunsettledAtJ\x04\b\b\x10\tJ\x04\b\x14\x10\x15J\x04\b\x19\x10\x1a\"\x90\x01\n" +
 	"\x06Pledge\x12\x14\n" +
 	"\x05reads\x18\x01 \x01(\x01R\x05reads\x12\x16\n" +
@@ -2901,7 +2951,7 @@ const file_partition_proto_rawDesc = "" +
 	"\rrest_until_ms\x18\x03 \x01(\x04R\vrestUntilMs\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\fR\x04next\x12'\n" +
 	"\x0fearliest_passed\x18\x05 \x01(\x03R\x0eearliestPassed\x12\x16\n" +
-	"\x06passed\x18\x06 \x01(\x04R\x06passed\"\x81\x05\n" +
+	"\x06passed\x18\x06 \x01(\x04R\x06passed\"\xc9\x05\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\x04R\bproposal\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12\x15\n" +
@@ -2916,8 +2966,9 @@ const file_partition_proto_rawDesc = "" +
 	"\x05merge\x182 \x01(\v2\x19.heatsink.v1.MergeCommandH\x00R\x05merge\x12.\n" +
 	"\x04load\x18F \x01(\v2\x18.heatsink.v1.LoadCommandH\x00R\x04load\x12/\n" +
 	"\x04feed\x18\xf0\x01 \x01(\v2\x18.heatsink.v1.FeedCommandH\x00R\x04feed\x128\n" +
-	"\aentries\x18\xf1\x01 \x01(\v2\x1b.heatsink.v1.EntriesCommandH\x00R\aentriesB\x06\n" +
-	"\x04kind\"\xcb\x03\n" +
+	"\aentries\x18\xf1\x01 \x01(\v2\x1b.heatsink.v1.EntriesCommandH\x00R\aentries\x12F\n" +
+	"\ftransactions\x18\xd4\x02 \x01(\v2\x1f.heatsink.v1.TransactionCommandH\x00R\ftransactionsB\x06\n" +
+	"\x04kind\"\xc8\x04\n" +
 	"\fWriteCommand\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -2936,7 +2987,10 @@ const file_partition_proto_rawDesc = "" +
 	"\bcombined\x18\x8e\x02 \x01(\rR\bcombined\x12\x19\n" +
 	"\arecords\x18\x8f\x02 \x01(\fR\arecords\x12;\n" +
 	"\vother_items\x18\x90\x02 \x03(\v2\x19.heatsink.v1.WriteCommandR\n" +
-	"otherItemsJ\x04\b\x04\x10\t\"\xe2\x01\n" +
+	"otherItems\x12&\n" +
+	"\x04lock\x18\xd4\x02 \x01(\v2\x11.heatsink.v1.LockR\x04lock\x12\x17\n" +
+	"\x06unlock\x18\xd5\x02 \x01(\bR\x06unlock\x12:\n" +
+	"\vcommitments\x18\xd6\x02 \x03(\v2\x17.heatsink.v1.CommitmentR\vcommitmentsJ\x04\b\x04\x10\t\"\xe2\x01\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12\x19\n" +
 	"\bold_size\x18\x02 \x01(\rR\aoldSize\x12\x1d\n" +
@@ -3014,44 +3068,48 @@ func file_partition_proto_rawDescGZIP() []byte {
 var file_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_partition_proto_goTypes = []any{
-	(Member_Role)(0),        // 0: heatsink.v1.Member.Role
-	(MergeCommand_Step)(0),  // 1: heatsink.v1.MergeCommand.Step
-	(*Descriptor)(nil),      // 2: heatsink.v1.Descriptor
-	(*Merge)(nil),           // 3: heatsink.v1.Merge
-	(*Reshaping)(nil),       // 4: heatsink.v1.Reshaping
-	(*LogPosition)(nil),     // 5: heatsink.v1.LogPosition
-	(*Member)(nil),          // 6: heatsink.v1.Member
-	(*Settings)(nil),        // 7: heatsink.v1.Settings
-	(*Preparation)(nil),     // 8: heatsink.v1.Preparation
-	(*Directory)(nil),       // 9: heatsink.v1.Directory
-	(*FeedHosts)(nil),       // 10: heatsink.v1.FeedHosts
-	(*Cell)(nil),            // 11: heatsink.v1.Cell
-	(*PartitionState)(nil),  // 12: heatsink.v1.PartitionState
-	(*Pledge)(nil),          // 13: heatsink.v1.Pledge
-	(*PledgeCommand)(nil),   // 14: heatsink.v1.PledgeCommand
-	(*Dedup)(nil),           // 15: heatsink.v1.Dedup
-	(*DateRange)(nil),       // 16: heatsink.v1.DateRange
-	(*Census)(nil),          // 17: heatsink.v1.Census
-	(*Expiry)(nil),          // 18: heatsink.v1.Expiry
-	(*Command)(nil),         // 19: heatsink.v1.Command
-	(*WriteCommand)(nil),    // 20: heatsink.v1.WriteCommand
-	(*Change)(nil),          // 21: heatsink.v1.Change
-	(*SplitCommand)(nil),    // 22: heatsink.v1.SplitCommand
-	(*MergeCommand)(nil),    // 23: heatsink.v1.MergeCommand
-	(*LoadCommand)(nil),     // 24: heatsink.v1.LoadCommand
-	(*CreditCommand)(nil),   // 25: heatsink.v1.CreditCommand
-	(*SweepCommand)(nil),    // 26: heatsink.v1.SweepCommand
-	(*SweptItem)(nil),       // 27: heatsink.v1.SweptItem
-	(*CensusStep)(nil),      // 28: heatsink.v1.CensusStep
-	(*PassStep)(nil),        // 29: heatsink.v1.PassStep
-	(*Reshaping_Piece)(nil), // 30: heatsink.v1.Reshaping.Piece
-	(*Dedup_Volume)(nil),    // 31: heatsink.v1.Dedup.Volume
-	(*IndexedTable)(nil),    // 32: heatsink.v1.IndexedTable
-	(*IndexCount)(nil),      // 33: heatsink.v1.IndexCount
-	(*FeedState)(nil),       // 34: heatsink.v1.FeedState
-	(*FeedCommand)(nil),     // 35: heatsink.v1.FeedCommand
-	(*EntriesCommand)(nil),  // 36: heatsink.v1.EntriesCommand
-	(*EntryChange)(nil),     // 37: heatsink.v1.EntryChange
+	(Member_Role)(0),           // 0: heatsink.v1.Member.Role
+	(MergeCommand_Step)(0),     // 1: heatsink.v1.MergeCommand.Step
+	(*Descriptor)(nil),         // 2: heatsink.v1.Descriptor
+	(*Merge)(nil),              // 3: heatsink.v1.Merge
+	(*Reshaping)(nil),          // 4: heatsink.v1.Reshaping
+	(*LogPosition)(nil),        // 5: heatsink.v1.LogPosition
+	(*Member)(nil),             // 6: heatsink.v1.Member
+	(*Settings)(nil),           // 7: heatsink.v1.Settings
+	(*Preparation)(nil),        // 8: heatsink.v1.Preparation
+	(*Directory)(nil),          // 9: heatsink.v1.Directory
+	(*FeedHosts)(nil),          // 10: heatsink.v1.FeedHosts
+	(*Cell)(nil),               // 11: heatsink.v1.Cell
+	(*PartitionState)(nil),     // 12: heatsink.v1.PartitionState
+	(*Pledge)(nil),             // 13: heatsink.v1.Pledge
+	(*PledgeCommand)(nil),      // 14: heatsink.v1.PledgeCommand
+	(*Dedup)(nil),              // 15: heatsink.v1.Dedup
+	(*DateRange)(nil),          // 16: heatsink.v1.DateRange
+	(*Census)(nil),             // 17: heatsink.v1.Census
+	(*Expiry)(nil),             // 18: heatsink.v1.Expiry
+	(*Command)(nil),            // 19: heatsink.v1.Command
+	(*WriteCommand)(nil),       // 20: heatsink.v1.WriteCommand
+	(*Change)(nil),             // 21: heatsink.v1.Change
+	(*SplitCommand)(nil),       // 22: heatsink.v1.SplitCommand
+	(*MergeCommand)(nil),       // 23: heatsink.v1.MergeCommand
+	(*LoadCommand)(nil),        // 24: heatsink.v1.LoadCommand
+	(*CreditCommand)(nil),      // 25: heatsink.v1.CreditCommand
+	(*SweepCommand)(nil),       // 26: heatsink.v1.SweepCommand
+	(*SweptItem)(nil),          // 27: heatsink.v1.SweptItem
+	(*CensusStep)(nil),         // 28: heatsink.v1.CensusStep
+	(*PassStep)(nil),           // 29: heatsink.v1.PassStep
+	(*Reshaping_Piece)(nil),    // 30: heatsink.v1.Reshaping.Piece
+	(*Dedup_Volume)(nil),       // 31: heatsink.v1.Dedup.Volume
+	(*IndexedTable)(nil),       // 32: heatsink.v1.IndexedTable
+	(*IndexCount)(nil),         // 33: heatsink.v1.IndexCount
+	(*FeedState)(nil),          // 34: heatsink.v1.FeedState
+	(*TransactionState)(nil),   // 35: heatsink.v1.TransactionState
+	(*FeedCommand)(nil),        // 36: heatsink.v1.FeedCommand
+	(*EntriesCommand)(nil),     // 37: heatsink.v1.EntriesCommand
+	(*TransactionCommand)(nil), // 38: heatsink.v1.TransactionCommand
+	(*Lock)(nil),               // 39: heatsink.v1.Lock
+	(*Commitment)(nil),         // 40: heatsink.v1.Commitment
+	(*EntryChange)(nil),        // 41: heatsink.v1.EntryChange
 }
 var file_partition_proto_depIdxs = []int32{
 	6,  // 0: heatsink.v1.Descriptor.members:type_name -> heatsink.v1.Member
@@ -3071,42 +3129,46 @@ var file_partition_proto_depIdxs = []int32{
 	17, // 14: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
 	18, // 15: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
 	34, // 16: heatsink.v1.PartitionState.feed:type_name -> heatsink.v1.FeedState
-	13, // 17: heatsink.v1.PledgeCommand.pledge:type_name -> heatsink.v1.Pledge
-	31, // 18: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
-	16, // 19: heatsink.v1.Dedup.forgotten_signed:type_name -> heatsink.v1.DateRange
-	33, // 20: heatsink.v1.Census.indexes:type_name -> heatsink.v1.IndexCount
-	20, // 21: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
-	22, // 22: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
-	7,  // 23: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
-	25, // 24: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
-	26, // 25: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
-	14, // 26: heatsink.v1.Command.pledge:type_name -> heatsink.v1.PledgeCommand
-	23, // 27: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
-	24, // 28: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
-	35, // 29: heatsink.v1.Command.feed:type_name -> heatsink.v1.FeedCommand
-	36, // 30: heatsink.v1.Command.entries:type_name -> heatsink.v1.EntriesCommand
-	21, // 31: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
-	20, // 32: heatsink.v1.WriteCommand.other_items:type_name -> heatsink.v1.WriteCommand
-	37, // 33: heatsink.v1.Change.entries:type_name -> heatsink.v1.EntryChange
-	37, // 34: heatsink.v1.Change.global_entries:type_name -> heatsink.v1.EntryChange
-	2,  // 35: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
-	1,  // 36: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
-	3,  // 37: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
-	4,  // 38: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
-	15, // 39: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
-	28, // 40: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
-	29, // 41: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
-	37, // 42: heatsink.v1.SweptItem.entries:type_name -> heatsink.v1.EntryChange
-	37, // 43: heatsink.v1.SweptItem.global_entries:type_name -> heatsink.v1.EntryChange
-	27, // 44: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
-	33, // 45: heatsink.v1.CensusStep.indexes:type_name -> heatsink.v1.IndexCount
-	27, // 46: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
-	16, // 47: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	35, // 17: heatsink.v1.PartitionState.transactions:type_name -> heatsink.v1.TransactionState
+	13, // 18: heatsink.v1.PledgeCommand.pledge:type_name -> heatsink.v1.Pledge
+	31, // 19: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
+	16, // 20: heatsink.v1.Dedup.forgotten_signed:type_name -> heatsink.v1.DateRange
+	33, // 21: heatsink.v1.Census.indexes:type_name -> heatsink.v1.IndexCount
+	20, // 22: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
+	22, // 23: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
+	7,  // 24: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
+	25, // 25: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
+	26, // 26: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
+	14, // 27: heatsink.v1.Command.pledge:type_name -> heatsink.v1.PledgeCommand
+	23, // 28: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
+	24, // 29: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
+	36, // 30: heatsink.v1.Command.feed:type_name -> heatsink.v1.FeedCommand
+	37, // 31: heatsink.v1.Command.entries:type_name -> heatsink.v1.EntriesCommand
+	38, // 32: heatsink.v1.Command.transactions:type_name -> heatsink.v1.TransactionCommand
+	21, // 33: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
+	20, // 34: heatsink.v1.WriteCommand.other_items:type_name -> heatsink.v1.WriteCommand
+	39, // 35: heatsink.v1.WriteCommand.lock:type_name -> heatsink.v1.Lock
+	40, // 36: heatsink.v1.WriteCommand.commitments:type_name -> heatsink.v1.Commitment
+	41, // 37: heatsink.v1.Change.entries:type_name -> heatsink.v1.EntryChange
+	41, // 38: heatsink.v1.Change.global_entries:type_name -> heatsink.v1.EntryChange
+	2,  // 39: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
+	1,  // 40: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
+	3,  // 41: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
+	4,  // 42: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
+	15, // 43: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
+	28, // 44: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
+	29, // 45: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
+	41, // 46: heatsink.v1.SweptItem.entries:type_name -> heatsink.v1.EntryChange
+	41, // 47: heatsink.v1.SweptItem.global_entries:type_name -> heatsink.v1.EntryChange
+	27, // 48: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
+	33, // 49: heatsink.v1.CensusStep.indexes:type_name -> heatsink.v1.IndexCount
+	27, // 50: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
+	16, // 51: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }
@@ -3115,6 +3177,7 @@ func file_partition_proto_init() {
 		return
 	}
 	file_index_proto_init()
+	file_transaction_proto_init()
 	file_partition_proto_msgTypes[17].OneofWrappers = []any{
 		(*Command_Write)(nil),
 		(*Command_Split)(nil),
@@ -3127,6 +3190,7 @@ func file_partition_proto_init() {
 		(*Command_Load)(nil),
 		(*Command_Feed)(nil),
 		(*Command_Entries)(nil),
+		(*Command_Transactions)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -510,6 +510,7 @@ type Request struct {
 	Bar                Refusal  `protobuf:"varint,46,opt,name=bar,proto3,enum=heatsink.v1.Refusal" json:"bar,omitempty"`
 	BarAnyDate         bool     `protobuf:"varint,48,opt,name=bar_any_date,json=barAnyDate,proto3" json:"bar_any_date,omitempty"`                       // and so are all later ones
 	Digest             uint64   `protobuf:"fixed64,52,opt,name=digest,proto3" json:"digest,omitempty"`                                                  // with a bar: the WriteDigest of the write to bar. If the ID's result is that write's success, the answer is WRITTEN
+	Step               *Step    `protobuf:"bytes,340,opt,name=step,proto3" json:"step,omitempty"`                                                       // if it is a part of a transaction
 	Strong             bool     `protobuf:"varint,8,opt,name=strong,proto3" json:"strong,omitempty"`                                                    // reads only
 	Units              uint32   `protobuf:"varint,9,opt,name=units,proto3" json:"units,omitempty"`                                                      // the least that it can cost
 	Generation         uint64   `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`                                           // of the router's descriptor; if it is old, the reply corrects it
@@ -647,6 +648,13 @@ func (x *Request) GetDigest() uint64 {
 		return x.Digest
 	}
 	return 0
+}
+
+func (x *Request) GetStep() *Step {
+	if x != nil {
+		return x.Step
+	}
+	return nil
 }
 
 func (x *Request) GetStrong() bool {
@@ -807,7 +815,8 @@ type Reply struct {
 	RetryAfterMs uint32                 `protobuf:"varint,7,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	Routes       []*Route               `protobuf:"bytes,8,rep,name=routes,proto3" json:"routes,omitempty"`                                      // may come with any status
 	SendAgain    bool                   `protobuf:"varint,280,opt,name=send_again,json=sendAgain,proto3" json:"send_again,omitempty"`            // with MISADDRESSED, to a router that said clients_wait: this node leads, but needs a later word of that
-	Part         uint32                 `protobuf:"varint,340,opt,name=part,proto3" json:"part,omitempty"`                                       // of a transaction that is REFUSED or has NO_TABLE: which of its requests met that. Only routers set this
+	Part         uint32                 `protobuf:"varint,340,opt,name=part,proto3" json:"part,omitempty"`                                       // of a transaction that is REFUSED or has NO_TABLE: which of its requests met that; or of a step, which of its items
+	Stamp        []byte                 `protobuf:"bytes,341,opt,name=stamp,proto3" json:"stamp,omitempty"`                                      // for READ_STAMPED. Two are equal only if the item was neither locked nor changed between them. Empty if it is locked
 	DiskFull     bool                   `protobuf:"varint,15,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`                // is why it was refused as BUSY
 	Index        string                 `protobuf:"bytes,240,opt,name=index,proto3" json:"index,omitempty"`                                      // the name of the global index for whose sake a write was refused
 	TagWouldHelp bool                   `protobuf:"varint,270,opt,name=tag_would_help,json=tagWouldHelp,proto3" json:"tag_would_help,omitempty"` // the ceiling refused it, and its table doesn't share such reads, or combine such writes
@@ -919,6 +928,13 @@ func (x *Reply) GetPart() uint32 {
 		return x.Part
 	}
 	return 0
+}
+
+func (x *Reply) GetStamp() []byte {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
 }
 
 func (x *Reply) GetDiskFull() bool {
@@ -1127,7 +1143,7 @@ var File_request_proto protoreflect.FileDescriptor
 
 const file_request_proto_rawDesc = "" +
 	"\n" +
-	"\rrequest.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x0fadmission.proto\"\xe9\x02\n" +
+	"\rrequest.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x0fadmission.proto\x1a\x11transaction.proto\"\xe9\x02\n" +
 	"\fRequestBatch\x12\x15\n" +
 	"\x05level\x18\x82\x01 \x01(\rR\x05level\x12\"\n" +
 	"\fnewest_level\x18\x83\x01 \x01(\rR\vnewestLevel\x120\n" +
@@ -1157,7 +1173,7 @@ const file_request_proto_rawDesc = "" +
 	"\vlateness_ns\x18\x06 \x01(\x03R\n" +
 	"latenessNs\x12\x17\n" +
 	"\x06losing\x18\x98\x02 \x01(\bR\x06losing\x12\x15\n" +
-	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\x9c\b\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xc4\b\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -1172,7 +1188,8 @@ const file_request_proto_rawDesc = "" +
 	"\x03bar\x18. \x01(\x0e2\x14.heatsink.v1.RefusalR\x03bar\x12 \n" +
 	"\fbar_any_date\x180 \x01(\bR\n" +
 	"barAnyDate\x12\x16\n" +
-	"\x06digest\x184 \x01(\x06R\x06digest\x12\x16\n" +
+	"\x06digest\x184 \x01(\x06R\x06digest\x12&\n" +
+	"\x04step\x18\xd4\x02 \x01(\v2\x11.heatsink.v1.StepR\x04step\x12\x16\n" +
 	"\x06strong\x18\b \x01(\bR\x06strong\x12\x14\n" +
 	"\x05units\x18\t \x01(\rR\x05units\x12\x1e\n" +
 	"\n" +
@@ -1205,7 +1222,7 @@ const file_request_proto_rawDesc = "" +
 	"\x05QUERY\x10\x02\x12\b\n" +
 	"\x04SCAN\x10\x03\x12\t\n" +
 	"\x05PROBE\x10\x04\x12\v\n" +
-	"\aINQUIRY\x10\x05J\x04\b\x14\x10\x15\"\x83\x05\n" +
+	"\aINQUIRY\x10\x05J\x04\b\x14\x10\x15\"\x9a\x05\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x19.heatsink.v1.Reply.StatusR\x06status\x12\x12\n" +
@@ -1217,7 +1234,8 @@ const file_request_proto_rawDesc = "" +
 	"\x06routes\x18\b \x03(\v2\x12.heatsink.v1.RouteR\x06routes\x12\x1e\n" +
 	"\n" +
 	"send_again\x18\x98\x02 \x01(\bR\tsendAgain\x12\x13\n" +
-	"\x04part\x18\xd4\x02 \x01(\rR\x04part\x12\x1b\n" +
+	"\x04part\x18\xd4\x02 \x01(\rR\x04part\x12\x15\n" +
+	"\x05stamp\x18\xd5\x02 \x01(\fR\x05stamp\x12\x1b\n" +
 	"\tdisk_full\x18\x0f \x01(\bR\bdiskFull\x12\x15\n" +
 	"\x05index\x18\xf0\x01 \x01(\tR\x05index\x12%\n" +
 	"\x0etag_would_help\x18\x8e\x02 \x01(\bR\ftagWouldHelp\x12\x14\n" +
@@ -1277,7 +1295,8 @@ var file_request_proto_goTypes = []any{
 	(*Route)(nil),        // 9: heatsink.v1.Route
 	(*HeatHint)(nil),     // 10: heatsink.v1.HeatHint
 	(Refusal)(0),         // 11: heatsink.v1.Refusal
-	(*Descriptor)(nil),   // 12: heatsink.v1.Descriptor
+	(*Step)(nil),         // 12: heatsink.v1.Step
+	(*Descriptor)(nil),   // 13: heatsink.v1.Descriptor
 }
 var file_request_proto_depIdxs = []int32{
 	6,  // 0: heatsink.v1.RequestBatch.requests:type_name -> heatsink.v1.Request
@@ -1286,17 +1305,18 @@ var file_request_proto_depIdxs = []int32{
 	10, // 3: heatsink.v1.ReplyBatch.hints:type_name -> heatsink.v1.HeatHint
 	1,  // 4: heatsink.v1.Request.kind:type_name -> heatsink.v1.Request.Kind
 	11, // 5: heatsink.v1.Request.bar:type_name -> heatsink.v1.Refusal
-	0,  // 6: heatsink.v1.Request.page_step:type_name -> heatsink.v1.PageStep
-	2,  // 7: heatsink.v1.Reply.status:type_name -> heatsink.v1.Reply.Status
-	11, // 8: heatsink.v1.Reply.refusal:type_name -> heatsink.v1.Refusal
-	9,  // 9: heatsink.v1.Reply.routes:type_name -> heatsink.v1.Route
-	8,  // 10: heatsink.v1.Reply.timing:type_name -> heatsink.v1.Timing
-	12, // 11: heatsink.v1.Route.desc:type_name -> heatsink.v1.Descriptor
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 6: heatsink.v1.Request.step:type_name -> heatsink.v1.Step
+	0,  // 7: heatsink.v1.Request.page_step:type_name -> heatsink.v1.PageStep
+	2,  // 8: heatsink.v1.Reply.status:type_name -> heatsink.v1.Reply.Status
+	11, // 9: heatsink.v1.Reply.refusal:type_name -> heatsink.v1.Refusal
+	9,  // 10: heatsink.v1.Reply.routes:type_name -> heatsink.v1.Route
+	8,  // 11: heatsink.v1.Reply.timing:type_name -> heatsink.v1.Timing
+	13, // 12: heatsink.v1.Route.desc:type_name -> heatsink.v1.Descriptor
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -1306,6 +1326,7 @@ func file_request_proto_init() {
 	}
 	file_partition_proto_init()
 	file_admission_proto_init()
+	file_transaction_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

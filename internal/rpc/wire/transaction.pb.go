@@ -29,6 +29,7 @@ const (
 	TransactionResult_COMMITTED TransactionResult_Status = 0 // or read, if it is a transaction of reads
 	TransactionResult_CANCELLED TransactionResult_Status = 1 // no effect; some part says why
 	TransactionResult_MISMATCH  TransactionResult_Status = 2 // its ID was used for a different transaction on one of its items; no effect, and no parts
+	TransactionResult_TOO_LATE  TransactionResult_Status = 3 // a ValidationException: some part says why its ID or its date can't be used. This attempt had no effect
 )
 
 // Enum value maps for TransactionResult_Status.
@@ -37,11 +38,13 @@ var (
 		0: "COMMITTED",
 		1: "CANCELLED",
 		2: "MISMATCH",
+		3: "TOO_LATE",
 	}
 	TransactionResult_Status_value = map[string]int32{
 		"COMMITTED": 0,
 		"CANCELLED": 1,
 		"MISMATCH":  2,
+		"TOO_LATE":  3,
 	}
 )
 
@@ -70,6 +73,142 @@ func (x TransactionResult_Status) Number() protoreflect.EnumNumber {
 // Deprecated: Use TransactionResult_Status.Descriptor instead.
 func (TransactionResult_Status) EnumDescriptor() ([]byte, []int) {
 	return file_transaction_proto_rawDescGZIP(), []int{0, 0}
+}
+
+type Step_Role int32
+
+const (
+	// Of a WRITE, whose reply is a StepResult:
+	Step_PREPARE Step_Role = 0 // evaluates the write, and keeps its effect in a lock on the item
+	Step_DECIDE  Step_Role = 1 // makes the writes, and so commits the attempt, unless one of them fails
+	Step_REVIEW  Step_Role = 2 // evaluates them like a DECIDE, but changes no item
+	// Of a WRITE that has no body, ID or price:
+	Step_COMMIT Step_Role = 3 // gives the attempt's lock its effect, and removes it
+	Step_ABORT  Step_Role = 4 // only removes it
+	Step_FORGET Step_Role = 5 // says that some attempts which were decided at this hash have no locks left
+	// Of a strong GET:
+	Step_READ_STAMPED Step_Role = 6 // the reply has a stamp
+	Step_READ_ONCE    Step_Role = 7 // it pays for both of the reads that other items get
+)
+
+// Enum value maps for Step_Role.
+var (
+	Step_Role_name = map[int32]string{
+		0: "PREPARE",
+		1: "DECIDE",
+		2: "REVIEW",
+		3: "COMMIT",
+		4: "ABORT",
+		5: "FORGET",
+		6: "READ_STAMPED",
+		7: "READ_ONCE",
+	}
+	Step_Role_value = map[string]int32{
+		"PREPARE":      0,
+		"DECIDE":       1,
+		"REVIEW":       2,
+		"COMMIT":       3,
+		"ABORT":        4,
+		"FORGET":       5,
+		"READ_STAMPED": 6,
+		"READ_ONCE":    7,
+	}
+)
+
+func (x Step_Role) Enum() *Step_Role {
+	p := new(Step_Role)
+	*p = x
+	return p
+}
+
+func (x Step_Role) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Step_Role) Descriptor() protoreflect.EnumDescriptor {
+	return file_transaction_proto_enumTypes[1].Descriptor()
+}
+
+func (Step_Role) Type() protoreflect.EnumType {
+	return &file_transaction_proto_enumTypes[1]
+}
+
+func (x Step_Role) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Step_Role.Descriptor instead.
+func (Step_Role) EnumDescriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{1, 0}
+}
+
+// Where a step's items differ, the last of these counts.
+type StepResult_Status int32
+
+const (
+	StepResult_OK       StepResult_Status = 0
+	StepResult_FAILED   StepResult_Status = 1 // some part says why. That is on record, so no attempt under this ID will commit
+	StepResult_VOID     StepResult_Status = 2 // this attempt will never commit, but another may
+	StepResult_REJECTED StepResult_Status = 3 // some part says why the ID or the date can't be used
+	StepResult_MISMATCH StepResult_Status = 4
+	StepResult_REPLAYED StepResult_Status = 5 // the transaction has committed, and this attempt has no lock that is a part of that
+	StepResult_DECIDED  StepResult_Status = 6 // an earlier try of this DECIDE took effect
+	// These are given before anything is logged:
+	StepResult_CONFLICT StepResult_Status = 7 // its patience ran out
+	StepResult_CROWDED  StepResult_Status = 8 // many want the item, so it had better be the anchor
+)
+
+// Enum value maps for StepResult_Status.
+var (
+	StepResult_Status_name = map[int32]string{
+		0: "OK",
+		1: "FAILED",
+		2: "VOID",
+		3: "REJECTED",
+		4: "MISMATCH",
+		5: "REPLAYED",
+		6: "DECIDED",
+		7: "CONFLICT",
+		8: "CROWDED",
+	}
+	StepResult_Status_value = map[string]int32{
+		"OK":       0,
+		"FAILED":   1,
+		"VOID":     2,
+		"REJECTED": 3,
+		"MISMATCH": 4,
+		"REPLAYED": 5,
+		"DECIDED":  6,
+		"CONFLICT": 7,
+		"CROWDED":  8,
+	}
+)
+
+func (x StepResult_Status) Enum() *StepResult_Status {
+	p := new(StepResult_Status)
+	*p = x
+	return p
+}
+
+func (x StepResult_Status) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StepResult_Status) Descriptor() protoreflect.EnumDescriptor {
+	return file_transaction_proto_enumTypes[2].Descriptor()
+}
+
+func (StepResult_Status) Type() protoreflect.EnumType {
+	return &file_transaction_proto_enumTypes[2]
+}
+
+func (x StepResult_Status) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StepResult_Status.Descriptor instead.
+func (StepResult_Status) EnumDescriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // A TransactionResult is the body of the reply to a transaction that is DONE.
@@ -133,6 +272,504 @@ func (x *TransactionResult) GetReplayed() bool {
 	return false
 }
 
+// A Step makes a Request a part of one attempt at a transaction.
+type Step struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Role          Step_Role              `protobuf:"varint,1,opt,name=role,proto3,enum=heatsink.v1.Step_Role" json:"role,omitempty"`
+	Attempt       uint64                 `protobuf:"fixed64,2,opt,name=attempt,proto3" json:"attempt,omitempty"`                        // random
+	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`                             // the attempt is void if its anchor's partition has a later one
+	Digest        uint64                 `protobuf:"fixed64,4,opt,name=digest,proto3" json:"digest,omitempty"`                          // of the whole transaction, in place of the WriteDigest
+	Reads         bool                   `protobuf:"varint,5,opt,name=reads,proto3" json:"reads,omitempty"`                             // the transaction only reads: the write has no body, and its result and price are those of a GET
+	PatienceMs    uint32                 `protobuf:"varint,6,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"` // how long it may wait for another's lock
+	Insists       bool                   `protobuf:"varint,7,opt,name=insists,proto3" json:"insists,omitempty"`                         // it is not to be answered as CROWDED
+	Anchor        *Party                 `protobuf:"bytes,8,opt,name=anchor,proto3" json:"anchor,omitempty"`                            // of a PREPARE: where the attempt will be decided
+	Locked        []*Party               `protobuf:"bytes,9,rep,name=locked,proto3" json:"locked,omitempty"`                            // of a DECIDE: where it has been prepared
+	Others        []*Step_Item           `protobuf:"bytes,10,rep,name=others,proto3" json:"others,omitempty"`                           // of a DECIDE or a REVIEW
+	Attempts      []uint64               `protobuf:"fixed64,11,rep,packed,name=attempts,proto3" json:"attempts,omitempty"`              // of a FORGET
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Step) Reset() {
+	*x = Step{}
+	mi := &file_transaction_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Step) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Step) ProtoMessage() {}
+
+func (x *Step) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Step.ProtoReflect.Descriptor instead.
+func (*Step) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Step) GetRole() Step_Role {
+	if x != nil {
+		return x.Role
+	}
+	return Step_PREPARE
+}
+
+func (x *Step) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Step) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Step) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *Step) GetReads() bool {
+	if x != nil {
+		return x.Reads
+	}
+	return false
+}
+
+func (x *Step) GetPatienceMs() uint32 {
+	if x != nil {
+		return x.PatienceMs
+	}
+	return 0
+}
+
+func (x *Step) GetInsists() bool {
+	if x != nil {
+		return x.Insists
+	}
+	return false
+}
+
+func (x *Step) GetAnchor() *Party {
+	if x != nil {
+		return x.Anchor
+	}
+	return nil
+}
+
+func (x *Step) GetLocked() []*Party {
+	if x != nil {
+		return x.Locked
+	}
+	return nil
+}
+
+func (x *Step) GetOthers() []*Step_Item {
+	if x != nil {
+		return x.Others
+	}
+	return nil
+}
+
+func (x *Step) GetAttempts() []uint64 {
+	if x != nil {
+		return x.Attempts
+	}
+	return nil
+}
+
+// A Party is a hash that has a part in a transaction.
+type Party struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
+	Hash          uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	Hosts         []string               `protobuf:"bytes,3,rep,name=hosts,proto3" json:"hosts,omitempty"` // where to begin looking for it, if the router dies
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Party) Reset() {
+	*x = Party{}
+	mi := &file_transaction_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Party) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Party) ProtoMessage() {}
+
+func (x *Party) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Party.ProtoReflect.Descriptor instead.
+func (*Party) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Party) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *Party) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+func (x *Party) GetHosts() []string {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+type StepResult struct {
+	state         protoimpl.MessageState    `protogen:"open.v1"`
+	Status        StepResult_Status         `protobuf:"varint,1,opt,name=status,proto3,enum=heatsink.v1.StepResult_Status" json:"status,omitempty"`
+	Parts         []*TransactionResult_Part `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`        // the request's own item, and then the others. Those at the end may be missing
+	Epoch         uint64                    `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`       // the partition's
+	Item          uint32                    `protobuf:"varint,4,opt,name=item,proto3" json:"item,omitempty"`         // which of them is CROWDED or in CONFLICT
+	Combines      bool                      `protobuf:"varint,5,opt,name=combines,proto3" json:"combines,omitempty"` // that one's writes are combined, so a DECIDE of it should have no others
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StepResult) Reset() {
+	*x = StepResult{}
+	mi := &file_transaction_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StepResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StepResult) ProtoMessage() {}
+
+func (x *StepResult) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StepResult.ProtoReflect.Descriptor instead.
+func (*StepResult) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StepResult) GetStatus() StepResult_Status {
+	if x != nil {
+		return x.Status
+	}
+	return StepResult_OK
+}
+
+func (x *StepResult) GetParts() []*TransactionResult_Part {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *StepResult) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *StepResult) GetItem() uint32 {
+	if x != nil {
+		return x.Item
+	}
+	return 0
+}
+
+func (x *StepResult) GetCombines() bool {
+	if x != nil {
+		return x.Combines
+	}
+	return false
+}
+
+// A Lock holds an item still until its attempt has been decided.
+type Lock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Attempt       uint64                 `protobuf:"fixed64,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Anchor        *Party                 `protobuf:"bytes,3,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	Write         []byte                 `protobuf:"bytes,4,opt,name=write,proto3" json:"write,omitempty"` // the WriteCommand that commits it. Of its change, only the row is there
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lock) Reset() {
+	*x = Lock{}
+	mi := &file_transaction_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lock) ProtoMessage() {}
+
+func (x *Lock) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lock.ProtoReflect.Descriptor instead.
+func (*Lock) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Lock) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Lock) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Lock) GetAnchor() *Party {
+	if x != nil {
+		return x.Anchor
+	}
+	return nil
+}
+
+func (x *Lock) GetWrite() []byte {
+	if x != nil {
+		return x.Write
+	}
+	return nil
+}
+
+// A Commitment says that an attempt has committed. Its anchor keeps it until none of its locks is left.
+type Commitment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Attempt       uint64                 `protobuf:"fixed64,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Locked        []*Party               `protobuf:"bytes,2,rep,name=locked,proto3" json:"locked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Commitment) Reset() {
+	*x = Commitment{}
+	mi := &file_transaction_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Commitment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Commitment) ProtoMessage() {}
+
+func (x *Commitment) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Commitment.ProtoReflect.Descriptor instead.
+func (*Commitment) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Commitment) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Commitment) GetLocked() []*Party {
+	if x != nil {
+		return x.Locked
+	}
+	return nil
+}
+
+// TransactionState is a part of PartitionState.
+type TransactionState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"` // no attempt of an earlier one can be decided here any more
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransactionState) Reset() {
+	*x = TransactionState{}
+	mi := &file_transaction_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransactionState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransactionState) ProtoMessage() {}
+
+func (x *TransactionState) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransactionState.ProtoReflect.Descriptor instead.
+func (*TransactionState) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TransactionState) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+// A TransactionCommand makes attempts void, or forgets commitments.
+type TransactionCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"` // under any other, nothing happens
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`           // the least that the partition's is to be
+	Hashes        []uint64               `protobuf:"fixed64,3,rep,packed,name=hashes,proto3" json:"hashes,omitempty"` // of the commitments
+	Attempts      []uint64               `protobuf:"fixed64,4,rep,packed,name=attempts,proto3" json:"attempts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransactionCommand) Reset() {
+	*x = TransactionCommand{}
+	mi := &file_transaction_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransactionCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransactionCommand) ProtoMessage() {}
+
+func (x *TransactionCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransactionCommand.ProtoReflect.Descriptor instead.
+func (*TransactionCommand) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TransactionCommand) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *TransactionCommand) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *TransactionCommand) GetHashes() []uint64 {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+func (x *TransactionCommand) GetAttempts() []uint64 {
+	if x != nil {
+		return x.Attempts
+	}
+	return nil
+}
+
 type TransactionResult_Part struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A WriteResult or a ReadResult. In a cancelled transaction it is empty, which reads as OK, for each item that is not to blame.
@@ -145,7 +782,7 @@ type TransactionResult_Part struct {
 
 func (x *TransactionResult_Part) Reset() {
 	*x = TransactionResult_Part{}
-	mi := &file_transaction_proto_msgTypes[1]
+	mi := &file_transaction_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -157,7 +794,7 @@ func (x *TransactionResult_Part) String() string {
 func (*TransactionResult_Part) ProtoMessage() {}
 
 func (x *TransactionResult_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[1]
+	mi := &file_transaction_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -194,11 +831,96 @@ func (x *TransactionResult_Part) GetConflict() bool {
 	return false
 }
 
+// An Item is a write to another item of the request's partition, with the fields of a Request.
+type Step_Item struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hash          uint64                 `protobuf:"fixed64,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Body          []byte                 `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
+	Units         uint32                 `protobuf:"varint,4,opt,name=units,proto3" json:"units,omitempty"`
+	Heat          float32                `protobuf:"fixed32,5,opt,name=heat,proto3" json:"heat,omitempty"`
+	Shed          float32                `protobuf:"fixed32,6,opt,name=shed,proto3" json:"shed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Step_Item) Reset() {
+	*x = Step_Item{}
+	mi := &file_transaction_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Step_Item) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Step_Item) ProtoMessage() {}
+
+func (x *Step_Item) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Step_Item.ProtoReflect.Descriptor instead.
+func (*Step_Item) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{1, 0}
+}
+
+func (x *Step_Item) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+func (x *Step_Item) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Step_Item) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *Step_Item) GetUnits() uint32 {
+	if x != nil {
+		return x.Units
+	}
+	return 0
+}
+
+func (x *Step_Item) GetHeat() float32 {
+	if x != nil {
+		return x.Heat
+	}
+	return 0
+}
+
+func (x *Step_Item) GetShed() float32 {
+	if x != nil {
+		return x.Shed
+	}
+	return 0
+}
+
 var File_transaction_proto protoreflect.FileDescriptor
 
 const file_transaction_proto_rawDesc = "" +
 	"\n" +
-	"\x11transaction.proto\x12\vheatsink.v1\"\xad\x02\n" +
+	"\x11transaction.proto\x12\vheatsink.v1\"\xbb\x02\n" +
 	"\x11TransactionResult\x12=\n" +
 	"\x06status\x18\x01 \x01(\x0e2%.heatsink.v1.TransactionResult.StatusR\x06status\x129\n" +
 	"\x05parts\x18\x02 \x03(\v2#.heatsink.v1.TransactionResult.PartR\x05parts\x12\x1a\n" +
@@ -206,11 +928,86 @@ const file_transaction_proto_rawDesc = "" +
 	"\x04Part\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x14\n" +
 	"\x05units\x18\x02 \x01(\rR\x05units\x12\x1a\n" +
-	"\bconflict\x18\x03 \x01(\bR\bconflict\"4\n" +
+	"\bconflict\x18\x03 \x01(\bR\bconflict\"B\n" +
 	"\x06Status\x12\r\n" +
 	"\tCOMMITTED\x10\x00\x12\r\n" +
 	"\tCANCELLED\x10\x01\x12\f\n" +
-	"\bMISMATCH\x10\x02B\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
+	"\bMISMATCH\x10\x02\x12\f\n" +
+	"\bTOO_LATE\x10\x03\"\xe0\x04\n" +
+	"\x04Step\x12*\n" +
+	"\x04role\x18\x01 \x01(\x0e2\x16.heatsink.v1.Step.RoleR\x04role\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\x06R\aattempt\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06digest\x18\x04 \x01(\x06R\x06digest\x12\x14\n" +
+	"\x05reads\x18\x05 \x01(\bR\x05reads\x12\x1f\n" +
+	"\vpatience_ms\x18\x06 \x01(\rR\n" +
+	"patienceMs\x12\x18\n" +
+	"\ainsists\x18\a \x01(\bR\ainsists\x12*\n" +
+	"\x06anchor\x18\b \x01(\v2\x12.heatsink.v1.PartyR\x06anchor\x12*\n" +
+	"\x06locked\x18\t \x03(\v2\x12.heatsink.v1.PartyR\x06locked\x12.\n" +
+	"\x06others\x18\n" +
+	" \x03(\v2\x16.heatsink.v1.Step.ItemR\x06others\x12\x1a\n" +
+	"\battempts\x18\v \x03(\x06R\battempts\x1a~\n" +
+	"\x04Item\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
+	"\x04body\x18\x03 \x01(\fR\x04body\x12\x14\n" +
+	"\x05units\x18\x04 \x01(\rR\x05units\x12\x12\n" +
+	"\x04heat\x18\x05 \x01(\x02R\x04heat\x12\x12\n" +
+	"\x04shed\x18\x06 \x01(\x02R\x04shed\"o\n" +
+	"\x04Role\x12\v\n" +
+	"\aPREPARE\x10\x00\x12\n" +
+	"\n" +
+	"\x06DECIDE\x10\x01\x12\n" +
+	"\n" +
+	"\x06REVIEW\x10\x02\x12\n" +
+	"\n" +
+	"\x06COMMIT\x10\x03\x12\t\n" +
+	"\x05ABORT\x10\x04\x12\n" +
+	"\n" +
+	"\x06FORGET\x10\x05\x12\x10\n" +
+	"\fREAD_STAMPED\x10\x06\x12\r\n" +
+	"\tREAD_ONCE\x10\a\"G\n" +
+	"\x05Party\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x14\n" +
+	"\x05hosts\x18\x03 \x03(\tR\x05hosts\"\xbf\x02\n" +
+	"\n" +
+	"StepResult\x126\n" +
+	"\x06status\x18\x01 \x01(\x0e2\x1e.heatsink.v1.StepResult.StatusR\x06status\x129\n" +
+	"\x05parts\x18\x02 \x03(\v2#.heatsink.v1.TransactionResult.PartR\x05parts\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04item\x18\x04 \x01(\rR\x04item\x12\x1a\n" +
+	"\bcombines\x18\x05 \x01(\bR\bcombines\"x\n" +
+	"\x06Status\x12\x06\n" +
+	"\x02OK\x10\x00\x12\n" +
+	"\n" +
+	"\x06FAILED\x10\x01\x12\b\n" +
+	"\x04VOID\x10\x02\x12\f\n" +
+	"\bREJECTED\x10\x03\x12\f\n" +
+	"\bMISMATCH\x10\x04\x12\f\n" +
+	"\bREPLAYED\x10\x05\x12\v\n" +
+	"\aDECIDED\x10\x06\x12\f\n" +
+	"\bCONFLICT\x10\a\x12\v\n" +
+	"\aCROWDED\x10\b\"x\n" +
+	"\x04Lock\x12\x18\n" +
+	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12*\n" +
+	"\x06anchor\x18\x03 \x01(\v2\x12.heatsink.v1.PartyR\x06anchor\x12\x14\n" +
+	"\x05write\x18\x04 \x01(\fR\x05write\"R\n" +
+	"\n" +
+	"Commitment\x12\x18\n" +
+	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12*\n" +
+	"\x06locked\x18\x02 \x03(\v2\x12.heatsink.v1.PartyR\x06locked\"(\n" +
+	"\x10TransactionState\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"~\n" +
+	"\x12TransactionCommand\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06hashes\x18\x03 \x03(\x06R\x06hashes\x12\x1a\n" +
+	"\battempts\x18\x04 \x03(\x06R\battemptsB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
 var (
 	file_transaction_proto_rawDescOnce sync.Once
@@ -224,21 +1021,39 @@ func file_transaction_proto_rawDescGZIP() []byte {
 	return file_transaction_proto_rawDescData
 }
 
-var file_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_transaction_proto_goTypes = []any{
 	(TransactionResult_Status)(0),  // 0: heatsink.v1.TransactionResult.Status
-	(*TransactionResult)(nil),      // 1: heatsink.v1.TransactionResult
-	(*TransactionResult_Part)(nil), // 2: heatsink.v1.TransactionResult.Part
+	(Step_Role)(0),                 // 1: heatsink.v1.Step.Role
+	(StepResult_Status)(0),         // 2: heatsink.v1.StepResult.Status
+	(*TransactionResult)(nil),      // 3: heatsink.v1.TransactionResult
+	(*Step)(nil),                   // 4: heatsink.v1.Step
+	(*Party)(nil),                  // 5: heatsink.v1.Party
+	(*StepResult)(nil),             // 6: heatsink.v1.StepResult
+	(*Lock)(nil),                   // 7: heatsink.v1.Lock
+	(*Commitment)(nil),             // 8: heatsink.v1.Commitment
+	(*TransactionState)(nil),       // 9: heatsink.v1.TransactionState
+	(*TransactionCommand)(nil),     // 10: heatsink.v1.TransactionCommand
+	(*TransactionResult_Part)(nil), // 11: heatsink.v1.TransactionResult.Part
+	(*Step_Item)(nil),              // 12: heatsink.v1.Step.Item
 }
 var file_transaction_proto_depIdxs = []int32{
-	0, // 0: heatsink.v1.TransactionResult.status:type_name -> heatsink.v1.TransactionResult.Status
-	2, // 1: heatsink.v1.TransactionResult.parts:type_name -> heatsink.v1.TransactionResult.Part
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0,  // 0: heatsink.v1.TransactionResult.status:type_name -> heatsink.v1.TransactionResult.Status
+	11, // 1: heatsink.v1.TransactionResult.parts:type_name -> heatsink.v1.TransactionResult.Part
+	1,  // 2: heatsink.v1.Step.role:type_name -> heatsink.v1.Step.Role
+	5,  // 3: heatsink.v1.Step.anchor:type_name -> heatsink.v1.Party
+	5,  // 4: heatsink.v1.Step.locked:type_name -> heatsink.v1.Party
+	12, // 5: heatsink.v1.Step.others:type_name -> heatsink.v1.Step.Item
+	2,  // 6: heatsink.v1.StepResult.status:type_name -> heatsink.v1.StepResult.Status
+	11, // 7: heatsink.v1.StepResult.parts:type_name -> heatsink.v1.TransactionResult.Part
+	5,  // 8: heatsink.v1.Lock.anchor:type_name -> heatsink.v1.Party
+	5,  // 9: heatsink.v1.Commitment.locked:type_name -> heatsink.v1.Party
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_transaction_proto_init() }
@@ -251,8 +1066,8 @@ func file_transaction_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_transaction_proto_rawDesc), len(file_transaction_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   2,
+			NumEnums:      3,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

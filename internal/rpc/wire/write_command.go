@@ -1,6 +1,6 @@
 package wire
 
-// Items yields the command's part for each item that it writes. They all have its hash and its fence.
+// Items yields the command's part for each item that it writes. They all have its fence.
 func (c *WriteCommand) Items(yield func(*WriteCommand) bool) {
 	if !yield(c) {
 		return
@@ -10,4 +10,14 @@ func (c *WriteCommand) Items(yield func(*WriteCommand) bool) {
 			return
 		}
 	}
+}
+
+// Within reports whether the partition holds all the command's items.
+func (c *WriteCommand) Within(d *Descriptor) bool {
+	for it := range c.Items {
+		if !d.Range().Contains(it.Hash) {
+			return false
+		}
+	}
+	return true
 }

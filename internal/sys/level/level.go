@@ -67,7 +67,8 @@ var introduced = map[Level][]string{
 		"Reply.tag_would_help", "BusyKey.sharing_would_help", "BusyKey.combining_would_help",
 
 		// Transactions.
-		"Write.CHECK", "Reply.part",
+		"Write.CHECK", "Request.step", "Reply.part", "Reply.stamp", "PeerMessage.settlement", "PartitionState.transactions",
+		"Command.transactions", "WriteCommand.lock", "WriteCommand.unlock", "WriteCommand.commitments",
 
 		// Inquiries.
 

@@ -1,0 +1,18 @@
+package admission
+
+import "time"
+
+// Rest takes an admitted ticket out of the work in flight, while it waits for something that other keys needn't wait for, such
+// as a lock. It reports whether it did, and if so Resume must come before any other use of the ticket.
+func Rest(now time.Duration, t *Table, tk *Ticket) bool {
+	if t == nil || !tk.inFlight {
+		return false
+	}
+	if tk.fly(-1); t.live != nil && t.live.waiting.crowded {
+		t.retry(now)
+	}
+	return true
+}
+
+// Resume undoes Rest.
+func Resume(tk *Ticket) { tk.fly(+1) }

@@ -1,0 +1,210 @@
+package partition
+
+import (
+	"bytes"
+	"slices"
+
+	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/invariant"
+)
+
+// An Item is one as the log will leave it.
+type Item struct {
+	Row  []byte
+	Lock *wire.Lock // nil unless a transaction has prepared it
+}
+
+// After returns the item as a command, which may be nil, leaves it.
+func (it Item) After(cmd *wire.WriteCommand) Item {
+	if change := cmd.GetChange(); change != nil {
+		it.Row = change.Row
+	}
+	if cmd.GetLock() != nil || cmd.GetUnlock() {
+		it.Lock = cmd.Lock
+	}
+	return it
+}
+
+// EvaluateOn is Evaluate for an item that may be locked, and a request that may be a step of a transaction.
+func (b *Basis) EvaluateOn(disk store.Reader, req *wire.Request, it Item, paid uint32, maxEffort int) Evaluation {
+	step := req.Step
+	switch {
+	case step == nil && (it.Lock == nil || req.Bar != 0):
+		return b.Evaluate(disk, req, it.Row, paid, maxEffort)
+	case it.Lock != nil && step != nil && it.Lock.Attempt == step.Attempt:
+		return b.evaluateOwnLock(req, it, maxEffort)
+	case step.Releases(): // it is logged all the same, since only that shows that no later leader has the lock
+		return Evaluation{Command: b.inert(req), Effort: lookupEffort}
+	case it.Lock != nil:
+		return Evaluation{Outcome: Outcome{Waits: true}, Effort: visitEffort}
+	}
+	var e Evaluation
+	if step.Reads {
+		e = b.evaluateRead(req, it.Row, paid)
+	} else {
+		e = b.Evaluate(disk, req, it.Row, paid, maxEffort)
+	}
+	if e.Effort > maxEffort || !e.decided() {
+		return e
+	}
+	status := b.statusOf(disk, req, e.Outcome, e.Command != nil)
+	switch {
+	case e.Replayed || e.Command == nil:
+	case status == wire.StepResult_VOID:
+		e.Command, e.Units = nil, 0
+	case step.Role == wire.Step_PREPARE:
+		e.Command = b.locking(req, e.Command, status == wire.StepResult_FAILED)
+	case status == wire.StepResult_FAILED: // it is recorded, like any write's
+	case step.Role == wire.Step_REVIEW || status != wire.StepResult_OK:
+		e.Command = b.inert(req)
+	case len(step.Locked) > 0:
+		e.Command.Commitments = []*wire.Commitment{{Attempt: step.Attempt, Locked: step.Locked}}
+	}
+	e.Outcome = b.stepOutcome(status, e.Outcome)
+	return e
+}
+
+// decided reports whether the outcome is a result, and not a reason to wait or to refuse.
+func (o Outcome) decided() bool { return !o.Waits && !o.Underpaid && !o.NoRoom && o.Refusal == 0 }
+
+// inert returns a command that does nothing. That it takes effect shows that its evaluation still held.
+func (b *Basis) inert(req *wire.Request) *wire.WriteCommand {
+	return &wire.WriteCommand{Hash: req.Hash, Key: req.Key, Fence: b.Fence}
+}
+
+func (b *Basis) evaluateRead(req *wire.Request, stored []byte, paid uint32) Evaluation {
+	e := Evaluation{Outcome: Get(stored), Effort: lookupEffort + len(stored)/bytesPerEffort}
+	if e.Units *= wire.TransactionPrice; e.Units > paid {
+		e.Body, e.Underpaid = nil, true
+	} else {
+		e.Command = b.inert(req)
+	}
+	return e
+}
+
+// statusOf takes what a step would have come to as a lone write.
+func (b *Basis) statusOf(disk store.Reader, req *wire.Request, o Outcome, logged bool) wire.StepResult_Status {
+	step := req.Step
+	void := step.Role != wire.Step_PREPARE && step.Epoch < b.epoch
+	if len(step.Locked) > 0 && (o.Replayed || void) {
+		if _, committed := disk.Get(commitmentPlace(b.table, req.Hash, step.Attempt)); committed {
+			return wire.StepResult_DECIDED
+		}
+	}
+	switch failed := !step.Reads && hasFailed(o.Body); {
+	case o.Replayed && bytes.Equal(o.Body, mismatch):
+		return wire.StepResult_MISMATCH
+	case o.Replayed && !failed:
+		return wire.StepResult_REPLAYED
+	case void && !o.Replayed:
+		return wire.StepResult_VOID
+	case !logged && !o.Replayed:
+		return wire.StepResult_REJECTED
+	case failed:
+		return wire.StepResult_FAILED
+	}
+	return wire.StepResult_OK
+}
+
+func hasFailed(body []byte) bool {
+	var result wire.WriteResult
+	return result.UnmarshalVT(body) != nil || result.Status != wire.WriteResult_OK
+}
+
+// stepOutcome wraps an item's outcome in a wire.StepResult.
+func (b *Basis) stepOutcome(status wire.StepResult_Status, o Outcome) Outcome {
+	o.Body = marshal(&wire.StepResult{Status: status, Epoch: b.epoch, Parts: []*wire.TransactionResult_Part{{Body: o.Body, Units: o.Units}}})
+	o.status = status
+	return o
+}
+
+// recallStep is Recall for a step, given what that found. That an attempt is void is final too.
+func (b *Basis) recallStep(disk store.Reader, req *wire.Request, first Outcome) (Outcome, bool) {
+	status := b.statusOf(disk, req, first, true)
+	// A failure has to be evaluated, for the reasons of the other items or for the attempt's own lock.
+	return b.stepOutcome(status, first), status > wire.StepResult_FAILED || status == wire.StepResult_FAILED && req.Step.Is(wire.Step_REVIEW) && len(req.Step.Others) == 0
+}
+
+// locking turns a write's command into one that keeps it in a lock. A failure is recorded at once, so that no other attempt can
+// commit once a client has heard of it. Its item is locked too, so that all the reasons for a cancellation hold at one moment.
+func (b *Basis) locking(req *wire.Request, write *wire.WriteCommand, failed bool) *wire.WriteCommand {
+	if write.Change != nil { // the rest depends on the layout, which may change before the commit
+		write.Change = &wire.Change{Row: write.Change.Row}
+	}
+	lock := &wire.Lock{Attempt: req.Step.Attempt, Epoch: req.Step.Epoch, Anchor: req.Step.Anchor, Write: marshal(write)}
+	if !failed {
+		write = b.inert(req)
+	}
+	write.Lock = lock
+	return write
+}
+
+// evaluateOwnLock works out a step on an item that its attempt has locked. None can fail.
+func (b *Basis) evaluateOwnLock(req *wire.Request, it Item, maxEffort int) Evaluation {
+	e := Evaluation{Effort: lookupEffort + (len(it.Row)+len(it.Lock.Write))*(1+len(b.layout.indexes)+len(b.layout.globals))/bytesPerEffort}
+	if e.Effort > maxEffort {
+		return e
+	}
+	prepared := new(wire.WriteCommand)
+	invariant.Hold(prepared.UnmarshalVTUnsafe(it.Lock.Write) == nil, "a lock holds a command")
+	e.Command = b.inert(req)
+	switch req.Step.Role {
+	case wire.Step_COMMIT:
+		if e.Command, prepared.Fence = prepared, b.Fence; prepared.Change != nil {
+			prepared.Change = b.layout.change(req.Key, decodeRow(it.Row), decodeRow(prepared.Change.Row))
+		}
+	case wire.Step_ABORT:
+	default:
+		invariant.Hold(req.Step.Role == wire.Step_PREPARE, "no attempt is decided at an item that it has locked")
+		status, o := wire.StepResult_OK, Outcome{Body: prepared.Result, Units: prepared.Units}
+		if req.Step.Reads {
+			o = Get(it.Row)
+			o.Units *= wire.TransactionPrice
+		} else if hasFailed(o.Body) {
+			status = wire.StepResult_FAILED
+		}
+		o.Replayed = true
+		e.Outcome = b.stepOutcome(status, o)
+	}
+	e.Command.Unlock = req.Step.Releases()
+	return e
+}
+
+// Together makes the evaluations of one step's items stand or fall as one. It changes them, and returns their log entry, or nil.
+func (b *Basis) Together(requests []*wire.Request, each []*Evaluation) *wire.WriteCommand {
+	if slices.ContainsFunc(each, func(e *Evaluation) bool { return !e.decided() }) {
+		for _, e := range each {
+			if e.decided() {
+				*e = Evaluation{Outcome: Outcome{Waits: true}}
+			}
+		}
+		return nil
+	}
+	falls := slices.ContainsFunc(each, func(e *Evaluation) bool { return e.status != wire.StepResult_OK })
+	var commands []*wire.WriteCommand
+	for i, e := range each {
+		if e.Command == nil || falls && e.status == wire.StepResult_OK {
+			e.Command = b.inert(requests[i])
+		}
+		commands = append(commands, e.Command)
+	}
+	commands[0].OtherItems = commands[1:]
+	return commands[0]
+}
+
+// digestOf returns what tells a write from another under the same ID.
+func digestOf(req *wire.Request) uint64 {
+	if req.Step != nil {
+		return req.Step.Digest
+	}
+	return wire.WriteDigest(req.Body)
+}
+
+// priceFactor is how many units a write pays for each of its item's.
+func priceFactor(req *wire.Request) uint32 {
+	if req.Step != nil {
+		return wire.TransactionPrice
+	}
+	return 1
+}

@@ -1,0 +1,300 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/node/partition"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/invariant"
+)
+
+const (
+	// An item is crowded once so many writes wait for its lock.
+	crowdedWaiters = 4
+	// An eventually consistent read waits this long for a lock, so that as a rule it finds a transaction that has just been acknowledged.
+	eventualPatience = 50 * time.Millisecond
+)
+
+// locks is a leader's copy of the locks that its partition has applied, and all who wait for them.
+//
+// A write that finds its item locked leaves the item's queue, so that no queue ever waits for a transaction.
+// A read waits only for the locks that were there when it came: one that is taken later can't have committed by then.
+type locks struct {
+	l       *leadership
+	byPlace map[string]*heldLock
+	copied  copyOf
+
+	writers map[string][]*call // by place, oldest first
+	readers []*lockReader
+	due     time.Duration // when one of those must next be looked at, or zero
+}
+
+// copyOf says which state a copy was made from. Until that changes, the leader sees every entry that is applied.
+type copyOf struct {
+	made, established bool
+	generation        uint64
+}
+
+type heldLock struct {
+	*wire.Lock
+	hash      uint64
+	key       []byte
+	readers   []*lockReader
+	question  question
+	releasing bool // on its anchor's word
+}
+
+// A lockReader waits for some locks to go.
+type lockReader struct {
+	locks int
+	until time.Duration
+	done  func(gone bool) // nil once it has been called
+}
+
+func (r *lockReader) end(gone bool) {
+	if done := r.done; done != nil {
+		r.done = nil
+		done(gone)
+	}
+}
+
+// current returns the locks, having read them and the commitments from the disk if this leader may have missed any.
+// That is rare, and costs nothing in a partition that has had no transactions.
+func (t *locks) current() map[string]*heldLock {
+	l := t.l
+	st := l.g.replica.State()
+	is := copyOf{true, l.g.replica.AsLeader().Established(), st.Desc.Generation}
+	if t.copied == is {
+		return t.byPlace
+	}
+	old := t.byPlace
+	t.copied, t.byPlace, l.settler.commitments = is, nil, nil
+	for _, cmd := range partition.Unfinished(l.s.host.disk, st) {
+		t.note(cmd)
+	}
+	for place, lock := range t.byPlace {
+		if was := old[place]; was != nil && was.Attempt == lock.Attempt {
+			lock.question = was.question
+		}
+	}
+	if len(t.writers)+len(t.readers) > 0 { // they begin again, since their items may have gone to another partition
+		for _, r := range t.readers {
+			r.until = l.s.now
+		}
+		t.wakeAt(l.s.now)
+	}
+	return t.byPlace
+}
+
+func (t *locks) place(cmd *wire.WriteCommand) string {
+	return string(partition.Place(t.l.g.name.Table, cmd.Hash, cmd.Key))
+}
+
+// note takes the lock and the commitments that a command has made.
+func (t *locks) note(cmd *wire.WriteCommand) {
+	if cmd.Lock != nil {
+		if t.byPlace == nil {
+			t.byPlace = map[string]*heldLock{}
+		}
+		t.byPlace[t.place(cmd)] = &heldLock{Lock: cmd.Lock, hash: cmd.Hash, key: cmd.Key, question: t.l.settler.newQuestion(cmd.Lock.Anchor, staleLock)}
+	}
+	for _, c := range cmd.Commitments {
+		t.l.settler.keep(cmd.Hash, c)
+	}
+}
+
+// applied takes one item's part of an entry, whether or not that had an effect.
+func (t *locks) applied(cmd *wire.WriteCommand, took bool) {
+	if t.l.g.replica.State().Transactions == nil && cmd.Lock == nil {
+		return
+	}
+	place := t.place(cmd)
+	if held := t.current()[place]; took {
+		invariant.Hold(held == nil || cmd.Unlock || cmd.Change == nil && (cmd.Lock == nil || cmd.Lock.Attempt == held.Attempt), "a locked item stays as it is")
+		if t.note(cmd); cmd.Unlock && held != nil {
+			delete(t.byPlace, place)
+			for _, r := range held.readers {
+				if r.locks--; r.locks == 0 {
+					r.end(true)
+				}
+			}
+		}
+	}
+	if cmd.Lock != nil && !took {
+		t.wake(place)
+	}
+}
+
+// logged returns an item's lock as the log will leave it, or nil.
+func (t *locks) logged(place []byte) *wire.Lock {
+	if q := t.l.writes.byPlace[string(place)]; q != nil && q.locking > 0 {
+		for _, w := range slices.Backward(q.unapplied) {
+			if (w.Lock != nil || w.Unlock) && w.Fence == t.l.g.replica.State().Fence {
+				return w.Lock
+			}
+		}
+	}
+	if held := t.current()[string(place)]; held != nil {
+		return held.Lock
+	}
+	return nil
+}
+
+// block takes a write that must wait if its item is still locked.
+func (t *locks) block(c *call) {
+	s, place := t.l.s, partition.Place(c.req.Table, c.req.Hash, c.req.Key)
+	waiting := t.writers[string(place)]
+	switch step := c.req.Step; {
+	case t.logged(place) == nil || c.told:
+		s.route(c)
+	case step.Is(wire.Step_PREPARE) && !step.Insists && !c.req.Retry && len(waiting) >= crowdedWaiters:
+		sendBack(s, t.l.g, c, wire.StepResult_CROWDED)
+	default:
+		if t.writers == nil {
+			t.writers = map[string][]*call{}
+		}
+		c.rest(s)
+		t.writers[string(place)] = append(waiting, c)
+		t.wakeAt(c.waitsForLockUntil())
+	}
+}
+
+// waitsForLockUntil returns zero for no limit. A decision that is in doubt can't be sent back, since an earlier try may yet take effect.
+func (c *call) waitsForLockUntil() time.Duration {
+	if step := c.req.Step; step != nil && !(step.Role == wire.Step_DECIDE && c.req.Retry) {
+		return earliest(c.giveUp(), c.arrived+time.Duration(step.PatienceMs)*time.Millisecond)
+	}
+	return c.giveUp()
+}
+
+// wake lets the writes to an item go on, in the order in which they came. It needn't wait for the unlocking to be applied.
+func (t *locks) wake(place string) {
+	waiting := t.writers[place]
+	delete(t.writers, place)
+	slices.SortStableFunc(waiting, func(a, b *call) int { return int(a.arrived - b.arrived) })
+	t.l.reroute(waiting)
+}
+
+// await reports whether there are locks on an item, or if place is nil on any of the hashes. If so, done follows once they have all gone,
+// or else at the time given, or when the partition or its leader changes.
+func (t *locks) await(place []byte, hashes keyspace.Range, until time.Duration, done func(gone bool)) bool {
+	var r *lockReader
+	join := func(held *heldLock) {
+		if r == nil {
+			r = &lockReader{until: until, done: done}
+			t.readers = append(t.readers, r)
+			t.wakeAt(until)
+		}
+		r.locks, held.readers = r.locks+1, append(slices.DeleteFunc(held.readers, (*lockReader).ended), r)
+	}
+	if place != nil {
+		if held := t.current()[string(place)]; held != nil {
+			join(held)
+		}
+		return r != nil
+	}
+	for _, held := range t.current() {
+		if hashes.Contains(held.hash) {
+			join(held)
+		}
+	}
+	return r != nil
+}
+
+func (r *lockReader) ended() bool { return r.done == nil }
+
+// delays reports whether it has taken a read that must wait.
+func (t *locks) delays(c *call, place []byte) bool {
+	if len(t.current()) == 0 {
+		return false
+	}
+	s, hashes, until := t.l.s, keyspace.Range{First: c.req.Hash, Last: c.req.Hash}, earliest(c.logBy(), t.l.s.now+time.Second)
+	if c.req.Kind == wire.Request_SCAN {
+		hashes.Last = keyspace.All.Last
+	}
+	if !c.req.Strong {
+		if until = min(until, c.arrived+eventualPatience); until <= s.now {
+			return false
+		}
+	}
+	waits := t.await(place, hashes, until, func(gone bool) {
+		switch c.resume(); {
+		case gone:
+			s.readUnlocked(t.l.g, c, place)
+		case c.req.Strong && c.logBy() != 0 && s.now >= c.logBy():
+			s.refuse(c, wire.Refusal_BUSY, busyRetry)
+		default:
+			s.route(c)
+		}
+	})
+	if waits {
+		c.rest(s)
+	}
+	return waits
+}
+
+func (t *locks) wakeAt(at time.Duration) {
+	if due := earliest(t.due, at); due != t.due {
+		t.due = due
+		t.l.s.runQueue.add(t.l.g)
+	}
+}
+
+// review ends the waits that are over, and returns when it must be called again, or zero.
+func (t *locks) review() time.Duration {
+	s := t.l.s
+	if !t.l.admitting {
+		return 0
+	}
+	if t.current(); t.due == 0 || s.now < t.due {
+		return t.due
+	}
+	readers := slices.DeleteFunc(t.readers, (*lockReader).ended)
+	t.due, t.readers = 0, nil
+	for _, r := range readers {
+		if r.until <= s.now {
+			r.end(false)
+		} else {
+			t.due, t.readers = earliest(t.due, r.until), append(t.readers, r)
+		}
+	}
+	for _, place := range slices.Sorted(maps.Keys(t.writers)) {
+		if t.logged([]byte(place)) == nil {
+			t.wake(place)
+		} else {
+			t.dismiss(place)
+		}
+	}
+	return t.due
+}
+
+// dismiss answers the writes that may wait no longer for an item.
+func (t *locks) dismiss(place string) {
+	s, waiting := t.l.s, t.writers[place]
+	delete(t.writers, place)
+	for _, c := range waiting {
+		switch until := c.waitsForLockUntil(); {
+		case !c.told && (until == 0 || until > s.now):
+			t.writers[place], t.due = append(t.writers[place], c), earliest(t.due, until)
+		case until != c.giveUp():
+			sendBack(s, t.l.g, c, wire.StepResult_CONFLICT)
+		default:
+			s.refuse(c, wire.Refusal_BUSY, busyRetry)
+		}
+	}
+}
+
+// abandon sends everyone who waits back to the start.
+func (t *locks) abandon() {
+	readers := t.readers
+	t.readers, t.due = nil, 0
+	for _, r := range readers {
+		r.end(false)
+	}
+	for _, place := range slices.Sorted(maps.Keys(t.writers)) {
+		t.wake(place)
+	}
+}

@@ -1,0 +1,242 @@
+package shard
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"heatsink/internal/fairness/queue"
+	"heatsink/internal/rpc/wire"
+)
+
+const (
+	// A lock is stale after so long, and its leader asks the anchor what became of it. The time decides only when to ask.
+	staleLock = time.Second
+	// An anchor asks about the locks of a commitment once they too have had time to be settled.
+	staleCommitment = 2 * staleLock
+	// Questions are asked, and commitments forgotten, together and this often at the most. Pauses between tries grow up to longestQuestionGap.
+	settleGap, longestQuestionGap = 100 * time.Millisecond, time.Second
+	// A leader asks so many questions at a time. For one of them that no node has answered, it also tries so many of the cluster's other nodes.
+	questionsPerRound, strangersPerRound = 256, 16
+)
+
+// A settler finishes the transactions that routers have left unfinished in a leader's partition. It asks the anchor of each stale lock
+// for the outcome, and keeps each commitment until it has heard that none of its locks is left. settlement.go has the other side.
+type settler struct {
+	l           *leadership
+	commitments map[attemptAt]*commitment
+	due         time.Duration // of its next round, or zero
+	strangers   int           // how many of the cluster's nodes it has tried
+}
+
+type attemptAt struct{ hash, attempt uint64 }
+
+// A commitment has a question for each hash that may still have one of its locks. With none left it can be forgotten.
+type commitment struct{ open []question }
+
+// A question is one that is asked until it has an answer.
+type question struct {
+	of         *wire.Party
+	hosts      []string
+	generation uint64 // of the descriptor that those are from, if any
+	due        time.Duration
+	tries      int
+	quiet      int // the latest of those, of which no node has taken notice
+}
+
+// newQuestion returns one that is to be asked after a while, or longer if the network is late.
+func (z *settler) newQuestion(of *wire.Party, after time.Duration) question {
+	q := question{of: of, hosts: of.Hosts, due: z.l.s.now + after + 2*z.l.s.host.Delay()}
+	z.wakeAt(q.due)
+	return q
+}
+
+func (z *settler) wakeAt(at time.Duration) {
+	if due := earliest(z.due, at); due != z.due {
+		z.due = due
+		z.l.s.runQueue.add(z.l.g)
+	}
+}
+
+// keep takes a commitment that has been applied.
+func (z *settler) keep(hash uint64, made *wire.Commitment) {
+	if z.commitments == nil {
+		z.commitments = map[attemptAt]*commitment{}
+	}
+	c := new(commitment)
+	for _, party := range made.Locked {
+		c.open = append(c.open, z.newQuestion(party, staleCommitment))
+	}
+	z.commitments[attemptAt{hash, made.Attempt}] = c
+}
+
+// find returns a commitment, or nil.
+func (z *settler) find(hash, attempt uint64) *commitment {
+	z.l.locks.current()
+	return z.commitments[attemptAt{hash, attempt}]
+}
+
+// forget takes a router's word that some attempts have no locks left.
+func (z *settler) forget(hash uint64, attempts []uint64) {
+	for _, attempt := range attempts {
+		if c := z.find(hash, attempt); c != nil {
+			c.open = nil
+			z.wakeAt(z.l.s.now + settleGap)
+		}
+	}
+}
+
+// owes reports whether some lock may yet need one of the commitments.
+func (z *settler) owes() bool {
+	z.l.locks.current()
+	for _, c := range z.commitments {
+		if len(c.open) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// log proposes a command, and calls then, which may be nil, whatever becomes of it.
+func (z *settler) log(cmd *wire.TransactionCommand, then func(took bool)) {
+	l := z.l
+	cmd.Generation = l.g.applied().Generation
+	proposed := l.open() && l.g.replica.AsLeader().HasRoom(wire.Fullness_EXHAUSTED) && l.command(&wire.Command{Kind: &wire.Command_Transactions{Transactions: cmd}}, then)
+	if !proposed && then != nil {
+		then(false)
+	}
+}
+
+// void tries to end an epoch. Attempts that are under way in it then begin again in the next.
+func (z *settler) void(epoch uint64, then func()) {
+	z.log(&wire.TransactionCommand{Epoch: epoch + 1}, func(bool) { then() })
+}
+
+// review does a round if one is due, and returns when it must be called again, or zero.
+func (z *settler) review() time.Duration {
+	now := z.l.s.now
+	if z.due == 0 || now < z.due {
+		return z.due
+	}
+	locks, r := z.l.locks.current(), round{settler: z, questions: questionsPerRound}
+	z.due = 0
+	for _, place := range slices.Sorted(maps.Keys(locks)) {
+		lock := locks[place]
+		r.consider(&lock.question, wire.Settlement_ASK_OUTCOME, attemptAt{lock.hash, lock.Attempt}, lock.Epoch)
+	}
+	forgotten := new(wire.TransactionCommand)
+	for _, at := range slices.SortedFunc(maps.Keys(z.commitments), func(a, b attemptAt) int { return cmp.Compare(a.attempt, b.attempt) }) {
+		c := z.commitments[at]
+		for i := range c.open {
+			r.consider(&c.open[i], wire.Settlement_ASK_RELEASED, at, 0)
+		}
+		if len(c.open) == 0 {
+			forgotten.Hashes, forgotten.Attempts = append(forgotten.Hashes, at.hash), append(forgotten.Attempts, at.attempt)
+		}
+	}
+	if len(forgotten.Hashes) > 0 && !z.l.g.replica.State().Settings.Deleted {
+		z.log(forgotten, func(took bool) {
+			if !took {
+				z.wakeAt(z.l.s.now + longestQuestionGap)
+				return
+			}
+			for i, hash := range forgotten.Hashes {
+				delete(z.commitments, attemptAt{hash, forgotten.Attempts[i]})
+			}
+		})
+	}
+	return z.due
+}
+
+// A round is what a settler may still ask at one time.
+type round struct {
+	*settler
+	questions int
+	searched  bool
+}
+
+// consider asks a question if it is due.
+func (r *round) consider(q *question, kind wire.Settlement_Kind, at attemptAt, epoch uint64) {
+	s := r.l.s
+	if q.due <= s.now && r.questions > 0 {
+		r.questions--
+		hosts := q.hosts
+		if nodes := s.host.cfg.Nodes; (len(hosts) == 0 || q.quiet > 0) && nodes != nil && !r.searched {
+			all := nodes()
+			r.searched, hosts = true, slices.Clip(hosts)
+			for range min(strangersPerRound, len(all)) {
+				r.strangers, hosts = r.strangers+1, append(hosts, all[r.strangers%len(all)])
+			}
+		}
+		asking := &wire.Settlement{
+			Kind: kind, Attempt: at.attempt, Epoch: epoch,
+			Asker: &wire.Party{Table: r.l.g.name.Table, Hash: at.hash}, Asked: &wire.Party{Table: q.of.Table, Hash: q.of.Hash},
+		}
+		for _, address := range hosts {
+			sendSettlement(s, address, q.of.Table, asking)
+		}
+		if len(hosts) > 0 {
+			q.tries, q.quiet = q.tries+1, q.quiet+1
+			q.due = s.now + min(time.Duration(q.tries)*settleGap, longestQuestionGap) + s.host.Delay()
+		}
+	}
+	r.due = earliest(r.due, max(q.due, s.now+settleGap))
+}
+
+// hear takes an answer.
+func (z *settler) hear(m *wire.Settlement) {
+	locks := z.l.locks.current()
+	if m.Holder != nil {
+		z.locate(m.Holder)
+	}
+	switch m.Kind {
+	case wire.Settlement_RELEASED:
+		if c := z.find(m.Asker.Hash, m.Attempt); c != nil {
+			c.open = slices.DeleteFunc(c.open, func(q question) bool { return q.of.Table == m.Asked.Table && q.of.Hash == m.Asked.Hash })
+			z.wakeAt(z.l.s.now + settleGap)
+		}
+	case wire.Settlement_COMMITTED, wire.Settlement_ABORTED:
+		var places []string
+		for place, lock := range locks {
+			if lock.Attempt == m.Attempt && lock.hash == m.Asker.Hash && !lock.releasing {
+				places = append(places, place)
+			}
+		}
+		slices.Sort(places)
+		for _, place := range places {
+			z.release(locks[place], m.Kind == wire.Settlement_COMMITTED)
+		}
+	}
+}
+
+// locate directs every question about a partition's hashes to its members. So one search serves them all.
+func (z *settler) locate(holder *wire.Descriptor) {
+	hosts := holder.Addresses()
+	direct := func(q *question) {
+		if q.of.Table == holder.Table && holder.Range().Contains(q.of.Hash) && holder.Generation >= q.generation {
+			q.hosts, q.generation, q.quiet = hosts, holder.Generation, 0
+		}
+	}
+	for _, lock := range z.l.locks.current() {
+		direct(&lock.question)
+	}
+	for _, c := range z.commitments {
+		for i := range c.open {
+			direct(&c.open[i])
+		}
+	}
+}
+
+// release takes the step that the lock's router should have.
+func (z *settler) release(lock *heldLock, commit bool) {
+	step := &wire.Step{Role: wire.Step_ABORT, Attempt: lock.Attempt}
+	if lock.releasing = true; commit {
+		step.Role = wire.Step_COMMIT
+	}
+	z.l.s.stats.LocksSettled++
+	z.l.s.request(lock, &wire.Request{Table: z.l.g.name.Table, Hash: lock.hash, Kind: wire.Request_WRITE, Key: lock.key, Step: step})
+}
+
+// Reply ends that step. If the lock is still there, its question will be asked again.
+func (lock *heldLock) Reply(*wire.Reply, queue.Flow) { lock.releasing = false }

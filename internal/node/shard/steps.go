@@ -1,0 +1,74 @@
+package shard
+
+import (
+	"heatsink/internal/fairness/admission"
+	"heatsink/internal/rpc/wire"
+)
+
+// A transaction's steps are writes, and take the path of any other. This file has where they leave it. See journal/transactions.md.
+
+// finish takes a step that carries out what has been decided. It passes admission by, and may use the last of the disks' reserves.
+func finish(s *server, g *group, c *call) {
+	switch step := c.req.Step; {
+	case step.Role == wire.Step_FORGET:
+		g.lead.settler.forget(c.req.Hash, step.Attempts)
+		s.reply(c, &wire.Reply{Status: wire.Reply_DONE}, 0)
+	case g.replica.AsLeader().HasRoom(wire.Fullness_EXHAUSTED):
+		g.lead.writes.add(c)
+	default: // nothing at all can be logged. Whoever sent it will again
+		s.refuseForRoom(g, c)
+	}
+}
+
+// spoilsCrowd reports whether a step would lock an item that many want, or keep a hot key's writes from sharing an entry.
+func spoilsCrowd(s *server, g *group, c *call) bool {
+	switch step := c.req.Step; {
+	case step == nil || step.Insists || c.req.Retry:
+		return false
+	case step.Role == wire.Step_PREPARE:
+		return c.req.Announced || admission.Crowded(s.now, g.table.admission, c.req.Hash)
+	}
+	return c.team != nil && combines(g, c.req)
+}
+
+// joinsNoCrowd reports whether a write is a step that needs a log entry of its own.
+func (c *call) joinsNoCrowd() bool {
+	return c.team != nil || c.req.Step.Is(wire.Step_PREPARE) || c.req.Step.GetReads()
+}
+
+// asCharged returns the request as admission is to see it. A transaction of reads pays for reads, even where it takes locks.
+func asCharged(req *wire.Request) *wire.Request {
+	if req.Step.GetReads() {
+		req = req.CloneVT()
+		req.Kind = wire.Request_GET
+	}
+	return req
+}
+
+// sendBack ends a step of which nothing has been logged, so that its router can try in another way.
+func sendBack(s *server, g *group, c *call, why wire.StepResult_Status) {
+	result := &wire.StepResult{Status: why, Combines: why == wire.StepResult_CROWDED && combines(g, c.req)}
+	s.reply(c, &wire.Reply{Status: wire.Reply_DONE, Body: encodeResult(result)}, 0)
+}
+
+func encodeResult(result *wire.StepResult) []byte {
+	body, err := result.MarshalVT()
+	must(err)
+	return body
+}
+
+// rest begins a wait for a lock or for a team. The call keeps what it has paid, but stands in no other key's way, and is not refused as impatient.
+func (c *call) rest(s *server) {
+	c.resting = c.resting || admission.Rest(s.now, c.admitter, &c.ticket)
+	c.patience, c.replicating = 0, 0
+	c.watch.enter(s.now, phaseQueue)
+	s.bulk.count(c, 0)
+}
+
+// resume ends that wait, if there is one.
+func (c *call) resume() {
+	if c.resting {
+		c.resting = false
+		admission.Resume(&c.ticket)
+	}
+}

@@ -1,0 +1,208 @@
+package routing
+
+import (
+	"slices"
+	"time"
+
+	"heatsink/internal/rpc/wire"
+)
+
+const (
+	// A step may wait its turn for a lock only if its attempt holds none that comes later in the order of items. Such waits can't form a cycle.
+	// It is still less than the age at which nodes take the attempt's own locks for abandoned.
+	turnPatience = 700 * time.Millisecond
+	// Any other step waits about as long as a lock usually lasts. Then its attempt lets go of everything, and the next takes that item in its turn.
+	briefPatience = 10 * time.Millisecond
+	// A transaction is cancelled for a conflict when it has less than lastAttempt left.
+	lastAttempt = time.Second
+)
+
+// An attempt is one run of two-phase commit. It prepares the items that aren't deciders, each of which is then locked. Then the deciders
+// are written in one log entry, and that entry is the decision. They are never locked, and the first of them is the anchor.
+//
+// Only the router that sends that step knows whether it has. So this one may abort its locks until then, and afterwards only on the anchor's word.
+type attempt struct {
+	*transaction
+	id, epoch uint64
+	deciders  []*part
+	pending   []*part // to be prepared, in order
+	locked    []*part // or perhaps locked
+	awaited   int     // replies to those being prepared
+
+	status  wire.StepResult_Status // the last of the final ones that its steps have met, in their order
+	stopped *part                  // the first that could not be prepared
+	refusal *wire.Reply            // that one's, if another attempt would do no better
+}
+
+// try begins an attempt.
+func (t *transaction) try() {
+	t.attempts++
+	t.forgetResults()
+	a := &attempt{transaction: t, id: t.r.random.Uint64()}
+	a.deciders, a.pending = t.divide()
+	a.epoch = a.deciders[0].table.epoch
+	a.prepare()
+}
+
+// tryAgain follows an attempt that a part has stopped.
+func (t *transaction) tryAgain(obstacle *part) {
+	switch pause := time.Duration(max(0, t.attempts-freeTries)) * time.Millisecond; {
+	case t.r.now < t.deadline-lastAttempt && pause == 0:
+		t.try()
+	case t.r.now < t.deadline-lastAttempt:
+		t.r.at(t.r.now+time.Duration(t.r.random.Int64N(int64(4*pause))), t.try)
+	case obstacle.contended:
+		t.forgetResults()
+		obstacle.result = &wire.TransactionResult_Part{Conflict: true}
+		t.denyUnlessSeen(t.done(wire.TransactionResult_CANCELLED, false))
+	default:
+		t.end(blame(obstacle, busy))
+	}
+}
+
+func (a *attempt) step(role wire.Step_Role, inTurn bool) *wire.Step {
+	patience := turnPatience
+	if !inTurn { // at random, so that of two that wait for each other only one gives up
+		patience = briefPatience + time.Duration(a.r.random.Int64N(int64(min(a.attempts, freeTries))*int64(briefPatience)))
+	}
+	return &wire.Step{Role: role, Attempt: a.id, Epoch: a.epoch, Digest: a.digest, Reads: !a.writes, PatienceMs: uint32(patience.Milliseconds())}
+}
+
+func (p *part) party() *wire.Party {
+	return &wire.Party{Table: p.req.Table, Hash: p.req.Hash, Hosts: p.table.routes.at(p.req.Hash).route.Desc.Addresses()}
+}
+
+// prepare sends the next wave: one item that is contended, or all of them up to the next such.
+func (a *attempt) prepare() {
+	if len(a.pending) == 0 {
+		a.decide()
+		return
+	}
+	if a.awaited = slices.IndexFunc(a.pending, func(p *part) bool { return p.contended }); a.awaited < 0 {
+		a.awaited = len(a.pending)
+	}
+	a.awaited = max(1, a.awaited)
+	wave, anchor := a.pending[:a.awaited], a.deciders[0].party()
+	a.pending = a.pending[a.awaited:]
+	for _, p := range wave {
+		step := a.step(wire.Step_PREPARE, len(wave) == 1)
+		step.Anchor, step.Insists = anchor, p.sentBack || !a.writes || a.heat(a.deciders[0]) > 0
+		a.send(p, a.request(p, wire.Request_WRITE, step), a.deadline-2*lastTry, func(reply *wire.Reply) { a.prepared(p, reply) })
+	}
+}
+
+func (a *attempt) prepared(p *part, reply *wire.Reply) {
+	result := resultIn(reply)
+	switch status := result.GetStatus(); {
+	case result == nil:
+		if reply.Status == wire.Reply_UNKNOWN {
+			a.locked = append(a.locked, p)
+		}
+		if a.refusal == nil {
+			a.stopped, a.refusal = p, reply
+		}
+	case status <= wire.StepResult_FAILED:
+		p.result, a.status, a.locked = result.Parts[0], max(a.status, status), append(a.locked, p)
+	case final(status):
+		p.result, a.status = result.Parts[0], max(a.status, status)
+	default:
+		if a.learn(p, result); a.stopped == nil {
+			a.stopped = p
+		}
+	}
+	goesOn := a.stopped == nil && a.status <= wire.StepResult_FAILED
+	if !goesOn { // at once, since another of the wave may be waiting out a failover
+		a.abort()
+	}
+	switch a.awaited--; {
+	case a.awaited > 0:
+	case goesOn:
+		a.prepare()
+	default:
+		a.giveUp()
+	}
+}
+
+// learn takes the reason for which a step was sent back.
+func (a *attempt) learn(p *part, result *wire.StepResult) {
+	switch result.Status {
+	case wire.StepResult_CONFLICT:
+		p.contended = true
+	case wire.StepResult_CROWDED:
+		p.sentBack = true
+		a.crowds.note(a.r.now, keyOf(p), result.Combines)
+	}
+}
+
+// giveUp ends an attempt that hasn't committed, and never will.
+func (a *attempt) giveUp() {
+	switch {
+	case final(a.status):
+		a.conclude(a.status)
+	case a.refusal != nil:
+		a.refuse(a.stopped, a.refusal)
+	default:
+		a.tryAgain(a.stopped)
+	}
+}
+
+// decide sends the last step. If a condition has failed, or nothing is to be written, that step only looks at its items while the others are locked.
+func (a *attempt) decide() {
+	anchor, role := a.deciders[0], wire.Step_DECIDE
+	if !a.writes || a.status == wire.StepResult_FAILED {
+		role = wire.Step_REVIEW
+	}
+	step := a.step(role, !slices.ContainsFunc(a.parts[:len(a.locked)], func(p *part) bool { return slices.Contains(a.deciders, p) }))
+	step.Insists = !a.writes || slices.ContainsFunc(a.deciders, func(p *part) bool { return p.sentBack })
+	for _, p := range a.deciders[1:] {
+		step.Others = append(step.Others, &wire.Step_Item{Hash: p.req.Hash, Key: p.req.Key, Body: p.req.Body, Units: p.leastPrice(), Heat: p.req.Heat, Shed: p.req.Shed})
+	}
+	for _, p := range a.locked {
+		named := func(party *wire.Party) bool { return party.Table == p.req.Table && party.Hash == p.req.Hash }
+		if role == wire.Step_DECIDE && !slices.ContainsFunc(step.Locked, named) {
+			step.Locked = append(step.Locked, p.party())
+		}
+	}
+	var c *call
+	c = a.send(anchor, a.request(anchor, wire.Request_WRITE, step), a.deadline, func(reply *wire.Reply) {
+		a.decided(role == wire.Step_DECIDE, reply, c.outcome.inDoubt())
+	})
+}
+
+// decided takes the last step's reply. Doubted says that one of its tries got none.
+func (a *attempt) decided(commits bool, reply *wire.Reply, doubted bool) {
+	anchor, result := a.deciders[0], resultIn(reply)
+	if result == nil {
+		if commits && reply.Status != wire.Reply_REFUSED && reply.Status != wire.Reply_NO_TABLE {
+			a.end(unanswered) // the locks' leaders will ask the anchor
+			return
+		}
+		a.stopped, a.refusal = a.deciders[reply.Part], reply
+		a.abort()
+		a.giveUp()
+		return
+	}
+	anchor.table.epoch = max(anchor.table.epoch, result.Epoch)
+	status := result.Status
+	if status == wire.StepResult_OK || final(status) {
+		for i, part := range result.Parts {
+			a.deciders[i].result = part
+		}
+		a.status = max(a.status, status)
+	} else {
+		a.stopped = a.deciders[result.Item]
+		a.learn(a.stopped, result)
+	}
+	switch {
+	case commits && (status == wire.StepResult_OK || status == wire.StepResult_DECIDED):
+		a.commit()
+	case !commits || !doubted || status == wire.StepResult_VOID:
+		a.abort()
+	default: // what stops the lost try is a record or a date, and neither lasts for ever. The locks' leaders will make the attempt void
+	}
+	if a.stopped == nil {
+		a.conclude(a.status)
+	} else {
+		a.giveUp()
+	}
+}

@@ -1,0 +1,22 @@
+package wire
+
+// TransactionPrice is how many times as much an item costs in a transaction.
+const TransactionPrice = 2
+
+// Is reports whether the step has the role. It accepts nil, as do the next two.
+func (s *Step) Is(role Step_Role) bool { return s != nil && s.Role == role }
+
+// Releases reports whether the step removes a lock.
+func (s *Step) Releases() bool { return s.Is(Step_COMMIT) || s.Is(Step_ABORT) }
+
+// Finishes reports whether the step only carries out what has been decided. No limit may refuse it.
+func (s *Step) Finishes() bool { return s.Releases() || s.Is(Step_FORGET) }
+
+// Addresses returns those of the partition's members.
+func (d *Descriptor) Addresses() []string {
+	addresses := make([]string, len(d.GetMembers()))
+	for i, m := range d.GetMembers() {
+		addresses[i] = m.Address
+	}
+	return addresses
+}
