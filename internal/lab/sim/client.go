@@ -51,6 +51,10 @@ type operation struct {
 
 func (c *clients) start() {
 	w := c.w
+	if w.bank != nil {
+		w.bank.start()
+		return
+	}
 	writes := []history.Kind{history.Append, history.Append, history.Append, history.Append, history.Reset, history.Put, history.Delete}
 	reads := []history.Kind{history.StrongRead, history.StrongRead, history.StrongRead, history.EventualRead}
 	roomy, tight := w.control.tables[0], w.control.tables[1]
@@ -107,7 +111,11 @@ func (c *clients) operationOn(t *table, key string, hash uint64, kind history.Ki
 		Strong: kind == history.StrongRead, Units: 1, TimeoutMs: uint32(tryLimit / ms),
 	}
 	if kind.Writes() {
-		body, err := writeOf(o.Request, units).MarshalVT()
+		var gold *int64
+		if c.w.bank != nil {
+			gold = new(int64)
+		}
+		body, err := writeOf(o.Request, units, gold).MarshalVT()
 		must(err)
 		o.wire.Units = units
 		o.wire.Kind, o.wire.Body, o.wire.RequestId = wire.Request_WRITE, body, fmt.Append(nil, "op", o.Op)
@@ -132,7 +140,8 @@ func hashOf(t *table, key string) uint64 {
 }
 
 // writeOf gives an item the list and the counter that package history expects.
-func writeOf(r history.Request, units uint32) *wire.Write {
+// Unless gold is nil, the item also names its last write, for transactions' conditions, and an update adds so much.
+func writeOf(r history.Request, units uint32, gold *int64) *wire.Write {
 	onlyMe, one := item.List(item.Int(int64(r.Op))), item.Int(1)
 	w := &wire.Write{Kind: wire.Write_UPDATE, Returns: wire.Write_ALL_OLD, Item: with(nil, "pk", item.String(r.Key))}
 	list := expr.Const(onlyMe)
@@ -141,6 +150,9 @@ func writeOf(r history.Request, units uint32) *wire.Write {
 		return &wire.Write{Kind: wire.Write_DELETE, Returns: wire.Write_ALL_OLD}
 	case history.Put:
 		w.Kind, w.Item = wire.Write_PUT, with(with(w.Item, "list", onlyMe), "count", one)
+		if gold != nil {
+			w.Item = with(w.Item, "last", item.Int(int64(r.Op)))
+		}
 		if units > 1 {
 			w.Item = with(w.Item, "padding", item.String(strings.Repeat("x", int(units-1)*item.WriteUnitBytes)))
 		}
@@ -148,7 +160,11 @@ func writeOf(r history.Request, units uint32) *wire.Write {
 	case history.Append:
 		list = expr.New(expr.ListAppend, expr.New(expr.IfNotExists, expr.Attr("list"), expr.Const(item.List())), list)
 	}
-	w.Update = expr.New(expr.Actions, expr.New(expr.Set, expr.Attr("list"), list), expr.New(expr.Add, expr.Attr("count"), expr.Const(one))).Compile()
+	actions := []expr.Expr{expr.New(expr.Set, expr.Attr("list"), list), expr.New(expr.Add, expr.Attr("count"), expr.Const(one))}
+	if gold != nil {
+		actions = append(actions, expr.New(expr.Set, expr.Attr("last"), expr.Const(item.Int(int64(r.Op)))), expr.New(expr.Add, expr.Attr("gold"), expr.Const(item.Int(*gold))))
+	}
+	w.Update = expr.New(expr.Actions, actions...).Compile()
 	return w
 }
 
@@ -166,11 +182,14 @@ func valueOf(it item.Item) (v history.Value) {
 	}
 	count, _ := it.Get("count").Whole()
 	v.Count = uint64(count)
+	v.Gold, _ = it.Get("gold").Whole()
 	return v
 }
 
 func (c *clients) try(o *operation) {
-	if w := c.w; among(w.history.Seed, firstImpatientSeed) && o.Kind.Writes() && o.table.active && !c.stopped {
+	if w := c.w; w.bank != nil {
+		w.bank.try(o)
+	} else if among(w.history.Seed, firstImpatientSeed) && o.Kind.Writes() && o.table.active && !c.stopped {
 		c.tryImpatiently(o, pick(w, w.routers...))
 	} else if w.oneIn(2) && o.table.active && !among(w.history.Seed, firstImpatientSeed) {
 		c.tryThrough(o, pick(w, w.routers...))
@@ -334,6 +353,9 @@ func (t *try) conclude(reply *wire.Reply) {
 }
 
 func (t *try) read(body []byte) history.Outcome {
+	if t.attempt.Parts != nil {
+		return t.readParts(body)
+	}
 	if t.attempt.Kind.Writes() {
 		var result wire.WriteResult
 		outcome := history.Done
@@ -376,6 +398,7 @@ func (t *try) end(outcome history.Outcome) {
 			t.clients.inDoubt = append(t.clients.inDoubt, t.operation)
 		}
 		w.history.Attempts = append(w.history.Attempts, t.attempt)
+		w.bank.saw(&t.attempt)
 		if w.trace != nil {
 			w.log("%s answers %v %.4s %v", t.to, &t.attempt, t.attempt.Partition, t.attempt.Saw)
 		}

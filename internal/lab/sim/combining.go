@@ -86,9 +86,9 @@ func (o *operation) require(list []uint64) {
 	o.wire.Body, o.IfLast = body, list[len(list)-1]
 }
 
-// readByQuery turns half of the crowded table's GETs into a Query that finds the same item.
+// readByQuery turns half of the crowded table's GETs, or of a bank's, into a Query that finds the same item.
 func (c *clients) readByQuery(o *operation) {
-	if o.table.name != crowdedTable || o.wire.Kind != wire.Request_GET || c.w.oneIn(2) {
+	if o.table.name != crowdedTable && c.w.bank == nil || o.wire.Kind != wire.Request_GET || c.w.oneIn(2) {
 		return
 	}
 	body, err := (&wire.RangeRead{Start: o.wire.Key, End: append(slices.Clip(o.wire.Key), 0)}).MarshalVT()

@@ -17,7 +17,7 @@ import (
 
 // checkEnding waits for the cluster to be whole, reads everything back, and looks inside.
 func (w *world) checkEnding() {
-	if !w.await(Recovers, w.unsettled) || !w.readBack() || !w.guilds.checkEnding() {
+	if !w.await(Recovers, w.unsettled) || !w.readBack() || !w.bank.checkEnding() || !w.guilds.checkEnding() {
 		return
 	}
 	w.control.restrained = true // it may have many partitions still to spread, and a group that is being moved is not idle
@@ -165,6 +165,10 @@ func (w *world) readBack() bool {
 			reads = append(reads, w.clients.newOperation(t, key, history.StrongRead))
 		}
 	}
+	return w.readAll(reads)
+}
+
+func (w *world) readAll(reads []*operation) bool {
 	return w.await(Recovers, func() string {
 		if reads = slices.DeleteFunc(reads, func(o *operation) bool { return o.decided }); len(reads) == 0 {
 			return ""

@@ -123,7 +123,7 @@ func (g *guilds) send(player string, write *wire.Write, then func(*wire.Reply)) 
 		Units: item.WriteUnits(item.Item(write.Item).Size()), TimeoutMs: uint32(tryLimit / ms),
 	}
 	leaders := w.clients.claimants(g.table, req.Hash)
-	if leaders == nil {
+	if leaders == nil || w.bank.carries(g.table, req, then) {
 		return
 	}
 	p := pick(w, leaders...).process

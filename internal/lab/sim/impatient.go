@@ -38,12 +38,15 @@ func (c *clients) tryImpatiently(o *operation, r *router) {
 	if w.oneIn(10) {
 		return // it waits
 	}
-	w.after(w.between(20*ms, 400*ms), func() {
-		if !t.ended {
-			w.counts["hang-ups"]++
-			t.attempt.HungUp = true
-			t.end(history.Unanswered)
-			t.retry(0)
-		}
-	})
+	w.after(w.between(20*ms, 400*ms), t.hangUp)
+}
+
+// hangUp gives up on a try that is still open, and makes another.
+func (t *try) hangUp() {
+	if !t.ended {
+		t.clients.w.counts["hang-ups"]++
+		t.attempt.HungUp = true
+		t.end(history.Unanswered)
+		t.retry(0)
+	}
 }

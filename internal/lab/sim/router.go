@@ -27,8 +27,9 @@ type router struct {
 	tables  map[*table]*routing.Table
 	alarm   time.Duration
 
-	paused   bool
-	deferred []func() // until the pause ends
+	tries        []*try // that its death would end
+	paused, dead bool
+	deferred     []func() // until the pause ends
 }
 
 // run calls f, but not while the router is paused.
@@ -57,7 +58,7 @@ func (r *router) pause() (resume func()) {
 func newRouter(w *world, index int) *router {
 	r := &router{host: newHost(fmt.Sprint("r", index), w.RouterLink), w: w, shedder: heat.NewShedder(w.rng.Float64), tables: map[*table]*routing.Table{}}
 	r.core = routing.New(r, r.shedder, rand.New(rand.NewPCG(w.id(), 0)))
-	w.every(func() time.Duration { return reportEvery }, func() bool { r.report(); return true })
+	w.every(func() time.Duration { return reportEvery }, func() bool { r.report(); return !r.dead })
 	return r
 }
 
@@ -108,7 +109,7 @@ func (r caller) send(t *table, req *wire.Request, answer func(*wire.Reply)) {
 	r.sendBy(r.now()+requestTimeout, t, req, answer)
 }
 
-func (r caller) sendBy(deadline time.Duration, t *table, req *wire.Request, answer func(*wire.Reply)) {
+func (r *router) open(t *table) *routing.Table {
 	if r.tables[t] == nil {
 		known := t.routes.all()
 		if known == nil { // only a router that had opened the table before the catalog went back could have it now
@@ -117,8 +118,12 @@ func (r caller) sendBy(deadline time.Duration, t *table, req *wire.Request, answ
 		r.tables[t] = r.core.NewTable(t.id, known)
 		r.tables[t].Handle = t
 	}
+	return r.tables[t]
+}
+
+func (r caller) sendBy(deadline time.Duration, t *table, req *wire.Request, answer func(*wire.Reply)) {
 	req.Announced = t.event != nil && t.event.Names(r.w.wallMs(), req)
-	r.core.Send(r.now(), r.tables[t], req, deadline, r.gone, answer)
+	r.core.Send(r.now(), r.open(t), req, deadline, r.gone, answer)
 	r.setAlarm()
 }
 

@@ -97,6 +97,7 @@ type world struct {
 	troubles  troubles
 	faults    *faults
 	owner     *owner  // nil unless the catalog goes back
+	bank      *bank   // nil unless there are transactions
 	guilds    *guilds // nil unless a table has global indexes
 
 	lastKnown []*wire.Descriptor // when the machines that stay down went down
@@ -193,7 +194,7 @@ func (w *world) survive(play func()) {
 
 func (w *world) play() {
 	// A leader panics on a command that its level doesn't allow, so these runs find one that lacks its gate.
-	if seed := w.history.Seed; seed%2 == 0 && !hasIndexes(seed) && !among(seed, firstGlobalIndexSeed) {
+	if seed := w.history.Seed; seed%2 == 0 && !hasIndexes(seed) && !among(seed, firstGlobalIndexSeed) && !among(seed, firstBankSeed) {
 		w.level = level.NewGate(level.Oldest)
 	}
 	// The ceiling is low enough for the busiest keys to cause splits.
@@ -214,7 +215,7 @@ func (w *world) play() {
 	if among(w.history.Seed, firstOldCatalogSeed) || among(w.history.Seed, firstCellSeed) && w.history.Seed%3 == 0 {
 		w.goBackNowAndThen()
 	}
-	if among(w.history.Seed, firstGlobalIndexSeed) {
+	if among(w.history.Seed, firstGlobalIndexSeed) || w.bank != nil && w.history.Seed%3 == 0 {
 		playGuilds(w)
 	}
 	w.meddle()

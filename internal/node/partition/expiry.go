@@ -149,7 +149,7 @@ func (p *passStep) pass(date int64) {
 }
 
 // command judges the items that have been written meanwhile as their writes leave them, since those come before it in the log.
-func (p *passStep) command(written writtenItems, claim func(place []byte)) *wire.PassStep {
+func (p *passStep) command(written writtenItems, claim func(place []byte) bool) *wire.PassStep {
 	p.Next, p.Due = p.next, slices.DeleteFunc(p.Due, written.has)
 	for _, it := range written.within(p.stretch, store.Expiries) {
 		if p.deletes(it.Expiry) {
@@ -158,9 +158,13 @@ func (p *passStep) command(written writtenItems, claim func(place []byte)) *wire
 			p.pass(it.Expiry)
 		}
 	}
-	for _, it := range p.Due {
-		claim(it.Place)
-	}
+	p.Due = slices.DeleteFunc(p.Due, func(it *wire.SweptItem) bool {
+		if claim(it.Place) {
+			return false
+		}
+		p.pass(it.Expiry)
+		return true
+	})
 	return &p.PassStep
 }
 

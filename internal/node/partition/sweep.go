@@ -110,9 +110,9 @@ func (s *Step) Wrote(w *wire.WriteCommand) {
 	}
 }
 
-// Command returns what to log, after Read. It calls claim for each item that it deletes. From then on, the
+// Command returns what to log, after Read. It calls claim for each item that is due, and leaves it for the next pass if that returns false. Otherwise the
 // caller may log only those writes to the item whose evaluation began after the command had applied.
-func (s *Step) Command(claim func(place []byte)) *wire.SweepCommand {
+func (s *Step) Command(claim func(place []byte) bool) *wire.SweepCommand {
 	cmd := &wire.SweepCommand{Fence: s.state.Fence, Generation: s.state.Desc.Generation}
 	if s.census != nil {
 		cmd.Census = s.census.command(s.written)

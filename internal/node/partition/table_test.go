@@ -308,7 +308,7 @@ func (t *table) beginStep(p *part) (again time.Duration) {
 
 func (t *table) endStep(p *part) {
 	if p.step != nil {
-		cmd := p.step.Command(func([]byte) {})
+		cmd := p.step.Command(func([]byte) bool { return true })
 		p.apply(&wire.Command{ClockMs: t.clockMs(), Kind: &wire.Command_Sweep{Sweep: cmd}})
 		p.step, t.sweeps = nil, t.sweeps+1
 	}

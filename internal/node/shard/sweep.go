@@ -7,6 +7,7 @@ import (
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/invariant"
 )
 
 // A sweep takes a leader's partition through its steps of counting and expiry, one at a time.
@@ -89,13 +90,21 @@ func (s *sweep) finish() {
 
 // claim holds back an item's writes until the step ends. Any that are being evaluated are then evaluated again:
 // if the sweep gave way to them, an item that is written without a pause would never expire.
-func (s *sweep) claim(place []byte) {
+// It reports false for an item that a transaction has locked.
+func (s *sweep) claim(place []byte) bool {
+	if s.l.locks.logged(place) != nil {
+		return false
+	}
 	q := s.l.writes.queue(place)
 	q.claimed, q.overtaken, s.claimed = true, true, append(s.claimed, q)
+	return true
 }
 
 // applied goes straight on with a census or a pass that has got further and isn't over.
 func (s *sweep) applied(cmd *wire.SweepCommand, took bool) {
+	for _, it := range cmd.Pass.GetDue() {
+		invariant.Hold(!took || s.l.locks.current()[string(it.Place)] == nil, "no locked item expires")
+	}
 	s.end()
 	if took && len(cmd.Census.GetNext())+len(cmd.Pass.GetNext()) > 0 {
 		s.l.maintainAt(s.l.s.now)

@@ -131,7 +131,7 @@ func (r *Router) Due() time.Duration {
 // Tick does whatever is due.
 func (r *Router) Tick(now time.Duration) {
 	r.now = now
-	for due := r.Due(); due != 0 && due <= now; due = r.Due() {
+	for len(r.agenda.items) > 0 && r.agenda.items[0].at <= now {
 		heap.Pop(&r.agenda).(appointment).do()
 	}
 	r.settle()

@@ -87,10 +87,10 @@ func (co *Coordinator) Run(now time.Duration, tables []*Table, requests []*wire.
 	slices.SortFunc(t.parts, func(a, b *part) int {
 		return cmp.Or(cmp.Compare(a.req.Table, b.req.Table), cmp.Compare(a.req.Hash, b.req.Hash), bytes.Compare(a.req.Key, b.req.Key))
 	})
+	t.digest = digestOf(t.parts)
 	if shed := t.shed(); shed != nil {
 		t.refuse(shed, shed.table.ShedReply(now, t.writes))
 	} else if t.writes {
-		t.digest = digestOf(t.parts)
 		t.try()
 	} else {
 		readTwice(t)
@@ -205,7 +205,11 @@ func (t *transaction) conclude(status wire.StepResult_Status) {
 }
 
 // refuse ends a transaction that has had no effect, with a part's reply.
+// If that is unknown, so is the transaction: a failed condition may have been recorded, which a retry would be told of.
 func (t *transaction) refuse(p *part, reply *wire.Reply) {
+	if reply.Status == wire.Reply_UNKNOWN && !t.writes {
+		reply = unreachable
+	}
 	if reply = blame(p, reply); reply.Refusal.OverALimit() {
 		t.denyUnlessSeen(reply)
 	} else {
@@ -213,11 +217,8 @@ func (t *transaction) refuse(p *part, reply *wire.Reply) {
 	}
 }
 
-// blame returns the answer for a step that isn't DONE, and that can't have committed its transaction.
+// blame returns the answer for a step that isn't DONE.
 func blame(p *part, reply *wire.Reply) *wire.Reply {
-	if reply.Status == wire.Reply_UNKNOWN {
-		reply = unreachable
-	}
 	reply = reply.CloneVT()
 	reply.Part = uint32(p.index)
 	return reply
