@@ -93,6 +93,10 @@ func (t *team) arrive(w *writeQueues, c *call) {
 	if len(t.ready) < len(t.result.Parts) {
 		return
 	}
+	if slices.ContainsFunc(t.members, func(c *call) bool { return !w.l.g.held.Contains(c.req.Hash) }) { // a split has come between them
+		t.s.tell(c, askAgain(), 0)
+		return
+	}
 	for _, c := range t.members {
 		q := w.queue(partition.Place(c.req.Table, c.req.Hash, c.req.Key))
 		q.teams, t.queues = append(q.teams, t), append(t.queues, q)
