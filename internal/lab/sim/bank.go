@@ -54,7 +54,7 @@ func (b *bank) start() {
 	pauseRoutersNowAndThen(w)
 	w.every(w.around(pick(w, 500*ms, 3*time.Second)), func() bool {
 		if i := w.rng.IntN(len(w.routers)); !w.routers[i].paused {
-			w.killRouter(i)
+			killRouter(w, i)
 		}
 		return w.now < faultsEnd-5*time.Second
 	})
@@ -211,5 +211,5 @@ func (b *bank) checkEnding() bool {
 	for _, h := range slices.Concat(b.wares, b.players) {
 		reads = append(reads, b.callFor(h, history.StrongRead))
 	}
-	return b.w.await(TransactionsEnd, b.w.leftovers) && b.w.readAll(reads) && b.w.await(TransactionsEnd, b.w.leftovers)
+	return b.w.await(TransactionsEnd, b.leftovers) && b.w.clients.readAll(reads) && b.w.await(TransactionsEnd, b.leftovers)
 }

@@ -165,11 +165,11 @@ func (w *world) readBack() bool {
 			reads = append(reads, w.clients.newOperation(t, key, history.StrongRead))
 		}
 	}
-	return w.readAll(reads)
+	return w.clients.readAll(reads)
 }
 
-func (w *world) readAll(reads []*operation) bool {
-	return w.await(Recovers, func() string {
+func (c *clients) readAll(reads []*operation) bool {
+	return c.w.await(Recovers, func() string {
 		if reads = slices.DeleteFunc(reads, func(o *operation) bool { return o.decided }); len(reads) == 0 {
 			return ""
 		}

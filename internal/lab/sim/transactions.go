@@ -104,8 +104,8 @@ func (t *try) readParts(body []byte) history.Outcome {
 }
 
 // leftovers returns "" if no disk has a lock or a commitment.
-func (w *world) leftovers() (complaint string) {
-	for _, m := range w.machines {
+func (b *bank) leftovers() (complaint string) {
+	for _, m := range b.w.machines {
 		m.disk.Scan(store.Under(store.Transactions.Key()), false, func(key, _ []byte) bool {
 			complaint = fmt.Sprintf("%s still has %x %q", m.address, key[1:17], key[17:])
 			return false
@@ -115,7 +115,7 @@ func (w *world) leftovers() (complaint string) {
 }
 
 // killRouter replaces a router with one that knows nothing. What the old one has already sent may yet arrive.
-func (w *world) killRouter(i int) {
+func killRouter(w *world, i int) {
 	dead := w.routers[i]
 	w.log("FAULT %s dies", dead.address)
 	w.history.Faults = append(w.history.Faults, history.Fault{Kind: "router's death", Targets: []string{dead.address}, From: w.now, To: w.now + time.Second})
