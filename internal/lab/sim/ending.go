@@ -174,7 +174,7 @@ func (c *clients) readAll(reads []*operation) bool {
 			return ""
 		}
 		for _, o := range reads {
-			w.clients.try(o)
+			c.try(o)
 		}
 		return fmt.Sprintf("%s of %s can't be read", reads[0].Key, reads[0].Table)
 	})
