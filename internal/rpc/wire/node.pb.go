@@ -453,6 +453,7 @@ type PeerMessage struct {
 	//	*PeerMessage_CannotLog
 	//	*PeerMessage_WhoHolds
 	//	*PeerMessage_Holder
+	//	*PeerMessage_Settlement
 	//	*PeerMessage_FeedBatch
 	//	*PeerMessage_FeedReceipt
 	Kind          isPeerMessage_Kind `protobuf_oneof:"kind"`
@@ -598,6 +599,15 @@ func (x *PeerMessage) GetHolder() *Descriptor {
 	return nil
 }
 
+func (x *PeerMessage) GetSettlement() *Settlement {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_Settlement); ok {
+			return x.Settlement
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetFeedBatch() *FeedBatch {
 	if x != nil {
 		if x, ok := x.Kind.(*PeerMessage_FeedBatch); ok {
@@ -659,6 +669,10 @@ type PeerMessage_Holder struct {
 	Holder *Descriptor `protobuf:"bytes,62,opt,name=holder,proto3,oneof"` // the answer, if one has
 }
 
+type PeerMessage_Settlement struct {
+	Settlement *Settlement `protobuf:"bytes,340,opt,name=settlement,proto3,oneof"` // for the table; the other addresses are zero
+}
+
 type PeerMessage_FeedBatch struct {
 	FeedBatch *FeedBatch `protobuf:"bytes,240,opt,name=feed_batch,json=feedBatch,proto3,oneof"` // for the table, which is a global index's; the other addresses are zero
 }
@@ -682,6 +696,8 @@ func (*PeerMessage_CannotLog) isPeerMessage_Kind() {}
 func (*PeerMessage_WhoHolds) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Holder) isPeerMessage_Kind() {}
+
+func (*PeerMessage_Settlement) isPeerMessage_Kind() {}
 
 func (*PeerMessage_FeedBatch) isPeerMessage_Kind() {}
 
@@ -2726,7 +2742,7 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"node.proto\x12\vheatsink.v1\x1a\n" +
-	"feed.proto\x1a\vindex.proto\x1a\x0fpartition.proto\x1a\rrequest.proto\x1a\x0fadmission.proto\x1a\rreplica.proto\x1a\rheatmap.proto\x1a\vlevel.proto\"N\n" +
+	"feed.proto\x1a\x10settlement.proto\x1a\vindex.proto\x1a\x0fpartition.proto\x1a\rrequest.proto\x1a\x0fadmission.proto\x1a\rreplica.proto\x1a\rheatmap.proto\x1a\vlevel.proto\"N\n" +
 	"\bIdentity\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x06R\x05store\x12\x12\n" +
@@ -2760,7 +2776,7 @@ const file_node_proto_rawDesc = "" +
 	"\x04ping\x18\x04 \x01(\v2\x11.heatsink.v1.PingR\x04ping\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.heatsink.v1.PeerMessageR\bmessages\x12\x15\n" +
 	"\x06gap_ns\x18\x05 \x01(\x03R\x05gapNs\x12\x12\n" +
-	"\x04last\x18\x06 \x01(\bR\x04last\"\xbd\x05\n" +
+	"\x04last\x18\x06 \x01(\bR\x04last\"\xf9\x05\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x12\n" +
@@ -2774,7 +2790,10 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"cannot_log\x182 \x01(\x04H\x00R\tcannotLog\x12\x1d\n" +
 	"\twho_holds\x18= \x01(\x06H\x00R\bwhoHolds\x121\n" +
-	"\x06holder\x18> \x01(\v2\x17.heatsink.v1.DescriptorH\x00R\x06holder\x128\n" +
+	"\x06holder\x18> \x01(\v2\x17.heatsink.v1.DescriptorH\x00R\x06holder\x12:\n" +
+	"\n" +
+	"settlement\x18\xd4\x02 \x01(\v2\x17.heatsink.v1.SettlementH\x00R\n" +
+	"settlement\x128\n" +
 	"\n" +
 	"feed_batch\x18\xf0\x01 \x01(\v2\x16.heatsink.v1.FeedBatchH\x00R\tfeedBatch\x12>\n" +
 	"\ffeed_receipt\x18\xf1\x01 \x01(\v2\x18.heatsink.v1.FeedReceiptH\x00R\vfeedReceipt\x12\x19\n" +
@@ -3046,18 +3065,19 @@ var file_node_proto_goTypes = []any{
 	(*AdmissionMessage)(nil), // 30: heatsink.v1.AdmissionMessage
 	(*LogPosition)(nil),      // 31: heatsink.v1.LogPosition
 	(*Descriptor)(nil),       // 32: heatsink.v1.Descriptor
-	(*FeedBatch)(nil),        // 33: heatsink.v1.FeedBatch
-	(*FeedReceipt)(nil),      // 34: heatsink.v1.FeedReceipt
-	(*PartitionState)(nil),   // 35: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 36: heatsink.v1.Directory
-	(*Levels)(nil),           // 37: heatsink.v1.Levels
-	(*Settings)(nil),         // 38: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 39: heatsink.v1.HeatQuestion
-	(*HeatReport)(nil),       // 40: heatsink.v1.HeatReport
-	(*DateRange)(nil),        // 41: heatsink.v1.DateRange
-	(*Route)(nil),            // 42: heatsink.v1.Route
-	(*IndexCount)(nil),       // 43: heatsink.v1.IndexCount
-	(*FeedStatus)(nil),       // 44: heatsink.v1.FeedStatus
+	(*Settlement)(nil),       // 33: heatsink.v1.Settlement
+	(*FeedBatch)(nil),        // 34: heatsink.v1.FeedBatch
+	(*FeedReceipt)(nil),      // 35: heatsink.v1.FeedReceipt
+	(*PartitionState)(nil),   // 36: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 37: heatsink.v1.Directory
+	(*Levels)(nil),           // 38: heatsink.v1.Levels
+	(*Settings)(nil),         // 39: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 40: heatsink.v1.HeatQuestion
+	(*HeatReport)(nil),       // 41: heatsink.v1.HeatReport
+	(*DateRange)(nil),        // 42: heatsink.v1.DateRange
+	(*Route)(nil),            // 43: heatsink.v1.Route
+	(*IndexCount)(nil),       // 44: heatsink.v1.IndexCount
+	(*FeedStatus)(nil),       // 45: heatsink.v1.FeedStatus
 }
 var file_node_proto_depIdxs = []int32{
 	1,  // 0: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
@@ -3070,65 +3090,66 @@ var file_node_proto_depIdxs = []int32{
 	30, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
 	31, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
 	32, // 9: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
-	33, // 10: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
-	34, // 11: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
-	31, // 12: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	32, // 13: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	32, // 14: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	31, // 15: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
-	1,  // 16: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	35, // 17: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	36, // 18: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
-	8,  // 19: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
-	14, // 20: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	37, // 21: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
-	20, // 22: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
-	13, // 23: heatsink.v1.AdminResponse.health:type_name -> heatsink.v1.NodeHealth
-	17, // 24: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	38, // 25: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
-	15, // 26: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	19, // 27: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
-	15, // 28: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
-	15, // 29: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	36, // 30: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
-	15, // 31: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	32, // 32: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	16, // 33: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
-	39, // 34: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	18, // 35: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	32, // 36: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	38, // 37: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	36, // 38: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 39: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 40: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	22, // 41: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	40, // 42: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	21, // 43: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	38, // 44: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
-	36, // 45: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
-	41, // 46: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	41, // 47: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	42, // 48: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	43, // 49: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
-	44, // 50: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
-	26, // 51: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
-	1,  // 52: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	37, // 53: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
-	22, // 54: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	22, // 55: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	27, // 56: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	32, // 57: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	28, // 58: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
-	14, // 59: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	25, // 60: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	26, // 61: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
-	11, // 62: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	12, // 63: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	63, // [63:64] is the sub-list for method output_type
-	62, // [62:63] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	33, // 10: heatsink.v1.PeerMessage.settlement:type_name -> heatsink.v1.Settlement
+	34, // 11: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
+	35, // 12: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
+	31, // 13: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	32, // 14: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	32, // 15: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	31, // 16: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	1,  // 17: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
+	36, // 18: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	37, // 19: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	8,  // 20: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
+	14, // 21: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
+	38, // 22: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
+	20, // 23: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	13, // 24: heatsink.v1.AdminResponse.health:type_name -> heatsink.v1.NodeHealth
+	17, // 25: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
+	39, // 26: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	15, // 27: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
+	19, // 28: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	15, // 29: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
+	15, // 30: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
+	37, // 31: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	15, // 32: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
+	32, // 33: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	16, // 34: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
+	40, // 35: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	18, // 36: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	32, // 37: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	39, // 38: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	37, // 39: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	1,  // 40: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 41: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	22, // 42: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	41, // 43: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	21, // 44: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	39, // 45: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
+	37, // 46: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
+	42, // 47: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	42, // 48: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	43, // 49: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	44, // 50: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
+	45, // 51: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
+	26, // 52: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
+	1,  // 53: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	38, // 54: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
+	22, // 55: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	22, // 56: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	27, // 57: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	32, // 58: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	28, // 59: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
+	14, // 60: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	25, // 61: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	26, // 62: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
+	11, // 63: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	12, // 64: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	64, // [64:65] is the sub-list for method output_type
+	63, // [63:64] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -3137,6 +3158,7 @@ func file_node_proto_init() {
 		return
 	}
 	file_feed_proto_init()
+	file_settlement_proto_init()
 	file_index_proto_init()
 	file_partition_proto_init()
 	file_request_proto_init()
@@ -3153,6 +3175,7 @@ func file_node_proto_init() {
 		(*PeerMessage_CannotLog)(nil),
 		(*PeerMessage_WhoHolds)(nil),
 		(*PeerMessage_Holder)(nil),
+		(*PeerMessage_Settlement)(nil),
 		(*PeerMessage_FeedBatch)(nil),
 		(*PeerMessage_FeedReceipt)(nil),
 	}
