@@ -136,7 +136,7 @@ func encoded(key string) item.Key {
 }
 
 func hashOf(t *table, key string) uint64 {
-	return keyspace.Seed{byte(t.id), byte(t.id >> 8)}.Hash(encoded(key))
+	return keyspace.Seed{byte(t.id), byte(t.id >> 8)}.Hash(encoded(key).Partition())
 }
 
 // writeOf gives an item the list and the counter that package history expects.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -107,7 +108,8 @@ func (t *try) readParts(body []byte) history.Outcome {
 func (b *bank) leftovers() (complaint string) {
 	for _, m := range b.w.machines {
 		m.disk.Scan(store.Under(store.Transactions.Key()), false, func(key, _ []byte) bool {
-			complaint = fmt.Sprintf("%s still has %x %q", m.address, key[1:17], key[17:])
+			t, hash := &table{id: binary.BigEndian.Uint64(key[1:])}, binary.BigEndian.Uint64(key[9:])
+			complaint = fmt.Sprintf("%s still has %q under hash %x:%s", m.address, key[17:], hash, b.w.opinions(t, hash))
 			return false
 		})
 	}

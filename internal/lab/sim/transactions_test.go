@@ -1,8 +1,306 @@
 package sim
 
-import "testing"
+import (
+	"encoding/binary"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"heatsink/internal/data/expr"
+	"heatsink/internal/data/item"
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/node/partition"
+	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/wire"
+)
 
 func TestSeedsWithTransactions(t *testing.T) {
 	runSeeds(t, firstBankSeed+*first, (*seeds+9)/10,
 		"transactions committed", "items read in transactions", "attempts condition-failed", "locks settled by nodes", "writes combined", "hang-ups")
+}
+
+// A market is a calm cluster with production's settings, and two tables: "pools", which combines its writes, and "players".
+type market struct {
+	*bank
+	t *testing.T
+}
+
+// A tab is what became of some operations, each of which was tried once.
+type tab struct {
+	outcomes map[string]int
+	took     []time.Duration
+}
+
+func (b *tab) quantile(q float64) time.Duration {
+	slices.Sort(b.took)
+	return b.took[int(q*float64(len(b.took)-1))]
+}
+
+func (b *tab) String() string {
+	return fmt.Sprintf("%v; %v at the median, %v at p99 and %v at most", b.outcomes, b.quantile(0.5), b.quantile(0.99), b.quantile(1))
+}
+
+func playMarket(t *testing.T, budget float64, play func(market)) {
+	t.Parallel()
+	w := newWorld(*first, nil)
+	if w.workLimit, w.bank = 1<<40, (&bank{w: w}); *trace {
+		w.trace = os.Stdout
+	}
+	w.judge(func() {
+		w.build(Cluster{Nodes: 6, Routers: 4, Ceiling: 500}, usualPolicy)
+		w.faults = &faults{w: w}
+		w.runFor(2 * reportEvery)
+		for _, name := range []string{"pools", "players"} {
+			spec := specOf(name, budget/10, budget, 0, true)
+			delete(spec.Tags, partitionsTag)
+			w.control.create(spec, 0)
+		}
+		w.control.named("pools").tagForCrowds(w)
+		for !w.bank.open() {
+			w.runFor(100 * ms)
+		}
+		w.runFor(idleBefore)
+		play(market{w.bank, t})
+		w.runFor(requestTimeout)
+		w.await(TransactionsEnd, w.bank.leftovers)
+	}).check(t)
+}
+
+// pay adds to the gold of each holding, in a transaction unless there is only one. It is no part of the history, so items stay small.
+func (m market) pay(b *tab, r *router, holdings ...holding) {
+	w, id := m.w, fmt.Append(nil, m.w.id())
+	var tables []*table
+	var requests []*wire.Request
+	for _, h := range holdings {
+		add := expr.New(expr.Actions, expr.New(expr.Add, expr.Attr("gold"), expr.Const(item.Int(1))))
+		body, err := (&wire.Write{Kind: wire.Write_UPDATE, Item: with(nil, "pk", item.String(h.key)), Update: add.Compile()}).MarshalVT()
+		must(err)
+		t := w.control.named(h.table)
+		tables = append(tables, t)
+		requests = append(requests, &wire.Request{Kind: wire.Request_WRITE, Key: encoded(h.key), Hash: hashOf(t, h.key), Body: body, Units: 1, RequestId: id, SignedMs: w.wallMs()})
+	}
+	if len(holdings) == 1 {
+		caller{router: r}.send(tables[0], requests[0], b.answer(w))
+	} else {
+		caller{router: r}.transact(tables, requests, b.answer(w))
+	}
+}
+
+func (b *tab) answer(w *world) func(*wire.Reply) {
+	began := w.now
+	return func(reply *wire.Reply) {
+		var result wire.TransactionResult
+		outcome := reply.Status.String()
+		if reply.Refusal != 0 {
+			outcome = reply.Refusal.String()
+		} else if result.UnmarshalVT(reply.Body) == nil && result.Status != 0 {
+			outcome = result.Status.String()
+		}
+		if b.outcomes == nil {
+			b.outcomes = map[string]int{}
+		}
+		b.outcomes[outcome]++
+		b.took = append(b.took, w.now-began)
+	}
+}
+
+// over does something so many times, at random moments and through any router.
+func (m market) over(length time.Duration, times int, do func(b *tab, r *router, i int)) *tab {
+	b := new(tab)
+	for i := range times {
+		m.w.after(m.w.between(0, length), func() { do(b, pick(m.w, m.w.routers...), i) })
+	}
+	return b
+}
+
+// gold reads a holding's, and says how long that took.
+func (m market) gold(h holding) (gold int64, took time.Duration) {
+	w, t, began := m.w, m.w.control.named(h.table), m.w.now
+	caller{router: w.routers[1]}.send(t, &wire.Request{Key: encoded(h.key), Hash: hashOf(t, h.key), Strong: true, Units: 1}, func(reply *wire.Reply) {
+		var read wire.ReadResult
+		if must(read.UnmarshalVT(reply.Body)); reply.Status != wire.Reply_DONE {
+			m.t.Errorf("%v can't be read: %v", h, reply)
+		} else if len(read.Items) > 0 {
+			gold = valueOf(read.Items[0]).Gold
+		}
+		took = w.now - began
+	})
+	m.until(func() bool { return took != 0 })
+	return gold, took
+}
+
+func (m market) until(happened func() bool) {
+	for end := m.w.now + recoveryLimit; !happened(); m.w.runFor(10 * time.Microsecond) {
+		if m.w.now > end {
+			panic("it never happened")
+		}
+	}
+}
+
+func (m market) wantAllDone(name string, b *tab, count int) {
+	m.t.Helper()
+	if m.t.Logf("%s: %v", name, b); b.outcomes["DONE"] != count {
+		m.t.Errorf("want all %d %s done", count, name)
+	}
+}
+
+func player(name string, i int) holding { return holding{"players", fmt.Sprint(name, i)} }
+
+func TestATransactionTakesOneWriteOrTwo(t *testing.T) {
+	playMarket(t, 4000, func(m market) {
+		const each, length = 300, 3 * time.Second
+		alone := m.over(length, each, func(b *tab, r *router, i int) { m.pay(b, r, player("a", i)) })
+		within := m.over(length, each, func(b *tab, r *router, i int) {
+			m.pay(b, r, holding{"players", fmt.Sprint(i, "/gold")}, holding{"players", fmt.Sprint(i, "/sword")})
+		})
+		across := m.over(length, each, func(b *tab, r *router, i int) { m.pay(b, r, player("b", i), holding{"pools", fmt.Sprint(i)}) })
+		m.w.runFor(length + time.Second)
+		m.wantAllDone("writes", alone, each)
+		m.wantAllDone("within a partition", within, each)
+		m.wantAllDone("across two", across, each)
+		if write := alone.quantile(0.5); within.quantile(0.5) > write*12/10 || across.quantile(0.5) > write*25/10 {
+			t.Error("want at most 1.2 and 2.5 times a write")
+		}
+	})
+}
+
+func TestFiveThousandPlayersPayIntoOnePool(t *testing.T) {
+	for _, table := range []string{"pools", "players"} {
+		t.Run("from "+table, func(t *testing.T) {
+			playMarket(t, 16_000, func(m market) {
+				const players, others, length = 5000, 1000, 2 * time.Second
+				pool := holding{"pools", "cup"}
+				entries := m.over(length, players, func(b *tab, r *router, i int) { m.pay(b, r, holding{table, fmt.Sprint("p", i)}, pool) })
+				bystanders := m.over(length, others, func(b *tab, r *router, i int) { m.pay(b, r, holding{"pools", fmt.Sprint("q", i)}) })
+				m.w.runFor(length + requestTimeout)
+				m.wantAllDone("entries", entries, players)
+				m.wantAllDone("bystanders", bystanders, others)
+				if gold, _ := m.gold(pool); gold != players {
+					t.Errorf("the pool has %d", gold)
+				}
+			})
+		})
+	}
+}
+
+func TestTransactionsThatMeetTakeTurns(t *testing.T) {
+	playMarket(t, 4000, func(m market) {
+		const trades, audits, length = 600, 50, 3 * time.Second
+		for i := range 8 {
+			m.accounts = append(m.accounts, player("account", i))
+		}
+		traded := m.over(length, trades, func(b *tab, r *router, _ int) { m.pay(b, r, m.some(m.accounts)...) })
+		audited := m.over(length, audits, func(b *tab, r *router, _ int) {
+			tables, requests := m.w.clients.compile(m.readOf(m.accounts))
+			caller{router: r}.transact(tables, requests, b.answer(m.w))
+		})
+		m.w.runFor(length + requestTimeout)
+		m.wantAllDone("trades", traded, trades)
+		m.wantAllDone("audits", audited, audits)
+	})
+}
+
+func TestTransactionsOfAHundredItems(t *testing.T) {
+	playMarket(t, 4000, func(m market) {
+		for _, format := range []string{"one/%d", "many%d"} {
+			var all []holding
+			for i := range 100 {
+				all = append(all, holding{"players", fmt.Sprintf(format, i)})
+			}
+			b := new(tab)
+			for range 3 {
+				m.pay(b, m.w.routers[0], all...)
+				m.w.runFor(2 * time.Second)
+			}
+			m.wantAllDone(format, b, 3)
+		}
+	})
+}
+
+// has returns a table that has a record of this kind on some disk, or zero. The kind is l for a lock, or c for a commitment.
+func (m market) has(kind byte) (table uint64) {
+	for _, machine := range m.w.machines {
+		machine.disk.Scan(store.Under(store.Transactions.Key()), false, func(key, _ []byte) bool {
+			if key[17] == kind {
+				table = binary.BigEndian.Uint64(key[1:])
+			}
+			return table == 0
+		})
+	}
+	return table
+}
+
+// orphan has a router die as soon as its transaction has left a record of a kind. It returns the holding that has that, and the other.
+func (m market) orphan(kind byte) (marked, other holding) {
+	marked, other = holding{"pools", "cup"}, holding{"players", "ann"}
+	m.pay(new(tab), m.w.routers[0], marked, other)
+	m.until(func() bool { return m.has(kind) != 0 })
+	killRouter(m.w, 0)
+	if m.has(kind) != m.w.control.named(marked.table).id {
+		return other, marked
+	}
+	return marked, other
+}
+
+func TestNodesFinishWhatADeadRouterBegan(t *testing.T) {
+	for kind, want := range map[byte]int64{'l': 0, 'c': 1} {
+		t.Run(string(kind), func(t *testing.T) {
+			playMarket(t, 1000, func(m market) {
+				a, b := m.orphan(kind)
+				first, took := m.gold(a)
+				second, more := m.gold(b)
+				if took += more; first != want || second != want || took < 500*ms || took > 2*time.Second {
+					t.Errorf("read %d and %d after %v; want %d twice, after a wait of at most 2 s", first, second, took, want)
+				}
+			})
+		})
+	}
+}
+
+func TestATableIsNotDroppedWhileALockNeedsItsDecision(t *testing.T) {
+	playMarket(t, 1000, func(m market) {
+		c := m.w.control
+		anchor, locked := m.orphan('c')
+		doomed := c.named(anchor.table)
+		_, err := c.DeleteTable(c.now(), m.w.id(), doomed.name)
+		must(err)
+		m.until(func() bool { return c.Deleted(doomed.id) })
+		if gold, _ := m.gold(locked); gold != 1 {
+			t.Error("the other table has lost its part of a transaction that had committed")
+		}
+	})
+}
+
+func TestALockGoesThoughItsAnchorsTableHasGone(t *testing.T) {
+	playMarket(t, 1000, func(m market) {
+		c := m.w.control
+		locked, anchor := m.orphan('l')
+		_, err := c.DeleteTable(c.now(), m.w.id(), anchor.table)
+		must(err)
+		if gold, took := m.gold(locked); gold != 0 || took > 2*time.Second {
+			t.Errorf("read %d after %v", gold, took)
+		}
+	})
+}
+
+func TestABackupWaitsForWhatHasCommitted(t *testing.T) {
+	playMarket(t, 1000, func(m market) {
+		_, locked := m.orphan('c')
+		table := m.w.control.named(locked.table)
+		hash, items := hashOf(table, locked.key), -1
+		k := m.w.clients.claimants(table, hash)[0].process.workerOf(table.id)
+		k.post(func() {
+			k.shard.SnapshotItems(k.now(), table.id, keyspace.Range{First: hash, Last: hash}, func(s *partition.Snapshot, err error) {
+				must(err)
+				defer s.Close()
+				items = 0
+				s.Each(func(item.Entry, int) bool { items++; return true })
+			})
+		})
+		if m.until(func() bool { return items >= 0 }); items != 1 {
+			t.Errorf("the snapshot has %d items", items)
+		}
+	})
 }

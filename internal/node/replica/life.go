@@ -191,7 +191,9 @@ func Discard(w store.Writer, state *wire.PartitionState) {
 // DiscardBeyond deletes the data of an old range that lies above a new one.
 func DiscardBeyond(w store.Writer, old *wire.PartitionState, kept *wire.Descriptor) {
 	if desc := old.GetDesc(); kept.Last < desc.GetLast() {
-		Discard(w, &wire.PartitionState{Desc: &wire.Descriptor{Table: desc.Table, First: kept.Last + 1, Last: desc.Last}, Settings: old.Settings})
+		beyond := old.CloneVT() // all of it, since that says which kinds of data there are
+		beyond.Desc.First = kept.Last + 1
+		Discard(w, beyond)
 	}
 }
 

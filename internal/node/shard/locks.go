@@ -1,11 +1,13 @@
 package shard
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
 	"heatsink/internal/data/keyspace"
+	"heatsink/internal/fairness/heat"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/invariant"
@@ -14,6 +16,8 @@ import (
 const (
 	// An item is crowded once so many writes wait for its lock.
 	crowdedWaiters = 4
+	// Behind so many, a transaction would wait in vain, and so is refused at once.
+	maxLockWaiters = 64
 	// An eventually consistent read waits this long for a lock, so that as a rule it finds a transaction that has just been acknowledged.
 	eventualPatience = 50 * time.Millisecond
 )
@@ -152,6 +156,8 @@ func (t *locks) block(c *call) {
 		s.route(c)
 	case step.Is(wire.Step_PREPARE) && !step.Insists && !c.req.Retry && len(waiting) >= crowdedWaiters:
 		sendBack(s, t.l.g, c, wire.StepResult_CROWDED)
+	case step.Is(wire.Step_PREPARE) && !c.req.Retry && len(waiting) >= maxLockWaiters:
+		s.refuse(c, wire.Refusal_HOT_KEY, heat.RetryAfter)
 	default:
 		if t.writers == nil {
 			t.writers = map[string][]*call{}
@@ -170,12 +176,18 @@ func (c *call) waitsForLockUntil() time.Duration {
 	return c.giveUp()
 }
 
-// wake lets the writes to an item go on, in the order in which they came. It needn't wait for the unlocking to be applied.
+// wake lets the writes to an item go on, as soon as its unlocking is in the log. Those that would lock it again go last, so no other waits for more than one lock.
 func (t *locks) wake(place string) {
 	waiting := t.writers[place]
 	delete(t.writers, place)
-	slices.SortStableFunc(waiting, func(a, b *call) int { return int(a.arrived - b.arrived) })
-	t.l.reroute(waiting)
+	slices.SortStableFunc(waiting, func(a, b *call) int { return cmp.Compare(a.arrived, b.arrived) })
+	for _, locking := range []bool{false, true} {
+		for _, c := range waiting {
+			if c.req.Step.Is(wire.Step_PREPARE) == locking {
+				t.l.s.route(c)
+			}
+		}
+	}
 }
 
 // await reports whether there are locks on an item, or if place is nil on any of the hashes. If so, done follows once they have all gone,

@@ -47,7 +47,7 @@ func asCharged(req *wire.Request) *wire.Request {
 
 // sendBack ends a step of which nothing has been logged, so that its router can try in another way.
 func sendBack(s *server, g *group, c *call, why wire.StepResult_Status) {
-	result := &wire.StepResult{Status: why, Combines: why == wire.StepResult_CROWDED && combines(g, c.req)}
+	result := &wire.StepResult{Status: why, Combines: combines(g, c.req)}
 	s.reply(c, &wire.Reply{Status: wire.Reply_DONE, Body: encodeResult(result)}, 0)
 }
 

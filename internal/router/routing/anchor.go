@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"heatsink/internal/rpc/wire"
 )
 
 const (
@@ -18,7 +20,7 @@ type tableKey struct{ table, hash uint64 }
 
 func keyOf(p *part) tableKey { return tableKey{p.req.Table, p.req.Hash} }
 
-// crowds are the keys that leaders have asked not to have locked. That word comes sooner than any hint of heat, and also where no limit is near.
+// crowds are the keys that transactions have lately met on. Their leaders' word of that comes sooner than any hint of heat, and also where no limit is near.
 type crowds struct {
 	byKey map[tableKey]crowd
 	swept time.Duration
@@ -27,9 +29,11 @@ type crowds struct {
 type crowd struct {
 	until    time.Duration
 	combines bool
+	locked   bool // other transactions lock it, so they have a hotter item, or none that stands out
 }
 
-func (cs *crowds) note(now time.Duration, key tableKey, combines bool) {
+// note takes a step that was sent back as CROWDED, or for a CONFLICT.
+func (cs *crowds) note(now time.Duration, key tableKey, why *wire.StepResult) {
 	if cs.byKey == nil {
 		cs.byKey = map[tableKey]crowd{}
 	}
@@ -37,8 +41,8 @@ func (cs *crowds) note(now time.Duration, key tableKey, combines bool) {
 		cs.swept = now
 		maps.DeleteFunc(cs.byKey, func(_ tableKey, c crowd) bool { return c.until <= now })
 	}
-	if len(cs.byKey) < maxCrowds {
-		cs.byKey[key] = crowd{now + crowdLife, combines}
+	if was, found := cs.find(now, key); found || len(cs.byKey) < maxCrowds {
+		cs.byKey[key] = crowd{now + crowdLife, why.Combines, was.locked || why.Status == wire.StepResult_CONFLICT}
 	}
 }
 
@@ -49,28 +53,29 @@ func (cs *crowds) find(now time.Duration, key tableKey) (c crowd, found bool) {
 	return c, true
 }
 
-// heat is zero for an item that may as well be locked.
+// heat is zero for an item that others are not known to want.
 func (t *transaction) heat(p *part) float32 {
-	if _, crowded := t.crowds.find(t.r.now, keyOf(p)); crowded || p.sentBack || p.req.Announced {
+	if _, crowded := t.crowds.find(t.r.now, keyOf(p)); crowded || p.sentBack || p.contended || p.req.Announced {
 		return max(1, p.req.Heat)
 	}
 	return p.req.Heat
 }
 
-// anchor returns the hottest part, or else the last.
+// anchor returns the last of the parts that are hot, or of all if none is. An earlier one must stand out, for all who use it.
 func (t *transaction) anchor() *part {
 	anchor := t.parts[len(t.parts)-1]
 	for _, p := range slices.Backward(t.parts) {
-		if t.heat(p) > outranks*t.heat(anchor) {
+		crowd, _ := t.crowds.find(t.r.now, keyOf(p))
+		if rival := t.heat(anchor); t.heat(p) > outranks*rival && (rival == 0 || !crowd.locked || crowd.combines) {
 			anchor = p
 		}
 	}
 	return anchor
 }
 
-// divide returns the anchor and the rest of its partition, and then all the other parts.
+// divide returns the anchor and the rest of its partition, then the other parts that are hot, and then the cold ones.
 // An anchor whose writes are combined stands alone, so that it can share its log entry with other transactions.
-func (t *transaction) divide() (deciders, others []*part) {
+func (t *transaction) divide() (deciders, hot, cold []*part) {
 	anchor := t.anchor()
 	crowd, _ := t.crowds.find(t.r.now, keyOf(anchor))
 	hashes := anchor.table.routes.at(anchor.req.Hash)
@@ -80,9 +85,11 @@ func (t *transaction) divide() (deciders, others []*part) {
 		case p == anchor:
 		case !crowd.combines && p.table == anchor.table && p.table.routes.at(p.req.Hash) == hashes:
 			deciders = append(deciders, p)
+		case t.heat(p) > 0:
+			hot = append(hot, p)
 		default:
-			others = append(others, p)
+			cold = append(cold, p)
 		}
 	}
-	return deciders, others
+	return deciders, hot, cold
 }

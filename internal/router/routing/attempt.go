@@ -13,8 +13,10 @@ const (
 	turnPatience = 700 * time.Millisecond
 	// Any other step waits about as long as a lock usually lasts. Then its attempt lets go of everything, and the next takes that item in its turn.
 	briefPatience = 10 * time.Millisecond
-	// A transaction is cancelled for a conflict when it has less than lastAttempt left.
-	lastAttempt = time.Second
+	// A transaction is cancelled if it meets a conflict after trying for so long. That outlasts the locks of a router that has died.
+	conflictLimit = 1200 * time.Millisecond
+	// No attempt begins with less time left than lastAttempt.
+	lastAttempt = 5 * lastTry
 )
 
 // An attempt is one run of two-phase commit. It prepares the items that aren't deciders, each of which is then locked. Then the deciders
@@ -25,7 +27,7 @@ type attempt struct {
 	*transaction
 	id, epoch uint64
 	deciders  []*part
-	pending   []*part // to be prepared, in order
+	hot, cold []*part // yet to be prepared
 	locked    []*part // or perhaps locked
 	awaited   int     // replies to those being prepared
 
@@ -39,17 +41,18 @@ func (t *transaction) try() {
 	t.attempts++
 	t.forgetResults()
 	a := &attempt{transaction: t, id: t.r.random.Uint64()}
-	a.deciders, a.pending = t.divide()
+	a.deciders, a.hot, a.cold = t.divide()
 	a.epoch = a.deciders[0].table.epoch
 	a.prepare()
 }
 
 // tryAgain follows an attempt that a part has stopped.
 func (t *transaction) tryAgain(obstacle *part) {
+	inTime := t.r.now < t.deadline-lastAttempt && (!obstacle.contended || t.attempts <= 1 || t.r.now < t.arrived+conflictLimit)
 	switch pause := time.Duration(max(0, t.attempts-freeTries)) * time.Millisecond; {
-	case t.r.now < t.deadline-lastAttempt && pause == 0:
+	case inTime && pause == 0:
 		t.try()
-	case t.r.now < t.deadline-lastAttempt:
+	case inTime:
 		t.r.at(t.r.now+time.Duration(t.r.random.Int64N(int64(4*pause))), t.try)
 	case obstacle.contended:
 		t.forgetResults()
@@ -72,23 +75,31 @@ func (p *part) party() *wire.Party {
 	return &wire.Party{Table: p.req.Table, Hash: p.req.Hash, Hosts: p.table.routes.at(p.req.Hash).route.Desc.Addresses()}
 }
 
-// prepare sends the next wave: one item that is contended, or all of them up to the next such.
+// prepare sends the next wave. The hot items go first, one at a time, so that no cold one is locked while they are waited for.
 func (a *attempt) prepare() {
-	if len(a.pending) == 0 {
+	var wave []*part
+	switch {
+	case len(a.hot) > 0:
+		wave, a.hot = a.hot[:1], a.hot[1:]
+	case len(a.cold) > 0:
+		wave, a.cold = a.cold, nil
+	default:
 		a.decide()
 		return
 	}
-	if a.awaited = slices.IndexFunc(a.pending, func(p *part) bool { return p.contended }); a.awaited < 0 {
-		a.awaited = len(a.pending)
-	}
-	a.awaited = max(1, a.awaited)
-	wave, anchor := a.pending[:a.awaited], a.deciders[0].party()
-	a.pending = a.pending[a.awaited:]
+	a.awaited = len(wave)
+	anchor := a.deciders[0].party()
 	for _, p := range wave {
-		step := a.step(wire.Step_PREPARE, len(wave) == 1)
+		step := a.step(wire.Step_PREPARE, len(wave) == 1 && a.inTurn(wave))
 		step.Anchor, step.Insists = anchor, p.sentBack || !a.writes || a.heat(a.deciders[0]) > 0
 		a.send(p, a.request(p, wire.Request_WRITE, step), a.deadline-2*lastTry, func(reply *wire.Reply) { a.prepared(p, reply) })
 	}
+}
+
+// inTurn reports whether a step on these parts may wait long. It doesn't keep a cold item locked for that, unless it has failed twice without.
+func (a *attempt) inTurn(parts []*part) bool {
+	first := slices.MinFunc(parts, compareParts)
+	return !slices.ContainsFunc(a.locked, func(p *part) bool { return compareParts(p, first) > 0 || a.attempts <= 2 && a.heat(p) == 0 })
 }
 
 func (a *attempt) prepared(p *part, reply *wire.Reply) {
@@ -130,8 +141,10 @@ func (a *attempt) learn(p *part, result *wire.StepResult) {
 		p.contended = true
 	case wire.StepResult_CROWDED:
 		p.sentBack = true
-		a.crowds.note(a.r.now, keyOf(p), result.Combines)
+	default:
+		return
 	}
+	a.crowds.note(a.r.now, keyOf(p), result)
 }
 
 // giveUp ends an attempt that hasn't committed, and never will.
@@ -152,7 +165,7 @@ func (a *attempt) decide() {
 	if !a.writes || a.status == wire.StepResult_FAILED {
 		role = wire.Step_REVIEW
 	}
-	step := a.step(role, !slices.ContainsFunc(a.parts[:len(a.locked)], func(p *part) bool { return slices.Contains(a.deciders, p) }))
+	step := a.step(role, a.inTurn(a.deciders))
 	step.Insists = !a.writes || slices.ContainsFunc(a.deciders, func(p *part) bool { return p.sentBack })
 	for _, p := range a.deciders[1:] {
 		step.Others = append(step.Others, &wire.Step_Item{Hash: p.req.Hash, Key: p.req.Key, Body: p.req.Body, Units: p.leastPrice(), Heat: p.req.Heat, Shed: p.req.Shed})

@@ -84,9 +84,7 @@ func (co *Coordinator) Run(now time.Duration, tables []*Table, requests []*wire.
 		r.env.Answer(answer, busy)
 		return
 	}
-	slices.SortFunc(t.parts, func(a, b *part) int {
-		return cmp.Or(cmp.Compare(a.req.Table, b.req.Table), cmp.Compare(a.req.Hash, b.req.Hash), bytes.Compare(a.req.Key, b.req.Key))
-	})
+	slices.SortFunc(t.parts, compareParts)
 	t.digest = digestOf(t.parts)
 	if shed := t.shed(); shed != nil {
 		t.refuse(shed, shed.table.ShedReply(now, t.writes))
@@ -95,6 +93,11 @@ func (co *Coordinator) Run(now time.Duration, tables []*Table, requests []*wire.
 	} else {
 		readTwice(t)
 	}
+}
+
+// compareParts orders items in the same way at every router.
+func compareParts(a, b *part) int {
+	return cmp.Or(cmp.Compare(a.req.Table, b.req.Table), cmp.Compare(a.req.Hash, b.req.Hash), bytes.Compare(a.req.Key, b.req.Key))
 }
 
 // shed returns a part whose leader would refuse it anyway, or nil. Each key is asked about once, however many items it has.
