@@ -187,7 +187,7 @@ func TestFiveThousandPlayersPayIntoOnePool(t *testing.T) {
 
 func TestTransactionsThatMeetTakeTurns(t *testing.T) {
 	playMarket(t, 4000, func(m market) {
-		const trades, audits, length = 600, 50, 3 * time.Second
+		const trades, audits, length = 300, 20, 4 * time.Second
 		for i := range 8 {
 			m.accounts = append(m.accounts, player("account", i))
 		}

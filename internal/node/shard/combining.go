@@ -38,9 +38,10 @@ type crowd struct {
 type crowds []*crowd
 
 // combines reports whether a request that is about to be admitted is a write that is to share a log entry.
-func combines(g *group, req *wire.Request) bool {
+func combines(g *group, c *call) bool {
+	req := c.req
 	wanted := req.Kind == wire.Request_WRITE && (g.replica.State().Settings.CombineWrites || req.Announced)
-	return wanted && g.s.cfg.Level.Allows(level.CombinedWrites) && (req.PaysFirst() || admission.Crowded(g.s.now, g.table.admission, req.Hash))
+	return wanted && g.s.cfg.Level.Allows(level.CombinedWrites) && (req.PaysFirst() || req.Step != nil && c.inThrong() || admission.Crowded(g.s.now, g.table.admission, req.Hash))
 }
 
 // price says how much of the ceiling's part a call defers. A write that has no company may stay alone, and defers nothing.

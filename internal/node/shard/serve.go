@@ -251,7 +251,7 @@ func (s *server) admit(g *group, c *call) {
 		return
 	}
 	c.admitter = g.table.admission
-	c.combines = !c.leftCrowd && !c.joinsNoCrowd() && combines(g, c.req)
+	c.combines = !c.leftCrowd && !c.joinsNoCrowd() && combines(g, c)
 	g.lead.writes.crowds.price(c)
 	d := c.admitter.Admit(s.now, &c.ticket, asCharged(c.req))
 	if !c.combines { // or else its entry will count

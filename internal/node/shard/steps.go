@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"bytes"
+
 	"heatsink/internal/fairness/admission"
 	"heatsink/internal/rpc/wire"
 )
@@ -28,7 +30,19 @@ func spoilsCrowd(s *server, g *group, c *call) bool {
 	case step.Role == wire.Step_PREPARE:
 		return c.req.Announced || admission.Crowded(s.now, g.table.admission, c.req.Hash)
 	}
-	return c.team != nil && combines(g, c.req)
+	return c.team != nil && combines(g, c)
+}
+
+// inThrong reports whether several other writes to the call's item have just come, and are still under way.
+// At twice the price, transactions would otherwise use up what the ceiling has saved before their key had proved hot.
+func (c *call) inThrong() bool {
+	other := c
+	for range crowdedWaiters {
+		if other = other.fellows.older; other == nil || !bytes.Equal(other.req.Key, c.req.Key) {
+			return false
+		}
+	}
+	return true
 }
 
 // joinsNoCrowd reports whether a write is a step that needs a log entry of its own.
@@ -47,7 +61,7 @@ func asCharged(req *wire.Request) *wire.Request {
 
 // sendBack ends a step of which nothing has been logged, so that its router can try in another way.
 func sendBack(s *server, g *group, c *call, why wire.StepResult_Status) {
-	result := &wire.StepResult{Status: why, Combines: combines(g, c.req)}
+	result := &wire.StepResult{Status: why, Combines: combines(g, c)}
 	s.reply(c, &wire.Reply{Status: wire.Reply_DONE, Body: encodeResult(result)}, 0)
 }
 

@@ -168,7 +168,7 @@ func (a *attempt) decide() {
 	step := a.step(role, a.inTurn(a.deciders))
 	step.Insists = !a.writes || slices.ContainsFunc(a.deciders, func(p *part) bool { return p.sentBack })
 	for _, p := range a.deciders[1:] {
-		step.Others = append(step.Others, &wire.Step_Item{Hash: p.req.Hash, Key: p.req.Key, Body: p.req.Body, Units: p.leastPrice(), Heat: p.req.Heat, Shed: p.req.Shed})
+		step.Others = append(step.Others, &wire.Step_Item{Hash: p.req.Hash, Key: p.req.Key, Body: p.req.Body, Units: p.leastPrice(), Heat: p.req.Heat, Shed: p.req.Shed, Follows: p.follows})
 	}
 	for _, p := range a.locked {
 		named := func(party *wire.Party) bool { return party.Table == p.req.Table && party.Hash == p.req.Hash }

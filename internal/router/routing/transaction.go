@@ -46,6 +46,9 @@ type transaction struct {
 	attempts int
 }
 
+// Of a transaction's items under one key, only so many count toward its heat. Otherwise a large transaction would make the key hot by itself, and never be served.
+const visitingItems = 4
+
 // A part is one item of a transaction.
 type part struct {
 	index  int // among the client's requests
@@ -53,6 +56,7 @@ type part struct {
 	req    *wire.Request // as it was given
 	result *wire.TransactionResult_Part
 
+	follows   bool // see wire.Step
 	contended bool // an attempt has found it locked, or changing
 	sentBack  bool // its leader has called it crowded, and won't be listened to again
 }
@@ -85,6 +89,9 @@ func (co *Coordinator) Run(now time.Duration, tables []*Table, requests []*wire.
 		return
 	}
 	slices.SortFunc(t.parts, compareParts)
+	for i := visitingItems; i < len(t.parts); i++ {
+		t.parts[i].follows = keyOf(t.parts[i]) == keyOf(t.parts[i-visitingItems])
+	}
 	t.digest = digestOf(t.parts)
 	if shed := t.shed(); shed != nil {
 		t.refuse(shed, shed.table.ShedReply(now, t.writes))
@@ -129,6 +136,9 @@ func (t *transaction) request(p *part, kind wire.Request_Kind, step *wire.Step) 
 		Kind: kind, Step: step, Hash: given.Hash, Key: given.Key, Units: given.Units, Announced: given.Announced,
 		RequestId: given.RequestId, SignedMs: given.SignedMs, RandomId: given.RandomId, Strong: kind == wire.Request_GET,
 		QueuedMs: uint32(max(t.r.now-t.r.unread()-t.arrived, 0).Milliseconds()),
+	}
+	if step != nil {
+		step.Follows = p.follows
 	}
 	if kind == wire.Request_WRITE || step.Is(wire.Step_READ_ONCE) {
 		req.Body, req.Units = given.Body, p.leastPrice()

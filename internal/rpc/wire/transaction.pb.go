@@ -274,18 +274,20 @@ func (x *TransactionResult) GetReplayed() bool {
 
 // A Step makes a Request a part of one attempt at a transaction.
 type Step struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Role          Step_Role              `protobuf:"varint,1,opt,name=role,proto3,enum=heatsink.v1.Step_Role" json:"role,omitempty"`
-	Attempt       uint64                 `protobuf:"fixed64,2,opt,name=attempt,proto3" json:"attempt,omitempty"`                        // random
-	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`                             // the attempt is void if its anchor's partition has a later one
-	Digest        uint64                 `protobuf:"fixed64,4,opt,name=digest,proto3" json:"digest,omitempty"`                          // of the whole transaction, in place of the WriteDigest
-	Reads         bool                   `protobuf:"varint,5,opt,name=reads,proto3" json:"reads,omitempty"`                             // the transaction only reads: the write has no body, and its result and price are those of a GET
-	PatienceMs    uint32                 `protobuf:"varint,6,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"` // how long it may wait for another's lock
-	Insists       bool                   `protobuf:"varint,7,opt,name=insists,proto3" json:"insists,omitempty"`                         // it is not to be answered as CROWDED
-	Anchor        *Party                 `protobuf:"bytes,8,opt,name=anchor,proto3" json:"anchor,omitempty"`                            // of a PREPARE: where the attempt will be decided
-	Locked        []*Party               `protobuf:"bytes,9,rep,name=locked,proto3" json:"locked,omitempty"`                            // of a DECIDE: where it has been prepared
-	Others        []*Step_Item           `protobuf:"bytes,10,rep,name=others,proto3" json:"others,omitempty"`                           // of a DECIDE or a REVIEW
-	Attempts      []uint64               `protobuf:"fixed64,11,rep,packed,name=attempts,proto3" json:"attempts,omitempty"`              // of a FORGET
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Role       Step_Role              `protobuf:"varint,1,opt,name=role,proto3,enum=heatsink.v1.Step_Role" json:"role,omitempty"`
+	Attempt    uint64                 `protobuf:"fixed64,2,opt,name=attempt,proto3" json:"attempt,omitempty"`                        // random
+	Epoch      uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`                             // the attempt is void if its anchor's partition has a later one
+	Digest     uint64                 `protobuf:"fixed64,4,opt,name=digest,proto3" json:"digest,omitempty"`                          // of the whole transaction, in place of the WriteDigest
+	Reads      bool                   `protobuf:"varint,5,opt,name=reads,proto3" json:"reads,omitempty"`                             // the transaction only reads: the write has no body, and its result and price are those of a GET
+	PatienceMs uint32                 `protobuf:"varint,6,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"` // how long it may wait for another's lock
+	Insists    bool                   `protobuf:"varint,7,opt,name=insists,proto3" json:"insists,omitempty"`                         // it is not to be answered as CROWDED
+	// Several other items of its key go before it, and their admission speaks for the key. It is no visit, and waits for what ordinary keys leave.
+	Follows       bool         `protobuf:"varint,12,opt,name=follows,proto3" json:"follows,omitempty"`
+	Anchor        *Party       `protobuf:"bytes,8,opt,name=anchor,proto3" json:"anchor,omitempty"`               // of a PREPARE: where the attempt will be decided
+	Locked        []*Party     `protobuf:"bytes,9,rep,name=locked,proto3" json:"locked,omitempty"`               // of a DECIDE: where it has been prepared
+	Others        []*Step_Item `protobuf:"bytes,10,rep,name=others,proto3" json:"others,omitempty"`              // of a DECIDE or a REVIEW
+	Attempts      []uint64     `protobuf:"fixed64,11,rep,packed,name=attempts,proto3" json:"attempts,omitempty"` // of a FORGET
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -365,6 +367,13 @@ func (x *Step) GetPatienceMs() uint32 {
 func (x *Step) GetInsists() bool {
 	if x != nil {
 		return x.Insists
+	}
+	return false
+}
+
+func (x *Step) GetFollows() bool {
+	if x != nil {
+		return x.Follows
 	}
 	return false
 }
@@ -840,6 +849,7 @@ type Step_Item struct {
 	Units         uint32                 `protobuf:"varint,4,opt,name=units,proto3" json:"units,omitempty"`
 	Heat          float32                `protobuf:"fixed32,5,opt,name=heat,proto3" json:"heat,omitempty"`
 	Shed          float32                `protobuf:"fixed32,6,opt,name=shed,proto3" json:"shed,omitempty"`
+	Follows       bool                   `protobuf:"varint,7,opt,name=follows,proto3" json:"follows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -916,6 +926,13 @@ func (x *Step_Item) GetShed() float32 {
 	return 0
 }
 
+func (x *Step_Item) GetFollows() bool {
+	if x != nil {
+		return x.Follows
+	}
+	return false
+}
+
 var File_transaction_proto protoreflect.FileDescriptor
 
 const file_transaction_proto_rawDesc = "" +
@@ -933,7 +950,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\tCOMMITTED\x10\x00\x12\r\n" +
 	"\tCANCELLED\x10\x01\x12\f\n" +
 	"\bMISMATCH\x10\x02\x12\f\n" +
-	"\bTOO_LATE\x10\x03\"\xe0\x04\n" +
+	"\bTOO_LATE\x10\x03\"\x95\x05\n" +
 	"\x04Step\x12*\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x16.heatsink.v1.Step.RoleR\x04role\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x06R\aattempt\x12\x14\n" +
@@ -942,19 +959,21 @@ const file_transaction_proto_rawDesc = "" +
 	"\x05reads\x18\x05 \x01(\bR\x05reads\x12\x1f\n" +
 	"\vpatience_ms\x18\x06 \x01(\rR\n" +
 	"patienceMs\x12\x18\n" +
-	"\ainsists\x18\a \x01(\bR\ainsists\x12*\n" +
+	"\ainsists\x18\a \x01(\bR\ainsists\x12\x18\n" +
+	"\afollows\x18\f \x01(\bR\afollows\x12*\n" +
 	"\x06anchor\x18\b \x01(\v2\x12.heatsink.v1.PartyR\x06anchor\x12*\n" +
 	"\x06locked\x18\t \x03(\v2\x12.heatsink.v1.PartyR\x06locked\x12.\n" +
 	"\x06others\x18\n" +
 	" \x03(\v2\x16.heatsink.v1.Step.ItemR\x06others\x12\x1a\n" +
-	"\battempts\x18\v \x03(\x06R\battempts\x1a~\n" +
+	"\battempts\x18\v \x03(\x06R\battempts\x1a\x98\x01\n" +
 	"\x04Item\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
 	"\x04body\x18\x03 \x01(\fR\x04body\x12\x14\n" +
 	"\x05units\x18\x04 \x01(\rR\x05units\x12\x12\n" +
 	"\x04heat\x18\x05 \x01(\x02R\x04heat\x12\x12\n" +
-	"\x04shed\x18\x06 \x01(\x02R\x04shed\"o\n" +
+	"\x04shed\x18\x06 \x01(\x02R\x04shed\x12\x18\n" +
+	"\afollows\x18\a \x01(\bR\afollows\"o\n" +
 	"\x04Role\x12\v\n" +
 	"\aPREPARE\x10\x00\x12\n" +
 	"\n" +
