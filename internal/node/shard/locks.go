@@ -180,7 +180,9 @@ func (c *call) waitsForLockUntil() time.Duration {
 func (t *locks) wake(place string) {
 	waiting := t.writers[place]
 	delete(t.writers, place)
-	slices.SortStableFunc(waiting, func(a, b *call) int { return cmp.Compare(a.arrived, b.arrived) })
+	// The oldest transaction is the likeliest to hold locks that others wait for.
+	began := func(c *call) time.Duration { return c.arrived - time.Duration(c.req.QueuedMs)*time.Millisecond }
+	slices.SortStableFunc(waiting, func(a, b *call) int { return cmp.Compare(began(a), began(b)) })
 	for _, locking := range []bool{false, true} {
 		for _, c := range waiting {
 			if c.req.Step.Is(wire.Step_PREPARE) == locking {
