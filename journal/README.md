@@ -219,7 +219,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [H33](bug-h33-a-node-at-a-new-ip-address.md) | control couldn't command a node for up to 30 s after it came back at another IP address | fixed |
 | [a rebuilt map](bug-a-rebuilt-map-and-no-control.md) | a router that has dropped a map refuses its table if control then goes down | deliberate |
 | [H34](bug-h34-a-late-copy-made-a-router-forget.md) | a late copy of a call made a router forget a live table, which it couldn't serve with control down | fixed |
-| [H35](bug-h35-a-catch-up-spends-the-disk.md) | a catch-up from the log can leave a disk too full to compact or delete | **open** |
+| [H35](bug-h35-a-catch-up-spends-the-disk.md) | a catch-up from the log can leave a disk too full to compact or delete | fixed |
 | [H28](bug-h28-an-item-that-is-being-written.md) | time to live skipped an item that was being written | fixed |
 | [a batch's retry](bug-retry-of-a-batch-with-too-large-an-item.md) | it got a 500 for ever if an item was too large for the budget | fixed |
 

@@ -64,7 +64,15 @@ The tester suggested cutting only a backlog that is at least as large as its par
 With that rule a partition of one item and 10 MB of results was still cut for 5 MB of log. And entries that a majority needs may use a disk's reserve, while a snapshot may only if the disk is already full as it begins (by reading).
 So the cut was taken out, with the three tests of how it worked. The old bug ends when the member is back, and deletes go on meanwhile. The new one lasted until somebody gave the disk room.
 
-**Tests.** `TestANodeWithNoRoomForASnapshotCatchesUpThoughTheOthersWereFullWhileItWasAway` fails with the cut, and its last case with the narrower rule too. The old bug is [open](#what-is-open).
+**Tests.** `TestANodeWithNoRoomForASnapshotCatchesUpThoughTheOthersWereFullWhileItWasAway` fails with the cut, and its last case with the narrower rule too.
+
+**The second fix** cuts only where the snapshot should fit. What the first overlooked was that with equal disks, the leader's own disk tells how much room the absent one has: as much as the leader would have without any logs.
+So a backlog is given up if its follower is down, was last known to have room, and has logged nothing for a minute; writes are refused; and that room, above the reserve, is over twice the partition's size (`shouldGiveUp`).
+In the tester's case it is nil, and nothing is cut. On a node of hundreds of partitions whose logs have filled it, it is far more than any one of them.
+
+**Cost.** A node whose disk is much fuller than its leader's may come back to a snapshot that doesn't fit, where the log would have. So may one whose partition is mostly results of writes.
+
+**Tests.** `TestFullDisksCutWhatTheyKeepForANodeThatStaysDown`, `TestTheLogIsKeptForANodeThatIsDownIfItsSnapshotMightNotFit` and, on real disks, `TestWritesResumeThoughTheLogsForADeadNodeHadFilledTheDisks`.
 
 ## A disk that alone is full
 
@@ -83,19 +91,18 @@ The leader judges by the partition's size and its fence, so a split passes for d
 
 **Tests.** `TestADiskThatAloneIsFullForgetsRequestIDsInTime`, `TestADiskThatAloneIsFullIsSentOnlyABacklogThatFreesIt` and, on real disks, `TestItemsThatAreDeletedFreeADiskThatAloneIsFull`. Forgetting takes 26 minutes, and was not run on real processes.
 
+## Deletes that return their items
+
+These copy their items, and only a compaction then frees the originals. With a reserve of 48 MiB that stopped fitting after 330 of 1,338 items of 100 KiB, and no delete was served for the two minutes that the test waited.
+Refusing them would have stopped them on every full disk. With separated values and [room to compact in](bug-h35-a-catch-up-spends-the-disk.md#room-to-compact-in), `TestDeletesThatReturnTheirItemsGoOnThoughTheReserveIsSmall` passes. We didn't find out which of the two did it.
+
 ## What is open
 
-Logs that are kept for a member that is down or behind can fill the other disks. Writes are then refused until it has caught up or been replaced, or the disks are given room
-(`TestFullDisksCutWhatTheyKeepForANodeThatStaysDown` and, on real disks, `TestWritesResumeThoughTheLogsForADeadNodeHadFilledTheDisks`).
-A safe cut would have to know that the snapshot fits on a disk that can't be asked. [One that didn't](#logs-for-a-node-that-stays-down) was undone.
+Logs are still kept for a member that is down if a partition is too large for its snapshot to fit, and for one that is up and behind. They can fill the other disks.
 
 A disk that alone is full gets no backlog that is larger, or that has added items (`TestADiskThatAloneIsFullForgetsRequestIDsThoughItsPartitionHasGrown`). Nor does a new leader know what was freed before its term.
 Sending any backlog was rejected: the entries that free room come last, and those before could leave the disk too full even for deletes.
 A snapshot has no such order, but neither side knows how much room the other's records take, and it must fit beside what it replaces. That was not tried.
-
-Deletes that succeed and return their items copy them, and only a compaction then frees the originals. With a reserve of 48 MiB that stopped fitting after 330 of 1,338 items of 100 KiB, and no delete was served for the two minutes that the test waited
-(`TestDeletesThatReturnTheirItemsGoOnThoughTheReserveIsSmall`). With the default of 256 MiB all of 2,084 were served, and so were plain deletes with 48 (one run each).
-Refusing these too would stop them on every full disk, and not only where the reserve is too small.
 
 **The first fix caused this one**, which a tester found on real processes. With all three disks full, one is put back from a copy that lacks 1 MB. The logs have been cut, and the snapshot doesn't fit, so deletes stop once another node is down (`TestDeletesGoOnThoughAFullDiskHasBeenPutBackFromACopy`).
 We kept the fix: this takes three faults, and the disks used to stay full with none. Keeping some entries would only move the limit, since a copy can be of any age.

@@ -101,6 +101,9 @@ A tester found the same when it is the follower with room that dies, and the lea
 The two survivors can't tell whether the dead node logged such an entry. If it did, the write may have been acknowledged. If it didn't, it could be elected later and overwrite it.
 So either answer can be wrong, unless the entry is first committed with one known copy. We prefer the wait.
 
+The [ring's](ring.md) 16 MiB of reserved space can't end this (reasoned). To acknowledge the last entry, the full follower must log all that it was spared, and that has no bound while the other two go on writing.
+Bounding it would refuse a partition's writes whenever one disk is full. An allowance for short backlogs would help only if the leader died within about a second of the disk's losing its last room.
+
 A read that costs about a second's worth of the table's read budget, or of the ceiling, is refused too, as if that limit were reached: 380 KB under a budget of 100, or any item under a budget of 1
 (`TestALargeItemIsReadThoughNoFollowerHasRoom`, expected to fail). Such a read is served ahead of the limit only once the log has a pledge to make up for it, and this leader can commit none.
 Without the pledge a successor could spend the same tokens. A larger budget avoids it, but only if it was set before.

@@ -18,7 +18,7 @@ We expected the cure to be smaller files, followers as senders, and more moves. 
 | A node sends 8 snapshots at once and receives 16 | To overlap the waits |
 | Small spans go in the installation's batch, and files are written by 128 KiB | Two files for a usual snapshot |
 | A repair may double requests' tail, where other work may raise it by half | Until it ends, one more failure stops the partition |
-| A file is no larger than a memtable ([`staged_tables.go`](../internal/node/store/disk/staged_tables.go)) | Not for speed. The first compaction to reach a file rewrites all of it, and needs that much room |
+| A file has 16 MiB at most, by default ([`staged_tables.go`](../internal/node/store/disk/staged_tables.go)) | Not for speed. The first compaction to reach a file rewrites all of it, and needs that much room |
 | A follower sends a snapshot if it can do so faster ([`snapshot_sender.go`](../internal/node/shard/snapshot_sender.go)) | One busy leader at the budget's floor would hold up the whole refill |
 | Control gives a node 8 large repairs at once, or 32 small ones, where it gave 2 and 16 | For a dead or drained node. A refill in place needs no control |
 

@@ -132,9 +132,9 @@ In the run with repeated cuts, 20 of 12,035 refusals of hot keys were slow. Its 
 
 ## What it doesn't mend
 
-- **[H35](bug-h35-a-catch-up-spends-the-disk.md#with-separated-values-and-the-ring)** remains for small items.
+- **H35** remained for small items, and needed [room to compact in](bug-h35-a-catch-up-spends-the-disk.md#room-to-compact-in).
 - **[H8](bug-h8-full-disk-and-a-crash.md#what-is-open).** A nearly full node keeps up to 16 MiB of the ring ready, and an exhausted follower could log a short backlog there. But each partition may have 8 MiB in flight, and a node that overran that room could no longer vote.
   That is worse than H8. It needs an allowance that leaders know of, which was not built.
-- **[H31](bug-h31-results-fill-the-disk.md#what-is-open).** Logs for a dead member move into the tree, and still fill it.
+- **[H31](bug-h31-results-fill-the-disk.md#what-is-open).** Logs for a dead member move into the tree, and would still fill it. They are now [given up](bug-h31-results-fill-the-disk.md#logs-for-a-node-that-stays-down).
 
 So the compactions of cut logs stay. So does the room that is held beyond the end of Pebble's log, since a store uses that log until its cluster's upgrade is finished.

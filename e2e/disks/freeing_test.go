@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
@@ -20,6 +21,13 @@ import (
 func atFullSize(t *testing.T) {
 	if !Long {
 		t.Skip("it takes a minute or more, so it runs only at full size")
+	}
+	t.Parallel()
+}
+
+func whenExploring(t *testing.T) {
+	if os.Getenv(knownbug.Variable) == "" {
+		t.Skip("it takes minutes, so it runs only with the slow tests of open bugs")
 	}
 	t.Parallel()
 }
@@ -53,9 +61,7 @@ func TestDeletesThatFailLeaveTheReserveToThoseThatDoNot(t *testing.T) {
 
 // Each copies its item, which only a compaction then frees. Once that doesn't fit, no delete is served.
 func TestDeletesThatReturnTheirItemsGoOnThoughTheReserveIsSmall(t *testing.T) {
-	if knownbug.FailsSlowly(t, "H31") {
-		return
-	}
+	whenExploring(t)
 	rig := startOnDisks(t, []int{200, 200, 200}, "--reserve", "48")
 	ctx, cancel := context.WithTimeout(t.Context(), 2*Patience)
 	defer cancel()
@@ -71,9 +77,7 @@ func TestDeletesThatReturnTheirItemsGoOnThoughTheReserveIsSmall(t *testing.T) {
 
 // The same few items are written again and again, so it is only the logs that fill the disks.
 func TestWritesResumeThoughTheLogsForADeadNodeHadFilledTheDisks(t *testing.T) {
-	if knownbug.FailsSlowly(t, "H31") {
-		return
-	}
+	whenExploring(t)
 	rig := startOnDisks(t, []int{192, 192, 192}, "--reserve", "96")
 	ctx, cancel := context.WithTimeout(t.Context(), 4*Patience)
 	defer cancel()

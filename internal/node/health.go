@@ -93,6 +93,14 @@ func (n *node) watchRoom() {
 	}
 }
 
+// weighLogs is apart from watchRoom, since it may wait for the disk.
+func (n *node) weighLogs() {
+	const every = 5 * time.Second
+	for wait.For(n.life, every) {
+		n.roomWithoutLogs.Store(n.disk.RoomWithoutLogs())
+	}
+}
+
 func fullness(full, spent, exhausted bool) wire.Fullness {
 	switch {
 	case spent && exhausted:

@@ -17,6 +17,7 @@ const (
 type backlog struct {
 	stuckSince time.Duration // since when the follower has had one and logged none of it, or zero
 	freeingTo  uint64        // the follower is sent the entries up to this one, though its disk is full
+	givenUp    bool          // the log is not kept for the follower, until there is news of its node
 
 	// The partition's size and fence where the backlog begins. If this leader never saw the follower in step, they are later ones.
 	bytes int64
@@ -38,11 +39,21 @@ func (fs *followers) reviewBacklogs(now time.Duration) {
 		case b.stuckSince == 0:
 			b.stuckSince = now
 		case now < b.stuckSince+backlogPatience:
+		case fs.shouldGiveUp(f):
+			b.givenUp = true
+			fs.log.cut(fs.doneWith())
 		case fs.haveRoom(wire.Fullness_FULL) && f.fullness == wire.Fullness_FULL && fs.wouldFree(f):
 			b.stuckSince, b.freeingTo = now, fs.state.Applied
 			b.beginAt(fs.state)
 		}
 	}
+}
+
+// shouldGiveUp reports whether writes are refused for want of room, while the log is kept for a follower that is down and could do without it.
+// Its snapshot must fit beside its old copy, and it can't be asked. So it is taken to have the room that the leader would have without logs.
+func (fs *followers) shouldGiveUp(f *follower) bool {
+	const slack = 2 // a snapshot also has the results of writes, and indexes
+	return !fs.alive(fs.member(f)) && !f.full() && !fs.haveRoom(wire.Fullness_FULL) && fs.host.RoomWithoutLogs() > slack*max(fs.state.Bytes, 0)
 }
 
 // wouldFree reports whether a backlog is worth the reserve of the follower's disk: it is small, and it either deletes

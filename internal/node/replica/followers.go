@@ -118,6 +118,7 @@ func (fs *followers) unconfirm(f *follower) {
 func (fs *followers) doubt(now time.Duration, f *follower) {
 	fs.unconfirm(f)
 	f.stalled, f.catchUpTo, f.lastSeen = true, fs.log.last.index, now
+	f.backlog.givenUp = false
 	f.commit = 0 // it is not saved with every change, so a restart may have lowered it
 	fs.raft.ReportUnreachable(f.id)
 	fs.probe(f)
@@ -301,7 +302,7 @@ func (fs *followers) logWanted() uint64 {
 	for _, f := range fs.list {
 		if f.rebuild.underWay() && fs.host.Fullness() == wire.Fullness_ROOMY {
 			wanted = min(wanted, f.rebuild.from)
-		} else if from := max(f.match, fs.log.record.Truncated); from+limit >= fs.log.last.index {
+		} else if from := max(f.match, fs.log.record.Truncated); from+limit >= fs.log.last.index && !f.backlog.givenUp {
 			wanted = min(wanted, from)
 		}
 	}
@@ -309,11 +310,13 @@ func (fs *followers) logWanted() uint64 {
 }
 
 // doneWith returns the index up to which a replica need keep no entry: the leader has cut them off, or every member has logged them.
-// It waits for one that is away however long, since that one may have no room for a snapshot.
+// It waits for one that is away, since that one may have no room for a snapshot, unless its backlog has been given up.
 func (fs *followers) doneWith() uint64 {
 	logged := fs.state.Applied
 	for _, f := range fs.list {
-		logged = min(logged, f.match)
+		if !f.backlog.givenUp {
+			logged = min(logged, f.match)
+		}
 	}
 	return max(logged, fs.log.record.Truncated)
 }

@@ -27,6 +27,8 @@ type Host interface {
 	// MayLead is false while the node is stopping, or otherwise unfit.
 	MayLead() bool
 	Fullness() wire.Fullness
+	// RoomWithoutLogs is about how many bytes the disk would have above its reserve, if every log were cut.
+	RoomWithoutLogs() int64
 	// Level is never below that of any replica's state.
 	Level() *level.Gate
 	Send(address string, m *wire.PeerMessage)

@@ -124,14 +124,44 @@ func TestFullDisksCutWhatTheyKeptForANodeOnceItHasCaughtUp(t *testing.T) {
 }
 
 func TestFullDisksCutWhatTheyKeepForANodeThatStaysDown(t *testing.T) {
-	if knownbug.Fails(t, "H31") {
-		return
+	for _, full := range [][]string{{"a", "b"}, {"b"}} {
+		st := fillWhileAway(t)
+		st.tell(Conditions{}, "a")
+		st.tell(Conditions{Disk: wire.Fullness_FULL}, full...)
+		st.setRoomWithoutLogs(1 << 20)
+		wantCut := func(when string) {
+			for _, name := range []string{"a", "b"} {
+				if n := st.stored(name, store.Log); n >= 300 {
+					t.Errorf("with %v full, %s keeps %d entries %s, which a snapshot could replace", full, name, n, when)
+				}
+			}
+		}
+		st.run(2 * time.Minute)
+		wantCut("while writes are refused")
+		st.tell(Conditions{}, full...)
+		st.write(600)
+		wantCut("once they have resumed")
+		st.resume("c")
+		st.wantSettled(1, "a", "b", "c")
 	}
+}
+
+func (st *stage) setRoomWithoutLogs(bytes int64) {
+	for _, a := range st.actors {
+		if a.shard != nil {
+			a.shard.cfg.RoomWithoutLogs = func() int64 { return bytes }
+		}
+	}
+}
+
+func TestTheLogIsKeptForANodeThatIsDownIfItsSnapshotMightNotFit(t *testing.T) {
 	st := fillWhileAway(t)
+	st.setRoomWithoutLogs(st.holder("a", 1).replica.State().Bytes)
 	st.run(10 * time.Minute)
-	if n := st.stored("a", store.Log); n >= 300 {
-		t.Errorf("writes are refused for the sake of %d entries that a snapshot could replace", n)
-	}
+	st.resume("c")
+	st.actors["c"].cramped = true
+	st.tell(Conditions{}, "a", "b")
+	st.wantSettled(1, "a", "b", "c")
 }
 
 func (st *stage) deleteOf(hash uint64) *wire.Request {

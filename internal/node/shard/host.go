@@ -54,6 +54,13 @@ func (h *host) Remembers(boot uint64) bool {
 	return first == self.Store || boot-first <= self.Boot-first || h.conditions.TrustDisk
 }
 
+func (h *host) RoomWithoutLogs() int64 {
+	if h.cfg.RoomWithoutLogs == nil {
+		return 0
+	}
+	return h.cfg.RoomWithoutLogs()
+}
+
 func (h *host) LogLimits() replica.LogLimits {
 	return cmp.Or(h.cfg.LogLimits, replica.DefaultLogLimits)
 }

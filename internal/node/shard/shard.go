@@ -71,6 +71,7 @@ type Config struct {
 	Nodes           func() []string    // the addresses of all the cluster's; may be nil
 	Minted          admission.Ledger   // may be nil
 	Background      *background.Budget // the node's; may be nil
+	RoomWithoutLogs func() int64       // that of replica.Host; may be nil
 }
 
 // Of returns the shard that owns a table.

@@ -25,10 +25,12 @@ type debt struct {
 	changed     chan struct{} // a flush, a compaction or an ingestion has ended
 }
 
-// watch wakes the channel whenever full or spent has changed.
-func (d *debt) watch(ctx context.Context, db *pebble.DB, tell chan struct{}) {
+// watch tells the room whenever full or spent has changed, and what compactions need of it.
+func (d *debt) watch(ctx context.Context, db *pebble.DB, r *room) {
 	for {
-		layers, limit := db.Metrics().Levels[0].Sublevels, int32(layersFull)
+		m := db.Metrics()
+		r.keepForCompactions(m)
+		layers, limit := m.Levels[0].Sublevels, int32(layersFull)
 		if d.full.Load() {
 			limit = layersRecovered
 		}
@@ -37,7 +39,7 @@ func (d *debt) watch(ctx context.Context, db *pebble.DB, tell chan struct{}) {
 		wasFull, wasSpent := d.full.Swap(full), d.spent.Swap(spent)
 		if full != wasFull || spent != wasSpent {
 			slog.Warn("the disk counts as full while compactions are far behind", "behind", full, "flushes_waiting", layers)
-			wait.Wake(tell)
+			wait.Wake(r.changed)
 		}
 		select {
 		case <-ctx.Done():

@@ -67,6 +67,7 @@ func (h *history) commit(entries []byte, others *pebble.Batch, cited []citation)
 	e := h.engine
 	e.committing.Add(1)
 	defer e.committing.Add(-1)
+	e.room.owe(others.Len())
 	if unsynced := h.add(entries, others, cited); int64(unsynced) > min(maxUnsynced, e.room.memTable) {
 		e.Sync()
 	}

@@ -44,7 +44,8 @@ func (k *keeper) treeChanged() {
 	wait.Wake(k.wake)
 }
 
-func (k *keeper) flushEnded(pebble.FlushInfo) {
+func (k *keeper) flushEnded(info pebble.FlushInfo) {
+	k.engine.room.flushed(info.InputBytes)
 	k.treeChanged()
 	k.flushing.Store(false)
 	wait.Wake(k.engine.debt.changed)
@@ -162,6 +163,7 @@ func (h *history) moveToTree(entries []movedEntry, tail ring.Position) {
 			h.writeToTree(b, write{kind: pebble.InternalKeyKindSet, key: m.key.bytes(), value: m.value})
 			h.index.Delete(m.placed)
 			e.movedBytes.Add(uint64(m.size))
+			e.room.owe(int(m.size))
 		}
 	}
 	e.check(b.Commit(pebble.NoSync))

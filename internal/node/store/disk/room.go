@@ -10,8 +10,10 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"heatsink/internal/node/store"
 	"heatsink/internal/sys/wait"
 )
 
@@ -35,6 +37,7 @@ const (
 //
 // Others may take the room too. So part of the last room is held by a file, the
 // ballast, until it is needed. It counts as free.
+// What the next flushes will write counts as taken, and so does what a compaction may need beyond the last room.
 type room struct {
 	fs                      vfs.FS
 	dir                     string
@@ -44,6 +47,8 @@ type room struct {
 	exit                    func()
 
 	free    atomic.Int64 // at the last look
+	owed    atomic.Int64 // to the flushes of what is in memtables, or somewhat less
+	kept    atomic.Int64 // for a compaction that the last room is too small for
 	credit  atomic.Int64 // bytes that may be written before the next look
 	full    atomic.Bool
 	cramped atomic.Bool  // down to the margin
@@ -79,6 +84,25 @@ func sizeMemTableAndBallast(cache, last int64) (memTable, ballast int64) {
 	return memTable, max(last*3/8, memTable*3/2)
 }
 
+// fileSize returns the size of the tables so many levels down. They grow with the memtable, since each that a flush writes has a blob file.
+// A small reserve makes them smaller than Pebble's own, so that a compaction of a dozen fits in it.
+func (r *room) fileSize(depth int) int64 {
+	const filesInMemTable, filesInLastRoom, least, pebbles = 4, 64, 64 << 10, 2 << 20
+	top := min(max(r.last/filesInLastRoom, least), pebbles)
+	if r.last == 0 {
+		top = pebbles
+	}
+	return max(top<<depth, r.memTable/filesInMemTable)
+}
+
+// compactions returns how many may run at once, usually and at most.
+func (r *room) compactions() (usual, most int) {
+	if r.full.Load() {
+		return 1, 1
+	}
+	return 1, 3
+}
+
 // Fullness looks at the disk. The store does so itself as it writes, but only regular calls notice what others write.
 // Compactions that are far behind count as a lack of room (debt.go).
 func (e *Engine) Fullness() (full, spent bool) {
@@ -92,6 +116,7 @@ func (e *Engine) Fullness() (full, spent bool) {
 	}
 	if full {
 		wait.Wake(e.cutLogs.wanted)
+		wait.Wake(e.squeeze)
 		e.room.holdForLog()
 	}
 	return full || e.debt.full.Load(), spent || e.debt.spent.Load()
@@ -109,6 +134,15 @@ func (r *room) exhausted(free int64) bool { return free < r.last-r.margin }
 // Free returns how many bytes were free at the last look.
 func (e *Engine) Free() int64 { return e.room.free.Load() }
 
+// RoomWithoutLogs returns about how many bytes would be free above the reserve, if no replica kept any of its log.
+// It may read the disk.
+func (e *Engine) RoomWithoutLogs() int64 {
+	all := store.Under(store.Log.Key())
+	logs, err := e.db.EstimateDiskUsage(all.Start, all.End)
+	e.check(err)
+	return min(e.Free(), math.MaxInt64/2) + int64(logs) - e.room.reserve
+}
+
 // WaitingForRoom reports whether some write is blocked until space is freed.
 func (e *Engine) WaitingForRoom() bool { return e.room.starved.Load() > 0 }
 
@@ -122,7 +156,7 @@ func (r *room) look() int64 {
 		r.credit.Store(lookEveryBytes)
 		return r.free.Load()
 	}
-	free, need := int64(usage.AvailBytes)+r.ballast, r.reserve
+	free, need := max(0, int64(usage.AvailBytes)+r.ballast-r.owed.Load()-r.kept.Load()), r.reserve
 	if r.full.Load() {
 		need += need / 4
 	}
@@ -139,6 +173,25 @@ func (r *room) look() int64 {
 func (r *room) wrote(bytes int) {
 	if r.credit.Add(-int64(bytes)) < 0 {
 		r.look()
+	}
+}
+
+// owe hears of bytes that go into a memtable.
+func (r *room) owe(bytes int) {
+	r.owed.Add(int64(bytes))
+	r.wrote(bytes)
+}
+
+// flushed takes the size of some memtables, which is more than went into them.
+func (r *room) flushed(bytes uint64) { r.owed.Add(-min(int64(bytes), r.owed.Load())) }
+
+// keepForCompactions allows for one file and all those below it. Files grow with the store, and the reserve doesn't.
+func (r *room) keepForCompactions(m *pebble.Metrics) {
+	const files = 12
+	lowest := m.Levels[len(m.Levels)-1]
+	need := lowest.TablesSize * files / max(lowest.TablesCount, files)
+	if r.last > 0 {
+		r.kept.Store(max(0, need-(r.last-2*r.margin-r.ballastWanted)))
 	}
 }
 

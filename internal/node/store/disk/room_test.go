@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/node/store"
 	"heatsink/internal/sys/level"
 )
@@ -21,12 +21,28 @@ type smallFS struct {
 	vfs.FS
 	mu   sync.Mutex
 	size int64
+	sure int64 // so many bytes are known to be free, which spares most writes a count
+}
+
+// take reports whether so many more bytes fit. The lock must be held.
+func (s *smallFS) take(bytes int64) bool {
+	if bytes > s.sure {
+		s.sure = s.size - s.used("/")
+	}
+	if bytes > s.sure {
+		return false
+	}
+	s.sure -= max(bytes, 0)
+	return true
 }
 
 func (s *smallFS) used(path string) (sum int64) {
 	info, err := s.Stat(path)
 	if err != nil {
 		return 0 // it has just been removed
+	}
+	if !info.IsDir() {
+		return info.Size()
 	}
 	names, _ := s.List(path)
 	for _, name := range names {
@@ -45,7 +61,7 @@ func (s *smallFS) free() int64 {
 func (s *smallFS) shrink(leave int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.size = s.used("/") + leave
+	s.size, s.sure = s.used("/")+leave, 0
 }
 
 func (s *smallFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
@@ -73,7 +89,7 @@ type smallFile struct {
 func (f smallFile) Write(p []byte) (int, error) {
 	f.fs.mu.Lock()
 	defer f.fs.mu.Unlock()
-	if int64(len(p)) > f.fs.size-f.fs.used("/") {
+	if !f.fs.take(int64(len(p))) {
 		return 0, syscall.ENOSPC
 	}
 	return f.File.Write(p)
@@ -82,7 +98,7 @@ func (f smallFile) Write(p []byte) (int, error) {
 func (f smallFile) WriteAt(p []byte, offset int64) (int, error) {
 	f.fs.mu.Lock()
 	defer f.fs.mu.Unlock()
-	if info, _ := f.Stat(); offset+int64(len(p))-info.Size() > f.fs.size-f.fs.used("/") {
+	if info, _ := f.Stat(); !f.fs.take(offset + int64(len(p)) - info.Size()) {
 		return 0, syscall.ENOSPC
 	}
 	return f.File.WriteAt(p, offset)
@@ -180,6 +196,7 @@ func TestACompactionThatDoesNotFitLeavesRoomToDelete(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			e, fs := openSmallAt(t, level.SeparatedValues-1, 1000, 24) // or compactions would move only keys, and fit
+			e.stripes.open.Store(false)                                // or they would be small, and fit
 			hoard(t, e, items)
 			if fs.shrink(20 << 20); !isFull(e) {
 				t.Fatal("not full")
@@ -210,7 +227,7 @@ func catchUp(t *testing.T, itemSize int) {
 		for first := 0; first < items; first += perBatch {
 			for began := time.Now(); isFull(e) && e.Exhausted(); time.Sleep(10 * time.Millisecond) {
 				if time.Since(began) > patience {
-					t.Fatalf("after %d of %d items it stays exhausted, with %d bytes free", first, items, e.Free())
+					t.Fatalf("after %d of %d items it stays exhausted, with %d bytes free:\n%v", first, items, e.Free(), e.Metrics())
 				}
 			}
 			b, log := e.NewBatch(), uint64(first/perBatch%logs)
@@ -232,12 +249,44 @@ func catchUp(t *testing.T, itemSize int) {
 
 func TestAFullDiskCatchesUpOnLargeItems(t *testing.T) { catchUp(t, 100<<10) }
 
-// They are kept among the keys, so the compaction that would drop their old versions is larger than the room that is left.
+// They are kept among the keys, so a compaction of all their old versions would be larger than the room that is left.
 func TestAFullDiskCatchesUpOnSmallItems(t *testing.T) {
-	if knownbug.FailsSlowly(t, "H35") {
-		return
-	}
 	catchUp(t, 400)
+}
+
+// One flush is too few for Pebble to compact.
+func TestAFullDiskDropsOldVersionsUnasked(t *testing.T) {
+	const items = 12 * itemsPerMiB
+	e, fs := openSmall(t, 1000, 24)
+	hoard(t, e, items)
+	for i := range items {
+		set(e, scattered(i), "small")
+	}
+	e.check(e.db.Flush())
+	if fs.shrink(21 << 20); !isFull(e) {
+		t.Fatal("not full")
+	}
+	finish(t, fs, "freeing", func() { until(func() bool { return !isFull(e) }) })
+}
+
+func TestRoomThatFlushesAndCompactionsWillNeedCountsAsTaken(t *testing.T) {
+	o := options(&smallFS{FS: vfs.NewMem(), size: 10 << 30})
+	o.Cache, o.Reserve = 256<<20, 256<<20
+	r := newRoom(o)
+	free := r.look()
+	r.owe(30 << 20)
+	if taken := free - r.look(); taken != 30<<20 {
+		t.Errorf("a memtable of 30 MiB counts for %d bytes", taken)
+	}
+	r.flushed(32 << 20)
+	for fileSize, want := range map[int64]int64{1 << 20: 0, 64 << 20: 720 << 20} {
+		var m pebble.Metrics
+		m.Levels[6].TablesCount, m.Levels[6].TablesSize = 100, 100*fileSize
+		r.keepForCompactions(&m)
+		if taken := free - r.look(); taken != want {
+			t.Errorf("with files of %d bytes, %d are kept for compactions, want %d", fileSize, taken, want)
+		}
+	}
 }
 
 func TestForgottenResultsOfWritesFreeAFullDisk(t *testing.T) {

@@ -9,10 +9,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// stagedDepth is the level whose size of file a snapshot's have: 16 MiB by default.
+const stagedDepth = 3
+
 // stagedTables writes a snapshot's table files. Each has a tombstone for its part of a span, which hides what was there before
 // but not the file's own pairs. One part ends where the next begins, and Pebble ingests all the files in one step.
 //
-// A file is about as large as a memtable at most. A compaction rewrites whole files, and frees nothing until it ends,
+// The files are of bounded size. A compaction rewrites whole files, and frees nothing until it ends,
 // so a file of a whole partition would need that much room and time for the first write to reach it.
 type stagedTables struct {
 	engine *Engine
@@ -41,7 +44,7 @@ func (t *stagedTables) begin(start []byte) error {
 
 // set goes on to another file if this one is full.
 func (t *stagedTables) set(key, value []byte) error {
-	if t.size >= t.engine.room.memTable {
+	if room := t.engine.room; t.size >= min(room.memTable, room.fileSize(stagedDepth)) {
 		if err := t.end(key); err != nil {
 			return err
 		}
