@@ -58,7 +58,7 @@ func (c *clients) start() {
 	c.crowd(roomy, keysPerTable, 50, reads)
 	c.crowd(tight, keysPerTable, 90, pick(w, writes, reads))
 	c.crowd(tight, keysPerTable, 5, slices.Concat(writes, reads))
-	if among(w.history.Seed, firstImpatientSeed) {
+	if hasImpatientClients(w.history.Seed) {
 		pauseRoutersNowAndThen(w)
 		c.crowd(tight, keysPerTable, 150, []history.Kind{history.Append, history.Append, history.Append, history.Reset})
 		return // nothing is promised to a bystander whose router has paused
@@ -170,9 +170,9 @@ func valueOf(it item.Item) (v history.Value) {
 }
 
 func (c *clients) try(o *operation) {
-	if w := c.w; among(w.history.Seed, firstImpatientSeed) && o.Kind.Writes() && o.table.active && !c.stopped {
+	if w := c.w; hasImpatientClients(w.history.Seed) && o.Kind.Writes() && o.table.active && !c.stopped {
 		c.tryImpatiently(o, pick(w, w.routers...))
-	} else if w.oneIn(2) && o.table.active && !among(w.history.Seed, firstImpatientSeed) {
+	} else if w.oneIn(2) && o.table.active && !hasImpatientClients(w.history.Seed) {
 		c.tryThrough(o, pick(w, w.routers...))
 	} else {
 		c.tryAt(o, c.aim(o))

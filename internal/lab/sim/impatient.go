@@ -9,6 +9,13 @@ import (
 // From firstImpatientSeed on, the faulty runs also have routers that pause, and clients that hang up on a slow write and retry it.
 const firstImpatientSeed = 28_000_000_000
 
+// From firstProxiedSeed on, those clients are behind a proxy that tells no router of a hang-up, and now and then holds an SDK's attempt back.
+const firstProxiedSeed = 33_000_000_000
+
+func hasImpatientClients(seed uint64) bool {
+	return among(seed, firstImpatientSeed) || among(seed, firstProxiedSeed)
+}
+
 func pauseRoutersNowAndThen(w *world) {
 	const longest = 5 * time.Second // beyond any deadline
 	w.every(w.around(time.Second), func() bool {
@@ -27,15 +34,28 @@ func (c *clients) tryImpatiently(o *operation, r *router) {
 	w, t := c.w, c.begin(o, r.host)
 	req := o.wire.CloneVT()
 	t.attempt.Router = r.address
-	r.run(func() {
-		client := caller{r, func() bool { return t.ended }}
-		if r.sheds(o.table, req.Hash, req.Key, true) {
-			client.shed(o.table, req, t.hear)
-		} else {
-			client.send(o.table, req, t.hear)
-		}
-	})
-	if w.oneIn(10) {
+	proxied := among(w.history.Seed, firstProxiedSeed)
+	if proxied && o.Op%2 == 0 { // the others are under their applications' own IDs, and have no count
+		req.Attempt = uint32(o.tries)
+	}
+	arrive := func() {
+		arrived := w.now
+		r.run(func() {
+			client := caller{r, func() bool { return t.ended && !proxied }}
+			if proxied {
+				req.UnreadMs = uint32((w.now - arrived) / ms)
+			}
+			if r.sheds(o.table, req.Hash, req.Key, true) {
+				client.shed(o.table, req, t.hear)
+			} else {
+				client.send(o.table, req, t.hear)
+			}
+		})
+	}
+	if req.Attempt > 0 && w.oneIn(10) {
+		w.counts["attempts held back"]++
+		w.after(w.between(400*ms, 5*time.Second), arrive)
+	} else if arrive(); w.oneIn(10) {
 		return // it waits
 	}
 	w.after(w.between(20*ms, 400*ms), func() {

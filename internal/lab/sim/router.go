@@ -129,7 +129,7 @@ func (r caller) shed(t *table, req *wire.Request, answer func(*wire.Reply)) {
 		return
 	}
 	deadline := r.now() + requestTimeout
-	r.sendBy(deadline, t, &wire.Request{Kind: wire.Request_INQUIRY, Hash: req.Hash, Key: req.Key, RequestId: req.RequestId}, func(reply *wire.Reply) {
+	r.sendBy(deadline, t, wire.InquiryAbout(req), func(reply *wire.Reply) {
 		if req.Retry = reply.Status == wire.Reply_DONE; req.Retry {
 			r.sendBy(deadline, t, req, answer)
 		} else {

@@ -155,7 +155,7 @@ func Run(seed uint64, trace io.Writer) Result {
 		return play(s, trace).Result
 	}
 	w := newWorld(seed, trace)
-	w.extremes, w.sharesReads = true, seed >= firstSharingSeed && !among(seed, firstGlobalIndexSeed)
+	w.extremes, w.sharesReads = true, seed >= firstSharingSeed && !among(seed, firstGlobalIndexSeed) && !among(seed, firstProxiedSeed)
 	return w.judge(w.play)
 }
 

@@ -71,6 +71,10 @@ func TestSeedsWithClientsThatHangUp(t *testing.T) {
 	runSeeds(t, firstImpatientSeed+*first, *seeds/10, "hang-ups")
 }
 
+func TestSeedsBehindAProxyThatHidesHangUps(t *testing.T) {
+	runSeeds(t, firstProxiedSeed+*first, *seeds/10, "hang-ups", "attempts held back")
+}
+
 // runSeeds also wants the runs to have met each of the extra things, as often as there are seeds.
 func runSeeds(t *testing.T, first, seeds uint64, extra ...string) {
 	totals := runAll(t, first, seeds)

@@ -21,6 +21,7 @@ func Join(w store.Writer, left, right *wire.PartitionState, joined *wire.Descrip
 
 	joinFeeds(left, right)
 	joinDedup(left, right)
+	joinDenials(left, right)
 	if x := left.Expiry; x != nil { // a pass that was under way starts again
 		left.Expiry = &wire.Expiry{Attribute: x.Attribute, Earliest: earlier(x.Earliest, right.Expiry.Earliest), RestUntilMs: x.RestUntilMs}
 	}

@@ -22,6 +22,7 @@
 //	Locators  table hash key item      → size, order             (entries.go)
 //	Indexes   table index hash key     → size, projected item    (indexes.go)
 //	Requests  table volume hash name   → digest, units, result   (dedup.go)
+//	Requests  table volume hash date   → throttled retries       (denials.go)
 //
 // Request IDs are recorded for deduplication. A sweep is a command that does one short
 // step of upkeep. The steps make up a census, which counts the items after a split has left
@@ -68,6 +69,8 @@ func Apply(w store.Writer, st *wire.PartitionState, cmd *wire.Command) (took boo
 		return applyFeed(w, st, kind.Feed)
 	case *wire.Command_Entries:
 		return applyEntries(w, st, kind.Entries)
+	case *wire.Command_Denials:
+		return applyDenials(w, st, kind.Denials)
 	case *wire.Command_Load:
 		return applyLoad(w, st, kind.Load)
 	case *wire.Command_Pledge:
@@ -90,6 +93,7 @@ func Skipped(st *wire.PartitionState, cmd *wire.Command) {
 // catchUp does what the clock and the settings have come to require.
 func catchUp(w store.Writer, st *wire.PartitionState) {
 	forgetOldRecords(w, st)
+	forgetOldDenials(w, st)
 	followTTLSetting(w, st)
 	followFeeds(st)
 }
@@ -109,6 +113,9 @@ func Spans(st *wire.PartitionState) []store.Span {
 	}
 	for volume := range uint32(volumes) {
 		spans = append(spans, volumeSpan(st.Desc, volume))
+	}
+	for volume := range st.Denials.GetVolumes() {
+		spans = append(spans, denialSpan(st.Desc, uint32(volume)))
 	}
 	return spans
 }

@@ -27,6 +27,7 @@ type Basis struct {
 	signed          [volumes]signedDates
 	forgottenUUIDMs uint64
 	forgottenSigned []*wire.DateRange
+	denialsSpanMs   int64
 	layout          layout
 	collection      collection
 	wallMs          int64
@@ -36,7 +37,7 @@ type Basis struct {
 func BasisOf(st *wire.PartitionState, wallMs int64) Basis {
 	b := Basis{
 		Fence: st.Fence, table: st.Desc.Table, forgottenUUIDMs: st.Dedup.GetForgottenUuidMs(),
-		forgottenSigned: st.Dedup.GetForgottenSigned(), layout: layoutOf(st), wallMs: wallMs,
+		forgottenSigned: st.Dedup.GetForgottenSigned(), denialsSpanMs: denialsSpanMs(st), layout: layoutOf(st), wallMs: wallMs,
 	}
 	if b.layout.indexes != nil {
 		b.collection = collectionIn(st)
@@ -88,7 +89,11 @@ func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, pai
 	if units > paid {
 		return Evaluation{Outcome: Outcome{Underpaid: true, Units: units}, Effort: lookupEffort}
 	}
-	effort := lookupEffort + (len(stored)+len(req.Body))*(1+len(b.layout.indexes)+len(b.layout.globals))/bytesPerEffort
+	denied, effort := b.denied(disk, q, req, maxEffort)
+	if denied {
+		return Evaluation{Outcome: Outcome{Refusal: wire.Refusal_BUSY}, Effort: min(effort, maxEffort)}
+	}
+	effort += lookupEffort + (len(stored)+len(req.Body))*(1+len(b.layout.indexes)+len(b.layout.globals))/bytesPerEffort
 	if effort > maxEffort {
 		return Evaluation{Effort: effort}
 	}

@@ -77,7 +77,9 @@ func (g *group) flush() {
 		return
 	}
 	if g.lead != nil {
+		before := g.s.server.lastProposal
 		g.lead.writes.propose()
+		g.lead.denials.propose(g.lead, g.s.server.lastProposal != before)
 	}
 	more := g.replica.Flush(g.s.now)
 	if tombstone := g.replica.Removal(); tombstone != nil {
@@ -99,6 +101,7 @@ func (g *group) flush() {
 		g.lead.readLog()
 		due = earliest(earliest(due, g.lead.maintenanceDue), g.lead.impatience.due)
 		due = earliest(due, g.lead.writes.crowds.review(g.s.server))
+		due = earliest(due, g.lead.denials.review(g.lead))
 		due = earliest(due, g.lead.proofs.review(g.lead))
 	}
 	g.s.runQueue.schedule(g, earliest(due, g.merger.review()))

@@ -7,12 +7,14 @@ import (
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // An inquiryJob tells a router which of the writes that it is about to refuse have taken effect, or may yet.
 //
 // A write is under way at its leader from its arrival until it has been refused or applied, and on record from then on. So one that is neither,
-// looked at in that order, has not been logged here. Nor has it anywhere else, if the leader has committed an entry, and then proves that it had no successor.
+// looked at in that order, has not been logged here. Nor has it anywhere else, if the leader has committed an entry, and then proves that it had no successor,
+// which it does by logging its denials.
 type inquiryJob struct {
 	Job
 	s    *server
@@ -33,8 +35,9 @@ type witness struct {
 	inLog   [][16]byte
 	basis   partition.Basis
 
-	lead            *leadership
-	proving, proved bool
+	lead    *leadership
+	proving bool
+	denials *partition.DenialList // nil until the cluster's level lets them be logged
 }
 
 func inquire(s *server, c *call) {
@@ -54,7 +57,7 @@ func inquire(s *server, c *call) {
 		if finding == wire.Unseen && (slices.Contains(w.inLog, name) || s.unanswered.has(c.req.Table, hash, name)) {
 			finding = wire.Seen
 		} else if finding == wire.Unseen { // now, since an attempt may arrive while the job runs
-			s.unseen.note(s.now, c.req.Table, name)
+			s.unseen.note(s.now, c.req.Table, name, c.req.InquiredAttempt(len(j.findings)))
 		}
 		j.findings, j.witness = append(j.findings, finding), append(j.witness, w)
 	}
@@ -100,17 +103,37 @@ func (j *inquiryJob) finish() {
 		j.s.unseen.retract(j.call.req.Table, name)
 	}
 	j.awaited = 1
-	for i, w := range j.witness {
-		if j.findings[i] == wire.Unseen && j.ran && !w.proving && w.g.lead == w.lead && w.g.leads() {
-			w.proving = true
-			j.awaited++
-			w.lead.proofs.ask(w.lead, func(proved bool) {
-				w.proved = proved && w.lasts()
-				j.conclude()
-			})
+	i := 0
+	for hash, name := range wire.Inquired(j.call.req.Body) {
+		if w := j.witness[i]; j.findings[i] == wire.Unseen {
+			if j.prove(w); w.denials != nil {
+				w.denials.Add(hash, name, j.call.req.InquiredAttempt(i))
+			}
 		}
+		i++
 	}
 	j.conclude()
+}
+
+// prove begins a witness's proof, unless it has begun. Its finding is Unseen again once that has succeeded.
+func (j *inquiryJob) prove(w *witness) {
+	if w.proving {
+		return
+	}
+	if w.proving, w.finding = true, wire.AskAgain; !j.ran || w.g.lead != w.lead || !w.g.leads() || !w.lasts() {
+		return
+	}
+	done := func(finding wire.Finding) {
+		if w.lasts() {
+			w.finding = finding
+		}
+		j.conclude()
+	}
+	if j.awaited++; j.s.host.Level().Allows(level.LoggedDenials) {
+		w.denials = w.lead.denials.join(w.lead, done)
+	} else {
+		w.lead.proofs.ask(w.lead, func(proved bool) { done(unseenIf(proved)) })
+	}
 }
 
 // conclude replies once nothing more is awaited.
@@ -120,8 +143,8 @@ func (j *inquiryJob) conclude() {
 	}
 	j.s.recalls--
 	for i, w := range j.witness {
-		if j.findings[i] == wire.Unseen && !w.proved {
-			j.findings[i] = wire.AskAgain
+		if j.findings[i] == wire.Unseen {
+			j.findings[i] = w.finding
 		}
 	}
 	j.s.reply(j.call, &wire.Reply{Status: wire.Reply_DONE, Body: j.findings, Routes: j.routes}, 0)

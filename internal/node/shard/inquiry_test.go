@@ -10,6 +10,7 @@ import (
 func (st *stage) wantFinding(name string, write *wire.Request, want wire.Finding) {
 	st.t.Helper()
 	inquiry := &wire.Request{Table: write.Table, Hash: write.Hash, Kind: wire.Request_INQUIRY, Body: wire.AppendInquired(nil, write)}
+	inquiry.Attempts = []uint64{uint64(wire.AttemptOf(write))}
 	if reply := st.ask(name, inquiry); len(reply.Body) != 1 || reply.Body[0] != want {
 		st.t.Fatalf("%s answered %v, want finding %d", name, reply, want)
 	}
@@ -117,7 +118,7 @@ func TestARouterMustLookForItsClientAgainIfARetryMayHaveBeenThrottledSince(t *te
 		"by the last leader": func(st *stage) { st.kill("a") },
 		"and forgotten in a storm": func(st *stage) {
 			for i := range uint64(2 * unseenPerGeneration) {
-				st.actors["a"].shard.server.unseen.note(st.now, i, [16]byte{})
+				st.actors["a"].shard.server.unseen.note(st.now, i, [16]byte{}, 0)
 			}
 		},
 	} {

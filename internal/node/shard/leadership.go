@@ -33,8 +33,8 @@ type leadership struct {
 	g     *group
 	term  uint64
 	since time.Duration
-	// Since then, only this shard has answered inquiries about the partition's hashes.
-	soleSince time.Duration
+	// Others may have denied writes to the partition's hashes up to here. Since then, only this shard has.
+	inherited horizon
 
 	admitting     bool   // the table's admission knows of it
 	generation    uint64 // of the descriptor that admission knows
@@ -51,6 +51,7 @@ type leadership struct {
 	bars       bars
 	replays    replays
 	proofs     proofs // for inquiries
+	denials    denialLog
 
 	feeding feeding // if the table has global indexes
 	entries entries // if it is one
@@ -74,7 +75,7 @@ type pendingRead struct {
 }
 
 func newLeadership(g *group, term uint64) *leadership {
-	l := &leadership{g: g, s: g.s.server, term: term, since: g.s.now, soleSince: g.s.now}
+	l := &leadership{g: g, s: g.s.server, term: term, since: g.s.now, inherited: horizon{at: g.s.now}}
 	l.writes.l, l.sweep.l, l.impatience.l, l.room.l = l, l, l, l
 	l.feeding.l, l.entries.l = l, l
 	return l
@@ -202,7 +203,7 @@ func (l *leadership) divided(cmd *wire.SplitCommand, children []*group) {
 	for i, child := range children {
 		if desc := cmd.Pieces[i+1]; child != nil && child.lead != nil {
 			child.lead.admitting, child.lead.generation, child.lead.splitReason = true, desc.Generation, cmd.Reason
-			child.lead.soleSince = l.soleSince
+			child.lead.inherited = l.inherited
 			child.lead.maintainAt(l.s.now + maintenanceDelay)
 		} else {
 			admission.Resign(l.s.now, desc.Id)
@@ -267,6 +268,7 @@ func (l *leadership) reroute(calls []*call) {
 // abandon answers everyone who waits, so that they can try elsewhere. The group must no longer lead.
 func (l *leadership) abandon() {
 	l.proofs.abandon()
+	l.denials.dismiss(wire.AskAgain)
 	l.feeding.end()
 	l.entries.abandon()
 	for _, p := range l.proposed {

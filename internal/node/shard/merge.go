@@ -157,7 +157,7 @@ func (m *merger) Merged(plan *wire.Merge) {
 	g.hold(new(st.Desc.Range()))
 	logMerge(g.s.host, st.Desc, plan)
 	if g.lead != nil {
-		g.lead.soleSince = g.s.now
+		g.lead.inherited = horizon{at: g.s.now}
 	}
 	if g.lead != nil && g.lead.admitting {
 		g.s.stats.Merges++

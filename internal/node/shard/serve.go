@@ -145,7 +145,7 @@ func (s *server) request(from Client, req *wire.Request) {
 		s.unanswered.add(c)
 		s.overdue.watch(c)
 		if g.leads() {
-			c.standing = s.unseen.judge(c, g.lead.soleSince)
+			c.standing = s.unseen.judge(c, g.lead.inherited.at)
 		}
 	}
 	if g != nil {
@@ -240,6 +240,7 @@ func (s *server) admit(g *group, c *call) {
 }
 
 func (s *server) write(g *group, c *call) {
+	s.unseen.referToRecord(c, g)
 	c.evaluateBy = cmp.Or(c.evaluateBy, c.deadline-(c.deadline-s.now)/4)
 	s.overdue.watch(c)
 	if !hasRoom(g.replica.AsLeader(), c.req) { // the disks have filled while it waited

@@ -14,30 +14,53 @@ import (
 //   - A router sends a write only while its client still waits. The leader takes that word only if it was given after the
 //     leader last called the ID unseen, and after any other leader could have. Otherwise it has the router look again.
 //     That costs a round trip and refuses nothing, so it is safe for a leader that is new or has forgotten.
-//   - The leader refuses an attempt that had already reached its router when it called the ID unseen.
-//     That also stops one whose client's hang-up never arrived.
+//   - The leader refuses an attempt that had reached its router when the ID was called unseen, or whose date or count shows
+//     it to be the earlier one. That needs no hang-up. Such denials are logged (denials.go), so later leaders do the same.
 //
 // See journal/bug-d51-an-attempt-that-was-given-up.md.
 
-// unseenPerGeneration bounds unseenIDs to about 5 MB, which last for 6 s at 10,000 checked refusals a second.
+// unseenPerGeneration bounds unseenIDs to about 7 MB, which last for 6 s at 10,000 checked refusals a second.
 const unseenPerGeneration = 1 << 16
 
-// unseenIDs remembers when a shard last called each write unseen. It is the shard's, and so outlasts splits and terms.
+// unseenIDs remembers a shard's latest denials, which spares nearly all writes a look at those on the disk. It outlasts splits and terms.
 type unseenIDs struct {
-	newer, older map[uint64]time.Duration
-	noted        time.Duration // the latest answer
-	turned       time.Duration // when newer was begun
-	forgotten    time.Duration // no answer that was given later has been dropped
+	newer, older map[uint64]denial
+	noted        horizon // of all of them
+	turned       horizon // of those before newer
+	forgotten    horizon // of those that have been dropped
 }
+
+// A denial is when a write was last called unseen, and the latest date and count of the attempts that were asked about.
+type denial struct {
+	at        time.Duration
+	throttled wire.Attempt
+}
+
+// A horizon bounds some denials: none was made later, or of an attempt with a later date.
+type horizon struct {
+	at     time.Duration
+	signed int64 // in seconds
+}
+
+// mayStop reports whether any of them could concern the write.
+func (h horizon) mayStop(c *call) bool {
+	return h.at > c.born() || h.signed >= wire.AttemptOf(c.req).EarliestRetry()
+}
+
+// born is when a write reached its router's machine.
+func (c *call) born() time.Duration { return c.arrived - c.req.Age() }
 
 // fingerprint takes a wire.WriteName. A collision could only refuse a write that had been held up.
 func fingerprint(table uint64, name [16]byte) uint64 { return table ^ wire.Fingerprint(name) }
 
-func (u *unseenIDs) note(now time.Duration, table uint64, name [16]byte) {
+func (u *unseenIDs) note(now time.Duration, table uint64, name [16]byte, throttled wire.Attempt) {
+	key := fingerprint(table, name)
+	before := u.find(key).throttled
 	if u.newer == nil || len(u.newer) == unseenPerGeneration {
-		*u = unseenIDs{newer: map[uint64]time.Duration{}, older: u.newer, turned: now, forgotten: u.turned}
+		*u = unseenIDs{newer: map[uint64]denial{}, older: u.newer, noted: u.noted, turned: u.noted, forgotten: u.turned}
 	}
-	u.newer[fingerprint(table, name)], u.noted = now, now
+	u.newer[key] = denial{now, wire.NewAttempt(max(throttled.Signed(), before.Signed()), max(throttled.Count(), before.Count()))}
+	u.noted = horizon{now, max(u.noted.signed, throttled.Signed())}
 }
 
 // retract is for a write that turns out to have a result. Any attempt may be given that.
@@ -46,13 +69,12 @@ func (u *unseenIDs) retract(table uint64, name [16]byte) {
 	delete(u.older, fingerprint(table, name))
 }
 
-// latest returns when the write was last called unseen. If that isn't known, it returns the latest time at which it may have been.
-func (u *unseenIDs) latest(c *call) (at time.Duration, known bool) {
-	key := fingerprint(c.req.Table, c.writeName())
-	if at, known = u.newer[key]; !known {
-		at, known = u.older[key]
+// find returns the zero denial, which stops nothing, if there is none.
+func (u *unseenIDs) find(key uint64) denial {
+	if d, ok := u.newer[key]; ok {
+		return d
 	}
-	return max(at, u.forgotten), known
+	return u.older[key]
 }
 
 // A standing says whether an attempt may still be logged.
@@ -66,19 +88,31 @@ const (
 
 // judge takes a write as it arrives. From then on inquiries find it, so its standing lasts while this shard leads its hash (redirectStrays).
 func (u *unseenIDs) judge(c *call, soleSince time.Duration) standing {
-	born := c.arrived - time.Duration(c.req.WaitedMs+c.req.QueuedMs)*time.Millisecond
 	wantedAt := time.Duration(cmp.Or(c.req.WantedNs, math.MaxInt64)) // an older router doesn't say
-	at, known := u.noted, false
-	if at >= min(born, wantedAt) { // otherwise no answer can concern it, and it is spared the search
-		at, known = u.latest(c)
+	var last denial
+	if u.noted.at >= wantedAt || u.noted.mayStop(c) { // otherwise it is spared the search
+		last = u.find(fingerprint(c.req.Table, c.writeName()))
 	}
 	switch {
-	case known && at > born:
+	case last.at != 0 && wire.AttemptOf(c.req).GivesWayTo(last.throttled, last.at > c.born()):
 		return superseded
-	case wantedAt <= max(at, soleSince):
+	case wantedAt <= max(last.at, u.forgotten.at, soleSince):
 		return unconfirmed
 	}
 	return wanted
+}
+
+// referToRecord has a write's evaluation look at the denials on the disk, if one that this shard doesn't remember could stop it.
+// The leader is serving, and so has applied all that its predecessors logged.
+func (u *unseenIDs) referToRecord(c *call, g *group) {
+	record, inherited := g.replica.State().Denials, &g.lead.inherited
+	if inherited.signed == 0 {
+		inherited.signed = cmp.Or(record.GetLatestSignedS(), -1)
+	}
+	if record != nil {
+		missed := horizon{max(inherited.at, u.forgotten.at), max(inherited.signed, min(u.forgotten.signed, record.LatestSignedS))}
+		c.req.CheckDenials, c.req.PredatesMemory = missed.mayStop(c), missed.at > c.born()
+	}
 }
 
 // askAgain has the router send the write once more, if its client is still there.

@@ -2,6 +2,7 @@ package dynamo
 
 import (
 	"bytes"
+	"strconv"
 	"time"
 
 	"heatsink/internal/router/httpd"
@@ -20,17 +21,22 @@ const (
 
 const sdkCountHeader = "amz-sdk-request"
 
-// attemptOf reads a header such as "amz-sdk-request: attempt=2; max=3". An SDK counts only the attempts that it has made itself.
-func attemptOf(header *httpd.Header) attempt {
-	counted := false
+// sdkCount reads a header such as "amz-sdk-request: attempt=2; max=3". An SDK counts only the attempts that it has made itself.
+// The count is zero if it makes no sense.
+func sdkCount(header *httpd.Header) (count uint32, given bool) {
 	for field := range bytes.SplitSeq(header.Get(sdkCountHeader), []byte(";")) {
-		number, ok := bytes.CutPrefix(bytes.TrimSpace(field), []byte("attempt="))
-		if ok && string(number) != "1" {
-			return laterAttempt
+		if number, ok := bytes.CutPrefix(bytes.TrimSpace(field), []byte("attempt=")); ok && (!given || count == 1) {
+			n, _ := strconv.ParseUint(string(number), 10, 32)
+			count, given = uint32(n), true
 		}
-		counted = counted || ok
 	}
-	switch {
+	return count, given
+}
+
+func attemptOf(header *httpd.Header) attempt {
+	switch count, counted := sdkCount(header); {
+	case counted && count != 1:
+		return laterAttempt
 	case len(header.Get(ownIDHeader)) > 0:
 		return anyAttempt
 	case len(header.Get(sdkIDHeader)) == 0:
@@ -47,10 +53,20 @@ func mayRepeat(c *call) bool {
 	return attempt == laterAttempt || attempt == anyAttempt
 }
 
+// placeAttempt gives a write its date and count. Under an application's own ID an SDK's count begins again with each call, and so tells nothing.
+func placeAttempt(c *call, write *wire.Request) *wire.Request {
+	if write.SignedMs = c.signedMs; len(c.http.Header.Get(ownIDHeader)) == 0 {
+		write.Attempt, _ = sdkCount(&c.http.Header)
+	}
+	return write
+}
+
 // sendFor sends one of a call's requests. A write takes along what is needed to stop it if its client gives up on it and retries.
 func sendFor(c *call, t *table, req *wire.Request, answer func(*wire.Reply)) {
 	if req.Kind == wire.Request_WRITE {
-		req.QueuedMs = uint32(time.Since(c.start).Milliseconds())
+		inHand := time.Since(c.start)
+		req.QueuedMs, req.UnreadMs = uint32(inHand.Milliseconds()), uint32(c.http.Unread(inHand).Milliseconds())
+		placeAttempt(c, req)
 	}
 	t.Send(req, c.deadline(), c.clientGone, answer)
 }
@@ -68,7 +84,8 @@ func refuseUnlessSeen(c *call, keyParam string) error {
 	}
 	c.leaveLane()
 	c.mayWait = false
-	c.table.Send(inquiryAbout(c.table.hash(key), key, id), c.deadline(), nil, func(reply *wire.Reply) {
+	inquiry := &wire.Request{Kind: wire.Request_INQUIRY, Hash: c.table.hash(key), Key: key, RequestId: id}
+	c.table.Send(placeAttempt(c, inquiry), c.deadline(), nil, func(reply *wire.Reply) {
 		c.resume(func(c *call) error {
 			if c.seen = reply.Status == wire.Reply_DONE; c.seen {
 				return errMustWait // and so it begins again
@@ -81,17 +98,13 @@ func refuseUnlessSeen(c *call, keyParam string) error {
 	return errSent
 }
 
-func inquiryAbout(hash uint64, key, id []byte) *wire.Request {
-	return &wire.Request{Kind: wire.Request_INQUIRY, Hash: hash, Key: key, RequestId: id}
-}
-
 // refuseWriteUnlessSeen is the same for an entry of a batch.
 func refuseWriteUnlessSeen(c *call, t *table, write *wire.Request, refusal *wire.Reply, answer func(*wire.Reply)) {
 	if !write.MayRepeat {
 		answer(refusal)
 		return
 	}
-	t.Send(inquiryAbout(write.Hash, write.Key, write.RequestId), c.deadline(), nil, func(reply *wire.Reply) {
+	t.Send(wire.InquiryAbout(placeAttempt(c, write)), c.deadline(), nil, func(reply *wire.Reply) {
 		if write.Retry = reply.Status == wire.Reply_DONE; write.Retry {
 			sendFor(c, t, write, answer)
 		} else if reply.Refusal.OverALimit() {

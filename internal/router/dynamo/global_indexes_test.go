@@ -55,6 +55,50 @@ func TestLeadersDecideWhetherABatchFitsAGlobalIndex(t *testing.T) {
 	}
 }
 
+// D90: the first answer is lost, and the retry comes to a router that has heard of the index.
+func TestARetryOfAHalfWrittenBatchIsNotToldThatItHadNoEffect(t *testing.T) {
+	const misfits = `{'PutRequest':{'Item':{'pk':{'S':'bob'},'guild':{'N':'7'}}}},{'PutRequest':{'Item':{'pk':{'S':'cy'},'guild':{'N':'8'}}}}`
+	const batch = `{'RequestItems':{'players':[{'PutRequest':{'Item':{'pk':{'S':'ann'}}}},` + misfits + `]}}`
+	const unprocessed, count = `{'UnprocessedItems':{'players':[` + misfits + `]}}`, `{'TableName':'players','Select':'COUNT'}`
+	sdk := func(n string) []string {
+		return []string{"amz-sdk-invocation-id", "one", "amz-sdk-request", "attempt=" + n}
+	}
+	own := []string{"X-Heatsink-Request-Id", "mine"}
+	for name, attempts := range map[string][2][]string{"an SDK's retry": {sdk("1"), sdk("2")}, "a proxy's copy": {sdk("1"), sdk("1")}, "the application's ID": {own, own}} {
+		unaware := func(d *door, call func()) {
+			var indexes []*wire.GlobalIndex
+			d.with(func() { indexes, d.tables["players"].meta.GlobalIndexes = d.tables["players"].meta.GlobalIndexes, nil })
+			call()
+			d.with(func() { d.tables["players"].meta.GlobalIndexes = indexes })
+		}
+		for _, bobIsHot := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				d := openGuilds(t, true)
+				d.with(func() {
+					d.intercept = func(r *wire.Request) *wire.Reply {
+						if bobIsHot && r.Hash == hashOf("bob") && r.Kind == wire.Request_WRITE {
+							return &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_HOT_KEY}
+						}
+						return nil
+					}
+				})
+				unaware(d, func() { d.call("BatchWriteItem", batch, attempts[0]...).is(unprocessed) })
+				d.call("BatchWriteItem", batch, attempts[1]...).is(unprocessed)
+				d.call("Scan", count).is(`{'Count':1,'ScannedCount':1}`)
+			})
+		}
+		if name == "the application's ID" { // signed in a later second, the late attempt would be a new one
+			continue
+		}
+		t.Run(name+" overtakes the first attempt", func(t *testing.T) {
+			d := openGuilds(t, true)
+			d.call("BatchWriteItem", batch, attempts[1]...).fails(400, "ValidationException", "IndexName: by-guild")
+			unaware(d, func() { d.call("BatchWriteItem", batch, attempts[0]...) })
+			d.call("Scan", count).is(`{'Count':0,'ScannedCount':0}`)
+		})
+	}
+}
+
 func TestAnIndexThatIsOverItsBudgetCostsOnlyTheWritesThatFeedIt(t *testing.T) {
 	d := openGuilds(t, true)
 	d.with(func() {

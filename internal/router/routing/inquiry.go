@@ -63,6 +63,7 @@ func (q *inquiries) send(r *Router, n *node) {
 		inquiry := &call{table: first.table, req: req, to: first.to, began: r.now, deadline: first.deadline}
 		for ; count < min(len(waiting), maxInquirers) && waiting[count].table == first.table; count++ {
 			req.Body, inquiry.deadline = wire.AppendInquired(req.Body, waiting[count].req), min(inquiry.deadline, waiting[count].deadline)
+			req.Attempts = append(req.Attempts, uint64(wire.AttemptOf(waiting[count].req)))
 		}
 		inquiry.inquirers, waiting = waiting[:count], waiting[count:]
 		switch {
@@ -81,7 +82,7 @@ func (r *Router) inquired(inquiry *call, reply *wire.Reply) {
 	answered := reply.Status == wire.Reply_DONE && len(reply.Body) == len(inquiry.inquirers)
 	for i, c := range inquiry.inquirers {
 		switch {
-		case reply.Status == wire.Reply_REFUSED:
+		case reply.Status == wire.Reply_REFUSED, answered && reply.Body[i] == wire.Unrecorded:
 			r.answer(c, unasked)
 		case !answered || reply.Body[i] == wire.AskAgain:
 			r.conclude(c, unsent)

@@ -12,11 +12,17 @@ const inquiredBytes = 8 + 16
 type Finding = byte
 
 const (
-	Unseen   Finding = iota // it has no result, and is neither in the log nor about to be
-	Seen                    // it has a result, or may soon
-	AskAgain                // the node leads its hash, but can't prove that just now
-	NotLed                  // see the reply's routes
+	Unseen     Finding = iota // it has no result, and is neither in the log nor about to be
+	Seen                      // it has a result, or may soon
+	AskAgain                  // the node leads its hash, but can't prove that just now
+	NotLed                    // see the reply's routes
+	Unrecorded                // it has no result, but the disks are too slow or too full to record that
 )
+
+// InquiryAbout returns what a router is given in place of a write that is about to be refused.
+func InquiryAbout(write *Request) *Request {
+	return &Request{Kind: Request_INQUIRY, Hash: write.Hash, Key: write.Key, RequestId: write.RequestId, SignedMs: write.SignedMs, Attempt: write.Attempt}
+}
 
 // AppendInquired adds a write to the body of an INQUIRY.
 func AppendInquired(body []byte, write *Request) []byte {
@@ -31,6 +37,14 @@ func Inquired(body []byte) iter.Seq2[uint64, [16]byte] {
 			rest = rest[inquiredBytes:]
 		}
 	}
+}
+
+// InquiredAttempt returns that of an INQUIRY's ith write. An older router doesn't say.
+func (r *Request) InquiredAttempt(i int) Attempt {
+	if i >= len(r.Attempts) {
+		return 0
+	}
+	return Attempt(r.Attempts[i])
 }
 
 // OverALimit reports whether clients are told of the refusal as throttling.

@@ -124,7 +124,7 @@ func (x MergeCommand_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MergeCommand_Step.Descriptor instead.
 func (MergeCommand_Step) EnumDescriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{21, 0}
+	return file_partition_proto_rawDescGZIP(), []int{23, 0}
 }
 
 // A Descriptor says which hashes a partition holds and who replicates it.
@@ -1002,6 +1002,7 @@ type PartitionState struct {
 	Indexes       []*IndexCount          `protobuf:"bytes,150,rep,name=indexes,proto3" json:"indexes,omitempty"` // estimates likewise; those at the end may be missing if they are zero
 	Pledge        *Pledge                `protobuf:"bytes,30,opt,name=pledge,proto3" json:"pledge,omitempty"`
 	Dedup         *Dedup                 `protobuf:"bytes,21,opt,name=dedup,proto3" json:"dedup,omitempty"`
+	Denials       *Denials               `protobuf:"bytes,330,opt,name=denials,proto3" json:"denials,omitempty"`                            // absent unless there has been one
 	Census        *Census                `protobuf:"bytes,22,opt,name=census,proto3" json:"census,omitempty"`                               // absent when none is under way
 	Expiry        *Expiry                `protobuf:"bytes,23,opt,name=expiry,proto3" json:"expiry,omitempty"`                               // absent when items never expire
 	Fence         uint64                 `protobuf:"varint,24,opt,name=fence,proto3" json:"fence,omitempty"`                                // raised by whatever voids the evaluations under way
@@ -1115,6 +1116,13 @@ func (x *PartitionState) GetPledge() *Pledge {
 func (x *PartitionState) GetDedup() *Dedup {
 	if x != nil {
 		return x.Dedup
+	}
+	return nil
+}
+
+func (x *PartitionState) GetDenials() *Denials {
+	if x != nil {
+		return x.Denials
 	}
 	return nil
 }
@@ -1368,6 +1376,120 @@ func (x *Dedup) GetForgottenSigned() []*DateRange {
 	return nil
 }
 
+// A denial is a leader's word that a write has not taken effect, on which a retry is throttled. No earlier attempt may take effect afterwards.
+type DenialsCommand struct {
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	Blocks        []*DenialsCommand_Block `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DenialsCommand) Reset() {
+	*x = DenialsCommand{}
+	mi := &file_partition_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DenialsCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DenialsCommand) ProtoMessage() {}
+
+func (x *DenialsCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_partition_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DenialsCommand.ProtoReflect.Descriptor instead.
+func (*DenialsCommand) Descriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *DenialsCommand) GetBlocks() []*DenialsCommand_Block {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+// Denials says which of them a partition still has on record.
+type Denials struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Volumes       []*Denials_Volume      `protobuf:"bytes,1,rep,name=volumes,proto3" json:"volumes,omitempty"`
+	Open          uint32                 `protobuf:"varint,2,opt,name=open,proto3" json:"open,omitempty"`                                          // the volume that takes new ones
+	LatestSignedS int64                  `protobuf:"varint,3,opt,name=latest_signed_s,json=latestSignedS,proto3" json:"latest_signed_s,omitempty"` // of any retry
+	DroppedMs     uint64                 `protobuf:"varint,4,opt,name=dropped_ms,json=droppedMs,proto3" json:"dropped_ms,omitempty"`               // the time of the latest that has been dropped for want of room, or zero
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Denials) Reset() {
+	*x = Denials{}
+	mi := &file_partition_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Denials) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Denials) ProtoMessage() {}
+
+func (x *Denials) ProtoReflect() protoreflect.Message {
+	mi := &file_partition_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Denials.ProtoReflect.Descriptor instead.
+func (*Denials) Descriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Denials) GetVolumes() []*Denials_Volume {
+	if x != nil {
+		return x.Volumes
+	}
+	return nil
+}
+
+func (x *Denials) GetOpen() uint32 {
+	if x != nil {
+		return x.Open
+	}
+	return 0
+}
+
+func (x *Denials) GetLatestSignedS() int64 {
+	if x != nil {
+		return x.LatestSignedS
+	}
+	return 0
+}
+
+func (x *Denials) GetDroppedMs() uint64 {
+	if x != nil {
+		return x.DroppedMs
+	}
+	return 0
+}
+
 // A DateRange is in Unix milliseconds, and includes both ends.
 type DateRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1379,7 +1501,7 @@ type DateRange struct {
 
 func (x *DateRange) Reset() {
 	*x = DateRange{}
-	mi := &file_partition_proto_msgTypes[14]
+	mi := &file_partition_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1513,7 @@ func (x *DateRange) String() string {
 func (*DateRange) ProtoMessage() {}
 
 func (x *DateRange) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[14]
+	mi := &file_partition_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1526,7 @@ func (x *DateRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DateRange.ProtoReflect.Descriptor instead.
 func (*DateRange) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{14}
+	return file_partition_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DateRange) GetFirstMs() int64 {
@@ -1435,7 +1557,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_partition_proto_msgTypes[15]
+	mi := &file_partition_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1569,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[15]
+	mi := &file_partition_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1582,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{15}
+	return file_partition_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Census) GetNext() []byte {
@@ -1514,7 +1636,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_partition_proto_msgTypes[16]
+	mi := &file_partition_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1648,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[16]
+	mi := &file_partition_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1661,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{16}
+	return file_partition_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Expiry) GetAttribute() string {
@@ -1603,6 +1725,7 @@ type Command struct {
 	//	*Command_Load
 	//	*Command_Feed
 	//	*Command_Entries
+	//	*Command_Denials
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1610,7 +1733,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_partition_proto_msgTypes[17]
+	mi := &file_partition_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1745,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[17]
+	mi := &file_partition_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1758,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{17}
+	return file_partition_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Command) GetProposal() uint64 {
@@ -1765,6 +1888,15 @@ func (x *Command) GetEntries() *EntriesCommand {
 	return nil
 }
 
+func (x *Command) GetDenials() *DenialsCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Denials); ok {
+			return x.Denials
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -1813,6 +1945,10 @@ type Command_Entries struct {
 	Entries *EntriesCommand `protobuf:"bytes,241,opt,name=entries,proto3,oneof"`
 }
 
+type Command_Denials struct {
+	Denials *DenialsCommand `protobuf:"bytes,330,opt,name=denials,proto3,oneof"`
+}
+
 func (*Command_Write) isCommand_Kind() {}
 
 func (*Command_Split) isCommand_Kind() {}
@@ -1834,6 +1970,8 @@ func (*Command_Load) isCommand_Kind() {}
 func (*Command_Feed) isCommand_Kind() {}
 
 func (*Command_Entries) isCommand_Kind() {}
+
+func (*Command_Denials) isCommand_Kind() {}
 
 // A WriteCommand is what the leader found that a write does. Applying it reads nothing.
 type WriteCommand struct {
@@ -1861,7 +1999,7 @@ type WriteCommand struct {
 
 func (x *WriteCommand) Reset() {
 	*x = WriteCommand{}
-	mi := &file_partition_proto_msgTypes[18]
+	mi := &file_partition_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +2011,7 @@ func (x *WriteCommand) String() string {
 func (*WriteCommand) ProtoMessage() {}
 
 func (x *WriteCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[18]
+	mi := &file_partition_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +2024,7 @@ func (x *WriteCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteCommand.ProtoReflect.Descriptor instead.
 func (*WriteCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{18}
+	return file_partition_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WriteCommand) GetHash() uint64 {
@@ -2010,7 +2148,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_partition_proto_msgTypes[19]
+	mi := &file_partition_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2160,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[19]
+	mi := &file_partition_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2173,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{19}
+	return file_partition_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Change) GetRow() []byte {
@@ -2091,7 +2229,7 @@ type SplitCommand struct {
 
 func (x *SplitCommand) Reset() {
 	*x = SplitCommand{}
-	mi := &file_partition_proto_msgTypes[20]
+	mi := &file_partition_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2241,7 @@ func (x *SplitCommand) String() string {
 func (*SplitCommand) ProtoMessage() {}
 
 func (x *SplitCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[20]
+	mi := &file_partition_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2254,7 @@ func (x *SplitCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCommand.ProtoReflect.Descriptor instead.
 func (*SplitCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{20}
+	return file_partition_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SplitCommand) GetGeneration() uint64 {
@@ -2151,7 +2289,7 @@ type MergeCommand struct {
 
 func (x *MergeCommand) Reset() {
 	*x = MergeCommand{}
-	mi := &file_partition_proto_msgTypes[21]
+	mi := &file_partition_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2301,7 @@ func (x *MergeCommand) String() string {
 func (*MergeCommand) ProtoMessage() {}
 
 func (x *MergeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[21]
+	mi := &file_partition_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2314,7 @@ func (x *MergeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeCommand.ProtoReflect.Descriptor instead.
 func (*MergeCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{21}
+	return file_partition_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MergeCommand) GetStep() MergeCommand_Step {
@@ -2214,7 +2352,7 @@ type LoadCommand struct {
 
 func (x *LoadCommand) Reset() {
 	*x = LoadCommand{}
-	mi := &file_partition_proto_msgTypes[22]
+	mi := &file_partition_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2364,7 @@ func (x *LoadCommand) String() string {
 func (*LoadCommand) ProtoMessage() {}
 
 func (x *LoadCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[22]
+	mi := &file_partition_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2377,7 @@ func (x *LoadCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadCommand.ProtoReflect.Descriptor instead.
 func (*LoadCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{22}
+	return file_partition_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LoadCommand) GetFirst() uint64 {
@@ -2287,7 +2425,7 @@ type CreditCommand struct {
 
 func (x *CreditCommand) Reset() {
 	*x = CreditCommand{}
-	mi := &file_partition_proto_msgTypes[23]
+	mi := &file_partition_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2437,7 @@ func (x *CreditCommand) String() string {
 func (*CreditCommand) ProtoMessage() {}
 
 func (x *CreditCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[23]
+	mi := &file_partition_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,7 +2450,7 @@ func (x *CreditCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditCommand.ProtoReflect.Descriptor instead.
 func (*CreditCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{23}
+	return file_partition_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CreditCommand) GetGeneration() uint64 {
@@ -2344,7 +2482,7 @@ type SweepCommand struct {
 
 func (x *SweepCommand) Reset() {
 	*x = SweepCommand{}
-	mi := &file_partition_proto_msgTypes[24]
+	mi := &file_partition_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2356,7 +2494,7 @@ func (x *SweepCommand) String() string {
 func (*SweepCommand) ProtoMessage() {}
 
 func (x *SweepCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[24]
+	mi := &file_partition_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2369,7 +2507,7 @@ func (x *SweepCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepCommand.ProtoReflect.Descriptor instead.
 func (*SweepCommand) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{24}
+	return file_partition_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SweepCommand) GetFence() uint64 {
@@ -2414,7 +2552,7 @@ type SweptItem struct {
 
 func (x *SweptItem) Reset() {
 	*x = SweptItem{}
-	mi := &file_partition_proto_msgTypes[25]
+	mi := &file_partition_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2564,7 @@ func (x *SweptItem) String() string {
 func (*SweptItem) ProtoMessage() {}
 
 func (x *SweptItem) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[25]
+	mi := &file_partition_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,7 +2577,7 @@ func (x *SweptItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweptItem.ProtoReflect.Descriptor instead.
 func (*SweptItem) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{25}
+	return file_partition_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SweptItem) GetPlace() []byte {
@@ -2490,7 +2628,7 @@ type CensusStep struct {
 
 func (x *CensusStep) Reset() {
 	*x = CensusStep{}
-	mi := &file_partition_proto_msgTypes[26]
+	mi := &file_partition_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2502,7 +2640,7 @@ func (x *CensusStep) String() string {
 func (*CensusStep) ProtoMessage() {}
 
 func (x *CensusStep) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[26]
+	mi := &file_partition_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +2653,7 @@ func (x *CensusStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusStep.ProtoReflect.Descriptor instead.
 func (*CensusStep) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{26}
+	return file_partition_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CensusStep) GetNext() []byte {
@@ -2565,7 +2703,7 @@ type PassStep struct {
 
 func (x *PassStep) Reset() {
 	*x = PassStep{}
-	mi := &file_partition_proto_msgTypes[27]
+	mi := &file_partition_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2577,7 +2715,7 @@ func (x *PassStep) String() string {
 func (*PassStep) ProtoMessage() {}
 
 func (x *PassStep) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[27]
+	mi := &file_partition_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2590,7 +2728,7 @@ func (x *PassStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassStep.ProtoReflect.Descriptor instead.
 func (*PassStep) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{27}
+	return file_partition_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PassStep) GetNext() []byte {
@@ -2631,7 +2769,7 @@ type Reshaping_Piece struct {
 
 func (x *Reshaping_Piece) Reset() {
 	*x = Reshaping_Piece{}
-	mi := &file_partition_proto_msgTypes[28]
+	mi := &file_partition_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2643,7 +2781,7 @@ func (x *Reshaping_Piece) String() string {
 func (*Reshaping_Piece) ProtoMessage() {}
 
 func (x *Reshaping_Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[28]
+	mi := &file_partition_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2686,7 +2824,7 @@ type Dedup_Volume struct {
 
 func (x *Dedup_Volume) Reset() {
 	*x = Dedup_Volume{}
-	mi := &file_partition_proto_msgTypes[29]
+	mi := &file_partition_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2698,7 +2836,7 @@ func (x *Dedup_Volume) String() string {
 func (*Dedup_Volume) ProtoMessage() {}
 
 func (x *Dedup_Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[29]
+	mi := &file_partition_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2745,6 +2883,119 @@ func (x *Dedup_Volume) GetSignedAheadMs() uint32 {
 func (x *Dedup_Volume) GetLatestOtherMs() int64 {
 	if x != nil {
 		return x.LatestOtherMs
+	}
+	return 0
+}
+
+// A Block has the denials of one hash whose retries were signed in one second.
+type DenialsCommand_Block struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hash          uint64                 `protobuf:"fixed64,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	SignedS       int64                  `protobuf:"varint,2,opt,name=signed_s,json=signedS,proto3" json:"signed_s,omitempty"`
+	Writes        []byte                 `protobuf:"bytes,3,opt,name=writes,proto3" json:"writes,omitempty"` // for each, its Fingerprint, and a byte for its SDK's count
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DenialsCommand_Block) Reset() {
+	*x = DenialsCommand_Block{}
+	mi := &file_partition_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DenialsCommand_Block) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DenialsCommand_Block) ProtoMessage() {}
+
+func (x *DenialsCommand_Block) ProtoReflect() protoreflect.Message {
+	mi := &file_partition_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DenialsCommand_Block.ProtoReflect.Descriptor instead.
+func (*DenialsCommand_Block) Descriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{14, 0}
+}
+
+func (x *DenialsCommand_Block) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+func (x *DenialsCommand_Block) GetSignedS() int64 {
+	if x != nil {
+		return x.SignedS
+	}
+	return 0
+}
+
+func (x *DenialsCommand_Block) GetWrites() []byte {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+type Denials_Volume struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Count         uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	LatestMs      uint64                 `protobuf:"varint,2,opt,name=latest_ms,json=latestMs,proto3" json:"latest_ms,omitempty"` // by the partition's clock
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Denials_Volume) Reset() {
+	*x = Denials_Volume{}
+	mi := &file_partition_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Denials_Volume) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Denials_Volume) ProtoMessage() {}
+
+func (x *Denials_Volume) ProtoReflect() protoreflect.Message {
+	mi := &file_partition_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Denials_Volume.ProtoReflect.Descriptor instead.
+func (*Denials_Volume) Descriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{15, 0}
+}
+
+func (x *Denials_Volume) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Denials_Volume) GetLatestMs() uint64 {
+	if x != nil {
+		return x.LatestMs
 	}
 	return 0
 }
@@ -2842,7 +3093,7 @@ const file_partition_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x06R\x05index\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\"\x1c\n" +
 	"\x04Cell\x12\x14\n" +
-	"\x05hosts\x18\x01 \x03(\tR\x05hosts\"\x86\x05\n" +
+	"\x05hosts\x18\x01 \x03(\tR\x05hosts\"\xb7\x05\n" +
 	"\x0ePartitionState\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x12\x15\n" +
@@ -2854,7 +3105,8 @@ const file_partition_proto_rawDesc = "" +
 	"\x05items\x18\a \x01(\x03R\x05items\x122\n" +
 	"\aindexes\x18\x96\x01 \x03(\v2\x17.heatsink.v1.IndexCountR\aindexes\x12+\n" +
 	"\x06pledge\x18\x1e \x01(\v2\x13.heatsink.v1.PledgeR\x06pledge\x12(\n" +
-	"\x05dedup\x18\x15 \x01(\v2\x12.heatsink.v1.DedupR\x05dedup\x12+\n" +
+	"\x05dedup\x18\x15 \x01(\v2\x12.heatsink.v1.DedupR\x05dedup\x12/\n" +
+	"\adenials\x18\xca\x02 \x01(\v2\x14.heatsink.v1.DenialsR\adenials\x12+\n" +
 	"\x06census\x18\x16 \x01(\v2\x13.heatsink.v1.CensusR\x06census\x12+\n" +
 	"\x06expiry\x18\x17 \x01(\v2\x13.heatsink.v1.ExpiryR\x06expiry\x12\x14\n" +
 	"\x05fence\x18\x18 \x01(\x04R\x05fence\x12+\n" +
@@ -2885,7 +3137,22 @@ const file_partition_proto_rawDesc = "" +
 	"\x0enewest_uuid_ms\x18\x02 \x01(\x04R\fnewestUuidMs\x12.\n" +
 	"\x06signed\x18\x03 \x03(\v2\x16.heatsink.v1.DateRangeR\x06signed\x12&\n" +
 	"\x0fsigned_ahead_ms\x18\x04 \x01(\rR\rsignedAheadMs\x12&\n" +
-	"\x0flatest_other_ms\x18\x05 \x01(\x03R\rlatestOtherMs\"?\n" +
+	"\x0flatest_other_ms\x18\x05 \x01(\x03R\rlatestOtherMs\"\x9b\x01\n" +
+	"\x0eDenialsCommand\x129\n" +
+	"\x06blocks\x18\x01 \x03(\v2!.heatsink.v1.DenialsCommand.BlockR\x06blocks\x1aN\n" +
+	"\x05Block\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x19\n" +
+	"\bsigned_s\x18\x02 \x01(\x03R\asignedS\x12\x16\n" +
+	"\x06writes\x18\x03 \x01(\fR\x06writes\"\xd8\x01\n" +
+	"\aDenials\x125\n" +
+	"\avolumes\x18\x01 \x03(\v2\x1b.heatsink.v1.Denials.VolumeR\avolumes\x12\x12\n" +
+	"\x04open\x18\x02 \x01(\rR\x04open\x12&\n" +
+	"\x0flatest_signed_s\x18\x03 \x01(\x03R\rlatestSignedS\x12\x1d\n" +
+	"\n" +
+	"dropped_ms\x18\x04 \x01(\x04R\tdroppedMs\x1a;\n" +
+	"\x06Volume\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\x12\x1b\n" +
+	"\tlatest_ms\x18\x02 \x01(\x04R\blatestMs\"?\n" +
 	"\tDateRange\x12\x19\n" +
 	"\bfirst_ms\x18\x01 \x01(\x03R\afirstMs\x12\x17\n" +
 	"\alast_ms\x18\x02 \x01(\x03R\x06lastMs\"\x9f\x01\n" +
@@ -2901,7 +3168,7 @@ const file_partition_proto_rawDesc = "" +
 	"\rrest_until_ms\x18\x03 \x01(\x04R\vrestUntilMs\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\fR\x04next\x12'\n" +
 	"\x0fearliest_passed\x18\x05 \x01(\x03R\x0eearliestPassed\x12\x16\n" +
-	"\x06passed\x18\x06 \x01(\x04R\x06passed\"\x81\x05\n" +
+	"\x06passed\x18\x06 \x01(\x04R\x06passed\"\xbb\x05\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\x04R\bproposal\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12\x15\n" +
@@ -2916,7 +3183,8 @@ const file_partition_proto_rawDesc = "" +
 	"\x05merge\x182 \x01(\v2\x19.heatsink.v1.MergeCommandH\x00R\x05merge\x12.\n" +
 	"\x04load\x18F \x01(\v2\x18.heatsink.v1.LoadCommandH\x00R\x04load\x12/\n" +
 	"\x04feed\x18\xf0\x01 \x01(\v2\x18.heatsink.v1.FeedCommandH\x00R\x04feed\x128\n" +
-	"\aentries\x18\xf1\x01 \x01(\v2\x1b.heatsink.v1.EntriesCommandH\x00R\aentriesB\x06\n" +
+	"\aentries\x18\xf1\x01 \x01(\v2\x1b.heatsink.v1.EntriesCommandH\x00R\aentries\x128\n" +
+	"\adenials\x18\xca\x02 \x01(\v2\x1b.heatsink.v1.DenialsCommandH\x00R\adenialsB\x06\n" +
 	"\x04kind\"\xcb\x03\n" +
 	"\fWriteCommand\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x10\n" +
@@ -3012,101 +3280,109 @@ func file_partition_proto_rawDescGZIP() []byte {
 }
 
 var file_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_partition_proto_goTypes = []any{
-	(Member_Role)(0),        // 0: heatsink.v1.Member.Role
-	(MergeCommand_Step)(0),  // 1: heatsink.v1.MergeCommand.Step
-	(*Descriptor)(nil),      // 2: heatsink.v1.Descriptor
-	(*Merge)(nil),           // 3: heatsink.v1.Merge
-	(*Reshaping)(nil),       // 4: heatsink.v1.Reshaping
-	(*LogPosition)(nil),     // 5: heatsink.v1.LogPosition
-	(*Member)(nil),          // 6: heatsink.v1.Member
-	(*Settings)(nil),        // 7: heatsink.v1.Settings
-	(*Preparation)(nil),     // 8: heatsink.v1.Preparation
-	(*Directory)(nil),       // 9: heatsink.v1.Directory
-	(*FeedHosts)(nil),       // 10: heatsink.v1.FeedHosts
-	(*Cell)(nil),            // 11: heatsink.v1.Cell
-	(*PartitionState)(nil),  // 12: heatsink.v1.PartitionState
-	(*Pledge)(nil),          // 13: heatsink.v1.Pledge
-	(*PledgeCommand)(nil),   // 14: heatsink.v1.PledgeCommand
-	(*Dedup)(nil),           // 15: heatsink.v1.Dedup
-	(*DateRange)(nil),       // 16: heatsink.v1.DateRange
-	(*Census)(nil),          // 17: heatsink.v1.Census
-	(*Expiry)(nil),          // 18: heatsink.v1.Expiry
-	(*Command)(nil),         // 19: heatsink.v1.Command
-	(*WriteCommand)(nil),    // 20: heatsink.v1.WriteCommand
-	(*Change)(nil),          // 21: heatsink.v1.Change
-	(*SplitCommand)(nil),    // 22: heatsink.v1.SplitCommand
-	(*MergeCommand)(nil),    // 23: heatsink.v1.MergeCommand
-	(*LoadCommand)(nil),     // 24: heatsink.v1.LoadCommand
-	(*CreditCommand)(nil),   // 25: heatsink.v1.CreditCommand
-	(*SweepCommand)(nil),    // 26: heatsink.v1.SweepCommand
-	(*SweptItem)(nil),       // 27: heatsink.v1.SweptItem
-	(*CensusStep)(nil),      // 28: heatsink.v1.CensusStep
-	(*PassStep)(nil),        // 29: heatsink.v1.PassStep
-	(*Reshaping_Piece)(nil), // 30: heatsink.v1.Reshaping.Piece
-	(*Dedup_Volume)(nil),    // 31: heatsink.v1.Dedup.Volume
-	(*IndexedTable)(nil),    // 32: heatsink.v1.IndexedTable
-	(*IndexCount)(nil),      // 33: heatsink.v1.IndexCount
-	(*FeedState)(nil),       // 34: heatsink.v1.FeedState
-	(*FeedCommand)(nil),     // 35: heatsink.v1.FeedCommand
-	(*EntriesCommand)(nil),  // 36: heatsink.v1.EntriesCommand
-	(*EntryChange)(nil),     // 37: heatsink.v1.EntryChange
+	(Member_Role)(0),             // 0: heatsink.v1.Member.Role
+	(MergeCommand_Step)(0),       // 1: heatsink.v1.MergeCommand.Step
+	(*Descriptor)(nil),           // 2: heatsink.v1.Descriptor
+	(*Merge)(nil),                // 3: heatsink.v1.Merge
+	(*Reshaping)(nil),            // 4: heatsink.v1.Reshaping
+	(*LogPosition)(nil),          // 5: heatsink.v1.LogPosition
+	(*Member)(nil),               // 6: heatsink.v1.Member
+	(*Settings)(nil),             // 7: heatsink.v1.Settings
+	(*Preparation)(nil),          // 8: heatsink.v1.Preparation
+	(*Directory)(nil),            // 9: heatsink.v1.Directory
+	(*FeedHosts)(nil),            // 10: heatsink.v1.FeedHosts
+	(*Cell)(nil),                 // 11: heatsink.v1.Cell
+	(*PartitionState)(nil),       // 12: heatsink.v1.PartitionState
+	(*Pledge)(nil),               // 13: heatsink.v1.Pledge
+	(*PledgeCommand)(nil),        // 14: heatsink.v1.PledgeCommand
+	(*Dedup)(nil),                // 15: heatsink.v1.Dedup
+	(*DenialsCommand)(nil),       // 16: heatsink.v1.DenialsCommand
+	(*Denials)(nil),              // 17: heatsink.v1.Denials
+	(*DateRange)(nil),            // 18: heatsink.v1.DateRange
+	(*Census)(nil),               // 19: heatsink.v1.Census
+	(*Expiry)(nil),               // 20: heatsink.v1.Expiry
+	(*Command)(nil),              // 21: heatsink.v1.Command
+	(*WriteCommand)(nil),         // 22: heatsink.v1.WriteCommand
+	(*Change)(nil),               // 23: heatsink.v1.Change
+	(*SplitCommand)(nil),         // 24: heatsink.v1.SplitCommand
+	(*MergeCommand)(nil),         // 25: heatsink.v1.MergeCommand
+	(*LoadCommand)(nil),          // 26: heatsink.v1.LoadCommand
+	(*CreditCommand)(nil),        // 27: heatsink.v1.CreditCommand
+	(*SweepCommand)(nil),         // 28: heatsink.v1.SweepCommand
+	(*SweptItem)(nil),            // 29: heatsink.v1.SweptItem
+	(*CensusStep)(nil),           // 30: heatsink.v1.CensusStep
+	(*PassStep)(nil),             // 31: heatsink.v1.PassStep
+	(*Reshaping_Piece)(nil),      // 32: heatsink.v1.Reshaping.Piece
+	(*Dedup_Volume)(nil),         // 33: heatsink.v1.Dedup.Volume
+	(*DenialsCommand_Block)(nil), // 34: heatsink.v1.DenialsCommand.Block
+	(*Denials_Volume)(nil),       // 35: heatsink.v1.Denials.Volume
+	(*IndexedTable)(nil),         // 36: heatsink.v1.IndexedTable
+	(*IndexCount)(nil),           // 37: heatsink.v1.IndexCount
+	(*FeedState)(nil),            // 38: heatsink.v1.FeedState
+	(*FeedCommand)(nil),          // 39: heatsink.v1.FeedCommand
+	(*EntriesCommand)(nil),       // 40: heatsink.v1.EntriesCommand
+	(*EntryChange)(nil),          // 41: heatsink.v1.EntryChange
 }
 var file_partition_proto_depIdxs = []int32{
 	6,  // 0: heatsink.v1.Descriptor.members:type_name -> heatsink.v1.Member
 	4,  // 1: heatsink.v1.Descriptor.lineage:type_name -> heatsink.v1.Reshaping
 	3,  // 2: heatsink.v1.Descriptor.merge:type_name -> heatsink.v1.Merge
-	30, // 3: heatsink.v1.Reshaping.unsettled:type_name -> heatsink.v1.Reshaping.Piece
+	32, // 3: heatsink.v1.Reshaping.unsettled:type_name -> heatsink.v1.Reshaping.Piece
 	0,  // 4: heatsink.v1.Member.role:type_name -> heatsink.v1.Member.Role
-	32, // 5: heatsink.v1.Settings.indexed:type_name -> heatsink.v1.IndexedTable
+	36, // 5: heatsink.v1.Settings.indexed:type_name -> heatsink.v1.IndexedTable
 	8,  // 6: heatsink.v1.Settings.preparation:type_name -> heatsink.v1.Preparation
 	11, // 7: heatsink.v1.Directory.cells:type_name -> heatsink.v1.Cell
 	10, // 8: heatsink.v1.Directory.feeds:type_name -> heatsink.v1.FeedHosts
 	2,  // 9: heatsink.v1.PartitionState.desc:type_name -> heatsink.v1.Descriptor
 	7,  // 10: heatsink.v1.PartitionState.settings:type_name -> heatsink.v1.Settings
-	33, // 11: heatsink.v1.PartitionState.indexes:type_name -> heatsink.v1.IndexCount
+	37, // 11: heatsink.v1.PartitionState.indexes:type_name -> heatsink.v1.IndexCount
 	13, // 12: heatsink.v1.PartitionState.pledge:type_name -> heatsink.v1.Pledge
 	15, // 13: heatsink.v1.PartitionState.dedup:type_name -> heatsink.v1.Dedup
-	17, // 14: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
-	18, // 15: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
-	34, // 16: heatsink.v1.PartitionState.feed:type_name -> heatsink.v1.FeedState
-	13, // 17: heatsink.v1.PledgeCommand.pledge:type_name -> heatsink.v1.Pledge
-	31, // 18: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
-	16, // 19: heatsink.v1.Dedup.forgotten_signed:type_name -> heatsink.v1.DateRange
-	33, // 20: heatsink.v1.Census.indexes:type_name -> heatsink.v1.IndexCount
-	20, // 21: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
-	22, // 22: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
-	7,  // 23: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
-	25, // 24: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
-	26, // 25: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
-	14, // 26: heatsink.v1.Command.pledge:type_name -> heatsink.v1.PledgeCommand
-	23, // 27: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
-	24, // 28: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
-	35, // 29: heatsink.v1.Command.feed:type_name -> heatsink.v1.FeedCommand
-	36, // 30: heatsink.v1.Command.entries:type_name -> heatsink.v1.EntriesCommand
-	21, // 31: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
-	20, // 32: heatsink.v1.WriteCommand.other_items:type_name -> heatsink.v1.WriteCommand
-	37, // 33: heatsink.v1.Change.entries:type_name -> heatsink.v1.EntryChange
-	37, // 34: heatsink.v1.Change.global_entries:type_name -> heatsink.v1.EntryChange
-	2,  // 35: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
-	1,  // 36: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
-	3,  // 37: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
-	4,  // 38: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
-	15, // 39: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
-	28, // 40: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
-	29, // 41: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
-	37, // 42: heatsink.v1.SweptItem.entries:type_name -> heatsink.v1.EntryChange
-	37, // 43: heatsink.v1.SweptItem.global_entries:type_name -> heatsink.v1.EntryChange
-	27, // 44: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
-	33, // 45: heatsink.v1.CensusStep.indexes:type_name -> heatsink.v1.IndexCount
-	27, // 46: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
-	16, // 47: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	17, // 14: heatsink.v1.PartitionState.denials:type_name -> heatsink.v1.Denials
+	19, // 15: heatsink.v1.PartitionState.census:type_name -> heatsink.v1.Census
+	20, // 16: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
+	38, // 17: heatsink.v1.PartitionState.feed:type_name -> heatsink.v1.FeedState
+	13, // 18: heatsink.v1.PledgeCommand.pledge:type_name -> heatsink.v1.Pledge
+	33, // 19: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
+	18, // 20: heatsink.v1.Dedup.forgotten_signed:type_name -> heatsink.v1.DateRange
+	34, // 21: heatsink.v1.DenialsCommand.blocks:type_name -> heatsink.v1.DenialsCommand.Block
+	35, // 22: heatsink.v1.Denials.volumes:type_name -> heatsink.v1.Denials.Volume
+	37, // 23: heatsink.v1.Census.indexes:type_name -> heatsink.v1.IndexCount
+	22, // 24: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
+	24, // 25: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
+	7,  // 26: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
+	27, // 27: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
+	28, // 28: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
+	14, // 29: heatsink.v1.Command.pledge:type_name -> heatsink.v1.PledgeCommand
+	25, // 30: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
+	26, // 31: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
+	39, // 32: heatsink.v1.Command.feed:type_name -> heatsink.v1.FeedCommand
+	40, // 33: heatsink.v1.Command.entries:type_name -> heatsink.v1.EntriesCommand
+	16, // 34: heatsink.v1.Command.denials:type_name -> heatsink.v1.DenialsCommand
+	23, // 35: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
+	22, // 36: heatsink.v1.WriteCommand.other_items:type_name -> heatsink.v1.WriteCommand
+	41, // 37: heatsink.v1.Change.entries:type_name -> heatsink.v1.EntryChange
+	41, // 38: heatsink.v1.Change.global_entries:type_name -> heatsink.v1.EntryChange
+	2,  // 39: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
+	1,  // 40: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
+	3,  // 41: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
+	4,  // 42: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
+	15, // 43: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
+	30, // 44: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
+	31, // 45: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
+	41, // 46: heatsink.v1.SweptItem.entries:type_name -> heatsink.v1.EntryChange
+	41, // 47: heatsink.v1.SweptItem.global_entries:type_name -> heatsink.v1.EntryChange
+	29, // 48: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
+	37, // 49: heatsink.v1.CensusStep.indexes:type_name -> heatsink.v1.IndexCount
+	29, // 50: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
+	18, // 51: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }
@@ -3115,7 +3391,7 @@ func file_partition_proto_init() {
 		return
 	}
 	file_index_proto_init()
-	file_partition_proto_msgTypes[17].OneofWrappers = []any{
+	file_partition_proto_msgTypes[19].OneofWrappers = []any{
 		(*Command_Write)(nil),
 		(*Command_Split)(nil),
 		(*Command_Settings)(nil),
@@ -3127,6 +3403,7 @@ func file_partition_proto_init() {
 		(*Command_Load)(nil),
 		(*Command_Feed)(nil),
 		(*Command_Entries)(nil),
+		(*Command_Denials)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3134,7 +3411,7 @@ func file_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_partition_proto_rawDesc), len(file_partition_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

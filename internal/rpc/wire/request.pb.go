@@ -507,15 +507,21 @@ type Request struct {
 	SignedMs  int64                  `protobuf:"varint,45,opt,name=signed_ms,json=signedMs,proto3" json:"signed_ms,omitempty"`  // likewise: the date of the client's signature, in Unix milliseconds; zero if there is none
 	RandomId  bool                   `protobuf:"varint,47,opt,name=random_id,json=randomId,proto3" json:"random_id,omitempty"`  // likewise: the ID has no date, even if it looks like a UUIDv7
 	// For a probe with an ID: if that has no result, log that its attempts signed up to signed_ms are to get this refusal.
-	Bar                Refusal  `protobuf:"varint,46,opt,name=bar,proto3,enum=heatsink.v1.Refusal" json:"bar,omitempty"`
-	BarAnyDate         bool     `protobuf:"varint,48,opt,name=bar_any_date,json=barAnyDate,proto3" json:"bar_any_date,omitempty"`                       // and so are all later ones
-	Digest             uint64   `protobuf:"fixed64,52,opt,name=digest,proto3" json:"digest,omitempty"`                                                  // with a bar: the WriteDigest of the write to bar. If the ID's result is that write's success, the answer is WRITTEN
-	Strong             bool     `protobuf:"varint,8,opt,name=strong,proto3" json:"strong,omitempty"`                                                    // reads only
-	Units              uint32   `protobuf:"varint,9,opt,name=units,proto3" json:"units,omitempty"`                                                      // the least that it can cost
-	Generation         uint64   `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`                                           // of the router's descriptor; if it is old, the reply corrects it
-	TimeoutMs          uint32   `protobuf:"varint,11,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`                            // how long the router will still wait
-	WaitedMs           uint32   `protobuf:"varint,15,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`                               // how long ago it arose, if a failover, a pause or an earlier try has held it up
-	QueuedMs           uint32   `protobuf:"varint,280,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`                              // the rest of its age, which it has spent in queues and sockets
+	Bar        Refusal  `protobuf:"varint,46,opt,name=bar,proto3,enum=heatsink.v1.Refusal" json:"bar,omitempty"`
+	BarAnyDate bool     `protobuf:"varint,48,opt,name=bar_any_date,json=barAnyDate,proto3" json:"bar_any_date,omitempty"` // and so are all later ones
+	Digest     uint64   `protobuf:"fixed64,52,opt,name=digest,proto3" json:"digest,omitempty"`                            // with a bar: the WriteDigest of the write to bar. If the ID's result is that write's success, the answer is WRITTEN
+	Strong     bool     `protobuf:"varint,8,opt,name=strong,proto3" json:"strong,omitempty"`                              // reads only
+	Units      uint32   `protobuf:"varint,9,opt,name=units,proto3" json:"units,omitempty"`                                // the least that it can cost
+	Generation uint64   `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`                     // of the router's descriptor; if it is old, the reply corrects it
+	TimeoutMs  uint32   `protobuf:"varint,11,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`      // how long the router will still wait
+	WaitedMs   uint32   `protobuf:"varint,15,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`         // how long ago it arose, if a failover, a pause or an earlier try has held it up
+	QueuedMs   uint32   `protobuf:"varint,280,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`        // the rest of its age, which it has spent in queues and sockets
+	UnreadMs   uint32   `protobuf:"varint,330,opt,name=unread_ms,json=unreadMs,proto3" json:"unread_ms,omitempty"`        // of a write: how long it lay in its router's socket, by the kernel's count, if that was long
+	Attempt    uint32   `protobuf:"varint,331,opt,name=attempt,proto3" json:"attempt,omitempty"`                          // of a write under an SDK's ID: the SDK's count, from 1. Otherwise zero
+	Attempts   []uint64 `protobuf:"varint,332,rep,packed,name=attempts,proto3" json:"attempts,omitempty"`                 // of an inquiry: the Attempt of each write in its body
+	// Of a write. Its leader fills these in, if it may not remember every denial that concerns it: see DenialsCommand.
+	CheckDenials       bool     `protobuf:"varint,333,opt,name=check_denials,json=checkDenials,proto3" json:"check_denials,omitempty"`
+	PredatesMemory     bool     `protobuf:"varint,334,opt,name=predates_memory,json=predatesMemory,proto3" json:"predates_memory,omitempty"`            // it reached its router before the leader's memory begins
 	WantedNs           int64    `protobuf:"varint,281,opt,name=wanted_ns,json=wantedNs,proto3" json:"wanted_ns,omitempty"`                              // of a write: a time on the node's clock after which its client was still waiting, or zero. The node fills it in
 	Stale              bool     `protobuf:"varint,32,opt,name=stale,proto3" json:"stale,omitempty"`                                                     // it was caught in an outage that lasted longer than a failover
 	Retry              bool     `protobuf:"varint,12,opt,name=retry,proto3" json:"retry,omitempty"`                                                     // an earlier attempt may have applied, so its result is to be looked for before admission
@@ -689,6 +695,41 @@ func (x *Request) GetQueuedMs() uint32 {
 		return x.QueuedMs
 	}
 	return 0
+}
+
+func (x *Request) GetUnreadMs() uint32 {
+	if x != nil {
+		return x.UnreadMs
+	}
+	return 0
+}
+
+func (x *Request) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Request) GetAttempts() []uint64 {
+	if x != nil {
+		return x.Attempts
+	}
+	return nil
+}
+
+func (x *Request) GetCheckDenials() bool {
+	if x != nil {
+		return x.CheckDenials
+	}
+	return false
+}
+
+func (x *Request) GetPredatesMemory() bool {
+	if x != nil {
+		return x.PredatesMemory
+	}
+	return false
 }
 
 func (x *Request) GetWantedNs() int64 {
@@ -1157,7 +1198,7 @@ const file_request_proto_rawDesc = "" +
 	"\vlateness_ns\x18\x06 \x01(\x03R\n" +
 	"latenessNs\x12\x17\n" +
 	"\x06losing\x18\x98\x02 \x01(\bR\x06losing\x12\x15\n" +
-	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\x9c\b\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xc2\t\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -1183,6 +1224,11 @@ const file_request_proto_rawDesc = "" +
 	"timeout_ms\x18\v \x01(\rR\ttimeoutMs\x12\x1b\n" +
 	"\twaited_ms\x18\x0f \x01(\rR\bwaitedMs\x12\x1c\n" +
 	"\tqueued_ms\x18\x98\x02 \x01(\rR\bqueuedMs\x12\x1c\n" +
+	"\tunread_ms\x18\xca\x02 \x01(\rR\bunreadMs\x12\x19\n" +
+	"\aattempt\x18\xcb\x02 \x01(\rR\aattempt\x12\x1b\n" +
+	"\battempts\x18\xcc\x02 \x03(\x04R\battempts\x12$\n" +
+	"\rcheck_denials\x18\xcd\x02 \x01(\bR\fcheckDenials\x12(\n" +
+	"\x0fpredates_memory\x18\xce\x02 \x01(\bR\x0epredatesMemory\x12\x1c\n" +
 	"\twanted_ns\x18\x99\x02 \x01(\x03R\bwantedNs\x12\x14\n" +
 	"\x05stale\x18  \x01(\bR\x05stale\x12\x14\n" +
 	"\x05retry\x18\f \x01(\bR\x05retry\x12\x1d\n" +

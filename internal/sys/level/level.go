@@ -34,6 +34,7 @@ const (
 	Ring           Level = 3 // a node keeps a log of its own, and Pebble none
 	GlobalIndexes  Level = 3
 	CombinedWrites Level = 3
+	LoggedDenials  Level = 3 // a partition records the retries that were throttled
 	Transactions   Level = 3
 
 	latest Level = 3
@@ -70,6 +71,7 @@ var introduced = map[Level][]string{
 		"Write.CHECK", "Reply.part",
 
 		// Inquiries.
+		"Command.denials", "PartitionState.denials",
 
 		// Admission.
 

@@ -1,0 +1,167 @@
+package partition
+
+import (
+	"encoding/binary"
+
+	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/latecopy"
+	"heatsink/internal/rpc/wire"
+)
+
+// A retry is throttled only on its leader's word that no attempt has taken effect. That denial is logged and filed under the
+// write's hash, so that it binds whoever leads next, after a restart, a move, a split or a merge too.
+//
+// No budget pays for denials. So they are small, one record holds all that an entry has of a hot key, and a partition
+// keeps only its latest two volumes. See journal/bug-d51-an-attempt-that-was-given-up.md.
+const (
+	// DenialsKept is the size of a volume, and so the least number of later denials that one outlasts.
+	DenialsKept = 1 << 16
+
+	denialBytes = 8 + 1
+	blockEffort = lookupEffort / 8
+)
+
+// A DenialList gathers the denials for one entry.
+type DenialList struct {
+	command wire.DenialsCommand
+	blocks  map[blockName]*wire.DenialsCommand_Block
+}
+
+type blockName struct {
+	hash   uint64
+	signed int64
+}
+
+// Add takes the wire.WriteName of a write, and its attempt that is to be throttled.
+func (l *DenialList) Add(hash uint64, name [nameBytes]byte, throttled wire.Attempt) {
+	at := blockName{hash, throttled.Signed()}
+	block := l.blocks[at]
+	if block == nil {
+		if l.blocks == nil {
+			l.blocks = map[blockName]*wire.DenialsCommand_Block{}
+		}
+		block = &wire.DenialsCommand_Block{Hash: hash, SignedS: at.signed}
+		l.blocks[at], l.command.Blocks = block, append(l.command.Blocks, block)
+	}
+	block.Writes = append(binary.BigEndian.AppendUint64(block.Writes, wire.Fingerprint(name)), throttled.Count())
+}
+
+// Command returns what is to be logged.
+func (l *DenialList) Command() *wire.Command {
+	return &wire.Command{Kind: &wire.Command_Denials{Denials: &l.command}}
+}
+
+func denialSpan(desc *wire.Descriptor, volume uint32) store.Span {
+	return volumeSpan(desc, volumes+volume)
+}
+
+func denialKey(table uint64, volume uint32, hashAndRest ...uint64) []byte {
+	key := volumePrefix(table, volumes+volume)
+	for _, n := range hashAndRest {
+		key = binary.BigEndian.AppendUint64(key, n)
+	}
+	return key
+}
+
+func denialsOf(st *wire.PartitionState) *wire.Denials {
+	if st.Denials == nil {
+		st.Denials = &wire.Denials{Volumes: []*wire.Denials_Volume{{}, {}}}
+	}
+	return st.Denials
+}
+
+func applyDenials(w store.Writer, st *wire.PartitionState, cmd *wire.DenialsCommand) (took bool) {
+	for _, block := range cmd.Blocks {
+		if !st.Desc.Range().Contains(block.Hash) { // a split got in first
+			return false
+		}
+	}
+	d := denialsOf(st)
+	if d.Volumes[d.Open].Count >= DenialsKept {
+		d.Open = (d.Open + 1) % volumes
+		d.DroppedMs = max(d.DroppedMs, d.Volumes[d.Open].LatestMs)
+		dropDenials(w, st, d.Open)
+	}
+	volume := d.Volumes[d.Open]
+	for _, block := range cmd.Blocks {
+		// The partition and its count of entries only keep one block from replacing another.
+		w.Set(denialKey(st.Desc.Table, d.Open, block.Hash, uint64(block.SignedS), st.Desc.Id+st.Applied), block.Writes)
+		volume.Count += uint32(len(block.Writes) / denialBytes)
+		d.LatestSignedS = max(d.LatestSignedS, block.SignedS)
+	}
+	volume.LatestMs = max(st.ClockMs, 1)
+	return true
+}
+
+func dropDenials(w store.Writer, st *wire.PartitionState, volume uint32) {
+	if st.Denials.Volumes[volume].Count > 0 {
+		w.DeleteSpan(denialSpan(st.Desc, volume))
+		st.Denials.Volumes[volume] = &wire.Denials_Volume{}
+	}
+}
+
+// forgetOldDenials drops those whose earlier attempts no router would accept any more.
+func forgetOldDenials(w store.Writer, st *wire.PartitionState) {
+	for i, volume := range st.Denials.GetVolumes() {
+		if st.ClockMs >= volume.LatestMs+uint64(latecopy.Life.Milliseconds()) {
+			dropDenials(w, st, uint32(i))
+		}
+	}
+}
+
+// joinDenials puts the right side's times on the left's clock.
+func joinDenials(left, right *wire.PartitionState) {
+	theirs := right.Denials
+	if theirs == nil {
+		return
+	}
+	onLeft := func(ms uint64) uint64 {
+		if ms == 0 {
+			return 0
+		}
+		return uint64(max(int64(left.ClockMs+ms-right.ClockMs), 1))
+	}
+	ours := denialsOf(left)
+	for i, volume := range ours.Volumes { // pieces inherit their parent's counts, so a sum would count those twice
+		volume.Count, volume.LatestMs = max(volume.Count, theirs.Volumes[i].Count), max(volume.LatestMs, onLeft(theirs.Volumes[i].LatestMs))
+	}
+	if open := ours.Volumes[ours.Open]; ours.Open != theirs.Open { // the right's newest are dropped next, so a whole volume must come first
+		open.Count = min(open.Count, 1)
+	}
+	ours.LatestSignedS, ours.DroppedMs = max(ours.LatestSignedS, theirs.LatestSignedS), max(ours.DroppedMs, onLeft(theirs.DroppedMs))
+}
+
+// denialsSpanMs returns for how long, at least, no denial has been made that has since been dropped for want of room. It is negative if none ever was.
+func denialsSpanMs(st *wire.PartitionState) int64 {
+	if dropped := st.Denials.GetDroppedMs(); dropped != 0 {
+		return max(int64(st.ClockMs-dropped), 0)
+	}
+	return -1
+}
+
+// denied reports whether a later attempt of the write may have been throttled. It stops looking once the effort has passed the limit.
+//
+// If the attempt is older than the denials on record, it is refused if any of those is of its key. That spares the storm's bystanders.
+func (b Basis) denied(disk store.Reader, q request, req *wire.Request, maxEffort int) (denied bool, effort int) {
+	if !req.CheckDenials {
+		return false, 0
+	}
+	attempt, fingerprint, from := wire.AttemptOf(req), wire.Fingerprint(q.name), int64(0)
+	if !req.PredatesMemory {
+		from = attempt.EarliestRetry()
+	}
+	predatesRecord := req.PredatesMemory && b.denialsSpanMs >= 0 && req.Age().Milliseconds() >= b.denialsSpanMs
+	for volume := uint32(0); volume < volumes && !denied; volume++ {
+		prefix := denialKey(b.table, volume, q.hash)
+		span := store.Span{Start: denialKey(b.table, volume, q.hash, uint64(from)), End: store.Under(prefix).End}
+		disk.Scan(span, false, func(key, writes []byte) bool {
+			signed := int64(binary.BigEndian.Uint64(key[len(prefix):]))
+			effort += blockEffort + len(writes)/bytesPerEffort
+			for denied = predatesRecord; len(writes) >= denialBytes && !denied; writes = writes[denialBytes:] {
+				denied = binary.BigEndian.Uint64(writes) == fingerprint && attempt.GivesWayTo(wire.NewAttempt(signed, writes[8]), req.PredatesMemory)
+			}
+			return !denied && effort <= maxEffort
+		})
+	}
+	return denied, effort
+}

@@ -1,0 +1,46 @@
+package partition
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/wire"
+)
+
+// denyMany logs so many denials of one key's writes, a thousand in each millisecond.
+func (t *table) denyMany(hash uint64, n int) {
+	for ; n > 0; n -= 1000 {
+		var list DenialList
+		for i := range 1000 {
+			var name [nameBytes]byte
+			binary.BigEndian.PutUint64(name[:], uint64(n+i))
+			list.Add(hash, name, wire.NewAttempt(t.now().Unix(), 2))
+		}
+		t.elapsed += time.Millisecond
+		cmd := list.Command()
+		cmd.ClockMs = t.clockMs()
+		t.at(hash).state.Applied++
+		t.at(hash).apply(cmd)
+	}
+}
+
+func TestAStormOfDenialsTakesBoundedRoomAndCostsOnlyItsKey(t *testing.T) {
+	tb := newTable()
+	tb.denyMany(hashOf(key), 10*DenialsKept)
+	if kept := 1000 * tb.stored(store.Requests); kept < DenialsKept || kept > 2*(DenialsKept+1000) {
+		t.Errorf("%d denials are kept", kept)
+	}
+	aged := func(w write, ms uint32) wire.Refusal {
+		req := w.signed(tb.now()).request()
+		req.CheckDenials, req.PredatesMemory, req.WaitedMs = true, true, ms
+		return tb.serve(req).Refusal
+	}
+	expect(t, aged(increment(key).as("its denial may have been dropped"), 500), wire.Refusal_BUSY)
+	expect(t, aged(increment(key).as("its denial would be on record"), 20), wire.Refusal_NOT_REFUSED)
+	expect(t, aged(increment(keyOf(77, 1)).as("a bystander's"), 500), wire.Refusal_NOT_REFUSED)
+
+	tb.wait(time.Hour)
+	expect(t, tb.stored(store.Requests), 0)
+}

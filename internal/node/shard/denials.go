@@ -1,0 +1,121 @@
+package shard
+
+import (
+	"time"
+
+	"heatsink/internal/node/partition"
+	"heatsink/internal/rpc/wire"
+)
+
+// diskPatience is how long a denial waits for the disks, once the followers have shown that the network isn't what holds it up.
+const diskPatience = 2 * silenceLimit
+
+// A denialLog commits a leader's denials before routers hear of them, so that its successors keep its word (partition/denials.go).
+// That also proves that it had no successor yet.
+//
+// They go with the partition's next writes, and so share their messages and syncs. Without any, they get an entry once in proofGap.
+type denialLog struct {
+	next      *denialEntry   // nil if there are none to propose
+	logged    []*denialEntry // oldest first
+	nextAlone time.Duration
+}
+
+type denialEntry struct {
+	partition.DenialList
+	waiting []func(wire.Finding)
+
+	due     time.Duration // when it is next looked at, or zero while the followers are being asked
+	asked   bool
+	givenUp wire.Finding // what its clients were told instead, unless that is Unseen. While it is in the log, so are all others
+}
+
+func (e *denialEntry) end(finding wire.Finding) {
+	waiting := e.waiting
+	e.waiting = nil
+	for _, done := range waiting {
+		done(finding)
+	}
+}
+
+// join returns the list that the next entry is made of. Done is told Unseen once that has been applied, or else why not.
+func (d *denialLog) join(l *leadership, done func(wire.Finding)) *partition.DenialList {
+	if d.next == nil {
+		d.next = new(denialEntry)
+	}
+	d.next.waiting = append(d.next.waiting, done)
+	l.s.runQueue.add(l.g)
+	return &d.next.DenialList
+}
+
+// propose comes after the turn's writes, if it has any, have been proposed.
+func (d *denialLog) propose(l *leadership, afterWrites bool) {
+	e := d.next
+	switch {
+	case e == nil:
+	case len(d.logged) > 0 && d.logged[0].givenUp != wire.Unseen:
+		d.dismiss(d.logged[0].givenUp)
+	case !l.g.leads() || l.g.replica.AsLeader() == nil:
+		d.dismiss(wire.AskAgain)
+	case !l.g.replica.AsLeader().HasRoom(wire.Fullness_FULL):
+		d.dismiss(wire.Unrecorded)
+	case !afterWrites && l.s.now < d.nextAlone:
+	case l.command(e.Command(), d.applied):
+		e.due, d.nextAlone = l.s.now+silenceLimit, l.s.now+proofGap
+		d.next, d.logged = nil, append(d.logged, e)
+	default:
+		d.dismiss(wire.AskAgain)
+	}
+}
+
+// dismiss ends those that have yet to be proposed.
+func (d *denialLog) dismiss(finding wire.Finding) {
+	if e := d.next; e != nil {
+		d.next = nil
+		e.end(finding)
+	}
+}
+
+func (d *denialLog) applied(took bool) {
+	e := d.logged[0]
+	d.logged[0], d.logged = nil, d.logged[1:]
+	e.end(unseenIf(took))
+}
+
+func unseenIf(proved bool) wire.Finding {
+	if proved {
+		return wire.Unseen
+	}
+	return wire.AskAgain
+}
+
+// review returns when it must be called again, or zero. Those who wait are hot keys' clients, and so wait neither for silent followers nor for slow disks.
+func (d *denialLog) review(l *leadership) (due time.Duration) {
+	if d.next != nil {
+		due = max(d.nextAlone, l.s.now)
+	}
+	if len(d.logged) == 0 {
+		return due
+	}
+	switch e := d.logged[0]; {
+	case e.due == 0 || l.s.now < e.due:
+	case e.asked:
+		d.giveUp(wire.Unrecorded)
+	default:
+		e.asked, e.due = true, 0
+		l.proofs.ask(l, func(answered bool) {
+			if answered {
+				e.due = l.s.now + diskPatience + l.s.host.cfg.Env.Lateness()
+			} else if e.waiting != nil {
+				d.giveUp(wire.AskAgain)
+			}
+		})
+	}
+	return earliest(due, d.logged[0].due)
+}
+
+func (d *denialLog) giveUp(finding wire.Finding) {
+	for _, e := range d.logged {
+		e.givenUp, e.due = finding, 0
+		e.end(finding)
+	}
+}

@@ -1,0 +1,96 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"heatsink/internal/rpc/wire"
+)
+
+// No router hears that the client has hung up, as behind some proxies. So only the leader's word stands in the earlier attempt's way.
+func TestADenialBindsEveryLaterLeader(t *testing.T) {
+	const hash, signedMs = 200, 1_800_000_000_000
+	events := map[string]func(*stage){
+		"nothing":    func(*stage) {},
+		"a failover": func(st *stage) { st.kill("a") },
+		"a restart of all": func(st *stage) {
+			for _, name := range []string{"a", "b", "c"} {
+				st.kill(name)
+			}
+			for _, name := range []string{"a", "b", "c"} {
+				st.restart(name, st.actors[name].disk)
+			}
+		},
+		"a move": func(st *stage) {
+			st.admin(hash, st.moveOp("a", "d"))
+			st.wantSettled(hash, "b", "c", "d")
+		},
+		"a split, and a handover": func(st *stage) {
+			st.admin(150, splitOp())
+			st.run(time.Second)
+			st.handOver(hash, "b")
+		},
+		"a merge into another leader's partition": func(st *stage) {
+			st.handOver(1, "b")
+			st.order(1, mergeOp())
+			st.run(5 * time.Second)
+			st.wantMerged("a", "b", "c")
+		},
+		"another table's storm": func(st *stage) {
+			for i := range uint64(2 * unseenPerGeneration) {
+				st.actors["a"].shard.server.unseen.note(st.now, i, [16]byte{}, 0)
+			}
+		},
+	}
+	// Each makes the nth attempt, which is sent so long after its client made it.
+	signs := map[string]func(write *wire.Request, n uint32, age time.Duration){
+		"its age":   func(w *wire.Request, _ uint32, age time.Duration) { w.UnreadMs = uint32(age.Milliseconds()) },
+		"its count": func(w *wire.Request, n uint32, _ time.Duration) { w.Attempt = n },
+		"its date":  func(w *wire.Request, n uint32, _ time.Duration) { w.SignedMs += 1000 * int64(n) },
+		"its count, though its SDK's clock goes back": func(w *wire.Request, n uint32, _ time.Duration) {
+			w.Attempt, w.SignedMs = n, signedMs-1000*int64(n)
+		},
+	}
+	for event, meanwhile := range events {
+		for sign, mark := range signs {
+			t.Run(event+"/known by "+sign, func(t *testing.T) {
+				st := newSplitStage(t, "a", "b", "c", "d")
+				write, other, began := st.increment(hash), st.increment(hash), st.now
+				attempt := func(of *wire.Request, n uint32, age time.Duration) *wire.Request {
+					w := of.CloneVT()
+					w.SignedMs = signedMs
+					mark(w, n, age)
+					return w
+				}
+				st.run(300 * time.Millisecond)
+				st.wantFinding("a", attempt(write, 2, 0), wire.Unseen)
+				meanwhile(st)
+				st.run(5 * time.Second)
+
+				if reply := st.ask(st.leader(hash), attempt(write, 1, st.now-began)); reply.Refusal != wire.Refusal_BUSY {
+					t.Fatalf("the attempt that was given up got %v", reply)
+				}
+				st.wantCount(hash, 1)
+				st.ask(st.leader(hash), attempt(other, 1, st.now-began))
+				st.wantCount(hash, 2)
+				st.ask(st.leader(hash), attempt(write, 3, 0))
+				st.wantCount(hash, 3)
+			})
+		}
+	}
+}
+
+func TestARetryDoesNotWaitForDisksThatCannotRecordItsDenial(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.do(st.increment(1))
+	st.actors["b"].stuck, st.actors["c"].stuck = true, true
+	for _, limit := range []time.Duration{silenceLimit + diskPatience + proofGap, time.Millisecond} {
+		began := st.now
+		if st.wantFinding("a", st.increment(1), wire.Unrecorded); st.now-began > limit {
+			t.Errorf("it waited %v", st.now-began)
+		}
+	}
+	st.actors["b"].unstick()
+	st.run(time.Millisecond)
+	st.wantFinding("a", st.increment(1), wire.Unseen)
+}

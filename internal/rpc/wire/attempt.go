@@ -1,0 +1,51 @@
+package wire
+
+import (
+	"math"
+	"time"
+)
+
+// An Attempt is what a write itself tells of its place among the attempts under its ID: the second in
+// which it was signed, and its SDK's count. Either is zero if it is unknown.
+type Attempt uint64
+
+// sdkClockSteps is by how many seconds an SDK's dates can go back. It sets its clock by the dates of answers, which are to the second.
+const sdkClockSteps = 2
+
+// NewAttempt takes a date in Unix seconds.
+func NewAttempt(signed int64, count byte) Attempt { return Attempt(max(signed, 0))<<8 | Attempt(count) }
+
+// AttemptOf returns a write's.
+func AttemptOf(write *Request) Attempt {
+	return NewAttempt(write.SignedMs/1000, byte(min(write.Attempt, math.MaxUint8)))
+}
+
+// Signed is in Unix seconds.
+func (a Attempt) Signed() int64 { return int64(a >> 8) }
+
+// Count is 1 for an SDK's first attempt.
+func (a Attempt) Count() byte { return byte(a) }
+
+// EarliestRetry is the earliest date of any attempt that this one Precedes.
+func (a Attempt) EarliestRetry() int64 {
+	if a.Count() == 0 {
+		return a.Signed() + 1
+	}
+	return max(a.Signed()-sdkClockSteps, 0)
+}
+
+// Precedes reports whether a shows that it was made before b. A lower count with a much later date doesn't: its client has begun again.
+func (a Attempt) Precedes(b Attempt) bool {
+	return b.Signed() >= a.EarliestRetry() && (a.Count() == 0 || a.Count() < b.Count())
+}
+
+// GivesWayTo reports whether a must have no effect once the other has been throttled.
+// CameFirst says that a may have reached its router before that. Only a higher count outweighs that, since dates can go back.
+func (a Attempt) GivesWayTo(throttled Attempt, cameFirst bool) bool {
+	return a.Precedes(throttled) || cameFirst && !(throttled.Count() != 0 && throttled.Precedes(a))
+}
+
+// Age is how long before its arrival at a node a write reached its router's machine.
+func (r *Request) Age() time.Duration {
+	return (time.Duration(r.UnreadMs) + time.Duration(r.WaitedMs) + time.Duration(r.QueuedMs)) * time.Millisecond
+}
