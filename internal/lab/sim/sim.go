@@ -155,7 +155,7 @@ func Run(seed uint64, trace io.Writer) Result {
 		return play(s, trace).Result
 	}
 	w := newWorld(seed, trace)
-	w.extremes, w.sharesReads = true, seed >= firstSharingSeed && !among(seed, firstGlobalIndexSeed) && !among(seed, firstProxiedSeed)
+	w.extremes, w.sharesReads = true, seed >= firstSharingSeed && !among(seed, firstGlobalIndexSeed)
 	return w.judge(w.play)
 }
 
@@ -193,7 +193,7 @@ func (w *world) survive(play func()) {
 
 func (w *world) play() {
 	// A leader panics on a command that its level doesn't allow, so these runs find one that lacks its gate.
-	if seed := w.history.Seed; seed%2 == 0 && !hasIndexes(seed) && !among(seed, firstGlobalIndexSeed) {
+	if seed := w.history.Seed; seed%2 == 0 && !hasIndexes(seed) && !among(seed, firstGlobalIndexSeed) && !among(seed, firstProxiedSeed) {
 		w.level = level.NewGate(level.Oldest)
 	}
 	// The ceiling is low enough for the busiest keys to cause splits.

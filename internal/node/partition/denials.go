@@ -2,6 +2,7 @@ package partition
 
 import (
 	"encoding/binary"
+	"time"
 
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/latecopy"
@@ -16,6 +17,8 @@ import (
 const (
 	// DenialsKept is the size of a volume, and so the least number of later denials that one outlasts.
 	DenialsKept = 1 << 16
+	// After denialLifeMs no router would accept an earlier attempt's signature.
+	denialLifeMs = uint64(latecopy.Life / time.Millisecond)
 
 	denialBytes = 8 + 1
 	blockEffort = lookupEffort / 8
@@ -100,10 +103,9 @@ func dropDenials(w store.Writer, st *wire.PartitionState, volume uint32) {
 	}
 }
 
-// forgetOldDenials drops those whose earlier attempts no router would accept any more.
 func forgetOldDenials(w store.Writer, st *wire.PartitionState) {
 	for i, volume := range st.Denials.GetVolumes() {
-		if st.ClockMs >= volume.LatestMs+uint64(latecopy.Life.Milliseconds()) {
+		if st.ClockMs >= volume.LatestMs+denialLifeMs {
 			dropDenials(w, st, uint32(i))
 		}
 	}

@@ -62,6 +62,11 @@ func untilSweep(st *wire.PartitionState, clockMs uint64, wallMs int64) (ms int64
 			ms = min(ms, int64(volume.KeepUntilMs-clockMs))
 		}
 	}
+	for _, volume := range st.Denials.GetVolumes() {
+		if volume.Count > 0 {
+			ms = min(ms, int64(volume.LatestMs+denialLifeMs-clockMs))
+		}
+	}
 	if st.Census != nil {
 		ms = min(ms, int64(st.Census.NotBeforeMs-clockMs))
 	}

@@ -175,26 +175,26 @@ func TestAnInquiryFindsACombinedWriteWhereverItIs(t *testing.T) {
 	for _, write := range writes {
 		sent = append(sent, st.send("a", write))
 	}
-	wantSeen := func(leader string) {
+	wantSeen := func(leader string, ofAnother wire.Finding) {
 		t.Helper()
 		for _, write := range writes {
 			st.wantFinding(leader, write, wire.Seen)
 		}
-		st.wantFinding(leader, st.increment(1), wire.Unseen)
+		st.wantFinding(leader, st.increment(1), ofAnother)
 	}
 	before := st.actors["a"].shard.Stats().Combined
-	wantSeen("a") // in their crowd
+	wantSeen("a", wire.Unrecorded) // in their crowd
 	st.run(10 * time.Millisecond)
 	if after := st.actors["a"].shard.Stats().Combined; after != (CombinedStats{before.Entries + 1, before.Writes + 3}) || sent.served() > 0 {
 		t.Fatalf("the story needs them to be in one entry: %+v, and then %+v", before, after)
 	}
-	wantSeen("a")
+	wantSeen("a", wire.Unrecorded)
 
 	st.kill("a")
 	st.actors["b"].unstick()
 	st.actors["c"].unstick()
 	st.wantCount(1, 103, "a")
-	wantSeen(st.leader(1))
+	wantSeen(st.leader(1), wire.Unseen)
 }
 
 func TestACrowdsEntryStaysSmallUnderAnyCeiling(t *testing.T) {

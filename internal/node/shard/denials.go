@@ -7,13 +7,16 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
+// denialGap is longer than proofGap, because an entry goes to both followers and a round of heartbeats to one.
+const denialGap = proofGap * 3 / 2
+
 // diskPatience is how long a denial waits for the disks, once the followers have shown that the network isn't what holds it up.
 const diskPatience = 2 * silenceLimit
 
 // A denialLog commits a leader's denials before routers hear of them, so that its successors keep its word (partition/denials.go).
 // That also proves that it had no successor yet.
 //
-// They go with the partition's next writes, and so share their messages and syncs. Without any, they get an entry once in proofGap.
+// They go with the partition's next writes, and so share their messages and syncs. Without any, they get an entry once in denialGap.
 type denialLog struct {
 	next      *denialEntry   // nil if there are none to propose
 	logged    []*denialEntry // oldest first
@@ -60,7 +63,7 @@ func (d *denialLog) propose(l *leadership, afterWrites bool) {
 		d.dismiss(wire.Unrecorded)
 	case !afterWrites && l.s.now < d.nextAlone:
 	case l.command(e.Command(), d.applied):
-		e.due, d.nextAlone = l.s.now+silenceLimit, l.s.now+proofGap
+		e.due, d.nextAlone = l.s.now+silenceLimit, l.s.now+denialGap
 		d.next, d.logged = nil, append(d.logged, e)
 	default:
 		d.dismiss(wire.AskAgain)

@@ -18,7 +18,7 @@ func TestADenialBindsEveryLaterLeader(t *testing.T) {
 				st.kill(name)
 			}
 			for _, name := range []string{"a", "b", "c"} {
-				st.restart(name, st.actors[name].disk)
+				st.resume(name)
 			}
 		},
 		"a move": func(st *stage) {

@@ -36,7 +36,7 @@ func TestAStormOfInquiriesTakesFewMessages(t *testing.T) {
 	asked := st.flood(time.Second, 2, func() *wire.Request {
 		return &wire.Request{Table: testTable, Hash: 1, Kind: wire.Request_INQUIRY, Body: wire.AppendInquired(nil, st.increment(1))}
 	})
-	st.run(proofGap + time.Millisecond)
+	st.run(denialGap + time.Millisecond)
 	for i, k := range asked {
 		if findings := k.reply.GetBody(); len(findings) != 1 || findings[0] != wire.Unseen {
 			t.Fatalf("inquiry %d got %v", i, k.reply)

@@ -36,7 +36,6 @@ type entry struct {
 	compiled *wire.Request
 	reply    *wire.Reply
 	err      error // why it wasn't processed
-	misfit   bool  // its leader has logged that it doesn't fit a global index
 }
 
 // prepare finds everything that is wrong with a batch before any of it is sent.
@@ -206,11 +205,10 @@ func (c *call) batchWrite() error {
 	if err != nil {
 		return err
 	}
-	if err := tryMisfitFirst(c, parts); err != nil {
+	if err := sendWrites(c, parts); err != nil {
 		return err
 	}
 	attempt := attemptOf(&c.http.Header)
-	c.sendAll(parts)
 
 	var rejected, misfit, unavailable error
 	unsure := false
@@ -221,28 +219,30 @@ func (c *call) batchWrite() error {
 			if e.err == error(errWriteUnknown) {
 				unsure = true
 			} else if result.Misfit {
-				e.misfit, misfit = true, cmp.Or(misfit, e.err)
+				misfit = cmp.Or(misfit, e.err)
 			} else if e.err != nil && e.reply.Status == wire.Reply_DONE {
 				rejected = cmp.Or(rejected, e.err)
-			} else if e.reply.Status == wire.Reply_REFUSED && !e.reply.Refusal.OverALimit() && mayRepeat(c) {
+			} else if e.reply.Status == wire.Reply_REFUSED && !e.reply.Refusal.OverALimit() && e.reply != heldBack && mayRepeat(c) {
 				unavailable = e.err
 			}
 		}
 	}
-	switch processed, firstError := tally(parts); {
-	case unsure:
+	// Nobody retries a call that has succeeded or been rejected, so what such an answer says must hold for every attempt.
+	processed, firstError := tally(parts)
+	final := processed && rejected == nil || !processed && (rejected != nil || misfit != nil && unavailable == nil)
+	if unsure || final && firstError != nil && attempt != onlyAttempt && !barRefused(parts, attempt != anyAttempt, c.deadline()) {
 		return errWriteUnknown
+	}
+	switch processed, firstError := tally(parts); { // again, since a bar may have found its item written
 	case !processed:
 		return cmp.Or(rejected, unavailable, misfit, firstError)
 	case rejected != nil: // a rejection would promise that nothing was written
 		return errUnknown("Some items of the batch were written, and at least one was rejected. For that item: " + rejected.Error())
-	case firstError != nil && attempt != onlyAttempt && !barRefused(parts, attempt != anyAttempt, c.deadline()):
-		return errWriteUnknown
 	}
 	for _, p := range parts {
 		for _, e := range p.entries {
 			if e.err == nil {
-				result := e.result()
+				result := resultIn(e.reply)
 				p.cost.add(priceOf(e.reply.Units, result.IndexUnits, result.FeedUnits...))
 			}
 		}
@@ -265,7 +265,7 @@ func barRefused(parts []*part, anyDate bool, deadline time.Time) bool {
 	var doubt atomic.Bool
 	for _, p := range parts {
 		for _, e := range p.entries {
-			if e.err == nil || e.misfit {
+			if e.reply.Status == wire.Reply_DONE {
 				continue
 			} else if e.reply.Status != wire.Reply_REFUSED {
 				doubt.Store(true) // its table is gone, and one that has taken the name may have the item
@@ -276,9 +276,9 @@ func barRefused(parts []*part, anyDate bool, deadline time.Time) bool {
 			probe.SignedMs, probe.RandomId, probe.Bar = e.compiled.SignedMs, e.compiled.RandomId, barFor(e.reply.Refusal)
 			probe.BarAnyDate, probe.Digest = anyDate, wire.WriteDigest(e.compiled.Body)
 			sendBar(&p.table, probe, deadline, func(reply *wire.Reply) {
-				if saysWritten(reply) {
+				if result := resultIn(reply); result.Status == wire.WriteResult_WRITTEN {
 					e.reply, e.err = reply, nil
-				} else if reply.Status != wire.Reply_DONE || len(reply.Body) > 0 {
+				} else if reply.Status != wire.Reply_DONE || len(reply.Body) > 0 && !result.Misfit {
 					doubt.Store(true)
 				}
 				asking.Done()
@@ -289,9 +289,13 @@ func barRefused(parts []*part, anyDate bool, deadline time.Time) bool {
 	return !doubt.Load()
 }
 
-func saysWritten(reply *wire.Reply) bool {
-	var result wire.WriteResult
-	return reply.Status == wire.Reply_DONE && result.UnmarshalVT(reply.Body) == nil && result.Status == wire.WriteResult_WRITTEN
+// resultIn returns an empty result if the reply has none.
+func resultIn(reply *wire.Reply) *wire.WriteResult {
+	result := new(wire.WriteResult)
+	if result.UnmarshalVT(reply.Body) != nil {
+		result.Reset()
+	}
+	return result
 }
 
 // sendBar insists for as long as the call may last. A hot key's bar is turned away as its other requests are, and giving up

@@ -3,6 +3,7 @@ package dynamo
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -58,19 +59,49 @@ func (p *pager) openIndex() (err error) {
 	return nil
 }
 
-// tryMisfitFirst has a batch rejected whole if one of its items doesn't fit a global index. The router's list of those
+// sendWrites has a batch rejected whole if one of its items doesn't fit a global index. The router's list of those
 // may be out of date, so it doesn't decide that itself: it sends the item ahead of the others, and lets its leader judge.
 // If that takes it after all, the batch goes on, and the item's request ID keeps it from being written twice.
-func tryMisfitFirst(c *call, parts []*part) error {
+func sendWrites(c *call, parts []*part) error {
 	for _, p := range parts {
 		e := firstMisfit(p)
 		if e == nil {
 			continue
 		}
 		c.sendAll([]*part{{table: p.table, entries: []*entry{e}}})
-		return c.written(&p.table, e.reply, new(wire.WriteResult))
+		if err := c.written(&p.table, e.reply, new(wire.WriteResult)); err == nil {
+			break
+		} else if e.reply.Status != wire.Reply_DONE && !e.reply.Refusal.OverALimit() {
+			return err
+		}
+		holdBack(c, parts, e)
+		return nil
 	}
+	c.sendAll(parts)
 	return nil
+}
+
+// heldBack stands for the reply to an item that wasn't sent, because another was rejected.
+var heldBack = &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY}
+
+// holdBack treats all items but the misfit as refused, since an earlier attempt may have written them through a router that didn't know of the index.
+func holdBack(c *call, parts []*part, misfit *entry) {
+	var asking sync.WaitGroup
+	for _, p := range parts {
+		for _, e := range p.entries {
+			if e != misfit && misfit.reply.Status == wire.Reply_DONE {
+				e.reply = heldBack
+			} else if e != misfit {
+				asking.Add(1)
+				e.compiled.MayRepeat = attemptOf(&c.http.Header) != onlyAttempt
+				refuseWriteUnlessSeen(c, &p.table, e.compiled, misfit.reply, func(reply *wire.Reply) {
+					e.reply = reply
+					asking.Done()
+				})
+			}
+		}
+	}
+	asking.Wait()
 }
 
 // globalIndexes returns those that the table's leaders check items against, as far as the router knows.

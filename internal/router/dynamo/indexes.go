@@ -129,7 +129,7 @@ func appendCollections(out []byte, parts []*part) []byte {
 				if len(listed) == 0 {
 					out, opener = append(out, opener+`"`+p.Table+`":[`...), ""
 				}
-				out, listed[string(key)] = p.table.appendCollection(out, key, e.result()), true
+				out, listed[string(key)] = p.table.appendCollection(out, key, resultIn(e.reply)), true
 			}
 		}
 		if len(listed) > 0 {
@@ -140,11 +140,4 @@ func appendCollections(out []byte, parts []*part) []byte {
 		out = append(out[:len(out)-1], "},"...)
 	}
 	return out
-}
-
-// result returns that of a write that has been processed.
-func (e *entry) result() *wire.WriteResult {
-	result := new(wire.WriteResult)
-	_ = result.UnmarshalVT(e.reply.Body) // it has been decoded before
-	return result
 }

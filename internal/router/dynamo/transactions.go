@@ -239,7 +239,7 @@ func (t *transaction) putCommit(replayed bool) {
 			a.part.cost.add(price{units: transactionFactor * item.ReadUnits(bytes), side: readUnits})
 			continue
 		}
-		result := a.result()
+		result := resultIn(a.reply)
 		cost := priceOf(a.reply.Units, result.IndexUnits, result.FeedUnits...)
 		for i := range cost.indexes {
 			cost.indexes[i] *= transactionFactor
