@@ -14,6 +14,7 @@ import (
 	"heatsink/internal/cli/terminal"
 	"heatsink/internal/lab/bench"
 	"heatsink/internal/sys/observe"
+	"heatsink/internal/sys/stderr"
 )
 
 const description = `A partitioned, replicated key-value store in which a hot key costs only itself.
@@ -48,7 +49,9 @@ func main() {
 		kong.ShortUsageOnError(),
 		kong.Bind(bench.Heatsink),
 	)
-	slog.SetDefault(commands.Logger(os.Stderr))
+	slog.SetDefault(commands.Logger(stderr.Log))
+	command.Stderr, command.Exit = stderr.Log, stderr.Exit
+	defer stderr.Log.Flush()
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal asks for a graceful stop. After it, a second one ends the process at once.

@@ -30,6 +30,7 @@ import (
 	"heatsink/internal/sys/mark"
 	"heatsink/internal/sys/observe"
 	"heatsink/internal/sys/secrets"
+	"heatsink/internal/sys/stderr"
 	"heatsink/internal/sys/wait"
 )
 
@@ -158,5 +159,6 @@ func startAfresh() error {
 	if err != nil {
 		return err
 	}
+	stderr.Log.Flush()
 	return syscall.Exec(program, os.Args, os.Environ())
 }

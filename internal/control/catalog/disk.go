@@ -16,6 +16,7 @@ import (
 	"go.uber.org/zap/zapcore"
 
 	"heatsink/internal/sys/stall"
+	"heatsink/internal/sys/stderr"
 	"heatsink/internal/sys/wait"
 )
 
@@ -74,6 +75,7 @@ func (l lastRites) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field) 
 		}
 	}
 	l.marker.withdraw() // resuming would only meet the same error
+	stderr.Log.Flush()
 	l.otherwise.OnWrite(entry, fields)
 }
 

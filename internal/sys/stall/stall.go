@@ -3,9 +3,10 @@ package stall
 
 import (
 	"log/slog"
-	"os"
 	"sync/atomic"
 	"time"
+
+	"heatsink/internal/sys/stderr"
 )
 
 const (
@@ -90,7 +91,7 @@ func Look(excused bool, work ...Work) (stalled bool) {
 	}
 	if stuck >= looksToExit && !excused {
 		slog.Error("the disk has not answered for too long; exiting", "waited", time.Duration(stuck)*LookEvery)
-		os.Exit(1) // a graceful stop would wait for the disk
+		stderr.Exit(1) // a graceful stop would wait for the disk
 	}
 	return stuck >= looksToStall
 }
