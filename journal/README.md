@@ -68,6 +68,8 @@ wrong answers don't suffer from that. Latencies do.
 - [api-model](api-model.md): what the API model, OpenTofu and other stores' habits showed that our own clients never had
 - [protocol](protocol.md), [routing](routing.md)
 - [catching-up](catching-up.md): an old catalog takes from the nodes what it has missed, where it used to overrule them
+- [revoked-keys](revoked-keys.md): nodes remember revocations for an old catalog
+- [a-blocked-log](a-blocked-log.md): no process waits for standard error
 - [cluster-levels](cluster-levels.md): two releases side by side, and a process that stops on what it doesn't know
 - [catalog](catalog.md), [control-recovery](control-recovery.md), [placement](placement.md)
 - [cells](cells.md): pools that lend to each other, and tables kept to a part of a large cluster

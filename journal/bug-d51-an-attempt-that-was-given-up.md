@@ -69,9 +69,54 @@ We had guessed that rule 3 "would cover most", and that rule 1 was the weak one.
 `TestAnImpatientClientsThrottledWriteWasNotStored` does the same to real processes, with the SDK for Go and 300 ms for each attempt, while leaders and routers are killed and paused.
 Without rules 1 to 3, 22 of its 1,401 throttled writes were stored, and with them none of 1,378. Its first version found only one, since the surge's other writes left no tokens for the late attempts. It now has a lull as each fault ends.
 
-### The limit
+## When the hang-up is hidden (fixed)
 
-Suppose that a proxy holds an attempt back until its retry has been throttled, and then delivers it on a connection that it keeps open. With the client's own ID, and within one second, it has the same bytes as a further retry, which must be served.
-No store can tell the two apart. So the promise has to rest on the hang-up reaching the router.
+Behind a proxy that doesn't pass hang-ups on, only rule 3 was left, and we had called its gaps a limit. Most of them were bugs:
 
-Where it doesn't, rule 3 still stops an attempt that the router knows it had before the answer, as long as the same node leads and remembers. Logging the IDs would extend that to the next leader, at the price in the table above, and would still leave the first case.
+- A new leader knew nothing of its predecessor's answers.
+- A paused router guessed how long a request had lain in its socket, and guessed nothing if it had been idle.
+- An attempt that the proxy held back looked new, though its count or date showed otherwise.
+
+`TestSeedsBehindAProxyThatHidesHangUps` tells routers of no hang-up, and holds one SDK attempt in ten back for up to 5 s. All of 40 seeds stored a throttled write, 877 in all. Now none does.
+
+### The rule
+
+A leader's answer that an ID is unseen, its *denial*, is a promise. So it is **logged before it is given**, and filed under the write's hash like any other data. It then survives elections, restarts, moves, splits and merges with no code for each.
+It records the retry's signed second and its SDK's count. An attempt is refused if those show that it is the earlier one, or if it had reached its router's machine before the denial.
+The kernel says when that was (`TCP_INFO`), so a pause hides nothing. Such a refusal is a 503, and a client that is still there simply retries.
+
+Three things keep a storm cheap:
+
+- One entry carries all the denials since the last, at 9 bytes each, and one record holds all that it has of a key. The entry goes with the partition's next writes, and shares their messages and their sync. It also replaces [the round of heartbeats](bug-d80-a-deposed-leader-denies-a-write.md). With no writes it goes alone, every 15 ms at most.
+- The shard's memory still answers first. The record is read only for an attempt that is older than that memory, by its age or date. For right clocks that ends 3 s after a change of leaders.
+- A partition keeps two volumes of 65,536 denials, and drops the older whole.
+
+| option (only the last was built) | why not |
+|---|---|
+| Log only which keys have denials, and have a new leader refuse their old attempts | In a table that is over its budget that is every key. A hot key's writes that are in doubt would end as unknown |
+| Log only the latest date that was denied, and refuse what is signed earlier | It shuts out every client with a slow clock, and one fast clock shuts out all the others |
+| Send denials to the followers' memory, with the heartbeats or the log | The next leader may be the follower that missed them, or one that has restarted or just joined |
+| Throttle a retry only if all earlier attempts are known to have been refused | Shed first attempts would have to be reported. It can't work for an application's own ID, and after each move a hot key would get 503s |
+| A bar for each denial | About 45 bytes for half an hour, which no budget bounds: 8 GB at 100,000 a second |
+| **Denials in blocks, in bounded volumes** | Chosen |
+
+### What it costs
+
+COST
+
+A checked refusal now waits for a sync. If the followers answer but their disks take 90 ms, or if the disks are full, it is a 503 at once.
+
+**Wrong guess.** We first meant to keep denials only in memory, and to refuse old attempts on a leader that had just restarted or joined. Each such case needed a rule, and each rule refused some bystander. Filing them with the data was less code.
+
+## The limit
+
+Two cases remain, and in both no hang-up reaches the router. Any store could escape them by never saying "throttled", so we assume one that does say it, and that serves new attempts.
+
+1. **The earlier attempt reaches a router only after the retry was throttled, and nothing in it shows that it is the earlier.** With an application's own ID, and signed in the same second, it has the same bytes as a further retry.
+   The two histories look the same to the store, and in one it must serve the write. The same holds if the client's clock has gone back, and for an SDK's attempt that is dated over 2 s after its own retry, which looks like a client that has begun to count again.
+   "After" is known to the kernel's tick, so to within 20 ms. A router that doesn't run on Linux knows only when it read the request.
+2. **It comes after 65,536 other retries have been throttled in its partition.** Refusals cost no budget, so there can be any number while a signature lasts. A store with bounded room must then end in the same state for two different sets of denied IDs.
+   Take an ID that is in only one of them. Its first attempt must be refused in one history, and is a new write from a slow clock in the other.
+   If that attempt had been waiting inside the cluster, its age gives it away, and it is refused if its key still has any denial on record. Refusing it on any key would refuse bystanders that a failover has held up.
+
+Until `heatsink upgrade --finish` reaches level 3, denials are not logged, and bind only the leader that gave them.

@@ -9,7 +9,14 @@ import (
 type secretsCmd struct {
 	Export exportCmd `cmd:"" help:"Write a folder with only what one role needs, or bring one up to date."`
 	Rotate rotateCmd `cmd:"" help:"Take one of the three steps that replace the authority and every role's certificate."`
+	NewKey newKeyCmd `cmd:"" help:"Replace the first access key, for a catalog that has lost every administrator's."`
 }
+
+type newKeyCmd struct {
+	Secrets string `required:"" placeholder:"DIR" help:"The folder that \"heatsink init\" wrote."`
+}
+
+func (c *newKeyCmd) Run() error { return secrets.ReplaceFirstKey(c.Secrets) }
 
 type exportCmd struct {
 	Secrets string       `required:"" placeholder:"DIR" help:"The folder that \"heatsink init\" wrote."`

@@ -107,6 +107,16 @@ func (l *leader) await(ctx context.Context, event <-chan struct{}, limit time.Du
 	}
 }
 
+// poll is await for a state of the controller that is seldom waited for, and so has no event. It reports whether that came.
+func (l *leader) poll(ctx context.Context, limit time.Duration, reached func(*controller.Controller) bool) (ok bool) {
+	for end := time.Now().Add(limit); ; l.await(ctx, nil, longestRest) {
+		l.with(func(s *controller.Controller, _ time.Duration) { ok = reached(s) })
+		if ok || time.Now().After(end) || ctx.Err() != nil || l.ctx.Err() != nil {
+			return ok
+		}
+	}
+}
+
 // run commits and sends what the controller has decided, until the term ends.
 func (l *leader) run() error {
 	ticker := time.NewTicker(controller.RetryEvery)

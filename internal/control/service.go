@@ -333,6 +333,10 @@ func (s *service) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.
 		return nil, err
 	}
 	s.time.hearRouter(request)
+	// A router that has run before remembers what was revoked. A new one must not be given an old catalog's keys.
+	if request.Founding == 0 && !l.poll(ctx, client.WatchHold, func(st *controller.Controller) bool { return !st.Keys.Revocations.Unsure() }) {
+		return nil, keepCaller(ctx, status.Error(codes.Unavailable, "the nodes have yet to say which keys were revoked"))
+	}
 	if request.Founding != 0 && request.Founding != l.term.Founding() {
 		request.Cursor = 0
 	}
@@ -380,11 +384,21 @@ func (s *service) ListAccessKeys(ctx context.Context, _ *wire.Empty) (*wire.Acce
 func (s *service) RevokeAccessKey(ctx context.Context, key *wire.AccessKeyId) (*wire.Empty, error) {
 	origin := client.OriginOf(ctx)
 	origin.By = ""
-	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.Empty, error) {
+	l, err := s.elected(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var receipt func() error
+	answer, err := decide(ctx, l, func(st *controller.Controller, now time.Duration) (*wire.Empty, error) {
+		defer func() { receipt = st.Keys.Revocations.Receipt() }()
 		return controller.Once(st, now, origin,
 			func() (*wire.Empty, error) { return &wire.Empty{}, st.Keys.Revoke(origin.Call, key.Id) },
 			func(*wire.Decision) (*wire.Empty, error) { return &wire.Empty{}, nil })
 	})
+	if err == nil {
+		l.poll(ctx, settleWait, func(*controller.Controller) bool { err = receipt(); return err == nil })
+	}
+	return answer, keepCaller(ctx, err)
 }
 
 func (s *service) DescribeCluster(ctx context.Context, _ *wire.Empty) (*wire.ClusterStatus, error) {

@@ -64,8 +64,12 @@ func (n *node) administer(ctx context.Context, ops []*wire.AdminOp) []*wire.Admi
 	return results
 }
 
-// order gives an operation to the shard that it is for.
+// order gives an operation to the shard that it is for, if any.
 func (n *node) order(op *wire.AdminOp, done func(*wire.AdminResult)) {
+	if more := op.GetKeepRevocations(); more != nil {
+		n.tasks.Go(func() { done(n.revoked.keep(n.marked, more)) })
+		return
+	}
 	w := n.workerOf(op.Table)
 	w.inbox.post(func(now time.Duration) { w.shard.Admin(now, op, done) })
 }
@@ -108,7 +112,7 @@ func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAc
 	report.AsksIfReplicated = !n.replicated.Load() && n.ready() == nil
 	report.NodesDigest, report.Membership = n.allNodes.latest.Load().GetDigest(), n.allNodes.latest.Load().GetMembership()
 	if full {
-		report.Nodes = n.allNodes.latest.Load().GetAddresses()
+		report.Nodes, report.Revocations = n.allNodes.latest.Load().GetAddresses(), n.revoked.saved.Load()
 	}
 	report.CrowdedBySetAside = n.disk.CrowdedBySetAside()
 	for _, w := range n.workers {

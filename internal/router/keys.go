@@ -31,6 +31,7 @@ type keys struct {
 	outOfTouch atomic.Bool       // the last call to control failed
 	doubted    chan struct{}     // a request waits for news
 	waiters    atomic.Int32
+	revoked    *wire.Revocations // all that any catalog has listed, since the next may be an old copy. Only hear uses it
 }
 
 // A keyring never changes. The next one replaces it.
@@ -51,8 +52,11 @@ func (k *keys) hear(asked time.Time, list *wire.AccessKeyList) {
 	ring := &keyring{k.current.Load().byID, asked, make(chan struct{})}
 	if list != nil {
 		ring.byID = make(map[string]*wire.AccessKey, len(list.Keys))
+		k.revoked = k.revoked.With(list.Revocations)
 		for _, key := range list.Keys {
-			ring.byID[key.Id] = key
+			if !k.revoked.Has(key) {
+				ring.byID[key.Id] = key
+			}
 		}
 	}
 	close(k.current.Swap(ring).replaced)

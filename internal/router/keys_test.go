@@ -143,3 +143,12 @@ func TestOnlySoManyStrangersWaitLongForASilentControl(t *testing.T) {
 		strangers.Wait()
 	})
 }
+
+func TestARouterDoesNotTakeBackAKeyThatItKnowsWasRevoked(t *testing.T) {
+	k, stolen, other := newKeys(), &wire.AccessKey{Id: "stolen"}, &wire.AccessKey{Id: "other"}
+	k.hear(time.Now(), &wire.AccessKeyList{Revocations: &wire.Revocations{RevokedMs: map[uint64]int64{stolen.Fingerprint(): 1}}})
+	k.hear(time.Now(), &wire.AccessKeyList{Keys: []*wire.AccessKey{stolen, other}}) // an old catalog's
+	if k.KnownKey([]byte("stolen")) != nil || k.KnownKey([]byte("other")) == nil {
+		t.Errorf("it has %v", k.current.Load().byID)
+	}
+}

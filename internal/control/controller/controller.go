@@ -118,6 +118,10 @@ func newController(cfg Config) *Controller {
 	s.confirmations = &confirmations{held: map[*table]map[claim]*wire.PartitionStatus{}, out: s.out, log: cfg.Log, accept: s.observeReported}
 	s.Backups = &Backups{jobs: map[uint64]*wire.BackupJob{}, progress: map[uint64][]*wire.BackupManifest{}, tables: s.tables, lifecycle: s.lifecycle, earlier: s.earlier, out: s.out, log: cfg.Log}
 	s.roll = &rollCall{founding: cfg.Founding, nodes: s.nodes}
+	s.Keys.Revocations = &Revocations{
+		held: map[*node]*wire.Revocations{}, sending: map[*node]bool{},
+		keys: s.Keys, firstKey: cfg.FirstKey, date: s.date, nodes: s.nodes, roll: s.roll, levels: s.Levels, out: s.out, log: cfg.Log,
+	}
 	s.cells = &cellSet{nodes: s.nodes, roll: s.roll, levels: s.Levels, directories: s.directories}
 	s.catchUp = &catchUp{
 		founding: cfg.Founding, behind: map[*table]*inquiry{}, due: map[*table]struct{}{},
@@ -145,6 +149,7 @@ func (s *Controller) Flush(now time.Duration) Output {
 	s.strays.flush(now)
 	s.roll.count(now)
 	s.catchUp.flush(now)
+	s.Keys.Revocations.flush(now)
 	if s.nodes.warm(now) {
 		s.preparations.flush(now)
 	}
@@ -166,6 +171,7 @@ func (s *Controller) review(now time.Duration) {
 	s.cells.review(now)
 	s.strays.review()
 	s.catchUp.review()
+	s.Keys.Revocations.review()
 	s.indexes.review(now)
 	s.leftovers.review(now)
 	s.Limits.review(now)
@@ -208,7 +214,7 @@ func (s *Controller) Cursor() uint64 { return s.changes.cursor }
 func (s *Controller) Changes(cursor uint64) *wire.Changes {
 	changes := s.changes.since(cursor)
 	if keys := s.Keys.record; changes.LostTrack || cursor < keys.Changed {
-		changes.Keys = &wire.AccessKeyList{Keys: slices.Clone(keys.Keys)}
+		changes.Keys = &wire.AccessKeyList{Keys: slices.Clone(keys.Keys), Revocations: keys.Revocations}
 	}
 	return changes
 }

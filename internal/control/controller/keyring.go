@@ -23,6 +23,8 @@ var validPattern = regexp.MustCompile(`^[\w.*-]{1,255}$`)
 
 // A Keyring holds the cluster's access keys.
 type Keyring struct {
+	Revocations *Revocations
+
 	record  *wire.Keyring
 	out     *outbox
 	changes *changelog
@@ -50,6 +52,9 @@ func (k *Keyring) Create(call uint64, key *wire.AccessKey) (*wire.AccessKey, err
 	case len(k.record.Keys) >= maxKeys:
 		return nil, status.Errorf(codes.ResourceExhausted, "the cluster has %d access keys; revoke one first", maxKeys)
 	}
+	if err := k.Revocations.checkHeard(); err != nil {
+		return nil, err
+	}
 	k.record.Keys = append(k.record.Keys, key)
 	k.save(call, key.Id)
 	return key, nil
@@ -68,6 +73,7 @@ func (k *Keyring) Revoke(call uint64, id string) error {
 	if !slices.ContainsFunc(rest, (*wire.AccessKey).RulesCluster) {
 		return status.Error(codes.FailedPrecondition, "this is the last key with admin rights on *; create another first")
 	}
+	k.Revocations.add(k.record.Keys[i])
 	k.record.Keys = rest
 	k.save(call, id)
 	return nil
@@ -109,8 +115,13 @@ func (k *Keyring) call(call uint64) (id string, found bool) {
 func (k *Keyring) save(call uint64, id string) {
 	r := k.record
 	r.Calls = append(r.Calls[max(0, len(r.Calls)-maxKeyCalls+1):], &wire.KeyCall{Call: call, Key: id})
-	r.Changed = k.changes.next()
-	k.out.put(keyringKey, r)
+	k.publish()
+}
+
+// publish has the record committed, and routers told.
+func (k *Keyring) publish() {
+	k.record.Changed = k.changes.next()
+	k.out.put(keyringKey, k.record)
 }
 
 // Made answers a repeat of the call that made a key. Only the router that asked is told the secret, since anybody may have sent a copy.

@@ -10,7 +10,8 @@ import (
 )
 
 func TestKeyringKnowsASecondTry(t *testing.T) {
-	k := &Keyring{record: &wire.Keyring{}, out: new(outbox), changes: newChangelog()}
+	k := newWorld(t, 3).Keys
+	k.record.Keys = nil
 	create := func(call uint64) error {
 		_, err := k.Create(call, &wire.AccessKey{Id: fmt.Sprint(call), Tables: []string{"*"}, Admin: true})
 		return err

@@ -66,6 +66,7 @@ func Open(cfg Config, records map[string][]byte) (*Controller, error) {
 	s.tables.loaded()
 	s.roll.resume()
 	s.changes.loaded(s.Keys.record.Changed)
+	s.Keys.Revocations.keepAnAdministrator()
 	for _, t := range inOrder(maps.Values(s.tables.byID)) {
 		for p := range t.all() {
 			s.partitions.tellPlacement(p)

@@ -30,6 +30,7 @@ func (s *Controller) Report(now time.Duration, report *wire.NodeReport) (wantFul
 		s.collectTombstones(now, report)
 	}
 	if report.Full {
+		s.Keys.Revocations.hear(n, report.Revocations)
 		s.roll.hearOfOthers(now, n, report.Nodes)
 		s.strays.hearOfDropped(now, n, report.LastDropped)
 		s.strays.hear(n, s.reconcile(now, report))

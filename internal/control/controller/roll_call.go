@@ -18,6 +18,7 @@ type rollCall struct {
 	founding uint64
 	sure     bool     // all but one are accounted for, and at least a partition's majority: a catalog that knows no node may just not have heard from one yet
 	over     bool     // it is sure, and every node has had time to report. Those that join from then on are not waited for
+	waited   bool     // every node that is up has had time to report
 	absent   []string // as of the last count, while it isn't over
 
 	nodes *nodeSet
@@ -75,7 +76,8 @@ func (r *rollCall) count(now time.Duration) {
 	}
 	const majority = placement.Replicas/2 + 1
 	r.sure = len(r.absent) < majority && len(r.nodes.byAddress)-len(r.absent) >= majority
-	r.over = r.sure && now >= silence // the first to report may be new nodes, which know of no others
+	r.waited = now >= silence
+	r.over = r.sure && r.waited // the first to report may be new nodes, which know of no others
 }
 
 // resume takes up the roll call from the records. One that an earlier controller has finished doesn't begin again.

@@ -46,6 +46,7 @@ type host struct {
 	lastDropped []uint64
 	nodes       []string // as control last listed them
 	membership  *wire.Membership
+	revoked     *wire.Revocations
 }
 
 type group struct {
@@ -147,7 +148,7 @@ func (w *world) report() {
 				report.Directories[id] = directory.Version
 			}
 			if h.full {
-				report.Nodes, report.LastDropped = h.nodes, h.lastDropped
+				report.Nodes, report.LastDropped, report.Revocations = h.nodes, h.lastDropped, h.revoked
 			}
 			report.Membership = h.membership
 			h.full = w.Report(w.clock, report)
@@ -202,6 +203,10 @@ func (w *world) group(table, hash uint64) *group {
 }
 
 func (w *world) perform(h *host, op *wire.AdminOp) *wire.AdminResult {
+	if more := op.GetKeepRevocations(); more != nil {
+		h.revoked = h.revoked.With(more)
+		return &wire.AdminResult{Status: wire.AdminResult_OK}
+	}
 	address, result := h.id.Address, &wire.AdminResult{Status: wire.AdminResult_OK}
 	switch kind := op.Kind.(type) {
 	case *wire.AdminOp_Create:

@@ -61,12 +61,15 @@ func placeAttempt(c *call, write *wire.Request) *wire.Request {
 	return write
 }
 
+func tellAge(c *call, write *wire.Request) {
+	inHand := time.Since(c.start)
+	write.QueuedMs, write.UnreadMs = uint32(inHand.Milliseconds()), uint32(c.http.Unread(inHand).Milliseconds())
+}
+
 // sendFor sends one of a call's requests. A write takes along what is needed to stop it if its client gives up on it and retries.
 func sendFor(c *call, t *table, req *wire.Request, answer func(*wire.Reply)) {
 	if req.Kind == wire.Request_WRITE {
-		inHand := time.Since(c.start)
-		req.QueuedMs, req.UnreadMs = uint32(inHand.Milliseconds()), uint32(c.http.Unread(inHand).Milliseconds())
-		placeAttempt(c, req)
+		tellAge(c, placeAttempt(c, req))
 	}
 	t.Send(req, c.deadline(), c.clientGone, answer)
 }

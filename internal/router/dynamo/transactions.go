@@ -2,7 +2,6 @@ package dynamo
 
 import (
 	"slices"
-	"time"
 
 	"heatsink/internal/data/item"
 	"heatsink/internal/router/dynamo/request"
@@ -146,7 +145,9 @@ func (t *transaction) identify() (err error) {
 		if err := identifyWrite(t.call, &a.part.table, a.compiled, id, repeats); err != nil {
 			return err
 		}
-		a.compiled.QueuedMs = uint32(time.Since(t.start).Milliseconds())
+		if tellAge(t.call, a.compiled); t.Token == nil { // a token may be the application's own
+			placeAttempt(t.call, a.compiled)
+		}
 	}
 	return nil
 }

@@ -945,7 +945,8 @@ type Keyring struct {
 	Keys    []*AccessKey           `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	Changed uint64                 `protobuf:"varint,2,opt,name=changed,proto3" json:"changed,omitempty"`
 	// The latest calls that changed it, oldest first, so that a second try gets the first's answer.
-	Calls         []*KeyCall `protobuf:"bytes,3,rep,name=calls,proto3" json:"calls,omitempty"`
+	Calls         []*KeyCall   `protobuf:"bytes,3,rep,name=calls,proto3" json:"calls,omitempty"`
+	Revocations   *Revocations `protobuf:"bytes,330,opt,name=revocations,proto3" json:"revocations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -997,6 +998,13 @@ func (x *Keyring) GetChanged() uint64 {
 func (x *Keyring) GetCalls() []*KeyCall {
 	if x != nil {
 		return x.Calls
+	}
+	return nil
+}
+
+func (x *Keyring) GetRevocations() *Revocations {
+	if x != nil {
+		return x.Revocations
 	}
 	return nil
 }
@@ -1431,11 +1439,12 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\xbe\x01 \x01(\v2\x17.heatsink.v1.MembershipR\n" +
 	"membership\x12+\n" +
-	"\x11answered_founding\x18d \x01(\x04R\x10answeredFounding\"{\n" +
+	"\x11answered_founding\x18d \x01(\x04R\x10answeredFounding\"\xb8\x01\n" +
 	"\aKeyring\x12*\n" +
 	"\x04keys\x18\x01 \x03(\v2\x16.heatsink.v1.AccessKeyR\x04keys\x12\x18\n" +
 	"\achanged\x18\x02 \x01(\x04R\achanged\x12*\n" +
-	"\x05calls\x18\x03 \x03(\v2\x14.heatsink.v1.KeyCallR\x05calls\"/\n" +
+	"\x05calls\x18\x03 \x03(\v2\x14.heatsink.v1.KeyCallR\x05calls\x12;\n" +
+	"\vrevocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsR\vrevocations\"/\n" +
 	"\aKeyCall\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x06R\x04call\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"\xda\x01\n" +
@@ -1511,9 +1520,10 @@ var file_catalog_proto_goTypes = []any{
 	(*Identity)(nil),        // 24: heatsink.v1.Identity
 	(*Membership)(nil),      // 25: heatsink.v1.Membership
 	(*AccessKey)(nil),       // 26: heatsink.v1.AccessKey
-	(*Rejection)(nil),       // 27: heatsink.v1.Rejection
-	(*DateRange)(nil),       // 28: heatsink.v1.DateRange
-	(*Empty)(nil),           // 29: heatsink.v1.Empty
+	(*Revocations)(nil),     // 27: heatsink.v1.Revocations
+	(*Rejection)(nil),       // 28: heatsink.v1.Rejection
+	(*DateRange)(nil),       // 29: heatsink.v1.DateRange
+	(*Empty)(nil),           // 30: heatsink.v1.Empty
 }
 var file_catalog_proto_depIdxs = []int32{
 	0,  // 0: heatsink.v1.CatalogStanding.vouched:type_name -> heatsink.v1.Vouched
@@ -1530,24 +1540,25 @@ var file_catalog_proto_depIdxs = []int32{
 	25, // 11: heatsink.v1.NodeRecord.membership:type_name -> heatsink.v1.Membership
 	26, // 12: heatsink.v1.Keyring.keys:type_name -> heatsink.v1.AccessKey
 	13, // 13: heatsink.v1.Keyring.calls:type_name -> heatsink.v1.KeyCall
-	27, // 14: heatsink.v1.Decision.rejection:type_name -> heatsink.v1.Rejection
-	14, // 15: heatsink.v1.DecisionBatch.decisions:type_name -> heatsink.v1.Decision
-	28, // 16: heatsink.v1.ForgottenDates.signed:type_name -> heatsink.v1.DateRange
-	29, // 17: heatsink.v1.Catalog.Standing:input_type -> heatsink.v1.Empty
-	4,  // 18: heatsink.v1.Catalog.Join:input_type -> heatsink.v1.CatalogJoin
-	5,  // 19: heatsink.v1.Catalog.Promote:input_type -> heatsink.v1.CatalogMember
-	29, // 20: heatsink.v1.Catalog.Verify:input_type -> heatsink.v1.Empty
-	3,  // 21: heatsink.v1.Catalog.Pledge:input_type -> heatsink.v1.CatalogPledge
-	2,  // 22: heatsink.v1.Catalog.Standing:output_type -> heatsink.v1.CatalogStanding
-	6,  // 23: heatsink.v1.Catalog.Join:output_type -> heatsink.v1.CatalogRoster
-	29, // 24: heatsink.v1.Catalog.Promote:output_type -> heatsink.v1.Empty
-	29, // 25: heatsink.v1.Catalog.Verify:output_type -> heatsink.v1.Empty
-	29, // 26: heatsink.v1.Catalog.Pledge:output_type -> heatsink.v1.Empty
-	22, // [22:27] is the sub-list for method output_type
-	17, // [17:22] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	27, // 14: heatsink.v1.Keyring.revocations:type_name -> heatsink.v1.Revocations
+	28, // 15: heatsink.v1.Decision.rejection:type_name -> heatsink.v1.Rejection
+	14, // 16: heatsink.v1.DecisionBatch.decisions:type_name -> heatsink.v1.Decision
+	29, // 17: heatsink.v1.ForgottenDates.signed:type_name -> heatsink.v1.DateRange
+	30, // 18: heatsink.v1.Catalog.Standing:input_type -> heatsink.v1.Empty
+	4,  // 19: heatsink.v1.Catalog.Join:input_type -> heatsink.v1.CatalogJoin
+	5,  // 20: heatsink.v1.Catalog.Promote:input_type -> heatsink.v1.CatalogMember
+	30, // 21: heatsink.v1.Catalog.Verify:input_type -> heatsink.v1.Empty
+	3,  // 22: heatsink.v1.Catalog.Pledge:input_type -> heatsink.v1.CatalogPledge
+	2,  // 23: heatsink.v1.Catalog.Standing:output_type -> heatsink.v1.CatalogStanding
+	6,  // 24: heatsink.v1.Catalog.Join:output_type -> heatsink.v1.CatalogRoster
+	30, // 25: heatsink.v1.Catalog.Promote:output_type -> heatsink.v1.Empty
+	30, // 26: heatsink.v1.Catalog.Verify:output_type -> heatsink.v1.Empty
+	30, // 27: heatsink.v1.Catalog.Pledge:output_type -> heatsink.v1.Empty
+	23, // [23:28] is the sub-list for method output_type
+	18, // [18:23] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }

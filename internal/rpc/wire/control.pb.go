@@ -3173,6 +3173,7 @@ func (x *AccessKeyId) GetId() string {
 type AccessKeyList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Keys          []*AccessKey           `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	Revocations   *Revocations           `protobuf:"bytes,330,opt,name=revocations,proto3" json:"revocations,omitempty"` // for routers
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3210,6 +3211,13 @@ func (*AccessKeyList) Descriptor() ([]byte, []int) {
 func (x *AccessKeyList) GetKeys() []*AccessKey {
 	if x != nil {
 		return x.Keys
+	}
+	return nil
+}
+
+func (x *AccessKeyList) GetRevocations() *Revocations {
+	if x != nil {
+		return x.Revocations
 	}
 	return nil
 }
@@ -4213,9 +4221,10 @@ const file_control_proto_rawDesc = "" +
 	"partitions\x12\x16\n" +
 	"\x06budget\x18\x03 \x01(\x04R\x06budget\"\x1d\n" +
 	"\vAccessKeyId\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\";\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"x\n" +
 	"\rAccessKeyList\x12*\n" +
-	"\x04keys\x18\x01 \x03(\v2\x16.heatsink.v1.AccessKeyR\x04keys\"\xf4\x06\n" +
+	"\x04keys\x18\x01 \x03(\v2\x16.heatsink.v1.AccessKeyR\x04keys\x12;\n" +
+	"\vrevocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsR\vrevocations\"\xf4\x06\n" +
 	"\rClusterStatus\x12,\n" +
 	"\x11partitions_astray\x18\xbe\x01 \x01(\rR\x10partitionsAstray\x12\x18\n" +
 	"\aelected\x18\x01 \x01(\tR\aelected\x12\x1a\n" +
@@ -4396,18 +4405,19 @@ var file_control_proto_goTypes = []any{
 	(*PartitionStatus)(nil),    // 58: heatsink.v1.PartitionStatus
 	(*BackupFile)(nil),         // 59: heatsink.v1.BackupFile
 	(*IndexChoice)(nil),        // 60: heatsink.v1.IndexChoice
-	(*Process)(nil),            // 61: heatsink.v1.Process
-	(*Traffic)(nil),            // 62: heatsink.v1.Traffic
-	(*Identity)(nil),           // 63: heatsink.v1.Identity
-	(*NodeReport)(nil),         // 64: heatsink.v1.NodeReport
-	(*MemberReport)(nil),       // 65: heatsink.v1.MemberReport
-	(*Empty)(nil),              // 66: heatsink.v1.Empty
-	(*HistoryRequest)(nil),     // 67: heatsink.v1.HistoryRequest
-	(*UpgradeRequest)(nil),     // 68: heatsink.v1.UpgradeRequest
-	(*NodeReportAck)(nil),      // 69: heatsink.v1.NodeReportAck
-	(*ClusterLevel)(nil),       // 70: heatsink.v1.ClusterLevel
-	(*History)(nil),            // 71: heatsink.v1.History
-	(*UpgradeStatus)(nil),      // 72: heatsink.v1.UpgradeStatus
+	(*Revocations)(nil),        // 61: heatsink.v1.Revocations
+	(*Process)(nil),            // 62: heatsink.v1.Process
+	(*Traffic)(nil),            // 63: heatsink.v1.Traffic
+	(*Identity)(nil),           // 64: heatsink.v1.Identity
+	(*NodeReport)(nil),         // 65: heatsink.v1.NodeReport
+	(*MemberReport)(nil),       // 66: heatsink.v1.MemberReport
+	(*Empty)(nil),              // 67: heatsink.v1.Empty
+	(*HistoryRequest)(nil),     // 68: heatsink.v1.HistoryRequest
+	(*UpgradeRequest)(nil),     // 69: heatsink.v1.UpgradeRequest
+	(*NodeReportAck)(nil),      // 70: heatsink.v1.NodeReportAck
+	(*ClusterLevel)(nil),       // 71: heatsink.v1.ClusterLevel
+	(*History)(nil),            // 72: heatsink.v1.History
+	(*UpgradeStatus)(nil),      // 73: heatsink.v1.UpgradeStatus
 }
 var file_control_proto_depIdxs = []int32{
 	51, // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
@@ -4468,74 +4478,75 @@ var file_control_proto_depIdxs = []int32{
 	32, // 55: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
 	38, // 56: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
 	37, // 57: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	42, // 58: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	10, // 59: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
-	61, // 60: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	62, // 61: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
-	15, // 62: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
-	63, // 63: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
-	4,  // 64: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	64, // 65: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	65, // 66: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
-	7,  // 67: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
-	18, // 68: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
-	17, // 69: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
-	17, // 70: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
-	19, // 71: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
-	21, // 72: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	17, // 73: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	26, // 74: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	37, // 75: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	66, // 76: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	39, // 77: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	29, // 78: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	30, // 79: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	33, // 80: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	31, // 81: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	35, // 82: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	66, // 83: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	67, // 84: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	68, // 85: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
-	43, // 86: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	44, // 87: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	45, // 88: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	17, // 89: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	45, // 90: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	46, // 91: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
-	47, // 92: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	69, // 93: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	70, // 94: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
-	7,  // 95: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	7,  // 96: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	7,  // 97: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	7,  // 98: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	20, // 99: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	22, // 100: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	25, // 101: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	27, // 102: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	37, // 103: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	40, // 104: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	66, // 105: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	32, // 106: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	32, // 107: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	34, // 108: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	32, // 109: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	7,  // 110: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	41, // 111: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	71, // 112: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	72, // 113: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
-	42, // 114: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	66, // 115: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	66, // 116: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	7,  // 117: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	66, // 118: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	66, // 119: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
-	48, // 120: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	93, // [93:121] is the sub-list for method output_type
-	65, // [65:93] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	61, // 58: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
+	42, // 59: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	10, // 60: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
+	62, // 61: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	63, // 62: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	15, // 63: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
+	64, // 64: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	4,  // 65: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
+	65, // 66: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	66, // 67: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	7,  // 68: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
+	18, // 69: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
+	17, // 70: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
+	17, // 71: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
+	19, // 72: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
+	21, // 73: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
+	17, // 74: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	26, // 75: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	37, // 76: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	67, // 77: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	39, // 78: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	29, // 79: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	30, // 80: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	33, // 81: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	31, // 82: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	35, // 83: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	67, // 84: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	68, // 85: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	69, // 86: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
+	43, // 87: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	44, // 88: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	45, // 89: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	17, // 90: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	45, // 91: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	46, // 92: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
+	47, // 93: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	70, // 94: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	71, // 95: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
+	7,  // 96: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	7,  // 97: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	7,  // 98: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	7,  // 99: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	20, // 100: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	22, // 101: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	25, // 102: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	27, // 103: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	37, // 104: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	40, // 105: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	67, // 106: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	32, // 107: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	32, // 108: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	34, // 109: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	32, // 110: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	7,  // 111: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	41, // 112: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	72, // 113: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	73, // 114: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
+	42, // 115: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	67, // 116: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	67, // 117: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	7,  // 118: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	67, // 119: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	67, // 120: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
+	48, // 121: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	94, // [94:122] is the sub-list for method output_type
+	66, // [66:94] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

@@ -944,6 +944,7 @@ func (m *AccessKeyList) CloneVT() *AccessKeyList {
 		return (*AccessKeyList)(nil)
 	}
 	r := new(AccessKeyList)
+	r.Revocations = m.Revocations.CloneVT()
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([]*AccessKey, len(rhs))
 		for k, v := range rhs {
@@ -2645,6 +2646,9 @@ func (this *AccessKeyList) EqualVT(that *AccessKeyList) bool {
 				return false
 			}
 		}
+	}
+	if !this.Revocations.EqualVT(that.Revocations) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -5817,6 +5821,18 @@ func (m *AccessKeyList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Revocations != nil {
+		size, err := m.Revocations.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xd2
+	}
 	if len(m.Keys) > 0 {
 		for iNdEx := len(m.Keys) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Keys[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -7590,6 +7606,10 @@ func (m *AccessKeyList) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Revocations != nil {
+		l = m.Revocations.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15115,6 +15135,42 @@ func (m *AccessKeyList) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Keys = append(m.Keys, &AccessKey{})
 			if err := m.Keys[len(m.Keys)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 330:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revocations", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Revocations == nil {
+				m.Revocations = &Revocations{}
+			}
+			if err := m.Revocations.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

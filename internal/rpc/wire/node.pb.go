@@ -1215,6 +1215,7 @@ type AdminOp struct {
 	//	*AdminOp_Collect
 	//	*AdminOp_ListWrites
 	//	*AdminOp_Recall
+	//	*AdminOp_KeepRevocations
 	//	*AdminOp_DescribeHeat
 	//	*AdminOp_Merge
 	Kind          isAdminOp_Kind `protobuf_oneof:"kind"`
@@ -1404,6 +1405,15 @@ func (x *AdminOp) GetRecall() *Recall {
 	return nil
 }
 
+func (x *AdminOp) GetKeepRevocations() *Revocations {
+	if x != nil {
+		if x, ok := x.Kind.(*AdminOp_KeepRevocations); ok {
+			return x.KeepRevocations
+		}
+	}
+	return nil
+}
+
 func (x *AdminOp) GetDescribeHeat() *HeatQuestion {
 	if x != nil {
 		if x, ok := x.Kind.(*AdminOp_DescribeHeat); ok {
@@ -1478,6 +1488,10 @@ type AdminOp_Recall struct {
 	Recall *Recall `protobuf:"bytes,100,opt,name=recall,proto3,oneof"` // any node: all that it has of the table, for a catalog that may have missed some of that
 }
 
+type AdminOp_KeepRevocations struct {
+	KeepRevocations *Revocations `protobuf:"bytes,330,opt,name=keep_revocations,json=keepRevocations,proto3,oneof"` // any node, for no table: answered once synced
+}
+
 type AdminOp_DescribeHeat struct {
 	DescribeHeat *HeatQuestion `protobuf:"bytes,30,opt,name=describe_heat,json=describeHeat,proto3,oneof"` // any host
 }
@@ -1511,6 +1525,8 @@ func (*AdminOp_Collect) isAdminOp_Kind() {}
 func (*AdminOp_ListWrites) isAdminOp_Kind() {}
 
 func (*AdminOp_Recall) isAdminOp_Kind() {}
+
+func (*AdminOp_KeepRevocations) isAdminOp_Kind() {}
 
 func (*AdminOp_DescribeHeat) isAdminOp_Kind() {}
 
@@ -2174,6 +2190,7 @@ type NodeReport struct {
 	Tombstones        []*Descriptor          `protobuf:"bytes,50,rep,name=tombstones,proto3" json:"tombstones,omitempty"`                                                                                                                   // some of those that it keeps, in case their partitions have been merged away
 	SettingsVersions  map[uint64]uint64      `protobuf:"bytes,101,rep,name=settings_versions,json=settingsVersions,proto3" json:"settings_versions,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // in a full report: for each table, the latest that any of its replicas has applied
 	LastDropped       []uint64               `protobuf:"fixed64,102,rep,packed,name=last_dropped,json=lastDropped,proto3" json:"last_dropped,omitempty"`                                                                                    // in a full report: the table that each shard dropped last, which an old catalog may never have heard of
+	Revocations       *Revocations           `protobuf:"bytes,330,opt,name=revocations,proto3" json:"revocations,omitempty"`                                                                                                                // in a full report: all that it has been told to keep
 	Nodes             []string               `protobuf:"bytes,100,rep,name=nodes,proto3" json:"nodes,omitempty"`                                                                                                                            // in a full report: its NodeList, which may name nodes that an old catalog lacks
 	Stopping          bool                   `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	DiskFull          bool                   `protobuf:"varint,8,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
@@ -2294,6 +2311,13 @@ func (x *NodeReport) GetSettingsVersions() map[uint64]uint64 {
 func (x *NodeReport) GetLastDropped() []uint64 {
 	if x != nil {
 		return x.LastDropped
+	}
+	return nil
+}
+
+func (x *NodeReport) GetRevocations() *Revocations {
+	if x != nil {
+		return x.Revocations
 	}
 	return nil
 }
@@ -2635,6 +2659,51 @@ func (x *Membership) GetVersion() uint64 {
 	return 0
 }
 
+// Revocations are the access keys that have been revoked. Nodes keep them for a catalog that may be an old copy.
+type Revocations struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RevokedMs     map[uint64]int64       `protobuf:"bytes,1,rep,name=revoked_ms,json=revokedMs,proto3" json:"revoked_ms,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by the key's Fingerprint: the date, by which the oldest are forgotten
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revocations) Reset() {
+	*x = Revocations{}
+	mi := &file_node_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocations) ProtoMessage() {}
+
+func (x *Revocations) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
+func (*Revocations) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Revocations) GetRevokedMs() map[uint64]int64 {
+	if x != nil {
+		return x.RevokedMs
+	}
+	return nil
+}
+
 var File_node_proto protoreflect.FileDescriptor
 
 const file_node_proto_rawDesc = "" +
@@ -2738,7 +2807,7 @@ const file_node_proto_rawDesc = "" +
 	"\x06levels\x18\x82\x01 \x01(\v2\x13.heatsink.v1.LevelsR\x06levels\"Y\n" +
 	"\rAdminResponse\x122\n" +
 	"\aresults\x18\x01 \x03(\v2\x18.heatsink.v1.AdminResultR\aresults\x12\x14\n" +
-	"\x05nodes\x18` \x03(\tR\x05nodes\"\x80\a\n" +
+	"\x05nodes\x18` \x03(\tR\x05nodes\"\xc8\a\n" +
 	"\aAdminOp\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x1e\n" +
@@ -2762,7 +2831,8 @@ const file_node_proto_rawDesc = "" +
 	"\acollect\x18\x0e \x01(\v2\x17.heatsink.v1.DescriptorH\x00R\acollect\x12!\n" +
 	"\vlist_writes\x18\x0f \x01(\rH\x00R\n" +
 	"listWrites\x12-\n" +
-	"\x06recall\x18d \x01(\v2\x13.heatsink.v1.RecallH\x00R\x06recall\x12@\n" +
+	"\x06recall\x18d \x01(\v2\x13.heatsink.v1.RecallH\x00R\x06recall\x12F\n" +
+	"\x10keep_revocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsH\x00R\x0fkeepRevocations\x12@\n" +
 	"\rdescribe_heat\x18\x1e \x01(\v2\x19.heatsink.v1.HeatQuestionH\x00R\fdescribeHeat\x12/\n" +
 	"\x05merge\x182 \x01(\v2\x17.heatsink.v1.MergeOrderH\x00R\x05mergeB\x06\n" +
 	"\x04kindJ\x04\b\x10\x10\x11\"\a\n" +
@@ -2832,7 +2902,7 @@ const file_node_proto_rawDesc = "" +
 	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\x12\x1f\n" +
 	"\vcatching_up\x18d \x01(\bR\n" +
 	"catchingUp\x12\x18\n" +
-	"\adeleted\x18e \x01(\bR\adeletedJ\x04\b\x16\x10\x19\"\xd8\b\n" +
+	"\adeleted\x18e \x01(\bR\adeletedJ\x04\b\x16\x10\x19\"\x95\t\n" +
 	"\n" +
 	"NodeReport\x128\n" +
 	"\n" +
@@ -2851,7 +2921,8 @@ const file_node_proto_rawDesc = "" +
 	"tombstones\x182 \x03(\v2\x17.heatsink.v1.DescriptorR\n" +
 	"tombstones\x12Z\n" +
 	"\x11settings_versions\x18e \x03(\v2-.heatsink.v1.NodeReport.SettingsVersionsEntryR\x10settingsVersions\x12!\n" +
-	"\flast_dropped\x18f \x03(\x06R\vlastDropped\x12\x14\n" +
+	"\flast_dropped\x18f \x03(\x06R\vlastDropped\x12;\n" +
+	"\vrevocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsR\vrevocations\x12\x14\n" +
 	"\x05nodes\x18d \x03(\tR\x05nodes\x12\x1a\n" +
 	"\bstopping\x18\a \x01(\bR\bstopping\x12\x1b\n" +
 	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12/\n" +
@@ -2899,7 +2970,13 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion2F\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x93\x01\n" +
+	"\vRevocations\x12F\n" +
+	"\n" +
+	"revoked_ms\x18\x01 \x03(\v2'.heatsink.v1.Revocations.RevokedMsEntryR\trevokedMs\x1a<\n" +
+	"\x0eRevokedMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x012F\n" +
 	"\x04Node\x12>\n" +
 	"\x05Admin\x12\x19.heatsink.v1.AdminRequest\x1a\x1a.heatsink.v1.AdminResponseB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
@@ -2916,7 +2993,7 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_node_proto_goTypes = []any{
 	(AdminResult_Status)(0),  // 0: heatsink.v1.AdminResult.Status
 	(*Identity)(nil),         // 1: heatsink.v1.Identity
@@ -2944,94 +3021,99 @@ var file_node_proto_goTypes = []any{
 	(*NodeReportAck)(nil),    // 23: heatsink.v1.NodeReportAck
 	(*NodeList)(nil),         // 24: heatsink.v1.NodeList
 	(*Membership)(nil),       // 25: heatsink.v1.Membership
-	nil,                      // 26: heatsink.v1.NodeReport.DirectoriesEntry
-	nil,                      // 27: heatsink.v1.NodeReport.SettingsVersionsEntry
-	(*RaftMessage)(nil),      // 28: heatsink.v1.RaftMessage
-	(*AdmissionMessage)(nil), // 29: heatsink.v1.AdmissionMessage
-	(*LogPosition)(nil),      // 30: heatsink.v1.LogPosition
-	(*Descriptor)(nil),       // 31: heatsink.v1.Descriptor
-	(*FeedBatch)(nil),        // 32: heatsink.v1.FeedBatch
-	(*FeedReceipt)(nil),      // 33: heatsink.v1.FeedReceipt
-	(*PartitionState)(nil),   // 34: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 35: heatsink.v1.Directory
-	(*Levels)(nil),           // 36: heatsink.v1.Levels
-	(*Settings)(nil),         // 37: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 38: heatsink.v1.HeatQuestion
-	(*HeatReport)(nil),       // 39: heatsink.v1.HeatReport
-	(*DateRange)(nil),        // 40: heatsink.v1.DateRange
-	(*Route)(nil),            // 41: heatsink.v1.Route
-	(*IndexCount)(nil),       // 42: heatsink.v1.IndexCount
-	(*FeedStatus)(nil),       // 43: heatsink.v1.FeedStatus
+	(*Revocations)(nil),      // 26: heatsink.v1.Revocations
+	nil,                      // 27: heatsink.v1.NodeReport.DirectoriesEntry
+	nil,                      // 28: heatsink.v1.NodeReport.SettingsVersionsEntry
+	nil,                      // 29: heatsink.v1.Revocations.RevokedMsEntry
+	(*RaftMessage)(nil),      // 30: heatsink.v1.RaftMessage
+	(*AdmissionMessage)(nil), // 31: heatsink.v1.AdmissionMessage
+	(*LogPosition)(nil),      // 32: heatsink.v1.LogPosition
+	(*Descriptor)(nil),       // 33: heatsink.v1.Descriptor
+	(*FeedBatch)(nil),        // 34: heatsink.v1.FeedBatch
+	(*FeedReceipt)(nil),      // 35: heatsink.v1.FeedReceipt
+	(*PartitionState)(nil),   // 36: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 37: heatsink.v1.Directory
+	(*Levels)(nil),           // 38: heatsink.v1.Levels
+	(*Settings)(nil),         // 39: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 40: heatsink.v1.HeatQuestion
+	(*HeatReport)(nil),       // 41: heatsink.v1.HeatReport
+	(*DateRange)(nil),        // 42: heatsink.v1.DateRange
+	(*Route)(nil),            // 43: heatsink.v1.Route
+	(*IndexCount)(nil),       // 44: heatsink.v1.IndexCount
+	(*FeedStatus)(nil),       // 45: heatsink.v1.FeedStatus
 }
 var file_node_proto_depIdxs = []int32{
 	1,  // 0: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
 	3,  // 1: heatsink.v1.PeerBatch.lineage:type_name -> heatsink.v1.Lineage
 	2,  // 2: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
 	5,  // 3: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
-	28, // 4: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
+	30, // 4: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
 	6,  // 5: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
 	7,  // 6: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
-	29, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	30, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
-	31, // 9: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
-	32, // 10: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
-	33, // 11: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
-	30, // 12: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	31, // 13: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	31, // 14: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	30, // 15: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	31, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
+	32, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
+	33, // 9: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
+	34, // 10: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
+	35, // 11: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
+	32, // 12: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	33, // 13: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	33, // 14: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	32, // 15: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
 	1,  // 16: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	34, // 17: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	35, // 18: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	36, // 17: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	37, // 18: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
 	8,  // 19: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
 	13, // 20: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	36, // 21: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
+	38, // 21: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
 	19, // 22: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
 	16, // 23: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	37, // 24: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	39, // 24: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
 	14, // 25: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
 	18, // 26: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
 	14, // 27: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
 	14, // 28: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	35, // 29: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	37, // 29: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
 	14, // 30: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	31, // 31: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	33, // 31: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
 	15, // 32: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
-	38, // 33: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	17, // 34: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	31, // 35: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	37, // 36: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	35, // 37: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 38: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 39: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	21, // 40: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	39, // 41: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	20, // 42: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	37, // 43: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
-	35, // 44: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
-	40, // 45: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	40, // 46: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	41, // 47: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	42, // 48: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
-	43, // 49: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
-	25, // 50: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
-	1,  // 51: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	36, // 52: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
-	21, // 53: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	21, // 54: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	26, // 55: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	31, // 56: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	27, // 57: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
-	13, // 58: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	24, // 59: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	25, // 60: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
-	11, // 61: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	12, // 62: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	62, // [62:63] is the sub-list for method output_type
-	61, // [61:62] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	26, // 33: heatsink.v1.AdminOp.keep_revocations:type_name -> heatsink.v1.Revocations
+	40, // 34: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	17, // 35: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	33, // 36: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	39, // 37: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	37, // 38: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	1,  // 39: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 40: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	21, // 41: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	41, // 42: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	20, // 43: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	39, // 44: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
+	37, // 45: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
+	42, // 46: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	42, // 47: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	43, // 48: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	44, // 49: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
+	45, // 50: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
+	25, // 51: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
+	1,  // 52: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	38, // 53: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
+	21, // 54: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	21, // 55: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	27, // 56: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	33, // 57: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	28, // 58: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
+	26, // 59: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
+	13, // 60: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	24, // 61: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	25, // 62: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
+	29, // 63: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
+	11, // 64: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	12, // 65: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	65, // [65:66] is the sub-list for method output_type
+	64, // [64:65] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -3073,6 +3155,7 @@ func file_node_proto_init() {
 		(*AdminOp_Collect)(nil),
 		(*AdminOp_ListWrites)(nil),
 		(*AdminOp_Recall)(nil),
+		(*AdminOp_KeepRevocations)(nil),
 		(*AdminOp_DescribeHeat)(nil),
 		(*AdminOp_Merge)(nil),
 	}
@@ -3082,7 +3165,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

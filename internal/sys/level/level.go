@@ -34,6 +34,7 @@ const (
 	Ring           Level = 3 // a node keeps a log of its own, and Pebble none
 	GlobalIndexes  Level = 3
 	CombinedWrites Level = 3
+	Revocations    Level = 3 // nodes remember which access keys were revoked
 	LoggedDenials  Level = 3 // a partition records the retries that were throttled
 	Transactions   Level = 3
 
@@ -72,6 +73,9 @@ var introduced = map[Level][]string{
 
 		// Inquiries.
 		"Command.denials", "PartitionState.denials",
+
+		// Revoked keys.
+		"Keyring.revocations", "AccessKeyList.revocations", "AdminOp.keep_revocations", "NodeReport.revocations",
 
 		// Admission.
 

@@ -64,6 +64,31 @@ func Init(dir, accessKey, secretKey string) (*Secrets, error) {
 	return Load(dir, Control)
 }
 
+// ReplaceFirstKey is `heatsink secrets new-key`.
+func ReplaceFirstKey(dir string) error {
+	if _, err := Load(dir, Control); err != nil {
+		return err
+	}
+	id, err := readIdentity(dir)
+	if err != nil {
+		return err
+	}
+	id.AccessKey, id.SecretKey = NewAccessKey()
+	// The old key may still be the only administrator's, and this its only copy.
+	old, err := os.ReadFile(filepath.Join(dir, identityFile))
+	if err == nil {
+		err = WriteFile(filepath.Join(dir, identityFile+".before-"+id.AccessKey), old)
+	}
+	if err == nil {
+		err = writeIdentity(dir, id)
+	}
+	if err == nil {
+		fmt.Printf("The first access key is now %s; its secret is in %s, and the old file is kept beside it.\n"+
+			"Restart every control process with these secrets. The key is taken only by a catalog that has no administrator's key.\n", id.AccessKey, filepath.Join(dir, identityFile))
+	}
+	return err
+}
+
 // NewAccessKey draws an ID and a secret of the lengths that AWS uses.
 func NewAccessKey() (id, secret string) {
 	return "HS" + rand.Text()[:18], (rand.Text() + rand.Text())[:40]
