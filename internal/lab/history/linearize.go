@@ -158,16 +158,22 @@ func stretches(steps []step) []stretch {
 type state struct {
 	list  []uint64
 	found int
+	// How many of the deletes that stay open for ever have been taken.
+	openDeletes int
 }
 
-// model is the specification, with one hint. A list never comes back, so it may be
+// model is the specification, with two hints. A list never comes back, so it may be
 // replaced only once every step that found it has been taken. Without that, the
 // search learns of a skipped read only after trying every subset of the later ones.
+// And the deletes that stay open are all alike, so they are taken in the order in which they began.
 func (s stretch) model() porcupine.Model {
+	turns := map[*operation]int{}
 	finders := map[uint64]int{} // by the list's last write
 	for _, step := range s.steps {
 		if step.knows && len(step.before) > 0 {
 			finders[last(step.before)]++
+		} else if step.end == never && step.IfLast == 0 {
+			turns[step.operation] = len(turns)
 		}
 	}
 	return porcupine.Model{
@@ -177,11 +183,16 @@ func (s stretch) model() porcupine.Model {
 			if step.knows && len(now.list) > 0 {
 				now.found++
 			}
+			if turn, open := turns[step.operation]; open && turn != now.openDeletes {
+				return false, now
+			} else if open {
+				now.openDeletes++
+			}
 			after, ok := step.take(now.list)
 			if last(after) == last(now.list) {
 				return ok, now
 			}
-			return ok && now.found == finders[last(now.list)], state{list: after}
+			return ok && now.found == finders[last(now.list)], state{list: after, openDeletes: now.openDeletes}
 		},
 		Equal: func(a, b any) bool {
 			return a.(state).found == b.(state).found && slices.Equal(a.(state).list, b.(state).list)
