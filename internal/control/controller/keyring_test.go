@@ -11,7 +11,7 @@ import (
 
 func TestKeyringKnowsASecondTry(t *testing.T) {
 	k := newWorld(t, 3).Keys
-	k.record.Keys = nil
+	k.record, k.changes = &wire.Keyring{}, newChangelog()
 	create := func(call uint64) error {
 		_, err := k.Create(call, &wire.AccessKey{Id: fmt.Sprint(call), Tables: []string{"*"}, Admin: true})
 		return err

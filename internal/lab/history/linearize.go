@@ -158,14 +158,15 @@ func stretches(steps []step) []stretch {
 type state struct {
 	list  []uint64
 	found int
-	// How many of the deletes that stay open for ever have been taken.
-	openDeletes int
+	// How many of the deletes that stay open for ever have been taken, and how many of those have yet to act.
+	openDeletes, unspent int
 }
 
 // model is the specification, with two hints. A list never comes back, so it may be
 // replaced only once every step that found it has been taken. Without that, the
 // search learns of a skipped read only after trying every subset of the later ones.
-// And the deletes that stay open are all alike, so they are taken in the order in which they began.
+// And the deletes that stay open are all alike, so they are taken in the order in which they began. Each acts
+// only just before a step that found no item, since anywhere else it could as well come last.
 func (s stretch) model() porcupine.Model {
 	turns := map[*operation]int{}
 	finders := map[uint64]int{} // by the list's last write
@@ -180,22 +181,24 @@ func (s stretch) model() porcupine.Model {
 		Init: func() any { return state{list: s.initial} },
 		Step: func(current, input, _ any) (bool, any) {
 			now, step := current.(state), input.(step)
+			if turn, open := turns[step.operation]; open {
+				now.openDeletes, now.unspent = now.openDeletes+1, now.unspent+1
+				return turn+1 == now.openDeletes, now
+			}
+			if step.knows && len(step.before) == 0 && len(now.list) > 0 && now.unspent > 0 && now.found == finders[last(now.list)] {
+				now.list, now.found, now.unspent = nil, 0, now.unspent-1
+			}
 			if step.knows && len(now.list) > 0 {
 				now.found++
-			}
-			if turn, open := turns[step.operation]; open && turn != now.openDeletes {
-				return false, now
-			} else if open {
-				now.openDeletes++
 			}
 			after, ok := step.take(now.list)
 			if last(after) == last(now.list) {
 				return ok, now
 			}
-			return ok && now.found == finders[last(now.list)], state{list: after, openDeletes: now.openDeletes}
+			return ok && now.found == finders[last(now.list)], state{list: after, openDeletes: now.openDeletes, unspent: now.unspent}
 		},
 		Equal: func(a, b any) bool {
-			return a.(state).found == b.(state).found && slices.Equal(a.(state).list, b.(state).list)
+			return a.(state).found == b.(state).found && a.(state).unspent == b.(state).unspent && slices.Equal(a.(state).list, b.(state).list)
 		},
 		DescribeOperation: func(input, _ any) string {
 			s := input.(step)
