@@ -102,7 +102,18 @@ Three things keep a storm cheap:
 
 ### What it costs
 
-COST
+One key with a budget of 200 got 5,000 writes a second, each with its own ID, so that every refusal was checked. Three nodes, two routers and the client shared two cores of a busy machine, so the figures are rough.
+
+| three alternating runs | before | after |
+|---|--:|--:|
+| the nodes' CPU at 200 writes a second, ms a second | 398, 516, 414 | 398, 446, 428 |
+| and in the storm | 445, 481, 511 | 439, 418, 396 |
+| the routers' CPU at 200 writes a second | 80, 102, 84 | 106, 112, 114 |
+| and in the storm | 343, 363, 385 | 377, 359, 349 |
+| a refusal's median time, ms | 6.9, 7.5, 7.6 | 8.7, 8.8, 8.4 |
+| its p99 | 15, 16, 20 | 21, 24, 20 |
+
+Each write costs its router one more system call, which takes SYSCALL by itself, and so doesn't explain the third row. A storm over very many keys writes a record for each denial, and was not timed.
 
 A checked refusal now waits for a sync. If the followers answer but their disks take 90 ms, or if the disks are full, it is a 503 at once.
 
