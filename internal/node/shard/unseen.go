@@ -109,7 +109,7 @@ func (u *unseenIDs) referToRecord(c *call, g *group) {
 	if inherited.signed == 0 {
 		inherited.signed = cmp.Or(record.GetLatestSignedS(), -1)
 	}
-	if record != nil {
+	if record != nil && !c.req.Step.Finishes() {
 		missed := horizon{max(inherited.at, u.forgotten.at), max(inherited.signed, min(u.forgotten.signed, record.LatestSignedS))}
 		c.req.CheckDenials, c.req.PredatesMemory = missed.mayStop(c), missed.at > c.born()
 	}
