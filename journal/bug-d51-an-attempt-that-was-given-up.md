@@ -113,7 +113,7 @@ One key with a budget of 200 got 5,000 writes a second, each with its own ID, so
 | a refusal's median time, ms | 6.9, 7.5, 7.6 | 8.7, 8.8, 8.4 |
 | its p99 | 15, 16, 20 | 21, 24, 20 |
 
-Each write costs its router one more system call, which takes SYSCALL by itself, and so doesn't explain the third row. A storm over very many keys writes a record for each denial, and was not timed.
+Each write costs its router one more system call, which takes 0.6 µs by itself, and so doesn't explain the third row. A storm over very many keys writes a record for each denial, and was not timed.
 
 A checked refusal now waits for a sync. If the followers answer but their disks take 90 ms, or if the disks are full, it is a 503 at once.
 

@@ -16,9 +16,7 @@ func peerClosed(fd int) bool {
 
 // peerSilence returns how long ago the socket last received data, whether that has been read or not.
 func peerSilence(fd int) time.Duration {
-	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return 0
-	}
+	info, size := unix.TCPInfo{}, uint32(unix.SizeofTCPInfo) // a failure leaves it zero. The library's call would allocate it, for every write
+	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
 	return time.Duration(info.Last_data_recv) * time.Millisecond
 }
