@@ -72,13 +72,18 @@ var errDisproved = errors.New("a peer has seen this node run elsewhere, so its m
 
 // disprove ends the run, since its replicas have taken part as if they had forgotten nothing. The next run has no proof.
 func (d *markedDisk) disprove() {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if !d.void {
-		d.void = true
-		d.file.Set(nil)
+	if d.giveUpMark() {
 		close(d.disproved)
 	}
+}
+
+// giveUpMark clears the mark for good, and reports whether it had stood until then.
+func (d *markedDisk) giveUpMark() (stood bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	stood, d.void = !d.void, true
+	d.file.Set(nil)
+	return stood
 }
 
 func (d *markedDisk) trust() {

@@ -91,6 +91,12 @@ func (m *Member) Kill() { m.end().Kill() }
 // Stop ends the member with SIGTERM. It returns an error unless the member exits cleanly and in time.
 func (m *Member) Stop() error { return m.end().Stop(stopGrace) }
 
+// StopForReboot is Stop as systemd does it to a node whose machine is going down.
+func (m *Member) StopForReboot() error {
+	m.end().Signal(syscall.SIGUSR1)
+	return m.Stop()
+}
+
 // Restart crashes the member if it is running, and starts it again.
 func (m *Member) Restart(more ...string) error {
 	m.Kill()

@@ -163,7 +163,7 @@ func (w *world) awaitService(promise history.Promise) {
 	for ; ; w.runFor(250 * ms) {
 		probes = slices.DeleteFunc(probes, func(p *probe) bool {
 			switch {
-			case p.served || p.hash == p.end && w.readSince(began, p.table, p.hash):
+			case p.served || (p.hash == p.end || promise == RebootServes) && w.readSince(began, p):
 				w.counts["probes served"]++
 			case !w.hasMajority(p.table, p.hash):
 				w.counts["probes excused for want of a majority"]++
@@ -200,11 +200,13 @@ func (w *world) starved(p *probe) bool {
 	return led && minting < nextToNone
 }
 
-// readSince reports whether a client's strong read of the hash has been served. In a partition of one hot key a probe
+// readSince reports whether a client's strong read in the probe's range has been served. In a partition of one hot key a probe
 // is just another of that key's requests, most of which are refused, and any that gets through proves as much.
-func (w *world) readSince(since time.Duration, t *table, hash uint64) bool {
+// After a reboot that took a partition's majority, a probe is likewise just one of a backlog.
+func (w *world) readSince(since time.Duration, p *probe) bool {
+	t, hashes := p.table, keyspace.Range{First: p.hash, Last: p.end}
 	return slices.ContainsFunc(w.history.Attempts, func(a history.Attempt) bool {
-		return a.Sent >= since && a.Kind == history.StrongRead && a.Outcome == history.Done && a.Table == t.name && hashOf(t, a.Key) == hash
+		return a.Sent >= since && a.Kind == history.StrongRead && a.Outcome == history.Done && a.Table == t.name && hashes.Contains(hashOf(t, a.Key))
 	})
 }
 

@@ -42,7 +42,7 @@ type trouble struct {
 }
 
 // These touch more than their victim.
-var widespread = []string{"rolling restart", "blackout", "betrayal", "blackout with slow disks"}
+var widespread = []string{"rolling restart", "blackout", "betrayal", "sealed copy", "blackout with slow disks"}
 
 func (t *troubles) begin(kind fault, victim *machine) {
 	if slices.Contains(widespread, kind.name) {

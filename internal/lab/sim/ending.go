@@ -210,6 +210,12 @@ func describeMessage(m *wire.PeerMessage) string {
 	if index := m.GetCannotLog(); index != 0 {
 		return text + fmt.Sprint("CannotLog ", index)
 	}
+	if m.GetSealRequest() != nil || m.GetSealOffer() != nil {
+		return text + fmt.Sprintf("Seal %04x", m.GetSealOffer().GetNumber()>>48)
+	}
+	if m.GetRecoveryResponse().GetSealIntact() {
+		text += "SealIntact "
+	}
 	if t := m.GetRecoveryResponse(); t != nil {
 		return text + fmt.Sprintf("RecoveryResponse term %d last %d/%d leading %v match %d/%d %s",
 			t.Term, t.LastTerm, t.LastIndex, t.Leading, t.MatchTerm, t.MatchIndex, describe(t.Desc))

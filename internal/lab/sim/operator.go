@@ -36,7 +36,7 @@ func (c *control) addTable(name string, budget float64, delay time.Duration) *ta
 // meddle plays an operator who splits, merges and moves partitions at random, far more often than control would.
 func (w *world) meddle() {
 	reshapes, merges := []time.Duration{300 * ms, time.Second, 3 * time.Second}, []time.Duration{100 * ms, 400 * ms, 2 * time.Second}
-	if seed := w.history.Seed; among(seed, firstUpheavalSeed) || (among(seed, firstIndexSeed) || among(seed, firstGlobalIndexSeed)) && seed%2 == 1 || among(seed, firstCrowdSeed) && seed%3 == 0 {
+	if seed := w.history.Seed; among(seed, firstUpheavalSeed) || (among(seed, firstIndexSeed) || among(seed, firstGlobalIndexSeed)) && seed%2 == 1 || (among(seed, firstCrowdSeed) || among(seed, firstRebootSeed)) && seed%3 == 0 {
 		reshapes, merges = []time.Duration{10 * ms, 30 * ms, 100 * ms}, []time.Duration{20 * ms, 60 * ms, 200 * ms}
 	}
 	w.every(w.around(pick(w, reshapes...)), func() bool {

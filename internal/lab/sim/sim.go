@@ -99,6 +99,8 @@ type world struct {
 	owner     *owner  // nil unless the catalog goes back
 	guilds    *guilds // nil unless a table has global indexes
 
+	seals *sealWatch // nil unless there are planned reboots
+
 	lastKnown []*wire.Descriptor // when the machines that stay down went down
 	swapped   *machine           // the last to be given an old or empty disk
 
@@ -205,6 +207,9 @@ func (w *world) play() {
 	if among(w.history.Seed, firstCellSeed) {
 		w.level, cluster.Nodes, cluster.CellSize = nil, pick(w, 7, 8), 3
 	}
+	if among(w.history.Seed, firstRebootSeed) {
+		w.level, cluster.Nodes = nil, pick(w, 3, 5, 5)
+	}
 	w.build(cluster,
 		controller.Policy{Grace: pick(w, 4*time.Second, usualPolicy.Grace), MergeAfter: pick(w, 2*time.Second, usualPolicy.MergeAfter), SplitBytes: usualPolicy.SplitBytes})
 	w.control.addTables()
@@ -221,6 +226,9 @@ func (w *world) play() {
 	w.clients.start()
 	if among(w.history.Seed, firstAbsenceSeed) || among(w.history.Seed, firstUpheavalSeed) {
 		w.absence()
+	} else if among(w.history.Seed, firstRebootSeed) {
+		w.seals = watchSeals(w)
+		reboots{w, &faults{w: w}}.play()
 	} else {
 		w.faults = newFaults(w)
 		w.runFor(faultsEnd)

@@ -59,6 +59,10 @@ func TestSeedsThatReshapeAllTheTimeAndLoseAMachine(t *testing.T) {
 	runSeeds(t, firstUpheavalSeed+*first, (*seeds+3)/4, "partitions probed", "splits ordered", "merges ordered")
 }
 
+func TestSeedsWithPlannedReboots(t *testing.T) {
+	runSeeds(t, firstRebootSeed+*first, (*seeds+7)/8, "seals confirmed", "sealed copies put back", "probes served")
+}
+
 func TestSeedsWithLocalIndexes(t *testing.T) {
 	runSeeds(t, firstIndexSeed+*first, (*seeds+3)/4, "reads through an index", "entries compared")
 }

@@ -130,6 +130,13 @@ func (ms *Machines) Retire(m member) error {
 	return m.Stop()
 }
 
+// ShutDown stops a node as a planned reboot does. It leaves it to the node to give up its mark.
+func (ms *Machines) ShutDown(m member) error {
+	ms.outages.begin(m, nil)
+	defer ms.network.Close(m.Name)
+	return m.StopForReboot()
+}
+
 // Pause freezes a member.
 func (ms *Machines) Pause(m member) {
 	ms.outages.begin(m, nil)

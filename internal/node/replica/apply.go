@@ -27,6 +27,9 @@ func (r *Replica) apply(now time.Duration, entries []*raftpb.Entry) {
 			must(r.host.Level().Raise(level.Level(cmd.Level)))
 			r.log.offerToQuote(e)
 			took := r.applyCommand(r.host.Batch(), cmd)
+			if reshapes(cmd) {
+				r.seals = seals{}
+			}
 			if !took {
 				partition.Skipped(r.state, cmd)
 			}

@@ -65,7 +65,7 @@ func (r *Replica) ask(of uint64) {
 		request.Desc = &wire.Descriptor{Table: d.Table, Id: d.Id, First: d.First, Last: d.Last, Generation: d.Generation}
 	}
 	if r.recovery != nil {
-		request.Nonce = r.recovery.nonce
+		request.Nonce, request.Seal = r.recovery.nonce, r.seals.shownTo(of)
 	}
 	r.contacts.send(of, &wire.PeerMessage{Kind: &wire.PeerMessage_RecoveryRequest{RecoveryRequest: request}})
 }
@@ -97,7 +97,7 @@ func (r *Replica) receiveRequest(now time.Duration, from uint64, q *wire.Recover
 }
 
 // respond runs at the end of a Flush, when the log holds all that Raft does.
-func (r *Replica) respond() {
+func (r *Replica) respond(now time.Duration) {
 	applied := r.state.GetApplied()
 	if r.raft.HasReady() || applied < r.commit && applied < r.log.lastMembership {
 		return // the descriptor may be about to change, and with it the voters
@@ -114,6 +114,7 @@ func (r *Replica) respond() {
 			response.MatchIndex = f.match
 			response.MatchTerm, _ = r.log.Term(f.match) // zero if cut off
 		}
+		response.SealIntact = r.sealIntact(now, a)
 		r.sendResponse(a.Member, response)
 	}
 	r.askers = nil
@@ -139,6 +140,12 @@ func (r *Replica) receiveResponse(now time.Duration, from uint64, response *wire
 		r.log.record.Heard = newer(r.log.record.Heard, response.Desc)
 	}
 	if r.recovery == nil || response.Nonce != r.recovery.nonce {
+		return
+	}
+	if response.SealIntact {
+		r.recovery = nil
+		r.noteRecovered()
+		r.Reconsider(now)
 		return
 	}
 	r.recovery.record(known, from, response, r.lead != nil)
@@ -173,11 +180,17 @@ func (r *Replica) concludeRecovery(now time.Duration) {
 	r.election.searchInTurn(now)
 }
 
-// endRecovery is for a replica that has a leader, or is one. It syncs, so that the next run needn't recover again.
+// endRecovery is for a replica that has a leader, or is one.
 func (r *Replica) endRecovery() {
 	if r.state != nil && r.recovery.endsAt(r.Descriptor(), position{r.state.AppliedTerm, r.state.Applied}) {
-		r.recovery, r.log.record.RecoveredIn = nil, r.host.Self().Boot
-		r.log.saveRecord(r.host.Batch())
-		r.host.Sync()
+		r.recovery = nil
+		r.noteRecovered()
 	}
+}
+
+// noteRecovered syncs, so that the next run needn't recover again.
+func (c *core) noteRecovered() {
+	c.log.record.RecoveredIn = c.host.Self().Boot
+	c.log.saveRecord(c.host.Batch())
+	c.host.Sync()
 }

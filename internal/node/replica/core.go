@@ -32,6 +32,7 @@ type core struct {
 	proven       position // an entry that others know to be committed, until Raft has been told (committed.go)
 	oldSplits    oldSplits
 	shared       sharedLog
+	seals        seals
 }
 
 // silent drops the library's commentary, and still panics when it does.

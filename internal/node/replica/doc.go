@@ -7,8 +7,8 @@
 // never mistaken for a dead one.
 //
 // A disk may be an old copy of itself. Unless the node can prove otherwise (package
-// incarnation), a replica takes no part until the other voters have told it what it may
-// have forgotten.
+// incarnation), or a peer can (seal.go), a replica takes no part until the other voters have
+// told it what it may have forgotten.
 //
 // # Parts
 //
@@ -20,6 +20,7 @@
 //	  stateMachine      what they have made of the partition
 //	  syncQueue         messages that wait for the disk
 //	  sharedLog         what it knows to be on its leader's disk too (syncfirst.go)
+//	  seals             its own proof for after a reboot, and those that it holds for others
 //	contacts          whom it can write to
 //	recovery          what it may have forgotten
 //	election          whom it follows or votes for

@@ -10,6 +10,7 @@ import (
 
 // Receive takes a message from another replica of the group.
 func (r *Replica) Receive(now time.Duration, from *wire.Identity, m *wire.PeerMessage) {
+	r.seals.hear(from, m)
 	desc := r.Descriptor()
 	if removes(desc, m.From) {
 		if t := m.GetRecoveryResponse(); t != nil {
@@ -27,6 +28,12 @@ func (r *Replica) Receive(now time.Duration, from *wire.Identity, m *wire.PeerMe
 		r.receiveRequest(now, m.From, kind.RecoveryRequest)
 	case *wire.PeerMessage_RecoveryResponse:
 		r.receiveResponse(now, m.From, kind.RecoveryResponse)
+	case *wire.PeerMessage_SealRequest:
+		if r.Recovered() && r.steadyWith(m.From, r.state.GetApplied()) && kind.SealRequest.Generation == r.state.Desc.Generation {
+			r.contacts.send(m.From, r.offerSeal(now, from))
+		}
+	case *wire.PeerMessage_SealOffer:
+		r.takeSeal(m.From, kind.SealOffer)
 	case *wire.PeerMessage_CannotLog: // with the entry cut off, the sender gets a snapshot in its place
 		if r.lead != nil && kind.CannotLog <= r.state.Applied {
 			r.log.cut(kind.CannotLog)

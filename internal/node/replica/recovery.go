@@ -22,7 +22,7 @@ import (
 //     forget that, so in this one case the replica starts one.
 //
 // The recovery ends when the replica's own log reaches the floor. Its price is that
-// it waits for a voter that is down, since that one may hold the only evidence.
+// it waits for a voter that is down, since that one may hold the only evidence. A seal spares it that (seal.go).
 //
 // An old disk also has an old list of voters, and the group may have moved on to others:
 //

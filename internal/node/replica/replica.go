@@ -131,7 +131,7 @@ func (r *Replica) Flush(now time.Duration) (more bool) {
 	if r.removal != nil {
 		return false
 	}
-	r.respond()
+	r.respond(now)
 	r.followUp(now)
 	r.shedLog()
 	return r.raft.HasReady() || r.proven.index != 0

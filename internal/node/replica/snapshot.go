@@ -110,7 +110,7 @@ func (r *Replica) EndSnapshot() (installed bool) {
 // install replaces data, state and log in one step.
 func (r *Replica) install() {
 	old, in := r.state, r.incoming
-	r.state, r.incoming = in.state, nil
+	r.state, r.incoming, r.seals = in.state, nil, seals{}
 	in.data.Install(func(w store.Writer) {
 		// The snapshot may skip splits, whose pieces will come in snapshots of their own, and merges.
 		DiscardBeyond(w, old, r.state.Desc)

@@ -69,7 +69,7 @@ func (x AdminResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AdminResult_Status.Descriptor instead.
 func (AdminResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{18, 0}
+	return file_node_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // An Identity names one run of one store.
@@ -453,6 +453,8 @@ type PeerMessage struct {
 	//	*PeerMessage_CannotLog
 	//	*PeerMessage_WhoHolds
 	//	*PeerMessage_Holder
+	//	*PeerMessage_SealRequest
+	//	*PeerMessage_SealOffer
 	//	*PeerMessage_FeedBatch
 	//	*PeerMessage_FeedReceipt
 	Kind          isPeerMessage_Kind `protobuf_oneof:"kind"`
@@ -598,6 +600,24 @@ func (x *PeerMessage) GetHolder() *Descriptor {
 	return nil
 }
 
+func (x *PeerMessage) GetSealRequest() *SealRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_SealRequest); ok {
+			return x.SealRequest
+		}
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetSealOffer() *SealOffer {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_SealOffer); ok {
+			return x.SealOffer
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetFeedBatch() *FeedBatch {
 	if x != nil {
 		if x, ok := x.Kind.(*PeerMessage_FeedBatch); ok {
@@ -659,6 +679,14 @@ type PeerMessage_Holder struct {
 	Holder *Descriptor `protobuf:"bytes,62,opt,name=holder,proto3,oneof"` // the answer, if one has
 }
 
+type PeerMessage_SealRequest struct {
+	SealRequest *SealRequest `protobuf:"bytes,420,opt,name=seal_request,json=sealRequest,proto3,oneof"` // from a voter whose machine is about to reboot
+}
+
+type PeerMessage_SealOffer struct {
+	SealOffer *SealOffer `protobuf:"bytes,421,opt,name=seal_offer,json=sealOffer,proto3,oneof"` // the answer
+}
+
 type PeerMessage_FeedBatch struct {
 	FeedBatch *FeedBatch `protobuf:"bytes,240,opt,name=feed_batch,json=feedBatch,proto3,oneof"` // for the table, which is a global index's; the other addresses are zero
 }
@@ -683,6 +711,10 @@ func (*PeerMessage_WhoHolds) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Holder) isPeerMessage_Kind() {}
 
+func (*PeerMessage_SealRequest) isPeerMessage_Kind() {}
+
+func (*PeerMessage_SealOffer) isPeerMessage_Kind() {}
+
 func (*PeerMessage_FeedBatch) isPeerMessage_Kind() {}
 
 func (*PeerMessage_FeedReceipt) isPeerMessage_Kind() {}
@@ -694,6 +726,7 @@ type RecoveryRequest struct {
 	LaterTerm     uint64                 `protobuf:"varint,2,opt,name=later_term,json=laterTerm,proto3" json:"later_term,omitempty"` // to a leader: some replica has reached this term, so step down
 	Applied       *LogPosition           `protobuf:"bytes,3,opt,name=applied,proto3" json:"applied,omitempty"`                       // the last entry that the sender has applied, and so knows to be committed
 	Desc          *Descriptor            `protobuf:"bytes,4,opt,name=desc,proto3" json:"desc,omitempty"`                             // the newest that the sender knows, if any, without its members
+	Seal          uint64                 `protobuf:"fixed64,420,opt,name=seal,proto3" json:"seal,omitempty"`                         // to the holder of the seal that the sender found on its disk: its number
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -756,6 +789,13 @@ func (x *RecoveryRequest) GetDesc() *Descriptor {
 	return nil
 }
 
+func (x *RecoveryRequest) GetSeal() uint64 {
+	if x != nil {
+		return x.Seal
+	}
+	return 0
+}
+
 // A RecoveryResponse answers a RecoveryRequest, or tells a replica unasked that it was removed.
 type RecoveryResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -771,7 +811,8 @@ type RecoveryResponse struct {
 	Applied    *LogPosition `protobuf:"bytes,28,opt,name=applied,proto3" json:"applied,omitempty"` // as in the request
 	// The sender has forgotten nothing, or has since heard from all who could remind it. So desc shows any move that it had a part in.
 	Vouches       bool `protobuf:"varint,20,opt,name=vouches,proto3" json:"vouches,omitempty"`
-	OtherStore    bool `protobuf:"varint,21,opt,name=other_store,json=otherStore,proto3" json:"other_store,omitempty"` // the store that was asked is gone, and this is from the one that now has its address
+	OtherStore    bool `protobuf:"varint,21,opt,name=other_store,json=otherStore,proto3" json:"other_store,omitempty"`  // the store that was asked is gone, and this is from the one that now has its address
+	SealIntact    bool `protobuf:"varint,420,opt,name=seal_intact,json=sealIntact,proto3" json:"seal_intact,omitempty"` // from the holder of the asker's seal: no other run has taken part since it was written
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -883,6 +924,118 @@ func (x *RecoveryResponse) GetOtherStore() bool {
 	return false
 }
 
+func (x *RecoveryResponse) GetSealIntact() bool {
+	if x != nil {
+		return x.SealIntact
+	}
+	return false
+}
+
+// A SealRequest asks another voter to hold a seal (replica/seal.go).
+type SealRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"` // of the descriptor that the sender has applied
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealRequest) Reset() {
+	*x = SealRequest{}
+	mi := &file_node_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealRequest) ProtoMessage() {}
+
+func (x *SealRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
+func (*SealRequest) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SealRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+type SealOffer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"` // as in the request
+	Number        uint64                 `protobuf:"fixed64,2,opt,name=number,proto3" json:"number,omitempty"`
+	Boot          uint64                 `protobuf:"fixed64,3,opt,name=boot,proto3" json:"boot,omitempty"` // of the run that asked
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealOffer) Reset() {
+	*x = SealOffer{}
+	mi := &file_node_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealOffer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealOffer) ProtoMessage() {}
+
+func (x *SealOffer) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealOffer.ProtoReflect.Descriptor instead.
+func (*SealOffer) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SealOffer) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *SealOffer) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *SealOffer) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
 type SnapshotHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sender        *Identity              `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
@@ -899,7 +1052,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_node_proto_msgTypes[7]
+	mi := &file_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1064,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[7]
+	mi := &file_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1077,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{7}
+	return file_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotHeader) GetSender() *Identity {
@@ -995,7 +1148,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_node_proto_msgTypes[8]
+	mi := &file_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1160,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[8]
+	mi := &file_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1173,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{8}
+	return file_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotChunk) GetHeader() *SnapshotHeader {
@@ -1052,7 +1205,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_node_proto_msgTypes[9]
+	mi := &file_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1217,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[9]
+	mi := &file_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1230,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{9}
+	return file_node_proto_rawDescGZIP(), []int{11}
 }
 
 type AdminRequest struct {
@@ -1091,7 +1244,7 @@ type AdminRequest struct {
 
 func (x *AdminRequest) Reset() {
 	*x = AdminRequest{}
-	mi := &file_node_proto_msgTypes[10]
+	mi := &file_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1256,7 @@ func (x *AdminRequest) String() string {
 func (*AdminRequest) ProtoMessage() {}
 
 func (x *AdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[10]
+	mi := &file_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1269,7 @@ func (x *AdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminRequest.ProtoReflect.Descriptor instead.
 func (*AdminRequest) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{10}
+	return file_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AdminRequest) GetOps() []*AdminOp {
@@ -1150,7 +1303,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_node_proto_msgTypes[11]
+	mi := &file_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1315,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[11]
+	mi := &file_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1328,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{11}
+	return file_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AdminResponse) GetResults() []*AdminResult {
@@ -1224,7 +1377,7 @@ type AdminOp struct {
 
 func (x *AdminOp) Reset() {
 	*x = AdminOp{}
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1389,7 @@ func (x *AdminOp) String() string {
 func (*AdminOp) ProtoMessage() {}
 
 func (x *AdminOp) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1402,7 @@ func (x *AdminOp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminOp.ProtoReflect.Descriptor instead.
 func (*AdminOp) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{12}
+	return file_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AdminOp) GetTable() uint64 {
@@ -1524,7 +1677,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1689,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1702,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{13}
+	return file_node_proto_rawDescGZIP(), []int{15}
 }
 
 // A Recall is answered with the status of every replica that has data, the table's directory, and the latest settings that any has logged.
@@ -1562,7 +1715,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1727,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1740,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{14}
+	return file_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Recall) GetKnownVersion() uint64 {
@@ -1608,7 +1761,7 @@ type CreateReplica struct {
 
 func (x *CreateReplica) Reset() {
 	*x = CreateReplica{}
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1773,7 @@ func (x *CreateReplica) String() string {
 func (*CreateReplica) ProtoMessage() {}
 
 func (x *CreateReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1786,7 @@ func (x *CreateReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateReplica.ProtoReflect.Descriptor instead.
 func (*CreateReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{15}
+	return file_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CreateReplica) GetDesc() *Descriptor {
@@ -1667,7 +1820,7 @@ type MergeOrder struct {
 
 func (x *MergeOrder) Reset() {
 	*x = MergeOrder{}
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1832,7 @@ func (x *MergeOrder) String() string {
 func (*MergeOrder) ProtoMessage() {}
 
 func (x *MergeOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1845,7 @@ func (x *MergeOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeOrder.ProtoReflect.Descriptor instead.
 func (*MergeOrder) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{16}
+	return file_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MergeOrder) GetRightGeneration() uint64 {
@@ -1719,7 +1872,7 @@ type MoveReplica struct {
 
 func (x *MoveReplica) Reset() {
 	*x = MoveReplica{}
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1884,7 @@ func (x *MoveReplica) String() string {
 func (*MoveReplica) ProtoMessage() {}
 
 func (x *MoveReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1897,7 @@ func (x *MoveReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplica.ProtoReflect.Descriptor instead.
 func (*MoveReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{17}
+	return file_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MoveReplica) GetFromStore() uint64 {
@@ -1777,7 +1930,7 @@ type AdminResult struct {
 
 func (x *AdminResult) Reset() {
 	*x = AdminResult{}
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1942,7 @@ func (x *AdminResult) String() string {
 func (*AdminResult) ProtoMessage() {}
 
 func (x *AdminResult) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1955,7 @@ func (x *AdminResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResult.ProtoReflect.Descriptor instead.
 func (*AdminResult) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{18}
+	return file_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AdminResult) GetStatus() AdminResult_Status {
@@ -1882,7 +2035,7 @@ type RecentWrites struct {
 
 func (x *RecentWrites) Reset() {
 	*x = RecentWrites{}
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +2047,7 @@ func (x *RecentWrites) String() string {
 func (*RecentWrites) ProtoMessage() {}
 
 func (x *RecentWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +2060,7 @@ func (x *RecentWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentWrites.ProtoReflect.Descriptor instead.
 func (*RecentWrites) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{19}
+	return file_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecentWrites) GetFirst() uint64 {
@@ -2019,7 +2172,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2184,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2197,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{20}
+	return file_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PartitionStatus) GetRoute() *Route {
@@ -2193,7 +2346,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2205,7 +2358,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2218,7 +2371,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{21}
+	return file_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NodeReport) GetMembership() *Membership {
@@ -2409,7 +2562,7 @@ type NodeReportAck struct {
 
 func (x *NodeReportAck) Reset() {
 	*x = NodeReportAck{}
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2421,7 +2574,7 @@ func (x *NodeReportAck) String() string {
 func (*NodeReportAck) ProtoMessage() {}
 
 func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2434,7 +2587,7 @@ func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReportAck.ProtoReflect.Descriptor instead.
 func (*NodeReportAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{22}
+	return file_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NodeReportAck) GetLevel() uint32 {
@@ -2533,7 +2686,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2545,7 +2698,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2558,7 +2711,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{23}
+	return file_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NodeList) GetAddresses() []string {
@@ -2593,7 +2746,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2758,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2771,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{24}
+	return file_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Membership) GetCell() uint32 {
@@ -2675,7 +2828,7 @@ const file_node_proto_rawDesc = "" +
 	"\x04ping\x18\x04 \x01(\v2\x11.heatsink.v1.PingR\x04ping\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.heatsink.v1.PeerMessageR\bmessages\x12\x15\n" +
 	"\x06gap_ns\x18\x05 \x01(\x03R\x05gapNs\x12\x12\n" +
-	"\x04last\x18\x06 \x01(\bR\x04last\"\xbd\x05\n" +
+	"\x04last\x18\x06 \x01(\bR\x04last\"\xb7\x06\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x12\n" +
@@ -2689,18 +2842,22 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"cannot_log\x182 \x01(\x04H\x00R\tcannotLog\x12\x1d\n" +
 	"\twho_holds\x18= \x01(\x06H\x00R\bwhoHolds\x121\n" +
-	"\x06holder\x18> \x01(\v2\x17.heatsink.v1.DescriptorH\x00R\x06holder\x128\n" +
+	"\x06holder\x18> \x01(\v2\x17.heatsink.v1.DescriptorH\x00R\x06holder\x12>\n" +
+	"\fseal_request\x18\xa4\x03 \x01(\v2\x18.heatsink.v1.SealRequestH\x00R\vsealRequest\x128\n" +
+	"\n" +
+	"seal_offer\x18\xa5\x03 \x01(\v2\x16.heatsink.v1.SealOfferH\x00R\tsealOffer\x128\n" +
 	"\n" +
 	"feed_batch\x18\xf0\x01 \x01(\v2\x16.heatsink.v1.FeedBatchH\x00R\tfeedBatch\x12>\n" +
 	"\ffeed_receipt\x18\xf1\x01 \x01(\v2\x18.heatsink.v1.FeedReceiptH\x00R\vfeedReceipt\x12\x19\n" +
 	"\bto_store\x18\t \x01(\x06R\atoStoreB\x06\n" +
-	"\x04kindJ\x04\b\x18\x10\x19\"\xa7\x01\n" +
+	"\x04kindJ\x04\b\x18\x10\x19\"\xbc\x01\n" +
 	"\x0fRecoveryRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
 	"later_term\x18\x02 \x01(\x04R\tlaterTerm\x122\n" +
 	"\aapplied\x18\x03 \x01(\v2\x18.heatsink.v1.LogPositionR\aapplied\x12+\n" +
-	"\x04desc\x18\x04 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\"\xee\x02\n" +
+	"\x04desc\x18\x04 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x12\x13\n" +
+	"\x04seal\x18\xa4\x03 \x01(\x06R\x04seal\"\x90\x03\n" +
 	"\x10RecoveryResponse\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12+\n" +
 	"\x04desc\x18\x02 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x12\x12\n" +
@@ -2716,7 +2873,19 @@ const file_node_proto_rawDesc = "" +
 	"\aapplied\x18\x1c \x01(\v2\x18.heatsink.v1.LogPositionR\aapplied\x12\x18\n" +
 	"\avouches\x18\x14 \x01(\bR\avouches\x12\x1f\n" +
 	"\vother_store\x18\x15 \x01(\bR\n" +
-	"otherStore\"\x93\x02\n" +
+	"otherStore\x12 \n" +
+	"\vseal_intact\x18\xa4\x03 \x01(\bR\n" +
+	"sealIntact\"-\n" +
+	"\vSealRequest\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\"W\n" +
+	"\tSealOffer\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x06R\x06number\x12\x12\n" +
+	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\x93\x02\n" +
 	"\x0eSnapshotHeader\x12-\n" +
 	"\x06sender\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x06sender\x12\x19\n" +
 	"\bto_store\x18\x02 \x01(\x06R\atoStore\x12\x12\n" +
@@ -2916,7 +3085,7 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_node_proto_goTypes = []any{
 	(AdminResult_Status)(0),  // 0: heatsink.v1.AdminResult.Status
 	(*Identity)(nil),         // 1: heatsink.v1.Identity
@@ -2926,112 +3095,116 @@ var file_node_proto_goTypes = []any{
 	(*PeerMessage)(nil),      // 5: heatsink.v1.PeerMessage
 	(*RecoveryRequest)(nil),  // 6: heatsink.v1.RecoveryRequest
 	(*RecoveryResponse)(nil), // 7: heatsink.v1.RecoveryResponse
-	(*SnapshotHeader)(nil),   // 8: heatsink.v1.SnapshotHeader
-	(*SnapshotChunk)(nil),    // 9: heatsink.v1.SnapshotChunk
-	(*SnapshotAck)(nil),      // 10: heatsink.v1.SnapshotAck
-	(*AdminRequest)(nil),     // 11: heatsink.v1.AdminRequest
-	(*AdminResponse)(nil),    // 12: heatsink.v1.AdminResponse
-	(*AdminOp)(nil),          // 13: heatsink.v1.AdminOp
-	(*Empty)(nil),            // 14: heatsink.v1.Empty
-	(*Recall)(nil),           // 15: heatsink.v1.Recall
-	(*CreateReplica)(nil),    // 16: heatsink.v1.CreateReplica
-	(*MergeOrder)(nil),       // 17: heatsink.v1.MergeOrder
-	(*MoveReplica)(nil),      // 18: heatsink.v1.MoveReplica
-	(*AdminResult)(nil),      // 19: heatsink.v1.AdminResult
-	(*RecentWrites)(nil),     // 20: heatsink.v1.RecentWrites
-	(*PartitionStatus)(nil),  // 21: heatsink.v1.PartitionStatus
-	(*NodeReport)(nil),       // 22: heatsink.v1.NodeReport
-	(*NodeReportAck)(nil),    // 23: heatsink.v1.NodeReportAck
-	(*NodeList)(nil),         // 24: heatsink.v1.NodeList
-	(*Membership)(nil),       // 25: heatsink.v1.Membership
-	nil,                      // 26: heatsink.v1.NodeReport.DirectoriesEntry
-	nil,                      // 27: heatsink.v1.NodeReport.SettingsVersionsEntry
-	(*RaftMessage)(nil),      // 28: heatsink.v1.RaftMessage
-	(*AdmissionMessage)(nil), // 29: heatsink.v1.AdmissionMessage
-	(*LogPosition)(nil),      // 30: heatsink.v1.LogPosition
-	(*Descriptor)(nil),       // 31: heatsink.v1.Descriptor
-	(*FeedBatch)(nil),        // 32: heatsink.v1.FeedBatch
-	(*FeedReceipt)(nil),      // 33: heatsink.v1.FeedReceipt
-	(*PartitionState)(nil),   // 34: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 35: heatsink.v1.Directory
-	(*Levels)(nil),           // 36: heatsink.v1.Levels
-	(*Settings)(nil),         // 37: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 38: heatsink.v1.HeatQuestion
-	(*HeatReport)(nil),       // 39: heatsink.v1.HeatReport
-	(*DateRange)(nil),        // 40: heatsink.v1.DateRange
-	(*Route)(nil),            // 41: heatsink.v1.Route
-	(*IndexCount)(nil),       // 42: heatsink.v1.IndexCount
-	(*FeedStatus)(nil),       // 43: heatsink.v1.FeedStatus
+	(*SealRequest)(nil),      // 8: heatsink.v1.SealRequest
+	(*SealOffer)(nil),        // 9: heatsink.v1.SealOffer
+	(*SnapshotHeader)(nil),   // 10: heatsink.v1.SnapshotHeader
+	(*SnapshotChunk)(nil),    // 11: heatsink.v1.SnapshotChunk
+	(*SnapshotAck)(nil),      // 12: heatsink.v1.SnapshotAck
+	(*AdminRequest)(nil),     // 13: heatsink.v1.AdminRequest
+	(*AdminResponse)(nil),    // 14: heatsink.v1.AdminResponse
+	(*AdminOp)(nil),          // 15: heatsink.v1.AdminOp
+	(*Empty)(nil),            // 16: heatsink.v1.Empty
+	(*Recall)(nil),           // 17: heatsink.v1.Recall
+	(*CreateReplica)(nil),    // 18: heatsink.v1.CreateReplica
+	(*MergeOrder)(nil),       // 19: heatsink.v1.MergeOrder
+	(*MoveReplica)(nil),      // 20: heatsink.v1.MoveReplica
+	(*AdminResult)(nil),      // 21: heatsink.v1.AdminResult
+	(*RecentWrites)(nil),     // 22: heatsink.v1.RecentWrites
+	(*PartitionStatus)(nil),  // 23: heatsink.v1.PartitionStatus
+	(*NodeReport)(nil),       // 24: heatsink.v1.NodeReport
+	(*NodeReportAck)(nil),    // 25: heatsink.v1.NodeReportAck
+	(*NodeList)(nil),         // 26: heatsink.v1.NodeList
+	(*Membership)(nil),       // 27: heatsink.v1.Membership
+	nil,                      // 28: heatsink.v1.NodeReport.DirectoriesEntry
+	nil,                      // 29: heatsink.v1.NodeReport.SettingsVersionsEntry
+	(*RaftMessage)(nil),      // 30: heatsink.v1.RaftMessage
+	(*AdmissionMessage)(nil), // 31: heatsink.v1.AdmissionMessage
+	(*LogPosition)(nil),      // 32: heatsink.v1.LogPosition
+	(*Descriptor)(nil),       // 33: heatsink.v1.Descriptor
+	(*FeedBatch)(nil),        // 34: heatsink.v1.FeedBatch
+	(*FeedReceipt)(nil),      // 35: heatsink.v1.FeedReceipt
+	(*PartitionState)(nil),   // 36: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 37: heatsink.v1.Directory
+	(*Levels)(nil),           // 38: heatsink.v1.Levels
+	(*Settings)(nil),         // 39: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 40: heatsink.v1.HeatQuestion
+	(*HeatReport)(nil),       // 41: heatsink.v1.HeatReport
+	(*DateRange)(nil),        // 42: heatsink.v1.DateRange
+	(*Route)(nil),            // 43: heatsink.v1.Route
+	(*IndexCount)(nil),       // 44: heatsink.v1.IndexCount
+	(*FeedStatus)(nil),       // 45: heatsink.v1.FeedStatus
 }
 var file_node_proto_depIdxs = []int32{
 	1,  // 0: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
 	3,  // 1: heatsink.v1.PeerBatch.lineage:type_name -> heatsink.v1.Lineage
 	2,  // 2: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
 	5,  // 3: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
-	28, // 4: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
+	30, // 4: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
 	6,  // 5: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
 	7,  // 6: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
-	29, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	30, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
-	31, // 9: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
-	32, // 10: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
-	33, // 11: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
-	30, // 12: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	31, // 13: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	31, // 14: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	30, // 15: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
-	1,  // 16: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	34, // 17: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	35, // 18: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
-	8,  // 19: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
-	13, // 20: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	36, // 21: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
-	19, // 22: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
-	16, // 23: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	37, // 24: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
-	14, // 25: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	18, // 26: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
-	14, // 27: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
-	14, // 28: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	35, // 29: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
-	14, // 30: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	31, // 31: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	15, // 32: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
-	38, // 33: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	17, // 34: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	31, // 35: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	37, // 36: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	35, // 37: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 38: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 39: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	21, // 40: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	39, // 41: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	20, // 42: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	37, // 43: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
-	35, // 44: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
-	40, // 45: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	40, // 46: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	41, // 47: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	42, // 48: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
-	43, // 49: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
-	25, // 50: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
-	1,  // 51: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	36, // 52: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
-	21, // 53: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	21, // 54: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	26, // 55: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	31, // 56: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	27, // 57: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
-	13, // 58: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	24, // 59: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	25, // 60: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
-	11, // 61: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	12, // 62: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	62, // [62:63] is the sub-list for method output_type
-	61, // [61:62] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	31, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
+	32, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
+	33, // 9: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
+	8,  // 10: heatsink.v1.PeerMessage.seal_request:type_name -> heatsink.v1.SealRequest
+	9,  // 11: heatsink.v1.PeerMessage.seal_offer:type_name -> heatsink.v1.SealOffer
+	34, // 12: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
+	35, // 13: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
+	32, // 14: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	33, // 15: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	33, // 16: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	32, // 17: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	1,  // 18: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
+	36, // 19: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	37, // 20: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	10, // 21: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
+	15, // 22: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
+	38, // 23: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
+	21, // 24: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	18, // 25: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
+	39, // 26: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	16, // 27: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
+	20, // 28: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	16, // 29: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
+	16, // 30: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
+	37, // 31: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	16, // 32: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
+	33, // 33: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	17, // 34: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
+	40, // 35: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	19, // 36: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	33, // 37: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	39, // 38: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	37, // 39: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	1,  // 40: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 41: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	23, // 42: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	41, // 43: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	22, // 44: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	39, // 45: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
+	37, // 46: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
+	42, // 47: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	42, // 48: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	43, // 49: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	44, // 50: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
+	45, // 51: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
+	27, // 52: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
+	1,  // 53: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	38, // 54: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
+	23, // 55: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	23, // 56: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	28, // 57: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	33, // 58: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	29, // 59: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
+	15, // 60: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	26, // 61: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	27, // 62: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
+	13, // 63: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	14, // 64: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	64, // [64:65] is the sub-list for method output_type
+	63, // [63:64] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -3056,10 +3229,12 @@ func file_node_proto_init() {
 		(*PeerMessage_CannotLog)(nil),
 		(*PeerMessage_WhoHolds)(nil),
 		(*PeerMessage_Holder)(nil),
+		(*PeerMessage_SealRequest)(nil),
+		(*PeerMessage_SealOffer)(nil),
 		(*PeerMessage_FeedBatch)(nil),
 		(*PeerMessage_FeedReceipt)(nil),
 	}
-	file_node_proto_msgTypes[12].OneofWrappers = []any{
+	file_node_proto_msgTypes[14].OneofWrappers = []any{
 		(*AdminOp_Create)(nil),
 		(*AdminOp_Configure)(nil),
 		(*AdminOp_Split)(nil),
@@ -3082,7 +3257,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -306,6 +306,7 @@ type ReplicaRecord struct {
 	RecoveredIn   uint64                 `protobuf:"fixed64,21,opt,name=recovered_in,json=recoveredIn,proto3" json:"recovered_in,omitempty"` // a run of the node in which it was known to have forgotten nothing that matters
 	Floor         *LogPosition           `protobuf:"bytes,22,opt,name=floor,proto3" json:"floor,omitempty"`                                  // where its log ended when it gave up its data; it votes for no log that ends earlier
 	Shared        *LogPosition           `protobuf:"bytes,23,opt,name=shared,proto3" json:"shared,omitempty"`                                // an entry that it logged in that entry's term, whose leader had said that it had synced it too
+	Seal          *Seal                  `protobuf:"bytes,420,opt,name=seal,proto3" json:"seal,omitempty"`                                   // the last thing that a run wrote, if it stopped for a reboot
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -410,6 +411,66 @@ func (x *ReplicaRecord) GetShared() *LogPosition {
 	return nil
 }
 
+func (x *ReplicaRecord) GetSeal() *Seal {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
+// A Seal lets one other voter confirm, once, that a replica's disk is the latest (replica/seal.go).
+type Seal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Holder        uint64                 `protobuf:"varint,1,opt,name=holder,proto3" json:"holder,omitempty"` // a replica ID
+	Number        uint64                 `protobuf:"fixed64,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Seal) Reset() {
+	*x = Seal{}
+	mi := &file_replica_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Seal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Seal) ProtoMessage() {}
+
+func (x *Seal) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Seal.ProtoReflect.Descriptor instead.
+func (*Seal) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Seal) GetHolder() uint64 {
+	if x != nil {
+		return x.Holder
+	}
+	return 0
+}
+
+func (x *Seal) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 // A Tombstone keeps late messages from reviving a removed replica.
 type Tombstone struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -421,7 +482,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_replica_proto_msgTypes[3]
+	mi := &file_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +494,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[3]
+	mi := &file_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +507,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{3}
+	return file_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Tombstone) GetNextReplica() uint64 {
@@ -473,7 +534,7 @@ type RangeTombstones struct {
 
 func (x *RangeTombstones) Reset() {
 	*x = RangeTombstones{}
-	mi := &file_replica_proto_msgTypes[4]
+	mi := &file_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +546,7 @@ func (x *RangeTombstones) String() string {
 func (*RangeTombstones) ProtoMessage() {}
 
 func (x *RangeTombstones) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[4]
+	mi := &file_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +559,7 @@ func (x *RangeTombstones) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeTombstones.ProtoReflect.Descriptor instead.
 func (*RangeTombstones) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{4}
+	return file_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RangeTombstones) GetRanges() []*Descriptor {
@@ -519,7 +580,7 @@ type VacatedRanges struct {
 
 func (x *VacatedRanges) Reset() {
 	*x = VacatedRanges{}
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +592,7 @@ func (x *VacatedRanges) String() string {
 func (*VacatedRanges) ProtoMessage() {}
 
 func (x *VacatedRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +605,7 @@ func (x *VacatedRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VacatedRanges.ProtoReflect.Descriptor instead.
 func (*VacatedRanges) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{5}
+	return file_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *VacatedRanges) GetBoot() uint64 {
@@ -590,7 +651,7 @@ const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x02 \x01(\bR\n" +
 	"membership\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xe2\x02\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x8a\x03\n" +
 	"\rReplicaRecord\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -601,7 +662,11 @@ const file_replica_proto_rawDesc = "" +
 	"\x05heard\x18\a \x01(\v2\x17.heatsink.v1.DescriptorR\x05heard\x12!\n" +
 	"\frecovered_in\x18\x15 \x01(\x06R\vrecoveredIn\x12.\n" +
 	"\x05floor\x18\x16 \x01(\v2\x18.heatsink.v1.LogPositionR\x05floor\x120\n" +
-	"\x06shared\x18\x17 \x01(\v2\x18.heatsink.v1.LogPositionR\x06shared\"]\n" +
+	"\x06shared\x18\x17 \x01(\v2\x18.heatsink.v1.LogPositionR\x06shared\x12&\n" +
+	"\x04seal\x18\xa4\x03 \x01(\v2\x11.heatsink.v1.SealR\x04seal\"6\n" +
+	"\x04Seal\x12\x16\n" +
+	"\x06holder\x18\x01 \x01(\x04R\x06holder\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x06R\x06number\"]\n" +
 	"\tTombstone\x12!\n" +
 	"\fnext_replica\x18\x01 \x01(\x04R\vnextReplica\x12-\n" +
 	"\x05proof\x18\x02 \x01(\v2\x17.heatsink.v1.DescriptorR\x05proof\"B\n" +
@@ -629,32 +694,34 @@ func file_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_replica_proto_goTypes = []any{
 	(Fullness)(0),           // 0: heatsink.v1.Fullness
 	(*RaftMessage)(nil),     // 1: heatsink.v1.RaftMessage
 	(*LogEntry)(nil),        // 2: heatsink.v1.LogEntry
 	(*ReplicaRecord)(nil),   // 3: heatsink.v1.ReplicaRecord
-	(*Tombstone)(nil),       // 4: heatsink.v1.Tombstone
-	(*RangeTombstones)(nil), // 5: heatsink.v1.RangeTombstones
-	(*VacatedRanges)(nil),   // 6: heatsink.v1.VacatedRanges
-	(*Descriptor)(nil),      // 7: heatsink.v1.Descriptor
-	(*LogPosition)(nil),     // 8: heatsink.v1.LogPosition
+	(*Seal)(nil),            // 4: heatsink.v1.Seal
+	(*Tombstone)(nil),       // 5: heatsink.v1.Tombstone
+	(*RangeTombstones)(nil), // 6: heatsink.v1.RangeTombstones
+	(*VacatedRanges)(nil),   // 7: heatsink.v1.VacatedRanges
+	(*Descriptor)(nil),      // 8: heatsink.v1.Descriptor
+	(*LogPosition)(nil),     // 9: heatsink.v1.LogPosition
 }
 var file_replica_proto_depIdxs = []int32{
 	2, // 0: heatsink.v1.RaftMessage.entries:type_name -> heatsink.v1.LogEntry
 	0, // 1: heatsink.v1.RaftMessage.fullness:type_name -> heatsink.v1.Fullness
-	7, // 2: heatsink.v1.ReplicaRecord.heard:type_name -> heatsink.v1.Descriptor
-	8, // 3: heatsink.v1.ReplicaRecord.floor:type_name -> heatsink.v1.LogPosition
-	8, // 4: heatsink.v1.ReplicaRecord.shared:type_name -> heatsink.v1.LogPosition
-	7, // 5: heatsink.v1.Tombstone.proof:type_name -> heatsink.v1.Descriptor
-	7, // 6: heatsink.v1.RangeTombstones.ranges:type_name -> heatsink.v1.Descriptor
-	7, // 7: heatsink.v1.VacatedRanges.ranges:type_name -> heatsink.v1.Descriptor
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	8, // 2: heatsink.v1.ReplicaRecord.heard:type_name -> heatsink.v1.Descriptor
+	9, // 3: heatsink.v1.ReplicaRecord.floor:type_name -> heatsink.v1.LogPosition
+	9, // 4: heatsink.v1.ReplicaRecord.shared:type_name -> heatsink.v1.LogPosition
+	4, // 5: heatsink.v1.ReplicaRecord.seal:type_name -> heatsink.v1.Seal
+	8, // 6: heatsink.v1.Tombstone.proof:type_name -> heatsink.v1.Descriptor
+	8, // 7: heatsink.v1.RangeTombstones.ranges:type_name -> heatsink.v1.Descriptor
+	8, // 8: heatsink.v1.VacatedRanges.ranges:type_name -> heatsink.v1.Descriptor
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -669,7 +736,7 @@ func file_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

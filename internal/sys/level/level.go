@@ -32,6 +32,7 @@ const (
 	Cells           Level = 2
 
 	Ring           Level = 3 // a node keeps a log of its own, and Pebble none
+	Seals          Level = 3 // a node that stops for a reboot leaves proof with its peers
 	GlobalIndexes  Level = 3
 	CombinedWrites Level = 3
 	Transactions   Level = 3
@@ -61,6 +62,9 @@ var introduced = map[Level][]string{
 		// Making, describing and reading one.
 		"Table.global_indexes", "Table.index_of", "TableUpdate.global_indexes", "TableChange.global_indexes", "RestoreRequest.global_indexes",
 		"Spread.index_keys", "ClusterStatus.lagging",
+
+		// Seals.
+		"PeerMessage.seal_request", "PeerMessage.seal_offer", "RecoveryRequest.seal", "RecoveryResponse.seal_intact", "ReplicaRecord.seal",
 
 		// Combined writes and shared queries.
 		"Settings.combine_writes", "WriteCommand.combined", "WriteCommand.records", "WriteCommand.other_items",

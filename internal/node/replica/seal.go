@@ -1,0 +1,157 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/invariant"
+	"heatsink/internal/sys/level"
+)
+
+// A seal lets a replica count at once after a planned reboot, though a voter is down.
+//
+// It is a random number that one other voter, its holder, draws and keeps in memory. The node gives up its mark and
+// then writes the number last of all, so a disk that has it has all that the run promised. A later run can take part
+// only by showing it to the holder, or by asking all the voters. The holder hears of that run either way, and so
+// confirms the seal only to the first that comes.
+//
+// That holds while the group is steady: both are plain voters, and it doesn't split or merge. Until then every majority
+// includes one of the two, so whatever ends that is in the log of one. journal/seals.md has the whole argument.
+
+// sealLife is longer than a reboot. It bounds the one risk: an operator's word lets a run take part unheard by a holder that is cut off.
+const sealLife = 30 * time.Minute
+
+// seals are all dropped when the replica applies a split or a merge, or skips entries that may hold one.
+type seals struct {
+	found   *wire.Seal // on the disk, as this run began
+	offered *wire.Seal // to this run, to write as it ends
+	held    []heldSeal // for others, at most one for an address
+}
+
+type heldSeal struct {
+	address string
+	number  uint64
+	lapses  time.Duration
+	asker   uint64 // the boot ID of the run that asked for it
+	heir    uint64 // that of the first other run to be heard from, or zero
+	nonce   uint64 // of the heir's recovery, once it has shown the number
+}
+
+// AskForSeal asks the other voters to hold a seal, unless one does. It reports whether an answer is worth waiting for.
+func AskForSeal(r *Replica) (asked bool) {
+	invariant.Hold(r.host.Level().Allows(level.Seals), "no seal is asked of an earlier release")
+	if r.seals.offered != nil || !r.Recovered() {
+		return false
+	}
+	for m := range r.Contacts {
+		if r.alive(m) && r.steadyWith(m.Replica, r.state.GetApplied()) {
+			request := &wire.SealRequest{Generation: r.state.Desc.Generation}
+			r.contacts.sendTo(m, &wire.PeerMessage{Kind: &wire.PeerMessage_SealRequest{SealRequest: request}})
+			asked = true
+		}
+	}
+	return asked
+}
+
+// Seal writes the replica's seal, and reports whether it has one. The node must have given up its mark, and the replica must never be used again.
+func Seal(r *Replica) bool {
+	if r.seals.offered == nil || !r.steadyWith(r.seals.offered.Holder, r.log.last.index) {
+		return false
+	}
+	r.log.record.Seal = r.seals.offered
+	r.log.saveRecord(r.host.Batch())
+	return true
+}
+
+// offerSeal gives a run the same number however often it asks, so that it may take any of the answers.
+func (c *core) offerSeal(now time.Duration, to *wire.Identity) *wire.PeerMessage {
+	if c.seals.heldFor(to.Address) == nil {
+		c.seals.held = append(c.seals.held, heldSeal{address: to.Address, asker: to.Boot, number: c.host.Rand().Uint64() | 1, lapses: now + sealLife})
+	}
+	offer := &wire.SealOffer{Generation: c.state.Desc.Generation, Number: c.seals.heldFor(to.Address).number, Boot: to.Boot}
+	return &wire.PeerMessage{Kind: &wire.PeerMessage_SealOffer{SealOffer: offer}}
+}
+
+// takeSeal makes the first voter that answers the holder. The others' numbers reach no disk.
+func (c *core) takeSeal(from uint64, offer *wire.SealOffer) {
+	if c.seals.offered == nil && offer.Boot == c.host.Self().Boot && offer.Generation == c.state.GetDesc().GetGeneration() {
+		c.seals.offered = &wire.Seal{Holder: from, Number: offer.Number}
+	}
+}
+
+// shownTo returns the number that a recovery request to that replica should bear, or zero.
+func (s *seals) shownTo(replica uint64) uint64 {
+	if s.found.GetHolder() != replica {
+		return 0
+	}
+	return s.found.GetNumber()
+}
+
+func (s *seals) heldFor(address string) *heldSeal {
+	for i := range s.held {
+		if s.held[i].address == address {
+			return &s.held[i]
+		}
+	}
+	return nil
+}
+
+// hear takes every message. Only the first new run at a seal's address can show it, and a second breaks it.
+// So does the first, by asking for a seal of its own.
+func (s *seals) hear(from *wire.Identity, m *wire.PeerMessage) {
+	held := s.heldFor(from.Address)
+	if held == nil || held.heir == 0 && from.Boot == held.asker {
+		return
+	}
+	held.heir = cmp.Or(held.heir, from.Boot)
+	if from.Boot != held.heir || m.GetSealRequest() != nil {
+		s.held = slices.DeleteFunc(s.held, func(h heldSeal) bool { return h.address == from.Address })
+	} else if request := m.GetRecoveryRequest(); request.GetSeal() == held.number {
+		held.nonce = request.Nonce
+	}
+}
+
+// sealIntact reports whether the asker has shown a seal that is still good. The log must hold all that Raft does.
+func (c *core) sealIntact(now time.Duration, a asker) bool {
+	held := c.seals.heldFor(a.Address)
+	if held == nil || held.nonce == 0 || held.nonce != a.nonce || now >= held.lapses {
+		return false
+	}
+	mayBeCommitted := c.log.last.index
+	if c.raft.BasicStatus().RaftState == raft.StateLeader && c.state.AppliedTerm == c.term { // nobody can have replaced it without the asker
+		mayBeCommitted = c.commit
+	}
+	return c.steadyWith(a.Replica, mayBeCommitted)
+}
+
+// steadyWith reports whether this replica and another are plain voters of a partition that
+// isn't splitting or merging, and would remain so if the log were applied up to an index.
+func (c *core) steadyWith(other, upTo uint64) (steady bool) {
+	bothVote := func(desc *wire.Descriptor) bool {
+		plain := func(m *wire.Member) bool { return m != nil && m.Role == wire.Member_VOTER }
+		return plain(desc.Member(c.name.Replica)) && plain(desc.Member(other))
+	}
+	steady = c.state != nil && !c.refilling() && c.state.Desc.Merge == nil && bothVote(c.state.Desc)
+	if !steady || upTo <= c.state.Applied {
+		return steady
+	}
+	scanLog(c.host.Reader(), c.log.span(c.state.Applied+1, upTo+1), false, func(e *raftpb.Entry) bool {
+		if e.GetType() == raftpb.EntryNormal {
+			steady = !reshapes(decodeCommand(e.Data))
+		} else {
+			change := new(raftpb.ConfChangeV2)
+			must(proto.Unmarshal(e.Data, change))
+			steady = bothVote(descriptorIn(change))
+		}
+		return steady
+	})
+	return steady
+}
+
+func reshapes(cmd *wire.Command) bool { return cmd.GetSplit() != nil || cmd.GetMerge() != nil }

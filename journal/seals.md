@@ -1,0 +1,66 @@
+# A planned reboot leaves a seal with one peer
+
+## The problem
+
+A reboot takes away [the mark](proof-of-the-latest-disk.md), so each replica then asks every other voter what it may have forgotten. If one of those is dead, their shared partitions stay down until an operator runs `trust-disks`.
+Among 600 nodes one is often dead, and machines are rebooted on purpose far more often than they crash. A node that is shut down in order can arrange its proof beforehand.
+
+Below, B is the node that reboots, H a voter that stays up, and C the third.
+
+## The design
+
+As it stops, each of B's replicas asks the other voters for a *seal*: a random number, which the voter that draws it keeps in memory. The first to answer is the *holder*. Once B's shards have stopped for good,
+it clears its mark, writes each replica's holder and number to its disk, and syncs. The next run shows the number to the holder in its recovery request. If the holder has heard from no other run at that address since,
+it says that the seal is intact, and the replica counts at once. Otherwise it recovers as before. The code is `replica/seal.go`.
+
+## Why an old disk still can't vote
+
+A disk that has the number has all that the sealing run promised, since the number was its last write. So it is enough to show that **no later run can make a promise without the holder's refusing the seal from then on**. A run has four ways to take part:
+
+1. **By the mark.** It is cleared before the number is written, so no disk has both.
+2. **By the seal.** Every copy of the disk names the same holder, which answers one run only. A message from any other breaks the seal.
+3. **By asking all voters.** The holder is one of them, and can't answer without hearing that run.
+4. **By an operator's word.** See the last section.
+
+The third needs the holder to stay a voter. And a replica that counts also vouches for the partitions that later come out of its range, in which another run may have taken part without asking this group at all.
+So a seal is good only while the group is *steady*: both replicas are plain voters, and nothing splits or merges it. While that lasts, every majority includes B or H, so the first entry to end it must be logged by one of the two.
+B looks through its log as it seals, and H through its own as it answers. Applying a split or a merge, or taking a snapshot that might hide one, drops the seals. Both must be at the same generation to begin with, and neither may be recovering, since its log would then prove nothing.
+A holder that leads need not look at what it has yet to commit: nobody else can have been elected without it. Learners may come and go, and C may be replaced, as it will be if it is dead.
+
+| case | what happens |
+|---|---|
+| A copy of the sealed disk is put back after B has run again | The holder has heard that run, and refuses. |
+| The same, with the holder cut off or paused | If that began before the run, the run made no promise. If after, the copy gets no answer, and then a refusal. |
+| The holder restarts, even on an old disk | It has no seals, so B asks all voters. |
+| Two copies are started | The first to reach the holder counts. |
+| A crash before the last sync | No seal and perhaps no mark, as after a power cut. |
+| A crash after the holder was asked, and before its answer was synced | The seal is spent, as above. A run that never reached the holder leaves it good. |
+| A lost request or answer | It is repeated, and the same run gets the same answer. |
+| A late request for a seal | The holder draws a new number, which no disk has. Had B chosen the number, this would have mended a broken seal. |
+| A late answer | It bears another run's nonce. |
+
+## Why not at every clean stop
+
+That was the plan. But a node that is restarted on a running machine must count at once, and the two can't both be had. Let B stop while C is down, and leave a seal with H.
+
+- If B keeps its mark: H is cut off, B and C start, and take writes, as they must. Then B's sealed copy is put back, C is cut off, and H returns. All that B and H now hold is what they would hold after an honest reboot, so they serve without those writes.
+- If B clears its mark: stop C, B and H in turn, and start B and C. They serve today, and would wait for H.
+
+So the node must know which is coming. SIGTERM keeps the mark, and SIGUSR1 trades it for seals. The systemd unit sends that when the machine is going down, so a plain `reboot` needs nobody's help.
+
+## Other options
+
+All only reasoned.
+
+- **A seal with every voter.** Each must then learn that it is spent, and one is dead. With one holder, a voter that dies *during* the reboot is the holder for about half of the partitions that they share, and those still wait.
+- **Seals on the holder's disk.** An old copy of that disk would bring a broken one back.
+- **Demote the dead voter at once.** Two voters survive no fault, even once the third is back.
+- **Control as the holder.** A reboot would then need control, and so would every recovery, to break the seal.
+- **A setting that says that disks are never restored.** It would end the wait after a power cut too, but by giving up the promise.
+
+## What is not covered
+
+**An operator's word goes around the holder.** Suppose that H is running but cut off, and `trust-disks` or `declare-lost` lets B and C go on without it. If B's sealed copy is then put back, and meets H before H has heard from the run in between,
+it counts. That is the first case above, so nothing that B and H hold can show it. A seal therefore lapses after 30 minutes, and all of this must happen within that time. Making `trust-disks` wait for the lapse would close it, at the price of the one command that ends every wait.
+
+A control process leaves no seal. With five of them, one that reboots beside a dead one rejoins through the other three.
