@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"heatsink/internal/lab/history"
 	"heatsink/internal/rpc/wire"
 )
@@ -215,6 +217,9 @@ func (s *sealWatch) sent(by *process, m *wire.PeerMessage) {
 	}
 	if request := m.GetRecoveryRequest(); request.GetSeal() != 0 {
 		s.shown[request.Nonce] = shownSeal{by, request.Seal}
+	}
+	if by.incarnation.Trusted && raftpb.MessageType(m.GetRaft().GetType()) == raftpb.MsgPreVote {
+		return // an operator's word lets it poll, which promises nothing and writes nothing
 	}
 	if who := (speaker{by, m.Partition}); m.GetRaft() != nil && !s.spoke[who] {
 		s.spoke[who], s.speaker = true, append(s.speaker, who)
