@@ -69,7 +69,7 @@ func (x AdminResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AdminResult_Status.Descriptor instead.
 func (AdminResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{20, 0}
+	return file_node_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // An Identity names one run of one store.
@@ -1234,12 +1234,13 @@ func (*SnapshotAck) Descriptor() ([]byte, []int) {
 }
 
 type AdminRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ops           []*AdminOp             `protobuf:"bytes,1,rep,name=ops,proto3" json:"ops,omitempty"`
-	ListNodes     bool                   `protobuf:"varint,96,opt,name=list_nodes,json=listNodes,proto3" json:"list_nodes,omitempty"`
-	Levels        *Levels                `protobuf:"bytes,130,opt,name=levels,proto3" json:"levels,omitempty"` // the caller's
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Ops            []*AdminOp             `protobuf:"bytes,1,rep,name=ops,proto3" json:"ops,omitempty"`
+	ListNodes      bool                   `protobuf:"varint,96,opt,name=list_nodes,json=listNodes,proto3" json:"list_nodes,omitempty"`
+	DescribeHealth bool                   `protobuf:"varint,430,opt,name=describe_health,json=describeHealth,proto3" json:"describe_health,omitempty"`
+	Levels         *Levels                `protobuf:"bytes,130,opt,name=levels,proto3" json:"levels,omitempty"` // the caller's
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AdminRequest) Reset() {
@@ -1286,6 +1287,13 @@ func (x *AdminRequest) GetListNodes() bool {
 	return false
 }
 
+func (x *AdminRequest) GetDescribeHealth() bool {
+	if x != nil {
+		return x.DescribeHealth
+	}
+	return false
+}
+
 func (x *AdminRequest) GetLevels() *Levels {
 	if x != nil {
 		return x.Levels
@@ -1297,6 +1305,7 @@ type AdminResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Results       []*AdminResult         `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"` // one for each op, in order
 	Nodes         []string               `protobuf:"bytes,96,rep,name=nodes,proto3" json:"nodes,omitempty"`    // if asked for: all the cluster's, as control last listed them to this one
+	Health        *NodeHealth            `protobuf:"bytes,430,opt,name=health,proto3" json:"health,omitempty"` // if asked for
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1345,6 +1354,82 @@ func (x *AdminResponse) GetNodes() []string {
 	return nil
 }
 
+func (x *AdminResponse) GetHealth() *NodeHealth {
+	if x != nil {
+		return x.Health
+	}
+	return nil
+}
+
+// NodeHealth is what a node can say of itself without control.
+type NodeHealth struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replicas      uint32                 `protobuf:"varint,1,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Leaders       uint32                 `protobuf:"varint,2,opt,name=leaders,proto3" json:"leaders,omitempty"`
+	Leaderless    uint32                 `protobuf:"varint,3,opt,name=leaderless,proto3" json:"leaderless,omitempty"` // replicas that know of no leader
+	Waiting       string                 `protobuf:"bytes,4,opt,name=waiting,proto3" json:"waiting,omitempty"`        // why it isn't ready
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeHealth) Reset() {
+	*x = NodeHealth{}
+	mi := &file_node_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeHealth) ProtoMessage() {}
+
+func (x *NodeHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeHealth.ProtoReflect.Descriptor instead.
+func (*NodeHealth) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *NodeHealth) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
+func (x *NodeHealth) GetLeaders() uint32 {
+	if x != nil {
+		return x.Leaders
+	}
+	return 0
+}
+
+func (x *NodeHealth) GetLeaderless() uint32 {
+	if x != nil {
+		return x.Leaderless
+	}
+	return 0
+}
+
+func (x *NodeHealth) GetWaiting() string {
+	if x != nil {
+		return x.Waiting
+	}
+	return ""
+}
+
 // Every AdminOp may be repeated. Those marked "leader" go to the leader of the
 // partition that holds hash, and are answered once they have applied.
 type AdminOp struct {
@@ -1377,7 +1462,7 @@ type AdminOp struct {
 
 func (x *AdminOp) Reset() {
 	*x = AdminOp{}
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1474,7 @@ func (x *AdminOp) String() string {
 func (*AdminOp) ProtoMessage() {}
 
 func (x *AdminOp) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1487,7 @@ func (x *AdminOp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminOp.ProtoReflect.Descriptor instead.
 func (*AdminOp) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{14}
+	return file_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AdminOp) GetTable() uint64 {
@@ -1677,7 +1762,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1774,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1787,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{15}
+	return file_node_proto_rawDescGZIP(), []int{16}
 }
 
 // A Recall is answered with the status of every replica that has data, the table's directory, and the latest settings that any has logged.
@@ -1715,7 +1800,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1812,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1825,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{16}
+	return file_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Recall) GetKnownVersion() uint64 {
@@ -1761,7 +1846,7 @@ type CreateReplica struct {
 
 func (x *CreateReplica) Reset() {
 	*x = CreateReplica{}
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1858,7 @@ func (x *CreateReplica) String() string {
 func (*CreateReplica) ProtoMessage() {}
 
 func (x *CreateReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1871,7 @@ func (x *CreateReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateReplica.ProtoReflect.Descriptor instead.
 func (*CreateReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{17}
+	return file_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CreateReplica) GetDesc() *Descriptor {
@@ -1820,7 +1905,7 @@ type MergeOrder struct {
 
 func (x *MergeOrder) Reset() {
 	*x = MergeOrder{}
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +1917,7 @@ func (x *MergeOrder) String() string {
 func (*MergeOrder) ProtoMessage() {}
 
 func (x *MergeOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +1930,7 @@ func (x *MergeOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeOrder.ProtoReflect.Descriptor instead.
 func (*MergeOrder) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{18}
+	return file_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MergeOrder) GetRightGeneration() uint64 {
@@ -1872,7 +1957,7 @@ type MoveReplica struct {
 
 func (x *MoveReplica) Reset() {
 	*x = MoveReplica{}
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +1969,7 @@ func (x *MoveReplica) String() string {
 func (*MoveReplica) ProtoMessage() {}
 
 func (x *MoveReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +1982,7 @@ func (x *MoveReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplica.ProtoReflect.Descriptor instead.
 func (*MoveReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{19}
+	return file_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MoveReplica) GetFromStore() uint64 {
@@ -1930,7 +2015,7 @@ type AdminResult struct {
 
 func (x *AdminResult) Reset() {
 	*x = AdminResult{}
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2027,7 @@ func (x *AdminResult) String() string {
 func (*AdminResult) ProtoMessage() {}
 
 func (x *AdminResult) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2040,7 @@ func (x *AdminResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResult.ProtoReflect.Descriptor instead.
 func (*AdminResult) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{20}
+	return file_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AdminResult) GetStatus() AdminResult_Status {
@@ -2035,7 +2120,7 @@ type RecentWrites struct {
 
 func (x *RecentWrites) Reset() {
 	*x = RecentWrites{}
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2132,7 @@ func (x *RecentWrites) String() string {
 func (*RecentWrites) ProtoMessage() {}
 
 func (x *RecentWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2145,7 @@ func (x *RecentWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentWrites.ProtoReflect.Descriptor instead.
 func (*RecentWrites) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{21}
+	return file_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecentWrites) GetFirst() uint64 {
@@ -2172,7 +2257,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2184,7 +2269,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2197,7 +2282,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{22}
+	return file_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PartitionStatus) GetRoute() *Route {
@@ -2346,7 +2431,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2443,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2456,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{23}
+	return file_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NodeReport) GetMembership() *Membership {
@@ -2562,7 +2647,7 @@ type NodeReportAck struct {
 
 func (x *NodeReportAck) Reset() {
 	*x = NodeReportAck{}
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2574,7 +2659,7 @@ func (x *NodeReportAck) String() string {
 func (*NodeReportAck) ProtoMessage() {}
 
 func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2587,7 +2672,7 @@ func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReportAck.ProtoReflect.Descriptor instead.
 func (*NodeReportAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{24}
+	return file_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NodeReportAck) GetLevel() uint32 {
@@ -2686,7 +2771,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_node_proto_msgTypes[25]
+	mi := &file_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2698,7 +2783,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[25]
+	mi := &file_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2711,7 +2796,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{25}
+	return file_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NodeList) GetAddresses() []string {
@@ -2746,7 +2831,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_node_proto_msgTypes[26]
+	mi := &file_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2758,7 +2843,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[26]
+	mi := &file_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2771,7 +2856,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{26}
+	return file_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Membership) GetCell() uint32 {
@@ -2899,15 +2984,25 @@ const file_node_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\v2\x1b.heatsink.v1.SnapshotHeaderR\x06header\x12\x14\n" +
 	"\x05pairs\x18\x02 \x03(\fR\x05pairs\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\bR\x04last\"\r\n" +
-	"\vSnapshotAck\"\x83\x01\n" +
+	"\vSnapshotAck\"\xad\x01\n" +
 	"\fAdminRequest\x12&\n" +
 	"\x03ops\x18\x01 \x03(\v2\x14.heatsink.v1.AdminOpR\x03ops\x12\x1d\n" +
 	"\n" +
-	"list_nodes\x18` \x01(\bR\tlistNodes\x12,\n" +
-	"\x06levels\x18\x82\x01 \x01(\v2\x13.heatsink.v1.LevelsR\x06levels\"Y\n" +
+	"list_nodes\x18` \x01(\bR\tlistNodes\x12(\n" +
+	"\x0fdescribe_health\x18\xae\x03 \x01(\bR\x0edescribeHealth\x12,\n" +
+	"\x06levels\x18\x82\x01 \x01(\v2\x13.heatsink.v1.LevelsR\x06levels\"\x8b\x01\n" +
 	"\rAdminResponse\x122\n" +
 	"\aresults\x18\x01 \x03(\v2\x18.heatsink.v1.AdminResultR\aresults\x12\x14\n" +
-	"\x05nodes\x18` \x03(\tR\x05nodes\"\x80\a\n" +
+	"\x05nodes\x18` \x03(\tR\x05nodes\x120\n" +
+	"\x06health\x18\xae\x03 \x01(\v2\x17.heatsink.v1.NodeHealthR\x06health\"|\n" +
+	"\n" +
+	"NodeHealth\x12\x1a\n" +
+	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +
+	"\aleaders\x18\x02 \x01(\rR\aleaders\x12\x1e\n" +
+	"\n" +
+	"leaderless\x18\x03 \x01(\rR\n" +
+	"leaderless\x12\x18\n" +
+	"\awaiting\x18\x04 \x01(\tR\awaiting\"\x80\a\n" +
 	"\aAdminOp\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x1e\n" +
@@ -3085,7 +3180,7 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_node_proto_goTypes = []any{
 	(AdminResult_Status)(0),  // 0: heatsink.v1.AdminResult.Status
 	(*Identity)(nil),         // 1: heatsink.v1.Identity
@@ -3102,109 +3197,111 @@ var file_node_proto_goTypes = []any{
 	(*SnapshotAck)(nil),      // 12: heatsink.v1.SnapshotAck
 	(*AdminRequest)(nil),     // 13: heatsink.v1.AdminRequest
 	(*AdminResponse)(nil),    // 14: heatsink.v1.AdminResponse
-	(*AdminOp)(nil),          // 15: heatsink.v1.AdminOp
-	(*Empty)(nil),            // 16: heatsink.v1.Empty
-	(*Recall)(nil),           // 17: heatsink.v1.Recall
-	(*CreateReplica)(nil),    // 18: heatsink.v1.CreateReplica
-	(*MergeOrder)(nil),       // 19: heatsink.v1.MergeOrder
-	(*MoveReplica)(nil),      // 20: heatsink.v1.MoveReplica
-	(*AdminResult)(nil),      // 21: heatsink.v1.AdminResult
-	(*RecentWrites)(nil),     // 22: heatsink.v1.RecentWrites
-	(*PartitionStatus)(nil),  // 23: heatsink.v1.PartitionStatus
-	(*NodeReport)(nil),       // 24: heatsink.v1.NodeReport
-	(*NodeReportAck)(nil),    // 25: heatsink.v1.NodeReportAck
-	(*NodeList)(nil),         // 26: heatsink.v1.NodeList
-	(*Membership)(nil),       // 27: heatsink.v1.Membership
-	nil,                      // 28: heatsink.v1.NodeReport.DirectoriesEntry
-	nil,                      // 29: heatsink.v1.NodeReport.SettingsVersionsEntry
-	(*RaftMessage)(nil),      // 30: heatsink.v1.RaftMessage
-	(*AdmissionMessage)(nil), // 31: heatsink.v1.AdmissionMessage
-	(*LogPosition)(nil),      // 32: heatsink.v1.LogPosition
-	(*Descriptor)(nil),       // 33: heatsink.v1.Descriptor
-	(*FeedBatch)(nil),        // 34: heatsink.v1.FeedBatch
-	(*FeedReceipt)(nil),      // 35: heatsink.v1.FeedReceipt
-	(*PartitionState)(nil),   // 36: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 37: heatsink.v1.Directory
-	(*Levels)(nil),           // 38: heatsink.v1.Levels
-	(*Settings)(nil),         // 39: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 40: heatsink.v1.HeatQuestion
-	(*HeatReport)(nil),       // 41: heatsink.v1.HeatReport
-	(*DateRange)(nil),        // 42: heatsink.v1.DateRange
-	(*Route)(nil),            // 43: heatsink.v1.Route
-	(*IndexCount)(nil),       // 44: heatsink.v1.IndexCount
-	(*FeedStatus)(nil),       // 45: heatsink.v1.FeedStatus
+	(*NodeHealth)(nil),       // 15: heatsink.v1.NodeHealth
+	(*AdminOp)(nil),          // 16: heatsink.v1.AdminOp
+	(*Empty)(nil),            // 17: heatsink.v1.Empty
+	(*Recall)(nil),           // 18: heatsink.v1.Recall
+	(*CreateReplica)(nil),    // 19: heatsink.v1.CreateReplica
+	(*MergeOrder)(nil),       // 20: heatsink.v1.MergeOrder
+	(*MoveReplica)(nil),      // 21: heatsink.v1.MoveReplica
+	(*AdminResult)(nil),      // 22: heatsink.v1.AdminResult
+	(*RecentWrites)(nil),     // 23: heatsink.v1.RecentWrites
+	(*PartitionStatus)(nil),  // 24: heatsink.v1.PartitionStatus
+	(*NodeReport)(nil),       // 25: heatsink.v1.NodeReport
+	(*NodeReportAck)(nil),    // 26: heatsink.v1.NodeReportAck
+	(*NodeList)(nil),         // 27: heatsink.v1.NodeList
+	(*Membership)(nil),       // 28: heatsink.v1.Membership
+	nil,                      // 29: heatsink.v1.NodeReport.DirectoriesEntry
+	nil,                      // 30: heatsink.v1.NodeReport.SettingsVersionsEntry
+	(*RaftMessage)(nil),      // 31: heatsink.v1.RaftMessage
+	(*AdmissionMessage)(nil), // 32: heatsink.v1.AdmissionMessage
+	(*LogPosition)(nil),      // 33: heatsink.v1.LogPosition
+	(*Descriptor)(nil),       // 34: heatsink.v1.Descriptor
+	(*FeedBatch)(nil),        // 35: heatsink.v1.FeedBatch
+	(*FeedReceipt)(nil),      // 36: heatsink.v1.FeedReceipt
+	(*PartitionState)(nil),   // 37: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 38: heatsink.v1.Directory
+	(*Levels)(nil),           // 39: heatsink.v1.Levels
+	(*Settings)(nil),         // 40: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 41: heatsink.v1.HeatQuestion
+	(*HeatReport)(nil),       // 42: heatsink.v1.HeatReport
+	(*DateRange)(nil),        // 43: heatsink.v1.DateRange
+	(*Route)(nil),            // 44: heatsink.v1.Route
+	(*IndexCount)(nil),       // 45: heatsink.v1.IndexCount
+	(*FeedStatus)(nil),       // 46: heatsink.v1.FeedStatus
 }
 var file_node_proto_depIdxs = []int32{
 	1,  // 0: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
 	3,  // 1: heatsink.v1.PeerBatch.lineage:type_name -> heatsink.v1.Lineage
 	2,  // 2: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
 	5,  // 3: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
-	30, // 4: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
+	31, // 4: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
 	6,  // 5: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
 	7,  // 6: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
-	31, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	32, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
-	33, // 9: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
+	32, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
+	33, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
+	34, // 9: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
 	8,  // 10: heatsink.v1.PeerMessage.seal_request:type_name -> heatsink.v1.SealRequest
 	9,  // 11: heatsink.v1.PeerMessage.seal_offer:type_name -> heatsink.v1.SealOffer
-	34, // 12: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
-	35, // 13: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
-	32, // 14: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	33, // 15: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	33, // 16: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	32, // 17: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	35, // 12: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
+	36, // 13: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
+	33, // 14: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	34, // 15: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	34, // 16: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	33, // 17: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
 	1,  // 18: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	36, // 19: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	37, // 20: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	37, // 19: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	38, // 20: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
 	10, // 21: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
-	15, // 22: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	38, // 23: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
-	21, // 24: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
-	18, // 25: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	39, // 26: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
-	16, // 27: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	20, // 28: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
-	16, // 29: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
-	16, // 30: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	37, // 31: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
-	16, // 32: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	33, // 33: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	17, // 34: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
-	40, // 35: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	19, // 36: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	33, // 37: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	39, // 38: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	37, // 39: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 40: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 41: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	23, // 42: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	41, // 43: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	22, // 44: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	39, // 45: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
-	37, // 46: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
-	42, // 47: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	42, // 48: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	43, // 49: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	44, // 50: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
-	45, // 51: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
-	27, // 52: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
-	1,  // 53: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	38, // 54: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
-	23, // 55: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	23, // 56: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	28, // 57: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	33, // 58: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	29, // 59: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
-	15, // 60: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	26, // 61: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	27, // 62: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
-	13, // 63: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	14, // 64: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	64, // [64:65] is the sub-list for method output_type
-	63, // [63:64] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	16, // 22: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
+	39, // 23: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
+	22, // 24: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	15, // 25: heatsink.v1.AdminResponse.health:type_name -> heatsink.v1.NodeHealth
+	19, // 26: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
+	40, // 27: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	17, // 28: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
+	21, // 29: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	17, // 30: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
+	17, // 31: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
+	38, // 32: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	17, // 33: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
+	34, // 34: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	18, // 35: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
+	41, // 36: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	20, // 37: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	34, // 38: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	40, // 39: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	38, // 40: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	1,  // 41: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 42: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	24, // 43: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	42, // 44: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	23, // 45: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	40, // 46: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
+	38, // 47: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
+	43, // 48: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	43, // 49: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	44, // 50: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	45, // 51: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
+	46, // 52: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
+	28, // 53: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
+	1,  // 54: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	39, // 55: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
+	24, // 56: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	24, // 57: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	29, // 58: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	34, // 59: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	30, // 60: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
+	16, // 61: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	27, // 62: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	28, // 63: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
+	13, // 64: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	14, // 65: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	65, // [65:66] is the sub-list for method output_type
+	64, // [64:65] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -3234,7 +3331,7 @@ func file_node_proto_init() {
 		(*PeerMessage_FeedBatch)(nil),
 		(*PeerMessage_FeedReceipt)(nil),
 	}
-	file_node_proto_msgTypes[14].OneofWrappers = []any{
+	file_node_proto_msgTypes[15].OneofWrappers = []any{
 		(*AdminOp_Create)(nil),
 		(*AdminOp_Configure)(nil),
 		(*AdminOp_Split)(nil),
@@ -3257,7 +3354,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
