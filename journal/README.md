@@ -46,6 +46,7 @@ wrong answers don't suffer from that. Latencies do.
 - [minting](minting.md): no token is minted twice, even behind a firewall
 - [old-disks](old-disks.md): suspect every restart
 - [proof-of-the-latest-disk](proof-of-the-latest-disk.md): a mark outside the disk, so that a restart needn't wait for the dead
+- [seals](seals.md): proof left with one peer, so that a planned reboot needn't either
 - [holes](holes.md): a chain through every batch, since the last sync doesn't prove those before it
 - [missed-splits](missed-splits.md): a stale replica gives up its data and keeps its vote, so that no partition waits for a neighbour
 - [storage](storage.md): one Pebble, and a disk that misbehaves

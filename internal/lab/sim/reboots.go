@@ -149,11 +149,29 @@ func (r reboots) betray(f *faults, _ *machine) func() {
 		step{700 * ms, func() { halt(w.oneIn(2)); sealed = traitor.backUp(); callOnce(&heal) }},
 		step{time.Second, first},
 		step{pick(w, 10*ms, 500*ms), second},
+		step{300 * ms, func() {
+			r.order(route.Desc, &wire.AdminOp{Kind: &wire.AdminOp_TransferToStore{TransferToStore: members[2].Store}})
+		}},
+		step{300 * ms, func() { r.reshape(route.Desc, members[w.rng.IntN(3)]) }},
 		step{pick(w, 50*ms, 4*time.Second, 4*time.Second), func() { putBack(); callOnce(&heal); heal = f.isolate(third) }},
 		step{pick(w, 50*ms, 3*time.Second), pick(w, putBack, func() {})},
 		step{2 * time.Second, func() { heal() }},
 	)
 	return func() {}
+}
+
+// reshape may split the partition or move one of its members, so that the run in between has more to take part in.
+func (r reboots) reshape(desc *wire.Descriptor, leaver *wire.Member) {
+	if to := pick(r.w, r.w.machines...).process; to != nil && r.w.oneIn(2) {
+		r.order(desc, &wire.AdminOp{Kind: &wire.AdminOp_Move{Move: &wire.MoveReplica{FromStore: leaver.Store, To: to.self}}})
+	} else if desc.First < desc.Last {
+		r.order(desc, &wire.AdminOp{Hash: desc.First + (desc.Last-desc.First)/2 + 1, Kind: &wire.AdminOp_Split{Split: &wire.Empty{}}})
+	}
+}
+
+func (r reboots) order(desc *wire.Descriptor, op *wire.AdminOp) {
+	op.Table, op.Hash = desc.Table, max(op.Hash, desc.First)
+	r.w.orderLeader(desc, op, "orders beside a seal")
 }
 
 // A step comes at most so long after the last.

@@ -1,0 +1,26 @@
+package upgrade
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"heatsink/internal/cli/cluster"
+	. "heatsink/internal/lab/e2etest"
+)
+
+// The earlier release could read neither a request for a seal nor a sealed disk. The node keeps its mark instead.
+func TestANodeSealsNothingBeforeTheUpgradeIsFinished(t *testing.T) {
+	t.Parallel()
+	older := os.Getenv("HEATSINK_EARLIER")
+	if older == "" {
+		older = olderBuild(t)
+	}
+	s, ctx := start(t, older, cluster.Config{Nodes: 3}, 4), Patiently(t)
+	ms, nodes := s.Machines, s.Machines.Members(cluster.Node)
+	Check(t, s.restart(ctx, s.newer, nodes[0]))
+	ms.Down(nodes[1])
+	Check(t, ms.ShutDown(nodes[0]))
+	nodes[0].Argv[0] = older
+	Check(t, errors.Join(ms.Up(nodes[0]), ms.AwaitReady(ctx, nodes[0]), ms.Crashed()))
+}
