@@ -46,9 +46,10 @@ type heldSeal struct {
 // AskForSeal asks the other voters to hold a seal, unless one does. It reports whether an answer is worth waiting for.
 func AskForSeal(r *Replica) (asked bool) {
 	invariant.Hold(r.host.Level().Allows(level.Seals), "no seal is asked of an earlier release")
-	if r.seals.offered != nil || !r.Recovered() {
+	if !r.Recovered() || r.steadyWith(r.seals.offered.GetHolder(), r.state.GetApplied()) {
 		return false
 	}
+	r.seals.offered = nil // if there was one, its holder is being moved
 	for m := range r.Contacts {
 		if r.alive(m) && r.steadyWith(m.Replica, r.state.GetApplied()) {
 			request := &wire.SealRequest{Generation: r.state.Desc.Generation}
@@ -61,7 +62,7 @@ func AskForSeal(r *Replica) (asked bool) {
 
 // Seal writes the replica's seal, and reports whether it has one. The node must have given up its mark, and the replica must never be used again.
 func Seal(r *Replica) bool {
-	if r.seals.offered == nil || !r.steadyWith(r.seals.offered.Holder, r.log.last.index) {
+	if !r.steadyWith(r.seals.offered.GetHolder(), r.log.last.index) {
 		return false
 	}
 	r.log.record.Seal = r.seals.offered

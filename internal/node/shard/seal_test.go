@@ -104,6 +104,19 @@ func TestALateOfferToItsLastRunCostsANodeNoSeal(t *testing.T) {
 	st.wantCount(1, 1)
 }
 
+func TestANodeFindsAnotherHolderIfTheFirstIsMovedAway(t *testing.T) {
+	st := sealStage(t, "c")
+	gatherSeal(st)
+	st.order(1, st.moveOp("a", "d"))
+	st.wantSettled(1, "b", "c", "d")
+	st.kill("c")
+	st.run(time.Second)
+	st.actors["b"].shard.AskForSeals()
+	st.run(time.Second)
+	st.restart("b", haltSealed(st))
+	st.wantCount(1, 1)
+}
+
 // In each story something follows the sealing that another run of b may have had a part in. The sealed disk then meets only its holder.
 func TestASealDoesNotVouchForWhatMayBeAnOldDisk(t *testing.T) {
 	runAgain := func(st *stage, sealed *memory.Engine) {
