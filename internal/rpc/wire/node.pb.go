@@ -455,6 +455,7 @@ type PeerMessage struct {
 	//	*PeerMessage_Holder
 	//	*PeerMessage_SealRequest
 	//	*PeerMessage_SealOffer
+	//	*PeerMessage_Settlement
 	//	*PeerMessage_FeedBatch
 	//	*PeerMessage_FeedReceipt
 	Kind          isPeerMessage_Kind `protobuf_oneof:"kind"`
@@ -618,6 +619,15 @@ func (x *PeerMessage) GetSealOffer() *SealOffer {
 	return nil
 }
 
+func (x *PeerMessage) GetSettlement() *Settlement {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_Settlement); ok {
+			return x.Settlement
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetFeedBatch() *FeedBatch {
 	if x != nil {
 		if x, ok := x.Kind.(*PeerMessage_FeedBatch); ok {
@@ -687,6 +697,10 @@ type PeerMessage_SealOffer struct {
 	SealOffer *SealOffer `protobuf:"bytes,421,opt,name=seal_offer,json=sealOffer,proto3,oneof"` // the answer
 }
 
+type PeerMessage_Settlement struct {
+	Settlement *Settlement `protobuf:"bytes,340,opt,name=settlement,proto3,oneof"` // for the table; the other addresses are zero
+}
+
 type PeerMessage_FeedBatch struct {
 	FeedBatch *FeedBatch `protobuf:"bytes,240,opt,name=feed_batch,json=feedBatch,proto3,oneof"` // for the table, which is a global index's; the other addresses are zero
 }
@@ -714,6 +728,8 @@ func (*PeerMessage_Holder) isPeerMessage_Kind() {}
 func (*PeerMessage_SealRequest) isPeerMessage_Kind() {}
 
 func (*PeerMessage_SealOffer) isPeerMessage_Kind() {}
+
+func (*PeerMessage_Settlement) isPeerMessage_Kind() {}
 
 func (*PeerMessage_FeedBatch) isPeerMessage_Kind() {}
 
@@ -2879,7 +2895,7 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"node.proto\x12\vheatsink.v1\x1a\n" +
-	"feed.proto\x1a\vindex.proto\x1a\x0fpartition.proto\x1a\rrequest.proto\x1a\x0fadmission.proto\x1a\rreplica.proto\x1a\rheatmap.proto\x1a\vlevel.proto\"N\n" +
+	"feed.proto\x1a\x10settlement.proto\x1a\vindex.proto\x1a\x0fpartition.proto\x1a\rrequest.proto\x1a\x0fadmission.proto\x1a\rreplica.proto\x1a\rheatmap.proto\x1a\vlevel.proto\"N\n" +
 	"\bIdentity\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x06R\x05store\x12\x12\n" +
@@ -2913,7 +2929,7 @@ const file_node_proto_rawDesc = "" +
 	"\x04ping\x18\x04 \x01(\v2\x11.heatsink.v1.PingR\x04ping\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.heatsink.v1.PeerMessageR\bmessages\x12\x15\n" +
 	"\x06gap_ns\x18\x05 \x01(\x03R\x05gapNs\x12\x12\n" +
-	"\x04last\x18\x06 \x01(\bR\x04last\"\xb7\x06\n" +
+	"\x04last\x18\x06 \x01(\bR\x04last\"\xf3\x06\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x12\n" +
@@ -2930,7 +2946,10 @@ const file_node_proto_rawDesc = "" +
 	"\x06holder\x18> \x01(\v2\x17.heatsink.v1.DescriptorH\x00R\x06holder\x12>\n" +
 	"\fseal_request\x18\xa4\x03 \x01(\v2\x18.heatsink.v1.SealRequestH\x00R\vsealRequest\x128\n" +
 	"\n" +
-	"seal_offer\x18\xa5\x03 \x01(\v2\x16.heatsink.v1.SealOfferH\x00R\tsealOffer\x128\n" +
+	"seal_offer\x18\xa5\x03 \x01(\v2\x16.heatsink.v1.SealOfferH\x00R\tsealOffer\x12:\n" +
+	"\n" +
+	"settlement\x18\xd4\x02 \x01(\v2\x17.heatsink.v1.SettlementH\x00R\n" +
+	"settlement\x128\n" +
 	"\n" +
 	"feed_batch\x18\xf0\x01 \x01(\v2\x16.heatsink.v1.FeedBatchH\x00R\tfeedBatch\x12>\n" +
 	"\ffeed_receipt\x18\xf1\x01 \x01(\v2\x18.heatsink.v1.FeedReceiptH\x00R\vfeedReceipt\x12\x19\n" +
@@ -3217,18 +3236,19 @@ var file_node_proto_goTypes = []any{
 	(*AdmissionMessage)(nil), // 32: heatsink.v1.AdmissionMessage
 	(*LogPosition)(nil),      // 33: heatsink.v1.LogPosition
 	(*Descriptor)(nil),       // 34: heatsink.v1.Descriptor
-	(*FeedBatch)(nil),        // 35: heatsink.v1.FeedBatch
-	(*FeedReceipt)(nil),      // 36: heatsink.v1.FeedReceipt
-	(*PartitionState)(nil),   // 37: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 38: heatsink.v1.Directory
-	(*Levels)(nil),           // 39: heatsink.v1.Levels
-	(*Settings)(nil),         // 40: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 41: heatsink.v1.HeatQuestion
-	(*HeatReport)(nil),       // 42: heatsink.v1.HeatReport
-	(*DateRange)(nil),        // 43: heatsink.v1.DateRange
-	(*Route)(nil),            // 44: heatsink.v1.Route
-	(*IndexCount)(nil),       // 45: heatsink.v1.IndexCount
-	(*FeedStatus)(nil),       // 46: heatsink.v1.FeedStatus
+	(*Settlement)(nil),       // 35: heatsink.v1.Settlement
+	(*FeedBatch)(nil),        // 36: heatsink.v1.FeedBatch
+	(*FeedReceipt)(nil),      // 37: heatsink.v1.FeedReceipt
+	(*PartitionState)(nil),   // 38: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 39: heatsink.v1.Directory
+	(*Levels)(nil),           // 40: heatsink.v1.Levels
+	(*Settings)(nil),         // 41: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 42: heatsink.v1.HeatQuestion
+	(*HeatReport)(nil),       // 43: heatsink.v1.HeatReport
+	(*DateRange)(nil),        // 44: heatsink.v1.DateRange
+	(*Route)(nil),            // 45: heatsink.v1.Route
+	(*IndexCount)(nil),       // 46: heatsink.v1.IndexCount
+	(*FeedStatus)(nil),       // 47: heatsink.v1.FeedStatus
 }
 var file_node_proto_depIdxs = []int32{
 	1,  // 0: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
@@ -3243,65 +3263,66 @@ var file_node_proto_depIdxs = []int32{
 	34, // 9: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
 	8,  // 10: heatsink.v1.PeerMessage.seal_request:type_name -> heatsink.v1.SealRequest
 	9,  // 11: heatsink.v1.PeerMessage.seal_offer:type_name -> heatsink.v1.SealOffer
-	35, // 12: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
-	36, // 13: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
-	33, // 14: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	34, // 15: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	34, // 16: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	33, // 17: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
-	1,  // 18: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	37, // 19: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	38, // 20: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
-	10, // 21: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
-	16, // 22: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	39, // 23: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
-	22, // 24: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
-	15, // 25: heatsink.v1.AdminResponse.health:type_name -> heatsink.v1.NodeHealth
-	19, // 26: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	40, // 27: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
-	17, // 28: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	21, // 29: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
-	17, // 30: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
-	17, // 31: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	38, // 32: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
-	17, // 33: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	34, // 34: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	18, // 35: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
-	41, // 36: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	20, // 37: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	34, // 38: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	40, // 39: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	38, // 40: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 41: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 42: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	24, // 43: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	42, // 44: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	23, // 45: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	40, // 46: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
-	38, // 47: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
-	43, // 48: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	43, // 49: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	44, // 50: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	45, // 51: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
-	46, // 52: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
-	28, // 53: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
-	1,  // 54: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	39, // 55: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
-	24, // 56: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	24, // 57: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	29, // 58: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	34, // 59: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	30, // 60: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
-	16, // 61: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	27, // 62: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	28, // 63: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
-	13, // 64: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	14, // 65: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	65, // [65:66] is the sub-list for method output_type
-	64, // [64:65] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	35, // 12: heatsink.v1.PeerMessage.settlement:type_name -> heatsink.v1.Settlement
+	36, // 13: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
+	37, // 14: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
+	33, // 15: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	34, // 16: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	34, // 17: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	33, // 18: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	1,  // 19: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
+	38, // 20: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	39, // 21: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	10, // 22: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
+	16, // 23: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
+	40, // 24: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
+	22, // 25: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	15, // 26: heatsink.v1.AdminResponse.health:type_name -> heatsink.v1.NodeHealth
+	19, // 27: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
+	41, // 28: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	17, // 29: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
+	21, // 30: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	17, // 31: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
+	17, // 32: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
+	39, // 33: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	17, // 34: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
+	34, // 35: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	18, // 36: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
+	42, // 37: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	20, // 38: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	34, // 39: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	41, // 40: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	39, // 41: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	1,  // 42: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 43: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	24, // 44: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	43, // 45: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	23, // 46: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	41, // 47: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
+	39, // 48: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
+	44, // 49: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	44, // 50: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	45, // 51: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	46, // 52: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
+	47, // 53: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
+	28, // 54: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
+	1,  // 55: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	40, // 56: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
+	24, // 57: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	24, // 58: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	29, // 59: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	34, // 60: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	30, // 61: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
+	16, // 62: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	27, // 63: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	28, // 64: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
+	13, // 65: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	14, // 66: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	66, // [66:67] is the sub-list for method output_type
+	65, // [65:66] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -3310,6 +3331,7 @@ func file_node_proto_init() {
 		return
 	}
 	file_feed_proto_init()
+	file_settlement_proto_init()
 	file_index_proto_init()
 	file_partition_proto_init()
 	file_request_proto_init()
@@ -3328,6 +3350,7 @@ func file_node_proto_init() {
 		(*PeerMessage_Holder)(nil),
 		(*PeerMessage_SealRequest)(nil),
 		(*PeerMessage_SealOffer)(nil),
+		(*PeerMessage_Settlement)(nil),
 		(*PeerMessage_FeedBatch)(nil),
 		(*PeerMessage_FeedReceipt)(nil),
 	}
