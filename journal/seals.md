@@ -58,6 +58,33 @@ All only reasoned.
 - **Control as the holder.** A reboot would then need control, and so would every recovery, to break the seal.
 - **A setting that says that disks are never restored.** It would end the wait after a power cut too, but by giving up the promise.
 
+## What the tests found
+
+The simulation has a family of seeds for this (`sim/reboots.go`). For 20 s it reboots nodes, puts sealed copies back while their holders are cut off, paused or restarted, and splits, merges and moves partitions. In half of the runs the other faults happen too.
+Then a machine stays down while others are rebooted, and every partition must serve within 5 s. A false seal seldom loses a write that a client then misses, so a second check reads the messages:
+no seal may be confirmed once a run in between has sent one of Raft's messages in that partition, or in one that came out of it.
+
+- **A late offer cost a node its seal.** An answer to the previous run reached the next, which kept it, and later wrote a number that was no longer good. An offer now names its run.
+- **A holder was moved away while the node stopped**, and the node never asked again. It now does.
+- **A replica became a voter 20 ms before its node stopped**, too late to get a seal, and waited for the dead node. That remains, and showed in one run of over 1,000.
+- **The checks were wrong twice.** The probe of service was refused behind the clients' backlog, in a partition that was serving them, so here a client's strong read counts too. And a run that an operator had trusted was blamed for a poll, which promises nothing.
+
+| planted bug | runs of 75 that caught it | a story in `shard/seal_test.go` |
+|---|--:|---|
+| The holder confirms to every run ([patch](../experiments/planted-bugs/seal-confirmed-twice.patch)) | 30 | caught it |
+| The holder doesn't compare the number | 19 | caught it |
+| The node keeps its mark (planted in the simulation's own shutdown) | 15, of which 3 lost writes | has no mark |
+| A seal outlives a split | 2 | caught it |
+| The holder doesn't read its unapplied log | 0 | caught it |
+| The sealing replica doesn't | 0 | caught it |
+| A seal outlives a snapshot | 0 | missed it |
+| A voter that is coming or going counts as plain | 0 | missed it |
+
+The last two rules are slack, as far as we can tell: in the cases that we could build, the reading of the log refuses the seal anyway.
+
+On real processes, with 48 partitions on three nodes under load, and one node and control dead, a node stopped in 0.34 to 0.42 s, of which 0.3 s is its usual farewell. Every partition took a write 0.16 to 0.70 s after its start.
+(33 reboots, on two cores of a busy machine, so these are rough.) The line in the systemd unit has been checked only for its syntax.
+
 ## What is not covered
 
 **An operator's word goes around the holder.** Suppose that H is running but cut off, and `trust-disks` or `declare-lost` lets B and C go on without it. If B's sealed copy is then put back, and meets H before H has heard from the run in between,

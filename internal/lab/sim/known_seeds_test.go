@@ -23,7 +23,7 @@ type knownFailure struct {
 var knownSeeds = map[uint64]knownFailure{}
 
 // markable are the promises of prompt service. No mark covers lost data or a wrong answer.
-var markable = []history.Promise{StaysUp, MajorityHasTokens, NotKeptWaiting, history.NotRefused}
+var markable = []history.Promise{StaysUp, RebootServes, MajorityHasTokens, NotKeptWaiting, history.NotRefused}
 
 // verdict is the run's error, less what its seed is marked for.
 func verdict(r Result) error {
