@@ -80,6 +80,7 @@ no seal may be confirmed once a run in between has sent one of Raft's messages i
 | A seal outlives a snapshot | 0 | missed it |
 | A voter that is coming or going counts as plain | 0 | missed it |
 
+The second and third were run before the sealed copy's partition was reshaped on purpose. On real processes, `TestASealedDiskCountsOnlyOnce` catches a node that keeps its mark.
 The last two rules are slack, as far as we can tell: in the cases that we could build, the reading of the log refuses the seal anyway.
 
 On real processes, with 48 partitions on three nodes under load, and one node and control dead, a node stopped in 0.34 to 0.42 s, of which 0.3 s is its usual farewell. Every partition took a write 0.16 to 0.70 s after its start.
@@ -88,6 +89,6 @@ On real processes, with 48 partitions on three nodes under load, and one node an
 ## What is not covered
 
 **An operator's word goes around the holder.** Suppose that H is running but cut off, and `trust-disks` or `declare-lost` lets B and C go on without it. If B's sealed copy is then put back, and meets H before H has heard from the run in between,
-it counts. That is the first case above, so nothing that B and H hold can show it. A seal therefore lapses after 30 minutes, and all of this must happen within that time. Making `trust-disks` wait for the lapse would close it, at the price of the one command that ends every wait.
+it counts. That is the first case above, so nothing that B and H hold can show it. A holder that the command reaches, or that hears that it has been declared lost, therefore confirms none of its seals. And a seal lapses after 30 minutes, so all of this must happen within that time. Making `trust-disks` wait for the lapse would close it, at the price of the one command that ends every wait.
 
 A control process leaves no seal. With five of them, one that reboots beside a dead one rejoins through the other three.

@@ -97,6 +97,9 @@ func (d *markedDisk) trust() {
 func (n *node) TrustDisk(ctx context.Context, _ *wire.Empty) (*wire.DiskTrusted, error) {
 	waiting := n.stats(ctx).Waiting
 	slog.Warn("an operator has vouched for the disk", "replicas_waiting", waiting)
+	for _, w := range n.workers {
+		w.inbox.post(func(time.Duration) { w.shard.DropSeals() })
+	}
 	n.marked.trust()
 	n.changeConditions(func(c *shard.Conditions) { c.TrustDisk = true })
 	alive, _ := n.mesh.census()

@@ -39,7 +39,7 @@ type TrustDisks struct {
 
 // Help is shown by --help.
 func (*TrustDisks) Help() string {
-	return `Tells every running node and control process that its disk is not an old copy, so that none waits for a peer that is down. It needs neither control nor a router, and fails if it may have missed a node. If one of them was started on an old copy, stop that one first, and don't start it until this has ended: otherwise acknowledged writes can be lost. If the peer can be started again, do that instead.`
+	return `Tells every running node and control process that its disk is not an old copy, so that none waits for a peer that is down. It needs neither control nor a router, and fails if it may have missed a node. If one of them was started on an old copy, stop that one first, and don't start it until this has ended: otherwise acknowledged writes can be lost. If that peer may be running, and is only cut off, you also vouch that for 30 minutes you will put back no copy of a disk that was made during a planned reboot. If the peer can be started again, do that instead.`
 }
 
 // Run runs the command.

@@ -94,6 +94,9 @@ func (w *world) trustDisks() {
 }
 
 func (p *process) trustDisk() {
+	for _, k := range p.workers {
+		k.shard.DropSeals()
+	}
 	p.incarnation.Trusted = true
 	p.tellConditions()
 	p.machine.syncNow(p.incarnation)

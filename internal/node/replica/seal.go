@@ -70,6 +70,9 @@ func Seal(r *Replica) bool {
 	return true
 }
 
+// DropSeals breaks those that the replica holds for others.
+func DropSeals(r *Replica) { r.seals.held = nil }
+
 // offerSeal gives a run the same number however often it asks, so that it may take any of the answers.
 func (c *core) offerSeal(now time.Duration, to *wire.Identity) *wire.PeerMessage {
 	if c.seals.heldFor(to.Address) == nil {
@@ -122,6 +125,9 @@ func (s *seals) hear(from *wire.Identity, m *wire.PeerMessage) {
 func (c *core) sealIntact(now time.Duration, a asker) bool {
 	held := c.seals.heldFor(a.Address)
 	if held == nil || held.nonce == 0 || held.nonce != a.nonce || now >= held.lapses {
+		return false
+	}
+	if c.host.Lost(c.host.Self().Store) { // no recovery asks such a voter
 		return false
 	}
 	mayBeCommitted := c.log.last.index

@@ -24,3 +24,11 @@ func (s *Shard) Seal() (sealed int) {
 	s.host.disk.Commit()
 	return sealed
 }
+
+// DropSeals breaks those that the shard holds for other nodes. It is for when an operator
+// vouches for the disks, since those nodes may then take part without this one's hearing of it.
+func (s *Shard) DropSeals() {
+	for g := range s.tables.groups {
+		replica.DropSeals(g.replica)
+	}
+}

@@ -141,6 +141,10 @@ func TestASealDoesNotVouchForWhatMayBeAnOldDisk(t *testing.T) {
 				})
 			}
 		},
+		"an operator's word has reached the holder": func(st *stage, _ *memory.Engine) { st.actors["a"].shard.DropSeals() },
+		"the holder has been declared lost": func(st *stage, _ *memory.Engine) {
+			st.tell(Conditions{LostStores: []uint64{st.actors["a"].self.Store}}, "a")
+		},
 		"the seal has lapsed": func(st *stage, _ *memory.Engine) { st.run(31 * time.Minute) },
 		"the partition has split": func(st *stage, _ *memory.Engine) {
 			st.admin(loggedSplitAt, splitOp())
