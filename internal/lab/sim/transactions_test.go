@@ -53,7 +53,7 @@ func playMarket(t *testing.T, budget float64, play func(market)) {
 		w.faults = &faults{w: w}
 		w.runFor(2 * reportEvery)
 		for _, name := range []string{"pools", "players"} {
-			spec := specOf(name, budget/10, budget, 0, true)
+			spec := specOf(name, min(budget, 1000), budget, 0, true)
 			delete(spec.Tags, partitionsTag)
 			w.control.create(spec, 0)
 		}
@@ -202,6 +202,37 @@ func TestTransactionsThatMeetTakeTurns(t *testing.T) {
 	})
 }
 
+// The locks of a dead router leave a second's backlog, whose transactions hold locks while they wait for more.
+func TestABacklogOfTransactionsDrains(t *testing.T) {
+	playMarket(t, 4000, func(m market) {
+		for i := range 24 {
+			m.accounts = append(m.accounts, player("account", i))
+		}
+		var traded, written *tab
+		for second := range 8 {
+			traded = m.over(time.Second, 110, func(b *tab, r *router, _ int) { m.pay(b, r, m.some(m.accounts)...) })
+			written = m.over(time.Second, 100, func(b *tab, r *router, _ int) { m.pay(b, r, pick(m.w, m.accounts...)) })
+			read := m.over(time.Second, 40, func(b *tab, r *router, i int) {
+				tables, requests := m.w.clients.compile(m.readOf(m.some(m.accounts)))
+				if i%8 == 0 {
+					tables, requests = m.w.clients.compile(m.audit())
+				}
+				caller{router: r}.transact(tables, requests, b.answer(m.w))
+			})
+			if second == 1 {
+				m.pay(new(tab), m.w.routers[0], m.accounts[:6]...)
+				m.w.runFor(2 * ms)
+				killRouter(m.w, 0)
+			}
+			m.w.runFor(time.Second)
+			defer t.Logf("second %d\ntrades: %v\nreads: %v\nwrites: %v", second, traded, read, written)
+		}
+		m.w.runFor(requestTimeout)
+		m.wantAllDone("last trades", traded, 110)
+		m.wantAllDone("last writes", written, 100)
+	})
+}
+
 func TestTransactionsOfAHundredItems(t *testing.T) {
 	playMarket(t, 4000, func(m market) {
 		for _, format := range []string{"one/%d", "many%d"} {
@@ -217,6 +248,30 @@ func TestTransactionsOfAHundredItems(t *testing.T) {
 			m.wantAllDone(format, b, 3)
 		}
 	})
+}
+
+func TestATransactionMayCostSecondsOfItsBudget(t *testing.T) {
+	for _, c := range []struct {
+		budget, items int
+		want          string
+	}{{10, 4, "DONE"}, {10, 10, "DONE"}, {10, 20, "DONE"}, {100, 100, "DONE"}, {10, 100, "TABLE_BUDGET"}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			playMarket(t, float64(c.budget), func(m market) {
+				var all []holding
+				for i := range c.items {
+					all = append(all, player("p", i))
+				}
+				b := new(tab)
+				m.pay(b, m.w.routers[0], append(all, holding{"pools", "cup"})...)
+				tables, requests := m.w.clients.compile(m.readOf(all))
+				caller{router: m.w.routers[0]}.transact(tables, requests, b.answer(m.w))
+				m.w.runFor(requestTimeout)
+				if t.Log(b); b.outcomes[c.want] != 2 || c.want != "DONE" && b.quantile(1) > 50*ms {
+					t.Errorf("want %s for the write and the read, and any refusal at once", c.want)
+				}
+			})
+		})
+	}
 }
 
 // has returns a table that has a record of this kind on some disk, or zero. The kind is l for a lock, or c for a commitment.

@@ -56,6 +56,9 @@ func (s *server) wasRead(c *call, r result) {
 	if c.req.Step.Is(wire.Step_READ_ONCE) {
 		r.outcome.Units *= wire.TransactionPrice
 	}
+	if c.req.Step != nil && c.req.PageStep == wire.PageStep_LATER_READ { // its transaction has paid the budget for so many
+		r.outcome.Unpaid = r.outcome.Units <= c.req.Units
+	}
 	if c.ticket.Read(r.outcome.Units, r.outcome.Unpaid) {
 		s.answer(c, r)
 		return

@@ -246,8 +246,7 @@ func (s *server) admit(g *group, c *call) {
 		}
 		return
 	}
-	if spoilsCrowd(s, g, c) {
-		sendBack(s, g, c, wire.StepResult_CROWDED)
+	if c.req.Step != nil && redirectsStep(s, g, c) {
 		return
 	}
 	c.admitter = g.table.admission

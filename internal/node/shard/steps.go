@@ -22,10 +22,27 @@ func finish(s *server, g *group, c *call) {
 	}
 }
 
+// redirectsStep reports whether it has sent back a step that its router should take in another way.
+func redirectsStep(s *server, g *group, c *call) bool {
+	budget := g.replica.State().Settings.WriteBudget
+	if c.req.Kind == wire.Request_GET || c.req.Step.Reads {
+		budget = g.replica.State().Settings.ReadBudget
+	}
+	switch {
+	case uint64(c.req.Step.TablePrice) > budget/2 && !c.req.Retry: // about what is there at one time
+		s.reply(c, &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY, PayFirst: true}, 0)
+	case spoilsCrowd(s, g, c):
+		sendBack(s, g, c, wire.StepResult_CROWDED)
+	default:
+		return false
+	}
+	return true
+}
+
 // spoilsCrowd reports whether a step would lock an item that many want, or keep a hot key's writes from sharing an entry.
 func spoilsCrowd(s *server, g *group, c *call) bool {
 	switch step := c.req.Step; {
-	case step == nil || step.Insists || c.req.Retry:
+	case step.Insists || c.req.Retry:
 		return false
 	case step.Role == wire.Step_PREPARE:
 		return c.req.Announced || admission.Crowded(s.now, g.table.admission, c.req.Hash)
@@ -52,9 +69,15 @@ func (c *call) joinsNoCrowd() bool {
 
 // asCharged returns the request as admission is to see it. A transaction of reads pays for reads, even where it takes locks.
 func asCharged(req *wire.Request) *wire.Request {
+	kind := req.Kind
 	if req.Step.GetReads() {
+		kind = wire.Request_GET
+	} else if req.Step.Is(wire.Step_PAY) {
+		kind = wire.Request_WRITE
+	}
+	if kind != req.Kind {
 		req = req.CloneVT()
-		req.Kind = wire.Request_GET
+		req.Kind = kind
 	}
 	return req
 }

@@ -42,7 +42,7 @@ func formTeam(s *server, g *group, from Client, req *wire.Request) {
 	req.Id, req.Body, req.Step = 0, nil, nil
 	for i, it := range step.Others {
 		other := req.CloneVT()
-		other.Id, other.Step, other.Noticed = uint64(i+1), shared.CloneVT(), false
+		other.Id, other.Step = uint64(i+1), shared.CloneVT()
 		other.Step.Follows = it.Follows
 		other.Hash, other.Key, other.Body, other.Units, other.Heat, other.Shed = it.Hash, it.Key, it.Body, it.Units, it.Heat, it.Shed
 		t.others = append(t.others, other)

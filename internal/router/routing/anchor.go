@@ -61,14 +61,23 @@ func (t *transaction) heat(p *part) float32 {
 	return p.req.Heat
 }
 
-// anchor returns the last of the parts that are hot, or of all if none is. An earlier one must stand out, for all who use it.
+// anchor returns the last of the parts that are hot, or of all if none is. An earlier one must stand out.
+//
+// If others lock that item, it can be waited for only in its turn, and so the last part decides.
+// One that combines its writes has the most to lose by more locks, so that is put off if it is the only hot one.
 func (t *transaction) anchor() *part {
-	anchor := t.parts[len(t.parts)-1]
+	last := t.parts[len(t.parts)-1]
+	anchor, hot := last, 0
 	for _, p := range slices.Backward(t.parts) {
-		crowd, _ := t.crowds.find(t.r.now, keyOf(p))
-		if rival := t.heat(anchor); t.heat(p) > outranks*rival && (rival == 0 || !crowd.locked || crowd.combines) {
+		if t.heat(p) > 0 {
+			hot++
+		}
+		if t.heat(p) > outranks*t.heat(anchor) {
 			anchor = p
 		}
+	}
+	if crowd, _ := t.crowds.find(t.r.now, keyOf(anchor)); crowd.locked && (!crowd.combines || hot > 1 || t.attempts > 3) {
+		return last
 	}
 	return anchor
 }

@@ -91,7 +91,7 @@ func (a *attempt) prepare() {
 	anchor := a.deciders[0].party()
 	for _, p := range wave {
 		step := a.step(wire.Step_PREPARE, len(wave) == 1 && a.inTurn(wave))
-		step.Anchor, step.Insists = anchor, p.sentBack || !a.writes || a.heat(a.deciders[0]) > 0
+		step.Anchor, step.Insists = anchor, a.heat(p) > 0 || !a.writes || a.heat(a.deciders[0]) > 0
 		a.send(p, a.request(p, wire.Request_WRITE, step), a.deadline-2*lastTry, func(reply *wire.Reply) { a.prepared(p, reply) })
 	}
 }

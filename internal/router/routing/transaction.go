@@ -56,9 +56,12 @@ type part struct {
 	req    *wire.Request // as it was given
 	result *wire.TransactionResult_Part
 
-	follows   bool // see wire.Step
-	contended bool // an attempt has found it locked, or changing
-	sentBack  bool // its leader has called it crowded, and won't be listened to again
+	tablePrice uint32 // see wire.Step
+	prepaid    bool   // that has been paid
+	follows    bool   // see wire.Step
+	visited    bool   // its leader has had a step for it. The next are the router's doing, and don't make the key hotter
+	contended  bool   // an attempt has found it locked, or changing
+	sentBack   bool   // its leader has called it crowded, and won't be listened to again
 }
 
 // Run takes a transaction: requests for different items, each in the table of the same index. They are either all GETs,
@@ -92,10 +95,17 @@ func (co *Coordinator) Run(now time.Duration, tables []*Table, requests []*wire.
 	for i := visitingItems; i < len(t.parts); i++ {
 		t.parts[i].follows = keyOf(t.parts[i]) == keyOf(t.parts[i-visitingItems])
 	}
+	addUpPrices(t.parts)
 	t.digest = digestOf(t.parts)
 	if shed := t.shed(); shed != nil {
 		t.refuse(shed, shed.table.ShedReply(now, t.writes))
-	} else if t.writes {
+	} else {
+		t.begin()
+	}
+}
+
+func (t *transaction) begin() {
+	if t.writes {
 		t.try()
 	} else {
 		readTwice(t)
@@ -137,8 +147,11 @@ func (t *transaction) request(p *part, kind wire.Request_Kind, step *wire.Step) 
 		RequestId: given.RequestId, SignedMs: given.SignedMs, RandomId: given.RandomId, Strong: kind == wire.Request_GET,
 		QueuedMs: uint32(max(t.r.now-t.r.unread()-t.arrived, 0).Milliseconds()),
 	}
-	if step != nil {
-		step.Follows = p.follows
+	if step != nil && step.Role != wire.Step_PAY {
+		req.Noticed, p.visited = p.visited, true
+		if step.Follows, step.TablePrice = p.follows, p.tablePrice; p.prepaid {
+			req.PageStep, req.PageAgeNs = wire.PageStep_LATER_READ, int64(t.r.now-t.arrived) // it pays only the ceiling
+		}
 	}
 	if kind == wire.Request_WRITE || step.Is(wire.Step_READ_ONCE) {
 		req.Body, req.Units = given.Body, p.leastPrice()
@@ -220,6 +233,10 @@ func (t *transaction) conclude(status wire.StepResult_Status) {
 // refuse ends a transaction that has had no effect, with a part's reply.
 // If that is unknown, so is the transaction: a failed condition may have been recorded, which a retry would be told of.
 func (t *transaction) refuse(p *part, reply *wire.Reply) {
+	if reply.PayFirst {
+		prepay(t, p)
+		return
+	}
 	if reply.Status == wire.Reply_UNKNOWN && !t.writes {
 		reply = unreachable
 	}

@@ -816,6 +816,7 @@ type Reply struct {
 	Routes       []*Route               `protobuf:"bytes,8,rep,name=routes,proto3" json:"routes,omitempty"`                                      // may come with any status
 	SendAgain    bool                   `protobuf:"varint,280,opt,name=send_again,json=sendAgain,proto3" json:"send_again,omitempty"`            // with MISADDRESSED, to a router that said clients_wait: this node leads, but needs a later word of that
 	Part         uint32                 `protobuf:"varint,340,opt,name=part,proto3" json:"part,omitempty"`                                       // of a transaction that is REFUSED or has NO_TABLE: which of its requests met that; or of a step, which of its items
+	PayFirst     bool                   `protobuf:"varint,342,opt,name=pay_first,json=payFirst,proto3" json:"pay_first,omitempty"`               // with a step's refusal: its table_price must be paid at once
 	Stamp        []byte                 `protobuf:"bytes,341,opt,name=stamp,proto3" json:"stamp,omitempty"`                                      // for READ_STAMPED. Two are equal only if the item was neither locked nor changed between them. Empty if it is locked
 	DiskFull     bool                   `protobuf:"varint,15,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`                // is why it was refused as BUSY
 	Index        string                 `protobuf:"bytes,240,opt,name=index,proto3" json:"index,omitempty"`                                      // the name of the global index for whose sake a write was refused
@@ -928,6 +929,13 @@ func (x *Reply) GetPart() uint32 {
 		return x.Part
 	}
 	return 0
+}
+
+func (x *Reply) GetPayFirst() bool {
+	if x != nil {
+		return x.PayFirst
+	}
+	return false
 }
 
 func (x *Reply) GetStamp() []byte {
@@ -1222,7 +1230,7 @@ const file_request_proto_rawDesc = "" +
 	"\x05QUERY\x10\x02\x12\b\n" +
 	"\x04SCAN\x10\x03\x12\t\n" +
 	"\x05PROBE\x10\x04\x12\v\n" +
-	"\aINQUIRY\x10\x05J\x04\b\x14\x10\x15\"\x9a\x05\n" +
+	"\aINQUIRY\x10\x05J\x04\b\x14\x10\x15\"\xb8\x05\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x19.heatsink.v1.Reply.StatusR\x06status\x12\x12\n" +
@@ -1234,7 +1242,8 @@ const file_request_proto_rawDesc = "" +
 	"\x06routes\x18\b \x03(\v2\x12.heatsink.v1.RouteR\x06routes\x12\x1e\n" +
 	"\n" +
 	"send_again\x18\x98\x02 \x01(\bR\tsendAgain\x12\x13\n" +
-	"\x04part\x18\xd4\x02 \x01(\rR\x04part\x12\x15\n" +
+	"\x04part\x18\xd4\x02 \x01(\rR\x04part\x12\x1c\n" +
+	"\tpay_first\x18\xd6\x02 \x01(\bR\bpayFirst\x12\x15\n" +
 	"\x05stamp\x18\xd5\x02 \x01(\fR\x05stamp\x12\x1b\n" +
 	"\tdisk_full\x18\x0f \x01(\bR\bdiskFull\x12\x15\n" +
 	"\x05index\x18\xf0\x01 \x01(\tR\x05index\x12%\n" +

@@ -192,6 +192,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.RetryAfterMs = m.RetryAfterMs
 	r.SendAgain = m.SendAgain
 	r.Part = m.Part
+	r.PayFirst = m.PayFirst
 	r.DiskFull = m.DiskFull
 	r.Index = m.Index
 	r.TagWouldHelp = m.TagWouldHelp
@@ -638,6 +639,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if string(this.Stamp) != string(that.Stamp) {
+		return false
+	}
+	if this.PayFirst != that.PayFirst {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1339,6 +1343,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PayFirst {
+		i--
+		if m.PayFirst {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.Stamp) > 0 {
 		i -= len(m.Stamp)
 		copy(dAtA[i:], m.Stamp)
@@ -1906,6 +1922,9 @@ func (m *Reply) SizeVT() (n int) {
 	l = len(m.Stamp)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PayFirst {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3801,6 +3820,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				m.Stamp = []byte{}
 			}
 			iNdEx = postIndex
+		case 342:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PayFirst", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PayFirst = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

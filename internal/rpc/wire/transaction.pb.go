@@ -89,6 +89,8 @@ const (
 	// Of a strong GET:
 	Step_READ_STAMPED Step_Role = 6 // the reply has a stamp
 	Step_READ_ONCE    Step_Role = 7 // it pays for both of the reads that other items get
+	// Of a GET that is a PAYMENT:
+	Step_PAY Step_Role = 8
 )
 
 // Enum value maps for Step_Role.
@@ -102,6 +104,7 @@ var (
 		5: "FORGET",
 		6: "READ_STAMPED",
 		7: "READ_ONCE",
+		8: "PAY",
 	}
 	Step_Role_value = map[string]int32{
 		"PREPARE":      0,
@@ -112,6 +115,7 @@ var (
 		"FORGET":       5,
 		"READ_STAMPED": 6,
 		"READ_ONCE":    7,
+		"PAY":          8,
 	}
 )
 
@@ -284,10 +288,11 @@ type Step struct {
 	Insists    bool                   `protobuf:"varint,7,opt,name=insists,proto3" json:"insists,omitempty"`                         // it is not to be answered as CROWDED
 	// Several other items of its key go before it, and their admission speaks for the key. It is no visit, and waits for what ordinary keys leave.
 	Follows       bool         `protobuf:"varint,12,opt,name=follows,proto3" json:"follows,omitempty"`
-	Anchor        *Party       `protobuf:"bytes,8,opt,name=anchor,proto3" json:"anchor,omitempty"`               // of a PREPARE: where the attempt will be decided
-	Locked        []*Party     `protobuf:"bytes,9,rep,name=locked,proto3" json:"locked,omitempty"`               // of a DECIDE: where it has been prepared
-	Others        []*Step_Item `protobuf:"bytes,10,rep,name=others,proto3" json:"others,omitempty"`              // of a DECIDE or a REVIEW
-	Attempts      []uint64     `protobuf:"fixed64,11,rep,packed,name=attempts,proto3" json:"attempts,omitempty"` // of a FORGET
+	TablePrice    uint32       `protobuf:"varint,13,opt,name=table_price,json=tablePrice,proto3" json:"table_price,omitempty"` // the least that the transaction has yet to pay this table, if it has several items there
+	Anchor        *Party       `protobuf:"bytes,8,opt,name=anchor,proto3" json:"anchor,omitempty"`                             // of a PREPARE: where the attempt will be decided
+	Locked        []*Party     `protobuf:"bytes,9,rep,name=locked,proto3" json:"locked,omitempty"`                             // of a DECIDE: where it has been prepared
+	Others        []*Step_Item `protobuf:"bytes,10,rep,name=others,proto3" json:"others,omitempty"`                            // of a DECIDE or a REVIEW
+	Attempts      []uint64     `protobuf:"fixed64,11,rep,packed,name=attempts,proto3" json:"attempts,omitempty"`               // of a FORGET
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +381,13 @@ func (x *Step) GetFollows() bool {
 		return x.Follows
 	}
 	return false
+}
+
+func (x *Step) GetTablePrice() uint32 {
+	if x != nil {
+		return x.TablePrice
+	}
+	return 0
 }
 
 func (x *Step) GetAnchor() *Party {
@@ -950,7 +962,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\tCOMMITTED\x10\x00\x12\r\n" +
 	"\tCANCELLED\x10\x01\x12\f\n" +
 	"\bMISMATCH\x10\x02\x12\f\n" +
-	"\bTOO_LATE\x10\x03\"\x95\x05\n" +
+	"\bTOO_LATE\x10\x03\"\xbf\x05\n" +
 	"\x04Step\x12*\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x16.heatsink.v1.Step.RoleR\x04role\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x06R\aattempt\x12\x14\n" +
@@ -960,7 +972,9 @@ const file_transaction_proto_rawDesc = "" +
 	"\vpatience_ms\x18\x06 \x01(\rR\n" +
 	"patienceMs\x12\x18\n" +
 	"\ainsists\x18\a \x01(\bR\ainsists\x12\x18\n" +
-	"\afollows\x18\f \x01(\bR\afollows\x12*\n" +
+	"\afollows\x18\f \x01(\bR\afollows\x12\x1f\n" +
+	"\vtable_price\x18\r \x01(\rR\n" +
+	"tablePrice\x12*\n" +
 	"\x06anchor\x18\b \x01(\v2\x12.heatsink.v1.PartyR\x06anchor\x12*\n" +
 	"\x06locked\x18\t \x03(\v2\x12.heatsink.v1.PartyR\x06locked\x12.\n" +
 	"\x06others\x18\n" +
@@ -973,7 +987,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\x05units\x18\x04 \x01(\rR\x05units\x12\x12\n" +
 	"\x04heat\x18\x05 \x01(\x02R\x04heat\x12\x12\n" +
 	"\x04shed\x18\x06 \x01(\x02R\x04shed\x12\x18\n" +
-	"\afollows\x18\a \x01(\bR\afollows\"o\n" +
+	"\afollows\x18\a \x01(\bR\afollows\"x\n" +
 	"\x04Role\x12\v\n" +
 	"\aPREPARE\x10\x00\x12\n" +
 	"\n" +
@@ -986,7 +1000,8 @@ const file_transaction_proto_rawDesc = "" +
 	"\n" +
 	"\x06FORGET\x10\x05\x12\x10\n" +
 	"\fREAD_STAMPED\x10\x06\x12\r\n" +
-	"\tREAD_ONCE\x10\a\"G\n" +
+	"\tREAD_ONCE\x10\a\x12\a\n" +
+	"\x03PAY\x10\b\"G\n" +
 	"\x05Party\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x14\n" +

@@ -114,6 +114,7 @@ func (m *Step) CloneVT() *Step {
 	r.PatienceMs = m.PatienceMs
 	r.Insists = m.Insists
 	r.Follows = m.Follows
+	r.TablePrice = m.TablePrice
 	r.Anchor = m.Anchor.CloneVT()
 	if rhs := m.Locked; rhs != nil {
 		tmpContainer := make([]*Party, len(rhs))
@@ -463,6 +464,9 @@ func (this *Step) EqualVT(that *Step) bool {
 		}
 	}
 	if this.Follows != that.Follows {
+		return false
+	}
+	if this.TablePrice != that.TablePrice {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -898,6 +902,11 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TablePrice != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TablePrice))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.Follows {
 		i--
@@ -1460,6 +1469,9 @@ func (m *Step) SizeVT() (n int) {
 	}
 	if m.Follows {
 		n += 2
+	}
+	if m.TablePrice != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TablePrice))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2353,6 +2365,25 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Follows = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TablePrice", wireType)
+			}
+			m.TablePrice = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TablePrice |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3899,6 +3930,25 @@ func (m *Step) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Follows = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TablePrice", wireType)
+			}
+			m.TablePrice = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TablePrice |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

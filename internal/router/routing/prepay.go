@@ -1,0 +1,40 @@
+package routing
+
+import "heatsink/internal/rpc/wire"
+
+// As a rule each step pays for its own item. But a transaction may cost more than its table's budget has at one time. Its first locks would
+// then be given up as stale while its last items waited for tokens. So its leaders have it pay the budget first, all at once, as a page does.
+
+// addUpPrices tells each part the least that its table's items cost together, if there are several.
+func addUpPrices(parts []*part) {
+	for len(parts) > 0 {
+		n, total := 0, uint32(0)
+		for ; n < len(parts) && parts[n].table == parts[0].table; n++ {
+			total += parts[n].leastPrice()
+		}
+		for _, p := range parts[:n] {
+			if n > 1 {
+				p.tablePrice = total
+			}
+		}
+		parts = parts[n:]
+	}
+}
+
+// prepay pays for all the items of a part's table, and begins the transaction again.
+func prepay(t *transaction, dear *part) {
+	req := t.request(dear, wire.Request_GET, &wire.Step{Role: wire.Step_PAY, Reads: !t.writes})
+	req.PageStep, req.Units, req.Strong = wire.PageStep_PAYMENT, dear.tablePrice, false
+	t.send(dear, req, t.deadline-lastAttempt, func(reply *wire.Reply) {
+		if reply.Status != wire.Reply_DONE {
+			t.refuse(dear, reply)
+			return
+		}
+		for _, p := range t.parts {
+			if p.table == dear.table {
+				p.prepaid, p.tablePrice = true, 0
+			}
+		}
+		t.begin()
+	})
+}
