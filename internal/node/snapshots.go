@@ -1,7 +1,7 @@
 package node
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,9 +19,11 @@ import (
 )
 
 const (
-	// A few transfers at a time finish sooner, one by one, than many at once, and each
-	// holds back its partition's log while it lasts.
-	maxSending, maxReceiving = 4, 4
+	// One transfer mostly waits, for its sender's reads or its receiver's syncs, so it takes several to keep a disk busy.
+	// More would gain nothing, and each holds back its partition's log while it lasts.
+	maxSending, maxReceiving = 8, 16
+	// Under a very low --snapshot-rate there are fewer, or each would be too slow to show progress.
+	transfersPerMiB = 4
 	// chunkBytes keeps the bursts on the network and the disk short.
 	chunkBytes = 128 << 10
 	// snapshotPatience is how long a transfer may go without progress.
@@ -50,7 +52,8 @@ type direction struct {
 
 func newSnapshots(n *node) *snapshots {
 	s := &snapshots{node: n}
-	s.out.slots, s.in.slots = make(chan struct{}, maxSending), make(chan struct{}, maxReceiving)
+	most := cmp.Or(transfersPerMiB*n.cfg.SnapshotRate, maxReceiving)
+	s.out.slots, s.in.slots = make(chan struct{}, min(most, maxSending)), make(chan struct{}, min(most, maxReceiving))
 	s.out.pay, s.in.pay = n.payer(background.SendingSnapshots), n.payer(background.ReceivingSnapshots)
 	return s
 }
@@ -67,7 +70,10 @@ func (d *direction) enter(ctx context.Context) error {
 func (d *direction) leave() { <-d.slots }
 
 // pass waits until the chunk fits the pace.
-func (d *direction) pass(ctx context.Context, chunk *wire.SnapshotChunk) error {
+func (s *snapshots) pass(ctx context.Context, d *direction, header *wire.SnapshotHeader, chunk *wire.SnapshotChunk) error {
+	if header.Repair {
+		s.node.background.Repairing(s.node.now())
+	}
 	size := chunk.SizeVT()
 	d.bytes.Add(uint64(size))
 	return d.pay(ctx, size)
@@ -104,9 +110,13 @@ func (s *snapshots) stream(snap *shard.Snapshot) error {
 	if err != nil {
 		return err
 	}
-	chunk, size := &wire.SnapshotChunk{Header: snap.Header}, 0
+	chunk, copies := &wire.SnapshotChunk{Header: snap.Header}, []byte(nil)
+	add := func(b []byte) {
+		copies = append(copies, b...)
+		chunk.Pairs = append(chunk.Pairs, copies[len(copies)-len(b):])
+	}
 	flush := func() error {
-		if err := s.out.pass(ctx, chunk); err != nil {
+		if err := s.pass(ctx, &s.out, snap.Header, chunk); err != nil {
 			return err
 		}
 		// The first and the last are acknowledged. After a failed Send, Recv has the reason.
@@ -115,17 +125,18 @@ func (s *snapshots) stream(snap *shard.Snapshot) error {
 				return err
 			}
 		}
-		wait.For(ctx, liveness.SnapshotPause(s.node.mesh.latenessTo(snap.Address), size))
+		wait.For(ctx, liveness.SnapshotPause(s.node.mesh.latenessTo(snap.Address), len(copies)))
 		allow(snapshotPatience)
-		chunk, size = &wire.SnapshotChunk{}, 0
+		chunk.Header, chunk.Pairs, copies = nil, chunk.Pairs[:0], copies[:0]
 		return nil
 	}
 	if err := flush(); err != nil {
 		return err
 	}
 	snap.View.Each(func(key, value []byte) bool {
-		chunk.Pairs = append(chunk.Pairs, bytes.Clone(key), bytes.Clone(value))
-		if size += len(key) + len(value); size >= chunkBytes {
+		add(key)
+		add(value)
+		if len(copies) >= chunkBytes {
 			err = flush()
 		}
 		return err == nil
@@ -140,7 +151,7 @@ func (s *snapshots) stream(snap *shard.Snapshot) error {
 
 type snapshotStream = link.Stream[wire.SnapshotAck, wire.SnapshotChunk]
 
-// serveSnapshot takes a partition's data from its leader.
+// serveSnapshot takes a partition's data from its leader, or from a follower in the leader's name.
 func (n *node) serveSnapshot(ctx context.Context, stream snapshotStream) error {
 	ctx, allow, done := impatient(ctx)
 	defer done()
@@ -184,7 +195,7 @@ func (s *snapshots) receive(ctx context.Context, stream snapshotStream, progress
 	if err != nil {
 		return err
 	}
-	if err := s.stage(ctx, stream, data, progress); err != nil {
+	if err := s.stage(ctx, stream, header, data, progress); err != nil {
 		data.Discard()
 		return err
 	}
@@ -223,14 +234,14 @@ func (s *snapshots) install(w *worker, header *wire.SnapshotHeader, staged store
 	return errors.Join(refusal, err)
 }
 
-func (s *snapshots) stage(ctx context.Context, stream snapshotStream, data store.Staged, progress func()) error {
+func (s *snapshots) stage(ctx context.Context, stream snapshotStream, header *wire.SnapshotHeader, data store.Staged, progress func()) error {
 	if err := stream.Send(&wire.SnapshotAck{}); err != nil {
 		return err
 	}
 	for {
 		chunk, err := stream.Recv()
 		if err == nil {
-			err = s.in.pass(ctx, chunk)
+			err = s.pass(ctx, &s.in, header, chunk)
 		}
 		for i := 1; err == nil && i < len(chunk.Pairs); i += 2 {
 			err = data.Add(chunk.Pairs[i-1], chunk.Pairs[i])

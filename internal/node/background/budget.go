@@ -6,6 +6,7 @@
 package background
 
 import (
+	"cmp"
 	"math"
 	"sync"
 	"time"
@@ -48,6 +49,8 @@ type Budget struct {
 	paidAt [kinds]time.Duration // when each kind will have paid for what it has done
 	rate   float64
 
+	repairUntil time.Duration
+
 	began         time.Duration // the period
 	spent         float64       // bytes, in it
 	used          float64       // bytes a second, in the last few
@@ -75,6 +78,13 @@ func (b *Budget) Spend(now time.Duration, kind Kind, bytes int) (rest time.Durat
 	return max(0, b.paidAt[kind]-now)
 }
 
+// Repairing says that some of the work restores a partition's third replica. It must be said again within a second.
+func (b *Budget) Repairing(now time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.repairUntil = now + time.Second
+}
+
 // AdmitWrite reports whether a hot key may make a large write now, and charges for it if so.
 func (b *Budget) AdmitWrite(now time.Duration, bytes int) bool {
 	if b == nil {
@@ -98,10 +108,7 @@ func (b *Budget) charge(now time.Duration, kind Kind, bytes int, credit time.Dur
 			sharing++
 		}
 	}
-	rate := b.rate / sharing
-	if limit := b.limits[kind]; limit > 0 {
-		rate = min(rate, limit)
-	}
+	rate := min(b.rate/sharing, cmp.Or(b.limits[kind], ceiling))
 	b.paidAt[kind] = max(b.paidAt[kind], now-credit) + time.Duration(float64(bytes)/rate*float64(time.Second))
 	b.spent += float64(bytes)
 }
@@ -113,10 +120,14 @@ func (b *Budget) Served(now, took time.Duration, write bool) {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	factor := lateFactor
+	if now < b.repairUntil {
+		factor = repairFactor
+	}
 	if write {
-		b.writes.add(took)
+		b.writes.add(took, factor)
 	} else {
-		b.reads.add(took)
+		b.reads.add(took, factor)
 	}
 	b.adjust(now)
 }
@@ -127,6 +138,15 @@ func (b *Budget) Rate(now time.Duration) float64 {
 	defer b.mu.Unlock()
 	b.adjust(now)
 	return b.rate
+}
+
+// RateFor returns the most that one kind of work may now use, and whether requests or an operator have lowered that.
+func (b *Budget) RateFor(now time.Duration, kind Kind) (rate float64, lowered bool) {
+	if b == nil {
+		return ceiling, false
+	}
+	rate = min(b.Rate(now), cmp.Or(b.limits[kind], ceiling))
+	return rate, rate < ceiling
 }
 
 // adjust ends a period, if one is over.
