@@ -69,7 +69,7 @@ func (x AdminResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AdminResult_Status.Descriptor instead.
 func (AdminResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{21, 0}
+	return file_node_proto_rawDescGZIP(), []int{23, 0}
 }
 
 // An Identity names one run of one store.
@@ -458,6 +458,8 @@ type PeerMessage struct {
 	//	*PeerMessage_Settlement
 	//	*PeerMessage_FeedBatch
 	//	*PeerMessage_FeedReceipt
+	//	*PeerMessage_Delegation
+	//	*PeerMessage_DelegationResult
 	Kind          isPeerMessage_Kind `protobuf_oneof:"kind"`
 	ToStore       uint64             `protobuf:"fixed64,9,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"` // a new store at the same address must not take its predecessor's messages
 	unknownFields protoimpl.UnknownFields
@@ -646,6 +648,24 @@ func (x *PeerMessage) GetFeedReceipt() *FeedReceipt {
 	return nil
 }
 
+func (x *PeerMessage) GetDelegation() *Delegation {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_Delegation); ok {
+			return x.Delegation
+		}
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetDelegationResult() *DelegationResult {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_DelegationResult); ok {
+			return x.DelegationResult
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetToStore() uint64 {
 	if x != nil {
 		return x.ToStore
@@ -709,6 +729,14 @@ type PeerMessage_FeedReceipt struct {
 	FeedReceipt *FeedReceipt `protobuf:"bytes,241,opt,name=feed_receipt,json=feedReceipt,proto3,oneof"` // likewise, for the table that feeds it
 }
 
+type PeerMessage_Delegation struct {
+	Delegation *Delegation `protobuf:"bytes,380,opt,name=delegation,proto3,oneof"`
+}
+
+type PeerMessage_DelegationResult struct {
+	DelegationResult *DelegationResult `protobuf:"bytes,381,opt,name=delegation_result,json=delegationResult,proto3,oneof"`
+}
+
 func (*PeerMessage_Raft) isPeerMessage_Kind() {}
 
 func (*PeerMessage_RecoveryRequest) isPeerMessage_Kind() {}
@@ -734,6 +762,10 @@ func (*PeerMessage_Settlement) isPeerMessage_Kind() {}
 func (*PeerMessage_FeedBatch) isPeerMessage_Kind() {}
 
 func (*PeerMessage_FeedReceipt) isPeerMessage_Kind() {}
+
+func (*PeerMessage_Delegation) isPeerMessage_Kind() {}
+
+func (*PeerMessage_DelegationResult) isPeerMessage_Kind() {}
 
 // A RecoveryRequest asks another replica what it knows of the group.
 type RecoveryRequest struct {
@@ -1054,14 +1086,15 @@ func (x *SealOffer) GetBoot() uint64 {
 
 type SnapshotHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sender        *Identity              `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	Sender        *Identity              `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"` // the leader's node, even if a follower sends the data
 	ToStore       uint64                 `protobuf:"fixed64,2,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"`
 	From          uint64                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"` // replica IDs
 	To            uint64                 `protobuf:"varint,4,opt,name=to,proto3" json:"to,omitempty"`
 	Term          uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	State         *PartitionState        `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
 	Directory     *Directory             `protobuf:"bytes,7,opt,name=directory,proto3" json:"directory,omitempty"`
-	Needed        bool                   `protobuf:"varint,20,opt,name=needed,proto3" json:"needed,omitempty"` // the group has no majority without the receiver, so it may use the reserve of a full disk
+	Needed        bool                   `protobuf:"varint,20,opt,name=needed,proto3" json:"needed,omitempty"`  // the group has no majority without the receiver, so it may use the reserve of a full disk
+	Repair        bool                   `protobuf:"varint,380,opt,name=repair,proto3" json:"repair,omitempty"` // until it ends, the group is short of a replica
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1148,6 +1181,13 @@ func (x *SnapshotHeader) GetDirectory() *Directory {
 func (x *SnapshotHeader) GetNeeded() bool {
 	if x != nil {
 		return x.Needed
+	}
+	return false
+}
+
+func (x *SnapshotHeader) GetRepair() bool {
+	if x != nil {
+		return x.Repair
 	}
 	return false
 }
@@ -1249,6 +1289,143 @@ func (*SnapshotAck) Descriptor() ([]byte, []int) {
 	return file_node_proto_rawDescGZIP(), []int{11}
 }
 
+// A Delegation asks a follower to send a snapshot in its leader's name. It is always answered.
+type Delegation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Header        *SnapshotHeader        `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`          // without the state, which is the follower's own
+	Generation    uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"` // that the state must be of
+	Earliest      uint64                 `protobuf:"varint,4,opt,name=earliest,proto3" json:"earliest,omitempty"`     // the index that it must have reached: the leader keeps the entries after this one
+	Rate          float64                `protobuf:"fixed64,5,opt,name=rate,proto3" json:"rate,omitempty"`            // the bytes a second at which the leader could send it now
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Delegation) Reset() {
+	*x = Delegation{}
+	mi := &file_node_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Delegation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Delegation) ProtoMessage() {}
+
+func (x *Delegation) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Delegation.ProtoReflect.Descriptor instead.
+func (*Delegation) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Delegation) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Delegation) GetHeader() *SnapshotHeader {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *Delegation) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Delegation) GetEarliest() uint64 {
+	if x != nil {
+		return x.Earliest
+	}
+	return 0
+}
+
+func (x *Delegation) GetRate() float64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+type DelegationResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Boot          uint64                 `protobuf:"fixed64,2,opt,name=boot,proto3" json:"boot,omitempty"` // of the leader's node, whose next run uses the same IDs
+	Delivered     bool                   `protobuf:"varint,3,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DelegationResult) Reset() {
+	*x = DelegationResult{}
+	mi := &file_node_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DelegationResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DelegationResult) ProtoMessage() {}
+
+func (x *DelegationResult) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DelegationResult.ProtoReflect.Descriptor instead.
+func (*DelegationResult) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *DelegationResult) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *DelegationResult) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *DelegationResult) GetDelivered() bool {
+	if x != nil {
+		return x.Delivered
+	}
+	return false
+}
+
 type AdminRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Ops            []*AdminOp             `protobuf:"bytes,1,rep,name=ops,proto3" json:"ops,omitempty"`
@@ -1261,7 +1438,7 @@ type AdminRequest struct {
 
 func (x *AdminRequest) Reset() {
 	*x = AdminRequest{}
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1450,7 @@ func (x *AdminRequest) String() string {
 func (*AdminRequest) ProtoMessage() {}
 
 func (x *AdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1463,7 @@ func (x *AdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminRequest.ProtoReflect.Descriptor instead.
 func (*AdminRequest) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{12}
+	return file_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AdminRequest) GetOps() []*AdminOp {
@@ -1328,7 +1505,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1517,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1530,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{13}
+	return file_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AdminResponse) GetResults() []*AdminResult {
@@ -1390,7 +1567,7 @@ type NodeHealth struct {
 
 func (x *NodeHealth) Reset() {
 	*x = NodeHealth{}
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1579,7 @@ func (x *NodeHealth) String() string {
 func (*NodeHealth) ProtoMessage() {}
 
 func (x *NodeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1592,7 @@ func (x *NodeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeHealth.ProtoReflect.Descriptor instead.
 func (*NodeHealth) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{14}
+	return file_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeHealth) GetReplicas() uint32 {
@@ -1478,7 +1655,7 @@ type AdminOp struct {
 
 func (x *AdminOp) Reset() {
 	*x = AdminOp{}
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1667,7 @@ func (x *AdminOp) String() string {
 func (*AdminOp) ProtoMessage() {}
 
 func (x *AdminOp) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1680,7 @@ func (x *AdminOp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminOp.ProtoReflect.Descriptor instead.
 func (*AdminOp) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{15}
+	return file_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AdminOp) GetTable() uint64 {
@@ -1778,7 +1955,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1967,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1980,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{16}
+	return file_node_proto_rawDescGZIP(), []int{18}
 }
 
 // A Recall is answered with the status of every replica that has data, the table's directory, and the latest settings that any has logged.
@@ -1816,7 +1993,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +2005,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +2018,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{17}
+	return file_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Recall) GetKnownVersion() uint64 {
@@ -1862,7 +2039,7 @@ type CreateReplica struct {
 
 func (x *CreateReplica) Reset() {
 	*x = CreateReplica{}
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +2051,7 @@ func (x *CreateReplica) String() string {
 func (*CreateReplica) ProtoMessage() {}
 
 func (x *CreateReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +2064,7 @@ func (x *CreateReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateReplica.ProtoReflect.Descriptor instead.
 func (*CreateReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{18}
+	return file_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CreateReplica) GetDesc() *Descriptor {
@@ -1921,7 +2098,7 @@ type MergeOrder struct {
 
 func (x *MergeOrder) Reset() {
 	*x = MergeOrder{}
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +2110,7 @@ func (x *MergeOrder) String() string {
 func (*MergeOrder) ProtoMessage() {}
 
 func (x *MergeOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +2123,7 @@ func (x *MergeOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeOrder.ProtoReflect.Descriptor instead.
 func (*MergeOrder) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{19}
+	return file_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MergeOrder) GetRightGeneration() uint64 {
@@ -1973,7 +2150,7 @@ type MoveReplica struct {
 
 func (x *MoveReplica) Reset() {
 	*x = MoveReplica{}
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2162,7 @@ func (x *MoveReplica) String() string {
 func (*MoveReplica) ProtoMessage() {}
 
 func (x *MoveReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2175,7 @@ func (x *MoveReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplica.ProtoReflect.Descriptor instead.
 func (*MoveReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{20}
+	return file_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MoveReplica) GetFromStore() uint64 {
@@ -2031,7 +2208,7 @@ type AdminResult struct {
 
 func (x *AdminResult) Reset() {
 	*x = AdminResult{}
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2220,7 @@ func (x *AdminResult) String() string {
 func (*AdminResult) ProtoMessage() {}
 
 func (x *AdminResult) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2233,7 @@ func (x *AdminResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResult.ProtoReflect.Descriptor instead.
 func (*AdminResult) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{21}
+	return file_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AdminResult) GetStatus() AdminResult_Status {
@@ -2136,7 +2313,7 @@ type RecentWrites struct {
 
 func (x *RecentWrites) Reset() {
 	*x = RecentWrites{}
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2148,7 +2325,7 @@ func (x *RecentWrites) String() string {
 func (*RecentWrites) ProtoMessage() {}
 
 func (x *RecentWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2161,7 +2338,7 @@ func (x *RecentWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentWrites.ProtoReflect.Descriptor instead.
 func (*RecentWrites) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{22}
+	return file_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RecentWrites) GetFirst() uint64 {
@@ -2273,7 +2450,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2285,7 +2462,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2298,7 +2475,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{23}
+	return file_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PartitionStatus) GetRoute() *Route {
@@ -2447,7 +2624,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2459,7 +2636,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2472,7 +2649,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{24}
+	return file_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NodeReport) GetMembership() *Membership {
@@ -2663,7 +2840,7 @@ type NodeReportAck struct {
 
 func (x *NodeReportAck) Reset() {
 	*x = NodeReportAck{}
-	mi := &file_node_proto_msgTypes[25]
+	mi := &file_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2675,7 +2852,7 @@ func (x *NodeReportAck) String() string {
 func (*NodeReportAck) ProtoMessage() {}
 
 func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[25]
+	mi := &file_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2688,7 +2865,7 @@ func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReportAck.ProtoReflect.Descriptor instead.
 func (*NodeReportAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{25}
+	return file_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NodeReportAck) GetLevel() uint32 {
@@ -2787,7 +2964,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_node_proto_msgTypes[26]
+	mi := &file_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +2976,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[26]
+	mi := &file_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +2989,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{26}
+	return file_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NodeList) GetAddresses() []string {
@@ -2847,7 +3024,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_node_proto_msgTypes[27]
+	mi := &file_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2859,7 +3036,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[27]
+	mi := &file_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2872,7 +3049,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{27}
+	return file_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Membership) GetCell() uint32 {
@@ -2929,7 +3106,7 @@ const file_node_proto_rawDesc = "" +
 	"\x04ping\x18\x04 \x01(\v2\x11.heatsink.v1.PingR\x04ping\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.heatsink.v1.PeerMessageR\bmessages\x12\x15\n" +
 	"\x06gap_ns\x18\x05 \x01(\x03R\x05gapNs\x12\x12\n" +
-	"\x04last\x18\x06 \x01(\bR\x04last\"\xf3\x06\n" +
+	"\x04last\x18\x06 \x01(\bR\x04last\"\xfe\a\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x12\n" +
@@ -2952,7 +3129,11 @@ const file_node_proto_rawDesc = "" +
 	"settlement\x128\n" +
 	"\n" +
 	"feed_batch\x18\xf0\x01 \x01(\v2\x16.heatsink.v1.FeedBatchH\x00R\tfeedBatch\x12>\n" +
-	"\ffeed_receipt\x18\xf1\x01 \x01(\v2\x18.heatsink.v1.FeedReceiptH\x00R\vfeedReceipt\x12\x19\n" +
+	"\ffeed_receipt\x18\xf1\x01 \x01(\v2\x18.heatsink.v1.FeedReceiptH\x00R\vfeedReceipt\x12:\n" +
+	"\n" +
+	"delegation\x18\xfc\x02 \x01(\v2\x17.heatsink.v1.DelegationH\x00R\n" +
+	"delegation\x12M\n" +
+	"\x11delegation_result\x18\xfd\x02 \x01(\v2\x1d.heatsink.v1.DelegationResultH\x00R\x10delegationResult\x12\x19\n" +
 	"\bto_store\x18\t \x01(\x06R\atoStoreB\x06\n" +
 	"\x04kindJ\x04\b\x18\x10\x19\"\xbc\x01\n" +
 	"\x0fRecoveryRequest\x12\x14\n" +
@@ -2989,7 +3170,7 @@ const file_node_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x06R\x06number\x12\x12\n" +
-	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\x93\x02\n" +
+	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xac\x02\n" +
 	"\x0eSnapshotHeader\x12-\n" +
 	"\x06sender\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x06sender\x12\x19\n" +
 	"\bto_store\x18\x02 \x01(\x06R\atoStore\x12\x12\n" +
@@ -2998,12 +3179,26 @@ const file_node_proto_rawDesc = "" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x121\n" +
 	"\x05state\x18\x06 \x01(\v2\x1b.heatsink.v1.PartitionStateR\x05state\x124\n" +
 	"\tdirectory\x18\a \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\x12\x16\n" +
-	"\x06needed\x18\x14 \x01(\bR\x06needed\"n\n" +
+	"\x06needed\x18\x14 \x01(\bR\x06needed\x12\x17\n" +
+	"\x06repair\x18\xfc\x02 \x01(\bR\x06repair\"n\n" +
 	"\rSnapshotChunk\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.heatsink.v1.SnapshotHeaderR\x06header\x12\x14\n" +
 	"\x05pairs\x18\x02 \x03(\fR\x05pairs\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\bR\x04last\"\r\n" +
-	"\vSnapshotAck\"\xad\x01\n" +
+	"\vSnapshotAck\"\xa1\x01\n" +
+	"\n" +
+	"Delegation\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
+	"\x06header\x18\x02 \x01(\v2\x1b.heatsink.v1.SnapshotHeaderR\x06header\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x12\x1a\n" +
+	"\bearliest\x18\x04 \x01(\x04R\bearliest\x12\x12\n" +
+	"\x04rate\x18\x05 \x01(\x01R\x04rate\"T\n" +
+	"\x10DelegationResult\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x1c\n" +
+	"\tdelivered\x18\x03 \x01(\bR\tdelivered\"\xad\x01\n" +
 	"\fAdminRequest\x12&\n" +
 	"\x03ops\x18\x01 \x03(\v2\x14.heatsink.v1.AdminOpR\x03ops\x12\x1d\n" +
 	"\n" +
@@ -3199,7 +3394,7 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_node_proto_goTypes = []any{
 	(AdminResult_Status)(0),  // 0: heatsink.v1.AdminResult.Status
 	(*Identity)(nil),         // 1: heatsink.v1.Identity
@@ -3214,115 +3409,120 @@ var file_node_proto_goTypes = []any{
 	(*SnapshotHeader)(nil),   // 10: heatsink.v1.SnapshotHeader
 	(*SnapshotChunk)(nil),    // 11: heatsink.v1.SnapshotChunk
 	(*SnapshotAck)(nil),      // 12: heatsink.v1.SnapshotAck
-	(*AdminRequest)(nil),     // 13: heatsink.v1.AdminRequest
-	(*AdminResponse)(nil),    // 14: heatsink.v1.AdminResponse
-	(*NodeHealth)(nil),       // 15: heatsink.v1.NodeHealth
-	(*AdminOp)(nil),          // 16: heatsink.v1.AdminOp
-	(*Empty)(nil),            // 17: heatsink.v1.Empty
-	(*Recall)(nil),           // 18: heatsink.v1.Recall
-	(*CreateReplica)(nil),    // 19: heatsink.v1.CreateReplica
-	(*MergeOrder)(nil),       // 20: heatsink.v1.MergeOrder
-	(*MoveReplica)(nil),      // 21: heatsink.v1.MoveReplica
-	(*AdminResult)(nil),      // 22: heatsink.v1.AdminResult
-	(*RecentWrites)(nil),     // 23: heatsink.v1.RecentWrites
-	(*PartitionStatus)(nil),  // 24: heatsink.v1.PartitionStatus
-	(*NodeReport)(nil),       // 25: heatsink.v1.NodeReport
-	(*NodeReportAck)(nil),    // 26: heatsink.v1.NodeReportAck
-	(*NodeList)(nil),         // 27: heatsink.v1.NodeList
-	(*Membership)(nil),       // 28: heatsink.v1.Membership
-	nil,                      // 29: heatsink.v1.NodeReport.DirectoriesEntry
-	nil,                      // 30: heatsink.v1.NodeReport.SettingsVersionsEntry
-	(*RaftMessage)(nil),      // 31: heatsink.v1.RaftMessage
-	(*AdmissionMessage)(nil), // 32: heatsink.v1.AdmissionMessage
-	(*LogPosition)(nil),      // 33: heatsink.v1.LogPosition
-	(*Descriptor)(nil),       // 34: heatsink.v1.Descriptor
-	(*Settlement)(nil),       // 35: heatsink.v1.Settlement
-	(*FeedBatch)(nil),        // 36: heatsink.v1.FeedBatch
-	(*FeedReceipt)(nil),      // 37: heatsink.v1.FeedReceipt
-	(*PartitionState)(nil),   // 38: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 39: heatsink.v1.Directory
-	(*Levels)(nil),           // 40: heatsink.v1.Levels
-	(*Settings)(nil),         // 41: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 42: heatsink.v1.HeatQuestion
-	(*HeatReport)(nil),       // 43: heatsink.v1.HeatReport
-	(*DateRange)(nil),        // 44: heatsink.v1.DateRange
-	(*Route)(nil),            // 45: heatsink.v1.Route
-	(*IndexCount)(nil),       // 46: heatsink.v1.IndexCount
-	(*FeedStatus)(nil),       // 47: heatsink.v1.FeedStatus
+	(*Delegation)(nil),       // 13: heatsink.v1.Delegation
+	(*DelegationResult)(nil), // 14: heatsink.v1.DelegationResult
+	(*AdminRequest)(nil),     // 15: heatsink.v1.AdminRequest
+	(*AdminResponse)(nil),    // 16: heatsink.v1.AdminResponse
+	(*NodeHealth)(nil),       // 17: heatsink.v1.NodeHealth
+	(*AdminOp)(nil),          // 18: heatsink.v1.AdminOp
+	(*Empty)(nil),            // 19: heatsink.v1.Empty
+	(*Recall)(nil),           // 20: heatsink.v1.Recall
+	(*CreateReplica)(nil),    // 21: heatsink.v1.CreateReplica
+	(*MergeOrder)(nil),       // 22: heatsink.v1.MergeOrder
+	(*MoveReplica)(nil),      // 23: heatsink.v1.MoveReplica
+	(*AdminResult)(nil),      // 24: heatsink.v1.AdminResult
+	(*RecentWrites)(nil),     // 25: heatsink.v1.RecentWrites
+	(*PartitionStatus)(nil),  // 26: heatsink.v1.PartitionStatus
+	(*NodeReport)(nil),       // 27: heatsink.v1.NodeReport
+	(*NodeReportAck)(nil),    // 28: heatsink.v1.NodeReportAck
+	(*NodeList)(nil),         // 29: heatsink.v1.NodeList
+	(*Membership)(nil),       // 30: heatsink.v1.Membership
+	nil,                      // 31: heatsink.v1.NodeReport.DirectoriesEntry
+	nil,                      // 32: heatsink.v1.NodeReport.SettingsVersionsEntry
+	(*RaftMessage)(nil),      // 33: heatsink.v1.RaftMessage
+	(*AdmissionMessage)(nil), // 34: heatsink.v1.AdmissionMessage
+	(*LogPosition)(nil),      // 35: heatsink.v1.LogPosition
+	(*Descriptor)(nil),       // 36: heatsink.v1.Descriptor
+	(*Settlement)(nil),       // 37: heatsink.v1.Settlement
+	(*FeedBatch)(nil),        // 38: heatsink.v1.FeedBatch
+	(*FeedReceipt)(nil),      // 39: heatsink.v1.FeedReceipt
+	(*PartitionState)(nil),   // 40: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 41: heatsink.v1.Directory
+	(*Levels)(nil),           // 42: heatsink.v1.Levels
+	(*Settings)(nil),         // 43: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 44: heatsink.v1.HeatQuestion
+	(*HeatReport)(nil),       // 45: heatsink.v1.HeatReport
+	(*DateRange)(nil),        // 46: heatsink.v1.DateRange
+	(*Route)(nil),            // 47: heatsink.v1.Route
+	(*IndexCount)(nil),       // 48: heatsink.v1.IndexCount
+	(*FeedStatus)(nil),       // 49: heatsink.v1.FeedStatus
 }
 var file_node_proto_depIdxs = []int32{
 	1,  // 0: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
 	3,  // 1: heatsink.v1.PeerBatch.lineage:type_name -> heatsink.v1.Lineage
 	2,  // 2: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
 	5,  // 3: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
-	31, // 4: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
+	33, // 4: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
 	6,  // 5: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
 	7,  // 6: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
-	32, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	33, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
-	34, // 9: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
+	34, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
+	35, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
+	36, // 9: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
 	8,  // 10: heatsink.v1.PeerMessage.seal_request:type_name -> heatsink.v1.SealRequest
 	9,  // 11: heatsink.v1.PeerMessage.seal_offer:type_name -> heatsink.v1.SealOffer
-	35, // 12: heatsink.v1.PeerMessage.settlement:type_name -> heatsink.v1.Settlement
-	36, // 13: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
-	37, // 14: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
-	33, // 15: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	34, // 16: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	34, // 17: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	33, // 18: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
-	1,  // 19: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	38, // 20: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	39, // 21: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
-	10, // 22: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
-	16, // 23: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	40, // 24: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
-	22, // 25: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
-	15, // 26: heatsink.v1.AdminResponse.health:type_name -> heatsink.v1.NodeHealth
-	19, // 27: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	41, // 28: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
-	17, // 29: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	21, // 30: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
-	17, // 31: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
-	17, // 32: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	39, // 33: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
-	17, // 34: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	34, // 35: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	18, // 36: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
-	42, // 37: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	20, // 38: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	34, // 39: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	41, // 40: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	39, // 41: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 42: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 43: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	24, // 44: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	43, // 45: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	23, // 46: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	41, // 47: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
-	39, // 48: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
-	44, // 49: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	44, // 50: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	45, // 51: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	46, // 52: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
-	47, // 53: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
-	28, // 54: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
-	1,  // 55: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	40, // 56: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
-	24, // 57: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	24, // 58: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	29, // 59: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	34, // 60: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	30, // 61: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
-	16, // 62: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	27, // 63: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	28, // 64: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
-	13, // 65: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	14, // 66: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	66, // [66:67] is the sub-list for method output_type
-	65, // [65:66] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	37, // 12: heatsink.v1.PeerMessage.settlement:type_name -> heatsink.v1.Settlement
+	38, // 13: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
+	39, // 14: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
+	13, // 15: heatsink.v1.PeerMessage.delegation:type_name -> heatsink.v1.Delegation
+	14, // 16: heatsink.v1.PeerMessage.delegation_result:type_name -> heatsink.v1.DelegationResult
+	35, // 17: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	36, // 18: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	36, // 19: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	35, // 20: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	1,  // 21: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
+	40, // 22: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	41, // 23: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	10, // 24: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
+	10, // 25: heatsink.v1.Delegation.header:type_name -> heatsink.v1.SnapshotHeader
+	18, // 26: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
+	42, // 27: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
+	24, // 28: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	17, // 29: heatsink.v1.AdminResponse.health:type_name -> heatsink.v1.NodeHealth
+	21, // 30: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
+	43, // 31: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	19, // 32: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
+	23, // 33: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	19, // 34: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
+	19, // 35: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
+	41, // 36: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	19, // 37: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
+	36, // 38: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	20, // 39: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
+	44, // 40: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	22, // 41: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	36, // 42: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	43, // 43: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	41, // 44: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	1,  // 45: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 46: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	26, // 47: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	45, // 48: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	25, // 49: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	43, // 50: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
+	41, // 51: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
+	46, // 52: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	46, // 53: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	47, // 54: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	48, // 55: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
+	49, // 56: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
+	30, // 57: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
+	1,  // 58: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	42, // 59: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
+	26, // 60: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	26, // 61: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	31, // 62: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	36, // 63: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	32, // 64: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
+	18, // 65: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	29, // 66: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	30, // 67: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
+	15, // 68: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	16, // 69: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	69, // [69:70] is the sub-list for method output_type
+	68, // [68:69] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -3353,8 +3553,10 @@ func file_node_proto_init() {
 		(*PeerMessage_Settlement)(nil),
 		(*PeerMessage_FeedBatch)(nil),
 		(*PeerMessage_FeedReceipt)(nil),
+		(*PeerMessage_Delegation)(nil),
+		(*PeerMessage_DelegationResult)(nil),
 	}
-	file_node_proto_msgTypes[15].OneofWrappers = []any{
+	file_node_proto_msgTypes[17].OneofWrappers = []any{
 		(*AdminOp_Create)(nil),
 		(*AdminOp_Configure)(nil),
 		(*AdminOp_Split)(nil),
@@ -3377,7 +3579,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -31,6 +31,8 @@ const (
 	SeparatedValues Level = 2 // Pebble keeps large values in files of their own
 	Cells           Level = 2
 
+	DelegatedSnapshots Level = 3
+
 	Ring           Level = 3 // a node keeps a log of its own, and Pebble none
 	Seals          Level = 3 // a node that stops for a reboot leaves proof with its peers
 	GlobalIndexes  Level = 3
@@ -54,6 +56,9 @@ var introduced = map[Level][]string{
 		"TableChange.preparation", "ClusterStatus.announcements", "Request.announced",
 	},
 	3: {
+		// Snapshots that followers send.
+		"PeerMessage.delegation", "PeerMessage.delegation_result",
+
 		// Feeding a global index.
 		"Index.partition_key", "IndexedTable.feeds", "Settings.index_of", "Directory.feeds", "PartitionState.feed", "PartitionState.fed_epoch",
 		"Change.global_entries", "SweptItem.global_entries", "EntryChange.global_index", "Command.feed", "Command.entries",
@@ -71,7 +76,7 @@ var introduced = map[Level][]string{
 		"Reply.tag_would_help", "BusyKey.sharing_would_help", "BusyKey.combining_would_help",
 
 		// Transactions.
-		"Write.CHECK", "Request.step", "Reply.part", "Reply.stamp", "PeerMessage.settlement", "PartitionState.transactions",
+		"Write.CHECK", "Request.step", "Reply.part", "Reply.stamp", "Reply.pay_first", "PeerMessage.settlement", "PartitionState.transactions",
 		"Command.transactions", "WriteCommand.lock", "WriteCommand.unlock", "WriteCommand.commitments",
 
 		// Inquiries.
