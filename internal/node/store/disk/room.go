@@ -116,7 +116,7 @@ func (e *Engine) Fullness() (full, spent bool) {
 	}
 	if full {
 		wait.Wake(e.cutLogs.wanted)
-		wait.Wake(e.squeeze)
+		wait.Wake(e.squeezer.wanted)
 		e.room.holdForLog()
 	}
 	return full || e.debt.full.Load(), spent || e.debt.spent.Load()

@@ -50,16 +50,21 @@ func (s *stripes) policy(key []byte) (_ pebble.SpanPolicy, end []byte, _ error) 
 	return
 }
 
-// squeezeLoop frees whatever is dead on a full disk, one file at a time. Pebble compacts only as writes
+// A squeezer frees whatever is dead on a full disk, one file at a time. Pebble compacts only as writes
 // call for it, and leaves a tenth of the store above the versions that it replaces. A full disk gets no more writes.
 // A round of a large store takes long, so what is known to be dead is compacted directly too (reclaims, cutLogs).
-func (e *Engine) squeezeLoop(ctx context.Context) {
+type squeezer struct {
+	*Engine
+	wanted chan struct{}
+}
+
+func (e squeezer) run(ctx context.Context) {
 	var from []byte
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-e.squeeze:
+		case <-e.wanted:
 		}
 		if e.mustSqueeze() && e.room.owed.Load() > minReclaim {
 			e.flush(ctx)
@@ -78,13 +83,13 @@ func (e *Engine) squeezeLoop(ctx context.Context) {
 	}
 }
 
-func (e *Engine) mustSqueeze() bool {
+func (e squeezer) mustSqueeze() bool {
 	e.room.look()
 	return e.room.full.Load() && e.room.mayCompact() && !e.WaitingForRoom() && !e.scheduler.resting.Load()
 }
 
 // nextToSqueeze returns the span of the next file in the lowest level that has another file above it. It goes round.
-func (e *Engine) nextToSqueeze(from []byte) (store.Span, bool) {
+func (e squeezer) nextToSqueeze(from []byte) (store.Span, bool) {
 	levels, err := e.db.SSTables()
 	e.check(err)
 	lowest, above := levels[len(levels)-1], slices.Concat(levels[:len(levels)-1]...)
