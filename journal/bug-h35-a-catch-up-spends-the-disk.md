@@ -55,4 +55,4 @@ It took four parts. Each of the first three was found by making the store's test
 The compactions of deleted items and cut logs are now only short cuts. They stay, since a round of a large store would take many minutes to reach them.
 
 **Tests.** `TestAFullDiskCatchesUpOnSmallItems`, `TestAFullDiskDropsOldVersionsUnasked` and `TestRoomThatFlushesAndCompactionsWillNeedCountsAsTaken`.
-`TestACompactionThatDoesNotFitLeavesRoomToDelete` now turns stripes off, or its compaction would fit.
+`TestACompactionThatDoesNotFitLeavesRoomToDelete` now turns stripes and small files off, or its compaction would fit.

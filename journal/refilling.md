@@ -60,8 +60,21 @@ So a start that finds the receipt redoes the intent, and has the whole snapshot.
 
 ## Figures
 
-How late a request may be before a repair gives way, as a multiple of the calm p98. One run each of `heatsink bench disk --mb 1500 --memory 150 --partitions 120 --parts refill --warm-up 2s --calm 5s --surge 5s`,
-on a 32-core virtual machine whose three nodes shared a disk:
+Old and new in turn, with `heatsink bench disk --mb 1500 --memory 150 --partitions 120 --parts refill --warm-up 2s --calm 5s --surge 6s`, on a quiet 32-core virtual machine whose three nodes shared a disk.
+These partitions are six times as large as those that gave 73 to 83, which suits the old build. The whole refill includes the node's start and control's report.
+
+| | old | new |
+|---|---|---|
+| MB a second, under traffic | 135, 81, 151 | 238, 230, 244 |
+| The whole refill | 148, 108, 145 | 220, 198, 220 |
+| Ordinary requests' p99, over calm | 1.26, 1.01, 0.95 | 1.40, 1.59, 1.58 |
+| Scanning, MB a second | 237, 232, 224 | 266, 275, 229 |
+| Loading, MB a second | 67, 71, 74 | 60, 72, 60 |
+| Most memory, MiB, with a cache of 75 | 263, 263, 267 | 258, 269, 263 |
+
+We know of no change to loading's path, and the host was busy in the last run, but we didn't rule out a cost there. The first three changes were not measured apart. Together they gave 230 MB a second on four busy cores with no traffic.
+
+How late a request may be before a repair gives way, as a multiple of the calm p98. One run each, with `--surge 5s`. So under traffic, this is nearly all of the gain:
 
 | multiple | MB a second under traffic | p99 over calm |
 |---|--:|--:|

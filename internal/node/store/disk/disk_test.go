@@ -311,6 +311,7 @@ func TestTheReserve(t *testing.T) {
 	o.Reserve = 100
 	e := open(t, o)
 	defer e.Close()
+	e.room.owed.Store(0) // the label is larger than this reserve
 	for _, step := range []struct {
 		free uint64
 		full bool

@@ -26,6 +26,8 @@ const (
 	maxRoomAhead = 4 << 20
 	// ballastBelow is how many reserves may be free before ballast is worth its room.
 	ballastBelow = 8
+	// A small reserve makes files smaller than Pebble's own, so that a compaction of a dozen fits in it.
+	topFilesInLastRoom, leastTopFile, usualTopFile = 64, 64 << 10, 2 << 20
 )
 
 // room shares out the end of the disk, so that there is always enough left to delete with:
@@ -43,6 +45,7 @@ type room struct {
 	dir                     string
 	reserve, last, margin   int64
 	memTable, ballastWanted int64
+	topFile                 int64 // the least size for files of the top level, which doubles with each level
 	stopping                <-chan struct{}
 	exit                    func()
 
@@ -64,6 +67,10 @@ func newRoom(o Options) *room {
 	last := min(o.Reserve/2, maxLastRoom)
 	r := &room{fs: o.fs, dir: o.Dir, reserve: o.Reserve, last: last, margin: last / 8, stopping: o.Stopping, exit: o.exit, changed: make(chan struct{}, 1)}
 	r.memTable, r.ballastWanted = sizeMemTableAndBallast(o.Cache, last)
+	r.topFile = usualTopFile
+	if last > 0 && !o.unstriped {
+		r.topFile = min(max(last/topFilesInLastRoom, leastTopFile), usualTopFile)
+	}
 	r.free.Store(math.MaxInt64)
 	r.credit.Store(lookEveryBytes)
 	if info, err := r.fs.Stat(r.ballastPath()); err == nil {
@@ -85,14 +92,9 @@ func sizeMemTableAndBallast(cache, last int64) (memTable, ballast int64) {
 }
 
 // fileSize returns the size of the tables so many levels down. They grow with the memtable, since each that a flush writes has a blob file.
-// A small reserve makes them smaller than Pebble's own, so that a compaction of a dozen fits in it.
 func (r *room) fileSize(depth int) int64 {
-	const filesInMemTable, filesInLastRoom, least, pebbles = 4, 64, 64 << 10, 2 << 20
-	top := min(max(r.last/filesInLastRoom, least), pebbles)
-	if r.last == 0 {
-		top = pebbles
-	}
-	return max(top<<depth, r.memTable/filesInMemTable)
+	const filesInMemTable = 4
+	return max(r.topFile<<depth, r.memTable/filesInMemTable)
 }
 
 // compactions returns how many may run at once, usually and at most.

@@ -107,14 +107,13 @@ func (f smallFile) WriteAt(p []byte, offset int64) (int, error) {
 const itemsPerMiB = 16
 
 // openSmall returns an engine that is closed only if the test passes, since one that has no room can't be.
-func openSmall(t *testing.T, sizeMiB, reserveMiB int64) (*Engine, *smallFS) {
-	return openSmallAt(t, level.Newest, sizeMiB, reserveMiB)
-}
-
-func openSmallAt(t *testing.T, at level.Level, sizeMiB, reserveMiB int64) (*Engine, *smallFS) {
+func openSmall(t *testing.T, sizeMiB, reserveMiB int64, changes ...func(*Options)) (*Engine, *smallFS) {
 	fs := &smallFS{FS: vfs.NewMem(), size: sizeMiB << 20}
 	o := options(fs)
-	o.Reserve, o.Level = reserveMiB<<20, level.NewGate(at)
+	o.Reserve, o.Level = reserveMiB<<20, level.NewGate(level.Newest)
+	for _, change := range changes {
+		change(&o)
+	}
 	e := open(t, o)
 	t.Cleanup(func() {
 		if !t.Failed() {
@@ -195,8 +194,9 @@ func TestACompactionThatDoesNotFitLeavesRoomToDelete(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			e, fs := openSmallAt(t, level.SeparatedValues-1, 1000, 24) // or compactions would move only keys, and fit
-			e.stripes.open.Store(false)                                // or they would be small, and fit
+			e, fs := openSmall(t, 1000, 24, func(o *Options) { // or compactions would be small, and fit
+				o.Level, o.unstriped = level.NewGate(level.SeparatedValues-1), true
+			})
 			hoard(t, e, items)
 			if fs.shrink(20 << 20); !isFull(e) {
 				t.Fatal("not full")
