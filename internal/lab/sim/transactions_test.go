@@ -185,6 +185,42 @@ func TestFiveThousandPlayersPayIntoOnePool(t *testing.T) {
 	}
 }
 
+// The pool's table doesn't combine writes, so nine entries in ten are refused. Each player writes its own item just after trying.
+func TestAHotItemCostsItsPlayersNothing(t *testing.T) {
+	playMarket(t, 16_000, func(m market) {
+		const players, length = 5000, 2 * time.Second
+		pool, own := player("pool", 0), new(tab)
+		entries := m.over(length, players, func(b *tab, r *router, i int) {
+			m.pay(b, r, player("p", i), pool)
+			m.w.after(2*ms, func() { m.pay(own, r, player("p", i)) })
+		})
+		m.w.runFor(length + requestTimeout)
+		m.wantAllDone("players' own writes", own, players)
+		gold, _ := m.gold(pool)
+		if t.Log("entries:", entries); gold != int64(entries.outcomes["DONE"]) || gold < 300 || own.quantile(0.99) > 50*ms {
+			t.Errorf("the pool has %d. Want most of its ceiling used, and the players not held up", gold)
+		}
+	})
+}
+
+func TestTooManyTransactionsOnFewItemsStillGetThrough(t *testing.T) {
+	playMarket(t, 8000, func(m market) {
+		for i := range 8 {
+			m.accounts = append(m.accounts, player("account", i))
+		}
+		trade := func(b *tab, r *router, _ int) { m.pay(b, r, m.some(m.accounts)...) }
+		m.over(3*time.Second, 1800, trade)
+		m.w.runFor(3 * time.Second)
+		traded := m.over(3*time.Second, 1800, trade)
+		m.w.runFor(3 * time.Second)
+		done := traded.outcomes["DONE"]
+		m.w.runFor(requestTimeout)
+		if t.Log(done, traded); done < 300 || traded.quantile(0.9) > time.Second {
+			t.Errorf("%d were done in time. Want 100 a second, and the others refused soon", done)
+		}
+	})
+}
+
 func TestTransactionsThatMeetTakeTurns(t *testing.T) {
 	playMarket(t, 4000, func(m market) {
 		const trades, audits, length = 300, 20, 4 * time.Second
@@ -312,6 +348,19 @@ func TestNodesFinishWhatADeadRouterBegan(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestACommitUsesTheLastOfTheDisks(t *testing.T) {
+	playMarket(t, 1000, func(m market) {
+		_, locked := m.orphan('c')
+		for _, machine := range m.w.machines {
+			machine.fullness = wire.Fullness_SPENT
+			machine.process.tellConditions()
+		}
+		if gold, took := m.gold(locked); gold != 1 || took > 2*time.Second {
+			t.Errorf("read %d after %v", gold, took)
+		}
+	})
 }
 
 func TestATableIsNotDroppedWhileALockNeedsItsDecision(t *testing.T) {

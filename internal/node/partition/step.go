@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"heatsink/internal/data/item"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/invariant"
@@ -171,6 +172,11 @@ func (b *Basis) evaluateOwnLock(req *wire.Request, it Item, maxEffort int) Evalu
 	return e
 }
 
+// maxStepBytes keeps a log entry well within what a link carries. Routers bound a transaction's request, but small updates can rewrite large items.
+const maxStepBytes = 16 << 20
+
+const errStepTooLarge item.Invalid = "Transaction size has exceeded the maximum allowed size"
+
 // Together makes the evaluations of one step's items stand or fall as one. It changes them, and returns their log entry, or nil.
 func (b *Basis) Together(requests []*wire.Request, each []*Evaluation) *wire.WriteCommand {
 	if slices.ContainsFunc(each, func(e *Evaluation) bool { return !e.decided() }) {
@@ -180,6 +186,12 @@ func (b *Basis) Together(requests []*wire.Request, each []*Evaluation) *wire.Wri
 			}
 		}
 		return nil
+	}
+	size := 0
+	for _, e := range each {
+		if size += e.Command.SizeVT(); size > maxStepBytes && e.status == wire.StepResult_OK {
+			*e = Evaluation{Outcome: b.stepOutcome(wire.StepResult_REJECTED, Outcome{Body: marshal(invalid(errStepTooLarge))})}
+		}
 	}
 	falls := slices.ContainsFunc(each, func(e *Evaluation) bool { return e.status != wire.StepResult_OK })
 	var commands []*wire.WriteCommand

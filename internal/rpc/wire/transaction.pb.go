@@ -29,7 +29,7 @@ const (
 	TransactionResult_COMMITTED TransactionResult_Status = 0 // or read, if it is a transaction of reads
 	TransactionResult_CANCELLED TransactionResult_Status = 1 // no effect; some part says why
 	TransactionResult_MISMATCH  TransactionResult_Status = 2 // its ID was used for a different transaction on one of its items; no effect, and no parts
-	TransactionResult_TOO_LATE  TransactionResult_Status = 3 // a ValidationException: some part says why its ID or its date can't be used. This attempt had no effect
+	TransactionResult_TOO_LATE  TransactionResult_Status = 3 // a ValidationException: some part says why, as in a StepResult that is REJECTED. This attempt had no effect
 )
 
 // Enum value maps for TransactionResult_Status.
@@ -153,7 +153,7 @@ const (
 	StepResult_OK       StepResult_Status = 0
 	StepResult_FAILED   StepResult_Status = 1 // some part says why. That is on record, so no attempt under this ID will commit
 	StepResult_VOID     StepResult_Status = 2 // this attempt will never commit, but another may
-	StepResult_REJECTED StepResult_Status = 3 // some part says why the ID or the date can't be used
+	StepResult_REJECTED StepResult_Status = 3 // some part says why its ID or its date can't be used, or that it is too large
 	StepResult_MISMATCH StepResult_Status = 4
 	StepResult_REPLAYED StepResult_Status = 5 // the transaction has committed, and this attempt has no lock that is a part of that
 	StepResult_DECIDED  StepResult_Status = 6 // an earlier try of this DECIDE took effect
