@@ -8,6 +8,7 @@ import (
 
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/fairness/heat"
+	"heatsink/internal/fairness/queue"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/invariant"
@@ -16,8 +17,8 @@ import (
 const (
 	// An item is crowded once so many writes wait for its lock.
 	crowdedWaiters = 4
-	// Behind so many, a transaction would wait in vain, and so is refused at once.
-	maxLockWaiters = 64
+	// A transaction would wait in vain behind so many, if the first of them has waited so long. It is refused at once, like any hot key's excess.
+	standingWaiters, standingWait = 12, 300 * time.Millisecond
 	// An eventually consistent read waits this long for a lock, so that as a rule it finds a transaction that has just been acknowledged.
 	eventualPatience = 50 * time.Millisecond
 )
@@ -156,7 +157,7 @@ func (t *locks) block(c *call) {
 		s.route(c)
 	case step.Is(wire.Step_PREPARE) && !step.Insists && !c.req.Retry && len(waiting) >= crowdedWaiters:
 		sendBack(s, t.l.g, c, wire.StepResult_CROWDED)
-	case step.Is(wire.Step_PREPARE) && !c.req.Retry && len(waiting) >= maxLockWaiters:
+	case step.Is(wire.Step_PREPARE) && !c.req.Retry && len(waiting) >= standingWaiters && s.now-waiting[0].arrived > standingWait && s.now-c.arrived < queue.HotPatience:
 		s.refuse(c, wire.Refusal_HOT_KEY, heat.RetryAfter)
 	default:
 		if t.writers == nil {
