@@ -23,6 +23,7 @@
 //	Transactions  table hash kind … → a lock or a commitment     (locks.go)
 //	Indexes   table index hash key     → size, projected item    (indexes.go)
 //	Requests  table volume hash name   → digest, units, result   (dedup.go)
+//	Requests  table volume hash date   → throttled retries       (denials.go)
 //
 // Request IDs are recorded for deduplication. A sweep is a command that does one short
 // step of upkeep. The steps make up a census, which counts the items after a split has left
@@ -72,6 +73,8 @@ func Apply(w store.Writer, st *wire.PartitionState, cmd *wire.Command) (took boo
 		return applyFeed(w, st, kind.Feed)
 	case *wire.Command_Entries:
 		return applyEntries(w, st, kind.Entries)
+	case *wire.Command_Denials:
+		return applyDenials(w, st, kind.Denials)
 	case *wire.Command_Transactions:
 		return applyTransactions(w, st, kind.Transactions)
 	case *wire.Command_Load:
@@ -96,6 +99,7 @@ func Skipped(st *wire.PartitionState, cmd *wire.Command) {
 // catchUp does what the clock and the settings have come to require.
 func catchUp(w store.Writer, st *wire.PartitionState) {
 	forgetOldRecords(w, st)
+	forgetOldDenials(w, st)
 	followTTLSetting(w, st)
 	followFeeds(st)
 }
@@ -118,6 +122,9 @@ func Spans(st *wire.PartitionState) []store.Span {
 	}
 	for volume := range uint32(volumes) {
 		spans = append(spans, volumeSpan(st.Desc, volume))
+	}
+	for volume := range st.Denials.GetVolumes() {
+		spans = append(spans, denialSpan(st.Desc, uint32(volume)))
 	}
 	return spans
 }

@@ -2,7 +2,6 @@ package dynamo
 
 import (
 	"slices"
-	"time"
 
 	"heatsink/internal/data/item"
 	"heatsink/internal/router/dynamo/request"
@@ -146,7 +145,9 @@ func (t *transaction) identify() (err error) {
 		if err := identifyWrite(t.call, &a.part.table, a.compiled, id, repeats); err != nil {
 			return err
 		}
-		a.compiled.QueuedMs = uint32(time.Since(t.start).Milliseconds())
+		if tellAge(t.call, a.compiled); t.Token == nil { // a token may be the application's own
+			placeAttempt(t.call, a.compiled)
+		}
 	}
 	return nil
 }
@@ -239,7 +240,7 @@ func (t *transaction) putCommit(replayed bool) {
 			a.part.cost.add(price{units: transactionFactor * item.ReadUnits(bytes), side: readUnits})
 			continue
 		}
-		result := a.result()
+		result := resultIn(a.reply)
 		cost := priceOf(a.reply.Units, result.IndexUnits, result.FeedUnits...)
 		for i := range cost.indexes {
 			cost.indexes[i] *= transactionFactor

@@ -145,7 +145,7 @@ func (t *transaction) request(p *part, kind wire.Request_Kind, step *wire.Step) 
 	req := &wire.Request{
 		Kind: kind, Step: step, Hash: given.Hash, Key: given.Key, Units: given.Units, Announced: given.Announced,
 		RequestId: given.RequestId, SignedMs: given.SignedMs, RandomId: given.RandomId, Strong: kind == wire.Request_GET,
-		QueuedMs: uint32(max(t.r.now-t.r.unread()-t.arrived, 0).Milliseconds()),
+		QueuedMs: uint32(max(t.r.now-t.r.unread()-t.arrived, 0).Milliseconds()), UnreadMs: given.UnreadMs, Attempt: given.Attempt,
 	}
 	if step != nil && step.Role != wire.Step_PAY {
 		req.Noticed, p.visited = p.visited, true

@@ -69,7 +69,7 @@ func (x AdminResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AdminResult_Status.Descriptor instead.
 func (AdminResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{21, 0}
+	return file_node_proto_rawDescGZIP(), []int{23, 0}
 }
 
 // An Identity names one run of one store.
@@ -453,6 +453,8 @@ type PeerMessage struct {
 	//	*PeerMessage_CannotLog
 	//	*PeerMessage_WhoHolds
 	//	*PeerMessage_Holder
+	//	*PeerMessage_SealRequest
+	//	*PeerMessage_SealOffer
 	//	*PeerMessage_Settlement
 	//	*PeerMessage_FeedBatch
 	//	*PeerMessage_FeedReceipt
@@ -601,6 +603,24 @@ func (x *PeerMessage) GetHolder() *Descriptor {
 	return nil
 }
 
+func (x *PeerMessage) GetSealRequest() *SealRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_SealRequest); ok {
+			return x.SealRequest
+		}
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetSealOffer() *SealOffer {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_SealOffer); ok {
+			return x.SealOffer
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetSettlement() *Settlement {
 	if x != nil {
 		if x, ok := x.Kind.(*PeerMessage_Settlement); ok {
@@ -689,6 +709,14 @@ type PeerMessage_Holder struct {
 	Holder *Descriptor `protobuf:"bytes,62,opt,name=holder,proto3,oneof"` // the answer, if one has
 }
 
+type PeerMessage_SealRequest struct {
+	SealRequest *SealRequest `protobuf:"bytes,420,opt,name=seal_request,json=sealRequest,proto3,oneof"` // from a voter whose machine is about to reboot
+}
+
+type PeerMessage_SealOffer struct {
+	SealOffer *SealOffer `protobuf:"bytes,421,opt,name=seal_offer,json=sealOffer,proto3,oneof"` // the answer
+}
+
 type PeerMessage_Settlement struct {
 	Settlement *Settlement `protobuf:"bytes,340,opt,name=settlement,proto3,oneof"` // for the table; the other addresses are zero
 }
@@ -725,6 +753,10 @@ func (*PeerMessage_WhoHolds) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Holder) isPeerMessage_Kind() {}
 
+func (*PeerMessage_SealRequest) isPeerMessage_Kind() {}
+
+func (*PeerMessage_SealOffer) isPeerMessage_Kind() {}
+
 func (*PeerMessage_Settlement) isPeerMessage_Kind() {}
 
 func (*PeerMessage_FeedBatch) isPeerMessage_Kind() {}
@@ -742,6 +774,7 @@ type RecoveryRequest struct {
 	LaterTerm     uint64                 `protobuf:"varint,2,opt,name=later_term,json=laterTerm,proto3" json:"later_term,omitempty"` // to a leader: some replica has reached this term, so step down
 	Applied       *LogPosition           `protobuf:"bytes,3,opt,name=applied,proto3" json:"applied,omitempty"`                       // the last entry that the sender has applied, and so knows to be committed
 	Desc          *Descriptor            `protobuf:"bytes,4,opt,name=desc,proto3" json:"desc,omitempty"`                             // the newest that the sender knows, if any, without its members
+	Seal          uint64                 `protobuf:"fixed64,420,opt,name=seal,proto3" json:"seal,omitempty"`                         // to the holder of the seal that the sender found on its disk: its number
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -804,6 +837,13 @@ func (x *RecoveryRequest) GetDesc() *Descriptor {
 	return nil
 }
 
+func (x *RecoveryRequest) GetSeal() uint64 {
+	if x != nil {
+		return x.Seal
+	}
+	return 0
+}
+
 // A RecoveryResponse answers a RecoveryRequest, or tells a replica unasked that it was removed.
 type RecoveryResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -819,7 +859,8 @@ type RecoveryResponse struct {
 	Applied    *LogPosition `protobuf:"bytes,28,opt,name=applied,proto3" json:"applied,omitempty"` // as in the request
 	// The sender has forgotten nothing, or has since heard from all who could remind it. So desc shows any move that it had a part in.
 	Vouches       bool `protobuf:"varint,20,opt,name=vouches,proto3" json:"vouches,omitempty"`
-	OtherStore    bool `protobuf:"varint,21,opt,name=other_store,json=otherStore,proto3" json:"other_store,omitempty"` // the store that was asked is gone, and this is from the one that now has its address
+	OtherStore    bool `protobuf:"varint,21,opt,name=other_store,json=otherStore,proto3" json:"other_store,omitempty"`  // the store that was asked is gone, and this is from the one that now has its address
+	SealIntact    bool `protobuf:"varint,420,opt,name=seal_intact,json=sealIntact,proto3" json:"seal_intact,omitempty"` // from the holder of the asker's seal: no other run has taken part since it was written
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -931,6 +972,118 @@ func (x *RecoveryResponse) GetOtherStore() bool {
 	return false
 }
 
+func (x *RecoveryResponse) GetSealIntact() bool {
+	if x != nil {
+		return x.SealIntact
+	}
+	return false
+}
+
+// A SealRequest asks another voter to hold a seal (replica/seal.go).
+type SealRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"` // of the descriptor that the sender has applied
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealRequest) Reset() {
+	*x = SealRequest{}
+	mi := &file_node_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealRequest) ProtoMessage() {}
+
+func (x *SealRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
+func (*SealRequest) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SealRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+type SealOffer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"` // as in the request
+	Number        uint64                 `protobuf:"fixed64,2,opt,name=number,proto3" json:"number,omitempty"`
+	Boot          uint64                 `protobuf:"fixed64,3,opt,name=boot,proto3" json:"boot,omitempty"` // of the run that asked
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealOffer) Reset() {
+	*x = SealOffer{}
+	mi := &file_node_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealOffer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealOffer) ProtoMessage() {}
+
+func (x *SealOffer) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealOffer.ProtoReflect.Descriptor instead.
+func (*SealOffer) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SealOffer) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *SealOffer) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *SealOffer) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
 type SnapshotHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sender        *Identity              `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"` // the leader's node, even if a follower sends the data
@@ -948,7 +1101,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_node_proto_msgTypes[7]
+	mi := &file_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1113,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[7]
+	mi := &file_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1126,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{7}
+	return file_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotHeader) GetSender() *Identity {
@@ -1051,7 +1204,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_node_proto_msgTypes[8]
+	mi := &file_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1216,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[8]
+	mi := &file_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1229,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{8}
+	return file_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotChunk) GetHeader() *SnapshotHeader {
@@ -1108,7 +1261,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_node_proto_msgTypes[9]
+	mi := &file_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1273,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[9]
+	mi := &file_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1286,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{9}
+	return file_node_proto_rawDescGZIP(), []int{11}
 }
 
 // A Delegation asks a follower to send a snapshot in its leader's name. It is always answered.
@@ -1150,7 +1303,7 @@ type Delegation struct {
 
 func (x *Delegation) Reset() {
 	*x = Delegation{}
-	mi := &file_node_proto_msgTypes[10]
+	mi := &file_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1315,7 @@ func (x *Delegation) String() string {
 func (*Delegation) ProtoMessage() {}
 
 func (x *Delegation) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[10]
+	mi := &file_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1328,7 @@ func (x *Delegation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delegation.ProtoReflect.Descriptor instead.
 func (*Delegation) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{10}
+	return file_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Delegation) GetId() uint64 {
@@ -1224,7 +1377,7 @@ type DelegationResult struct {
 
 func (x *DelegationResult) Reset() {
 	*x = DelegationResult{}
-	mi := &file_node_proto_msgTypes[11]
+	mi := &file_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1389,7 @@ func (x *DelegationResult) String() string {
 func (*DelegationResult) ProtoMessage() {}
 
 func (x *DelegationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[11]
+	mi := &file_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1402,7 @@ func (x *DelegationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DelegationResult.ProtoReflect.Descriptor instead.
 func (*DelegationResult) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{11}
+	return file_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DelegationResult) GetId() uint64 {
@@ -1285,7 +1438,7 @@ type AdminRequest struct {
 
 func (x *AdminRequest) Reset() {
 	*x = AdminRequest{}
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1450,7 @@ func (x *AdminRequest) String() string {
 func (*AdminRequest) ProtoMessage() {}
 
 func (x *AdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1463,7 @@ func (x *AdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminRequest.ProtoReflect.Descriptor instead.
 func (*AdminRequest) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{12}
+	return file_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AdminRequest) GetOps() []*AdminOp {
@@ -1352,7 +1505,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1517,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1530,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{13}
+	return file_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AdminResponse) GetResults() []*AdminResult {
@@ -1414,7 +1567,7 @@ type NodeHealth struct {
 
 func (x *NodeHealth) Reset() {
 	*x = NodeHealth{}
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1579,7 @@ func (x *NodeHealth) String() string {
 func (*NodeHealth) ProtoMessage() {}
 
 func (x *NodeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1592,7 @@ func (x *NodeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeHealth.ProtoReflect.Descriptor instead.
 func (*NodeHealth) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{14}
+	return file_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeHealth) GetReplicas() uint32 {
@@ -1493,6 +1646,7 @@ type AdminOp struct {
 	//	*AdminOp_Collect
 	//	*AdminOp_ListWrites
 	//	*AdminOp_Recall
+	//	*AdminOp_KeepRevocations
 	//	*AdminOp_DescribeHeat
 	//	*AdminOp_Merge
 	Kind          isAdminOp_Kind `protobuf_oneof:"kind"`
@@ -1502,7 +1656,7 @@ type AdminOp struct {
 
 func (x *AdminOp) Reset() {
 	*x = AdminOp{}
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1668,7 @@ func (x *AdminOp) String() string {
 func (*AdminOp) ProtoMessage() {}
 
 func (x *AdminOp) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1681,7 @@ func (x *AdminOp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminOp.ProtoReflect.Descriptor instead.
 func (*AdminOp) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{15}
+	return file_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AdminOp) GetTable() uint64 {
@@ -1682,6 +1836,15 @@ func (x *AdminOp) GetRecall() *Recall {
 	return nil
 }
 
+func (x *AdminOp) GetKeepRevocations() *Revocations {
+	if x != nil {
+		if x, ok := x.Kind.(*AdminOp_KeepRevocations); ok {
+			return x.KeepRevocations
+		}
+	}
+	return nil
+}
+
 func (x *AdminOp) GetDescribeHeat() *HeatQuestion {
 	if x != nil {
 		if x, ok := x.Kind.(*AdminOp_DescribeHeat); ok {
@@ -1756,6 +1919,10 @@ type AdminOp_Recall struct {
 	Recall *Recall `protobuf:"bytes,100,opt,name=recall,proto3,oneof"` // any node: all that it has of the table, for a catalog that may have missed some of that
 }
 
+type AdminOp_KeepRevocations struct {
+	KeepRevocations *Revocations `protobuf:"bytes,330,opt,name=keep_revocations,json=keepRevocations,proto3,oneof"` // any node, for no table: answered once synced
+}
+
 type AdminOp_DescribeHeat struct {
 	DescribeHeat *HeatQuestion `protobuf:"bytes,30,opt,name=describe_heat,json=describeHeat,proto3,oneof"` // any host
 }
@@ -1790,6 +1957,8 @@ func (*AdminOp_ListWrites) isAdminOp_Kind() {}
 
 func (*AdminOp_Recall) isAdminOp_Kind() {}
 
+func (*AdminOp_KeepRevocations) isAdminOp_Kind() {}
+
 func (*AdminOp_DescribeHeat) isAdminOp_Kind() {}
 
 func (*AdminOp_Merge) isAdminOp_Kind() {}
@@ -1802,7 +1971,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1983,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1996,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{16}
+	return file_node_proto_rawDescGZIP(), []int{18}
 }
 
 // A Recall is answered with the status of every replica that has data, the table's directory, and the latest settings that any has logged.
@@ -1840,7 +2009,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +2021,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +2034,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{17}
+	return file_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Recall) GetKnownVersion() uint64 {
@@ -1886,7 +2055,7 @@ type CreateReplica struct {
 
 func (x *CreateReplica) Reset() {
 	*x = CreateReplica{}
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +2067,7 @@ func (x *CreateReplica) String() string {
 func (*CreateReplica) ProtoMessage() {}
 
 func (x *CreateReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +2080,7 @@ func (x *CreateReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateReplica.ProtoReflect.Descriptor instead.
 func (*CreateReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{18}
+	return file_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CreateReplica) GetDesc() *Descriptor {
@@ -1945,7 +2114,7 @@ type MergeOrder struct {
 
 func (x *MergeOrder) Reset() {
 	*x = MergeOrder{}
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2126,7 @@ func (x *MergeOrder) String() string {
 func (*MergeOrder) ProtoMessage() {}
 
 func (x *MergeOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2139,7 @@ func (x *MergeOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeOrder.ProtoReflect.Descriptor instead.
 func (*MergeOrder) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{19}
+	return file_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MergeOrder) GetRightGeneration() uint64 {
@@ -1997,7 +2166,7 @@ type MoveReplica struct {
 
 func (x *MoveReplica) Reset() {
 	*x = MoveReplica{}
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2178,7 @@ func (x *MoveReplica) String() string {
 func (*MoveReplica) ProtoMessage() {}
 
 func (x *MoveReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2191,7 @@ func (x *MoveReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplica.ProtoReflect.Descriptor instead.
 func (*MoveReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{20}
+	return file_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MoveReplica) GetFromStore() uint64 {
@@ -2055,7 +2224,7 @@ type AdminResult struct {
 
 func (x *AdminResult) Reset() {
 	*x = AdminResult{}
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2236,7 @@ func (x *AdminResult) String() string {
 func (*AdminResult) ProtoMessage() {}
 
 func (x *AdminResult) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2249,7 @@ func (x *AdminResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResult.ProtoReflect.Descriptor instead.
 func (*AdminResult) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{21}
+	return file_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AdminResult) GetStatus() AdminResult_Status {
@@ -2160,7 +2329,7 @@ type RecentWrites struct {
 
 func (x *RecentWrites) Reset() {
 	*x = RecentWrites{}
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2172,7 +2341,7 @@ func (x *RecentWrites) String() string {
 func (*RecentWrites) ProtoMessage() {}
 
 func (x *RecentWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2185,7 +2354,7 @@ func (x *RecentWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentWrites.ProtoReflect.Descriptor instead.
 func (*RecentWrites) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{22}
+	return file_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RecentWrites) GetFirst() uint64 {
@@ -2297,7 +2466,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2309,7 +2478,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2322,7 +2491,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{23}
+	return file_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PartitionStatus) GetRoute() *Route {
@@ -2452,6 +2621,7 @@ type NodeReport struct {
 	Tombstones        []*Descriptor          `protobuf:"bytes,50,rep,name=tombstones,proto3" json:"tombstones,omitempty"`                                                                                                                   // some of those that it keeps, in case their partitions have been merged away
 	SettingsVersions  map[uint64]uint64      `protobuf:"bytes,101,rep,name=settings_versions,json=settingsVersions,proto3" json:"settings_versions,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // in a full report: for each table, the latest that any of its replicas has applied
 	LastDropped       []uint64               `protobuf:"fixed64,102,rep,packed,name=last_dropped,json=lastDropped,proto3" json:"last_dropped,omitempty"`                                                                                    // in a full report: the table that each shard dropped last, which an old catalog may never have heard of
+	Revocations       *Revocations           `protobuf:"bytes,330,opt,name=revocations,proto3" json:"revocations,omitempty"`                                                                                                                // in a full report: all that it has been told to keep
 	Nodes             []string               `protobuf:"bytes,100,rep,name=nodes,proto3" json:"nodes,omitempty"`                                                                                                                            // in a full report: its NodeList, which may name nodes that an old catalog lacks
 	Stopping          bool                   `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	DiskFull          bool                   `protobuf:"varint,8,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
@@ -2471,7 +2641,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2653,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2666,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{24}
+	return file_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NodeReport) GetMembership() *Membership {
@@ -2572,6 +2742,13 @@ func (x *NodeReport) GetSettingsVersions() map[uint64]uint64 {
 func (x *NodeReport) GetLastDropped() []uint64 {
 	if x != nil {
 		return x.LastDropped
+	}
+	return nil
+}
+
+func (x *NodeReport) GetRevocations() *Revocations {
+	if x != nil {
+		return x.Revocations
 	}
 	return nil
 }
@@ -2687,7 +2864,7 @@ type NodeReportAck struct {
 
 func (x *NodeReportAck) Reset() {
 	*x = NodeReportAck{}
-	mi := &file_node_proto_msgTypes[25]
+	mi := &file_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2699,7 +2876,7 @@ func (x *NodeReportAck) String() string {
 func (*NodeReportAck) ProtoMessage() {}
 
 func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[25]
+	mi := &file_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2712,7 +2889,7 @@ func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReportAck.ProtoReflect.Descriptor instead.
 func (*NodeReportAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{25}
+	return file_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NodeReportAck) GetLevel() uint32 {
@@ -2811,7 +2988,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_node_proto_msgTypes[26]
+	mi := &file_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2823,7 +3000,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[26]
+	mi := &file_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2836,7 +3013,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{26}
+	return file_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NodeList) GetAddresses() []string {
@@ -2871,7 +3048,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_node_proto_msgTypes[27]
+	mi := &file_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2883,7 +3060,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[27]
+	mi := &file_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2896,7 +3073,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{27}
+	return file_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Membership) GetCell() uint32 {
@@ -2911,6 +3088,51 @@ func (x *Membership) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+// Revocations are the access keys that have been revoked. Nodes keep them for a catalog that may be an old copy.
+type Revocations struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RevokedMs     map[uint64]int64       `protobuf:"bytes,1,rep,name=revoked_ms,json=revokedMs,proto3" json:"revoked_ms,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by the key's Fingerprint: the date, by which the oldest are forgotten
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revocations) Reset() {
+	*x = Revocations{}
+	mi := &file_node_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocations) ProtoMessage() {}
+
+func (x *Revocations) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
+func (*Revocations) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Revocations) GetRevokedMs() map[uint64]int64 {
+	if x != nil {
+		return x.RevokedMs
+	}
+	return nil
 }
 
 var File_node_proto protoreflect.FileDescriptor
@@ -2953,7 +3175,7 @@ const file_node_proto_rawDesc = "" +
 	"\x04ping\x18\x04 \x01(\v2\x11.heatsink.v1.PingR\x04ping\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.heatsink.v1.PeerMessageR\bmessages\x12\x15\n" +
 	"\x06gap_ns\x18\x05 \x01(\x03R\x05gapNs\x12\x12\n" +
-	"\x04last\x18\x06 \x01(\bR\x04last\"\x84\a\n" +
+	"\x04last\x18\x06 \x01(\bR\x04last\"\xfe\a\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x12\n" +
@@ -2967,7 +3189,10 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"cannot_log\x182 \x01(\x04H\x00R\tcannotLog\x12\x1d\n" +
 	"\twho_holds\x18= \x01(\x06H\x00R\bwhoHolds\x121\n" +
-	"\x06holder\x18> \x01(\v2\x17.heatsink.v1.DescriptorH\x00R\x06holder\x12:\n" +
+	"\x06holder\x18> \x01(\v2\x17.heatsink.v1.DescriptorH\x00R\x06holder\x12>\n" +
+	"\fseal_request\x18\xa4\x03 \x01(\v2\x18.heatsink.v1.SealRequestH\x00R\vsealRequest\x128\n" +
+	"\n" +
+	"seal_offer\x18\xa5\x03 \x01(\v2\x16.heatsink.v1.SealOfferH\x00R\tsealOffer\x12:\n" +
 	"\n" +
 	"settlement\x18\xd4\x02 \x01(\v2\x17.heatsink.v1.SettlementH\x00R\n" +
 	"settlement\x128\n" +
@@ -2979,13 +3204,14 @@ const file_node_proto_rawDesc = "" +
 	"delegation\x12M\n" +
 	"\x11delegation_result\x18\xfd\x02 \x01(\v2\x1d.heatsink.v1.DelegationResultH\x00R\x10delegationResult\x12\x19\n" +
 	"\bto_store\x18\t \x01(\x06R\atoStoreB\x06\n" +
-	"\x04kindJ\x04\b\x18\x10\x19\"\xa7\x01\n" +
+	"\x04kindJ\x04\b\x18\x10\x19\"\xbc\x01\n" +
 	"\x0fRecoveryRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
 	"later_term\x18\x02 \x01(\x04R\tlaterTerm\x122\n" +
 	"\aapplied\x18\x03 \x01(\v2\x18.heatsink.v1.LogPositionR\aapplied\x12+\n" +
-	"\x04desc\x18\x04 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\"\xee\x02\n" +
+	"\x04desc\x18\x04 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x12\x13\n" +
+	"\x04seal\x18\xa4\x03 \x01(\x06R\x04seal\"\x90\x03\n" +
 	"\x10RecoveryResponse\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12+\n" +
 	"\x04desc\x18\x02 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x12\x12\n" +
@@ -3001,7 +3227,19 @@ const file_node_proto_rawDesc = "" +
 	"\aapplied\x18\x1c \x01(\v2\x18.heatsink.v1.LogPositionR\aapplied\x12\x18\n" +
 	"\avouches\x18\x14 \x01(\bR\avouches\x12\x1f\n" +
 	"\vother_store\x18\x15 \x01(\bR\n" +
-	"otherStore\"\xac\x02\n" +
+	"otherStore\x12 \n" +
+	"\vseal_intact\x18\xa4\x03 \x01(\bR\n" +
+	"sealIntact\"-\n" +
+	"\vSealRequest\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\"W\n" +
+	"\tSealOffer\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x06R\x06number\x12\x12\n" +
+	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xac\x02\n" +
 	"\x0eSnapshotHeader\x12-\n" +
 	"\x06sender\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x06sender\x12\x19\n" +
 	"\bto_store\x18\x02 \x01(\x06R\atoStore\x12\x12\n" +
@@ -3047,7 +3285,7 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"leaderless\x18\x03 \x01(\rR\n" +
 	"leaderless\x12\x18\n" +
-	"\awaiting\x18\x04 \x01(\tR\awaiting\"\x80\a\n" +
+	"\awaiting\x18\x04 \x01(\tR\awaiting\"\xc8\a\n" +
 	"\aAdminOp\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x1e\n" +
@@ -3071,7 +3309,8 @@ const file_node_proto_rawDesc = "" +
 	"\acollect\x18\x0e \x01(\v2\x17.heatsink.v1.DescriptorH\x00R\acollect\x12!\n" +
 	"\vlist_writes\x18\x0f \x01(\rH\x00R\n" +
 	"listWrites\x12-\n" +
-	"\x06recall\x18d \x01(\v2\x13.heatsink.v1.RecallH\x00R\x06recall\x12@\n" +
+	"\x06recall\x18d \x01(\v2\x13.heatsink.v1.RecallH\x00R\x06recall\x12F\n" +
+	"\x10keep_revocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsH\x00R\x0fkeepRevocations\x12@\n" +
 	"\rdescribe_heat\x18\x1e \x01(\v2\x19.heatsink.v1.HeatQuestionH\x00R\fdescribeHeat\x12/\n" +
 	"\x05merge\x182 \x01(\v2\x17.heatsink.v1.MergeOrderH\x00R\x05mergeB\x06\n" +
 	"\x04kindJ\x04\b\x10\x10\x11\"\a\n" +
@@ -3141,7 +3380,7 @@ const file_node_proto_rawDesc = "" +
 	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\x12\x1f\n" +
 	"\vcatching_up\x18d \x01(\bR\n" +
 	"catchingUp\x12\x18\n" +
-	"\adeleted\x18e \x01(\bR\adeletedJ\x04\b\x16\x10\x19\"\xd8\b\n" +
+	"\adeleted\x18e \x01(\bR\adeletedJ\x04\b\x16\x10\x19\"\x95\t\n" +
 	"\n" +
 	"NodeReport\x128\n" +
 	"\n" +
@@ -3160,7 +3399,8 @@ const file_node_proto_rawDesc = "" +
 	"tombstones\x182 \x03(\v2\x17.heatsink.v1.DescriptorR\n" +
 	"tombstones\x12Z\n" +
 	"\x11settings_versions\x18e \x03(\v2-.heatsink.v1.NodeReport.SettingsVersionsEntryR\x10settingsVersions\x12!\n" +
-	"\flast_dropped\x18f \x03(\x06R\vlastDropped\x12\x14\n" +
+	"\flast_dropped\x18f \x03(\x06R\vlastDropped\x12;\n" +
+	"\vrevocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsR\vrevocations\x12\x14\n" +
 	"\x05nodes\x18d \x03(\tR\x05nodes\x12\x1a\n" +
 	"\bstopping\x18\a \x01(\bR\bstopping\x12\x1b\n" +
 	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12/\n" +
@@ -3208,7 +3448,13 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion2F\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x93\x01\n" +
+	"\vRevocations\x12F\n" +
+	"\n" +
+	"revoked_ms\x18\x01 \x03(\v2'.heatsink.v1.Revocations.RevokedMsEntryR\trevokedMs\x1a<\n" +
+	"\x0eRevokedMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x012F\n" +
 	"\x04Node\x12>\n" +
 	"\x05Admin\x12\x19.heatsink.v1.AdminRequest\x1a\x1a.heatsink.v1.AdminResponseB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
@@ -3225,7 +3471,7 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_node_proto_goTypes = []any{
 	(AdminResult_Status)(0),  // 0: heatsink.v1.AdminResult.Status
 	(*Identity)(nil),         // 1: heatsink.v1.Identity
@@ -3235,121 +3481,130 @@ var file_node_proto_goTypes = []any{
 	(*PeerMessage)(nil),      // 5: heatsink.v1.PeerMessage
 	(*RecoveryRequest)(nil),  // 6: heatsink.v1.RecoveryRequest
 	(*RecoveryResponse)(nil), // 7: heatsink.v1.RecoveryResponse
-	(*SnapshotHeader)(nil),   // 8: heatsink.v1.SnapshotHeader
-	(*SnapshotChunk)(nil),    // 9: heatsink.v1.SnapshotChunk
-	(*SnapshotAck)(nil),      // 10: heatsink.v1.SnapshotAck
-	(*Delegation)(nil),       // 11: heatsink.v1.Delegation
-	(*DelegationResult)(nil), // 12: heatsink.v1.DelegationResult
-	(*AdminRequest)(nil),     // 13: heatsink.v1.AdminRequest
-	(*AdminResponse)(nil),    // 14: heatsink.v1.AdminResponse
-	(*NodeHealth)(nil),       // 15: heatsink.v1.NodeHealth
-	(*AdminOp)(nil),          // 16: heatsink.v1.AdminOp
-	(*Empty)(nil),            // 17: heatsink.v1.Empty
-	(*Recall)(nil),           // 18: heatsink.v1.Recall
-	(*CreateReplica)(nil),    // 19: heatsink.v1.CreateReplica
-	(*MergeOrder)(nil),       // 20: heatsink.v1.MergeOrder
-	(*MoveReplica)(nil),      // 21: heatsink.v1.MoveReplica
-	(*AdminResult)(nil),      // 22: heatsink.v1.AdminResult
-	(*RecentWrites)(nil),     // 23: heatsink.v1.RecentWrites
-	(*PartitionStatus)(nil),  // 24: heatsink.v1.PartitionStatus
-	(*NodeReport)(nil),       // 25: heatsink.v1.NodeReport
-	(*NodeReportAck)(nil),    // 26: heatsink.v1.NodeReportAck
-	(*NodeList)(nil),         // 27: heatsink.v1.NodeList
-	(*Membership)(nil),       // 28: heatsink.v1.Membership
-	nil,                      // 29: heatsink.v1.NodeReport.DirectoriesEntry
-	nil,                      // 30: heatsink.v1.NodeReport.SettingsVersionsEntry
-	(*RaftMessage)(nil),      // 31: heatsink.v1.RaftMessage
-	(*AdmissionMessage)(nil), // 32: heatsink.v1.AdmissionMessage
-	(*LogPosition)(nil),      // 33: heatsink.v1.LogPosition
-	(*Descriptor)(nil),       // 34: heatsink.v1.Descriptor
-	(*Settlement)(nil),       // 35: heatsink.v1.Settlement
-	(*FeedBatch)(nil),        // 36: heatsink.v1.FeedBatch
-	(*FeedReceipt)(nil),      // 37: heatsink.v1.FeedReceipt
-	(*PartitionState)(nil),   // 38: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 39: heatsink.v1.Directory
-	(*Levels)(nil),           // 40: heatsink.v1.Levels
-	(*Settings)(nil),         // 41: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 42: heatsink.v1.HeatQuestion
-	(*HeatReport)(nil),       // 43: heatsink.v1.HeatReport
-	(*DateRange)(nil),        // 44: heatsink.v1.DateRange
-	(*Route)(nil),            // 45: heatsink.v1.Route
-	(*IndexCount)(nil),       // 46: heatsink.v1.IndexCount
-	(*FeedStatus)(nil),       // 47: heatsink.v1.FeedStatus
+	(*SealRequest)(nil),      // 8: heatsink.v1.SealRequest
+	(*SealOffer)(nil),        // 9: heatsink.v1.SealOffer
+	(*SnapshotHeader)(nil),   // 10: heatsink.v1.SnapshotHeader
+	(*SnapshotChunk)(nil),    // 11: heatsink.v1.SnapshotChunk
+	(*SnapshotAck)(nil),      // 12: heatsink.v1.SnapshotAck
+	(*Delegation)(nil),       // 13: heatsink.v1.Delegation
+	(*DelegationResult)(nil), // 14: heatsink.v1.DelegationResult
+	(*AdminRequest)(nil),     // 15: heatsink.v1.AdminRequest
+	(*AdminResponse)(nil),    // 16: heatsink.v1.AdminResponse
+	(*NodeHealth)(nil),       // 17: heatsink.v1.NodeHealth
+	(*AdminOp)(nil),          // 18: heatsink.v1.AdminOp
+	(*Empty)(nil),            // 19: heatsink.v1.Empty
+	(*Recall)(nil),           // 20: heatsink.v1.Recall
+	(*CreateReplica)(nil),    // 21: heatsink.v1.CreateReplica
+	(*MergeOrder)(nil),       // 22: heatsink.v1.MergeOrder
+	(*MoveReplica)(nil),      // 23: heatsink.v1.MoveReplica
+	(*AdminResult)(nil),      // 24: heatsink.v1.AdminResult
+	(*RecentWrites)(nil),     // 25: heatsink.v1.RecentWrites
+	(*PartitionStatus)(nil),  // 26: heatsink.v1.PartitionStatus
+	(*NodeReport)(nil),       // 27: heatsink.v1.NodeReport
+	(*NodeReportAck)(nil),    // 28: heatsink.v1.NodeReportAck
+	(*NodeList)(nil),         // 29: heatsink.v1.NodeList
+	(*Membership)(nil),       // 30: heatsink.v1.Membership
+	(*Revocations)(nil),      // 31: heatsink.v1.Revocations
+	nil,                      // 32: heatsink.v1.NodeReport.DirectoriesEntry
+	nil,                      // 33: heatsink.v1.NodeReport.SettingsVersionsEntry
+	nil,                      // 34: heatsink.v1.Revocations.RevokedMsEntry
+	(*RaftMessage)(nil),      // 35: heatsink.v1.RaftMessage
+	(*AdmissionMessage)(nil), // 36: heatsink.v1.AdmissionMessage
+	(*LogPosition)(nil),      // 37: heatsink.v1.LogPosition
+	(*Descriptor)(nil),       // 38: heatsink.v1.Descriptor
+	(*Settlement)(nil),       // 39: heatsink.v1.Settlement
+	(*FeedBatch)(nil),        // 40: heatsink.v1.FeedBatch
+	(*FeedReceipt)(nil),      // 41: heatsink.v1.FeedReceipt
+	(*PartitionState)(nil),   // 42: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 43: heatsink.v1.Directory
+	(*Levels)(nil),           // 44: heatsink.v1.Levels
+	(*Settings)(nil),         // 45: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 46: heatsink.v1.HeatQuestion
+	(*HeatReport)(nil),       // 47: heatsink.v1.HeatReport
+	(*DateRange)(nil),        // 48: heatsink.v1.DateRange
+	(*Route)(nil),            // 49: heatsink.v1.Route
+	(*IndexCount)(nil),       // 50: heatsink.v1.IndexCount
+	(*FeedStatus)(nil),       // 51: heatsink.v1.FeedStatus
 }
 var file_node_proto_depIdxs = []int32{
 	1,  // 0: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
 	3,  // 1: heatsink.v1.PeerBatch.lineage:type_name -> heatsink.v1.Lineage
 	2,  // 2: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
 	5,  // 3: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
-	31, // 4: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
+	35, // 4: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
 	6,  // 5: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
 	7,  // 6: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
-	32, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	33, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
-	34, // 9: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
-	35, // 10: heatsink.v1.PeerMessage.settlement:type_name -> heatsink.v1.Settlement
-	36, // 11: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
-	37, // 12: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
-	11, // 13: heatsink.v1.PeerMessage.delegation:type_name -> heatsink.v1.Delegation
-	12, // 14: heatsink.v1.PeerMessage.delegation_result:type_name -> heatsink.v1.DelegationResult
-	33, // 15: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	34, // 16: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	34, // 17: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	33, // 18: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
-	1,  // 19: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	38, // 20: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	39, // 21: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
-	8,  // 22: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
-	8,  // 23: heatsink.v1.Delegation.header:type_name -> heatsink.v1.SnapshotHeader
-	16, // 24: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	40, // 25: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
-	22, // 26: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
-	15, // 27: heatsink.v1.AdminResponse.health:type_name -> heatsink.v1.NodeHealth
-	19, // 28: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	41, // 29: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
-	17, // 30: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	21, // 31: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
-	17, // 32: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
-	17, // 33: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	39, // 34: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
-	17, // 35: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	34, // 36: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	18, // 37: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
-	42, // 38: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	20, // 39: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	34, // 40: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	41, // 41: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	39, // 42: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 43: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 44: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	24, // 45: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	43, // 46: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	23, // 47: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	41, // 48: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
-	39, // 49: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
-	44, // 50: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	44, // 51: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	45, // 52: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	46, // 53: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
-	47, // 54: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
-	28, // 55: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
-	1,  // 56: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	40, // 57: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
-	24, // 58: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	24, // 59: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	29, // 60: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	34, // 61: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	30, // 62: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
-	16, // 63: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	27, // 64: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	28, // 65: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
-	13, // 66: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	14, // 67: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	67, // [67:68] is the sub-list for method output_type
-	66, // [66:67] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	36, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
+	37, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
+	38, // 9: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
+	8,  // 10: heatsink.v1.PeerMessage.seal_request:type_name -> heatsink.v1.SealRequest
+	9,  // 11: heatsink.v1.PeerMessage.seal_offer:type_name -> heatsink.v1.SealOffer
+	39, // 12: heatsink.v1.PeerMessage.settlement:type_name -> heatsink.v1.Settlement
+	40, // 13: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
+	41, // 14: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
+	13, // 15: heatsink.v1.PeerMessage.delegation:type_name -> heatsink.v1.Delegation
+	14, // 16: heatsink.v1.PeerMessage.delegation_result:type_name -> heatsink.v1.DelegationResult
+	37, // 17: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	38, // 18: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	38, // 19: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	37, // 20: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	1,  // 21: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
+	42, // 22: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	43, // 23: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	10, // 24: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
+	10, // 25: heatsink.v1.Delegation.header:type_name -> heatsink.v1.SnapshotHeader
+	18, // 26: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
+	44, // 27: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
+	24, // 28: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	17, // 29: heatsink.v1.AdminResponse.health:type_name -> heatsink.v1.NodeHealth
+	21, // 30: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
+	45, // 31: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	19, // 32: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
+	23, // 33: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	19, // 34: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
+	19, // 35: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
+	43, // 36: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	19, // 37: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
+	38, // 38: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	20, // 39: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
+	31, // 40: heatsink.v1.AdminOp.keep_revocations:type_name -> heatsink.v1.Revocations
+	46, // 41: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	22, // 42: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	38, // 43: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	45, // 44: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	43, // 45: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	1,  // 46: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 47: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	26, // 48: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	47, // 49: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	25, // 50: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	45, // 51: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
+	43, // 52: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
+	48, // 53: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	48, // 54: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	49, // 55: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	50, // 56: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
+	51, // 57: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
+	30, // 58: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
+	1,  // 59: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	44, // 60: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
+	26, // 61: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	26, // 62: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	32, // 63: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	38, // 64: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	33, // 65: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
+	31, // 66: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
+	18, // 67: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	29, // 68: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	30, // 69: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
+	34, // 70: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
+	15, // 71: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	16, // 72: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	72, // [72:73] is the sub-list for method output_type
+	71, // [71:72] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -3375,13 +3630,15 @@ func file_node_proto_init() {
 		(*PeerMessage_CannotLog)(nil),
 		(*PeerMessage_WhoHolds)(nil),
 		(*PeerMessage_Holder)(nil),
+		(*PeerMessage_SealRequest)(nil),
+		(*PeerMessage_SealOffer)(nil),
 		(*PeerMessage_Settlement)(nil),
 		(*PeerMessage_FeedBatch)(nil),
 		(*PeerMessage_FeedReceipt)(nil),
 		(*PeerMessage_Delegation)(nil),
 		(*PeerMessage_DelegationResult)(nil),
 	}
-	file_node_proto_msgTypes[15].OneofWrappers = []any{
+	file_node_proto_msgTypes[17].OneofWrappers = []any{
 		(*AdminOp_Create)(nil),
 		(*AdminOp_Configure)(nil),
 		(*AdminOp_Split)(nil),
@@ -3395,6 +3652,7 @@ func file_node_proto_init() {
 		(*AdminOp_Collect)(nil),
 		(*AdminOp_ListWrites)(nil),
 		(*AdminOp_Recall)(nil),
+		(*AdminOp_KeepRevocations)(nil),
 		(*AdminOp_DescribeHeat)(nil),
 		(*AdminOp_Merge)(nil),
 	}
@@ -3404,7 +3662,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
