@@ -40,6 +40,7 @@ wrong answers don't suffer from that. Latencies do.
 - [local-indexes](local-indexes.md): where entries are filed, copies against pointers, and a collection's size without a counter
 - [global-indexes](global-indexes.md): a hidden table that follows from its owner's record, and what routers may assume of it
 - [feeding-indexes](feeding-indexes.md): how changes reach a global index, why it never goes back, and who is refused when it falls behind
+- [transactions](transactions.md): two-phase commit that is decided at the hottest item, and why it is safe
 - [change](change.md): what a leader logs of an item, for indexes, combined writes and transactions alike
 - [consensus](consensus.md): Raft without its clock, one thread for a table, splits without elections
 - [liveness](liveness.md): nodes ping, groups sleep

@@ -15,7 +15,7 @@ An entry that projects the whole item has no row of its own, and means the item'
 
 ## How the other three will use it
 
-The rows for transactions and Streams are only reasoned.
+The rows for transactions and Streams were only reasoned. Transactions were then [built](transactions.md) with only the row in the lock.
 
 | feature | what it does with a change | what it must add |
 |---|---|---|

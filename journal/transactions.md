@@ -7,7 +7,7 @@ and a player's own item stays locked while the transaction queues at the pool. A
 **Decision.** Two-phase commit in which the last item is never locked. A router prepares all the other items, and then writes the hottest one, the *anchor*.
 That write's log entry is the decision. It is an ordinary write in all other ways, so it can be [combined](combined-writes.md) with thousands of others.
 
-All figures here are from the simulation, where a write takes 2.9 ms. [Checking transactions](checking-transactions.md) has the checker, and the runs on real processes.
+All figures here are from the simulation, where a write takes 2.9 ms.
 
 ## The protocol
 
@@ -112,10 +112,10 @@ Its seeds from 34,000,000,000 move gold through every fault, while routers pause
 
 - A retry that was shed had no digest yet, and was told that its ID had been used for another transaction.
 - If a split came between the items of one step, the leader evaluated it again and again without end.
-- A prepare that got no answer was reported as refused. But it may have recorded a false condition, which a later retry was then told of. It is now unknown.
+- A prepare that got no answer was reported as refused. But it may have recorded a false condition, which a later retry was then told of. The first fix covered only the plainest case, and a fresh seed found another. Now a transaction is never refused once any of its tries has had no answer.
 - A snapshot that narrowed a replica's range left the locks of the rest on the disk. It had always left the changes owed to global indexes there too.
 
-PLANTED
+Eight bugs were then [planted](../docs/promises.md#does-the-check-catch-bugs), and the 20 default seeds caught each. Two were caught by only one or two seeds: a router that aborts what is in doubt, and a locked item that expires.
 
 ## What remains
 

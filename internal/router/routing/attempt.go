@@ -109,7 +109,7 @@ func (a *attempt) prepared(p *part, reply *wire.Reply) {
 		if reply.Status == wire.Reply_UNKNOWN {
 			a.locked = append(a.locked, p)
 		}
-		if a.refusal == nil || reply.Status == wire.Reply_UNKNOWN {
+		if a.refusal == nil {
 			a.stopped, a.refusal = p, reply
 		}
 	case status <= wire.StepResult_FAILED:

@@ -44,6 +44,8 @@ type transaction struct {
 	gone     func() bool
 	answer   func(*wire.Reply) // nil once it has been called
 	attempts int
+	// doubted says that some try has had no answer. It may have recorded a false condition, which a retry would be told of. So no refusal is true any more.
+	doubted bool
 }
 
 // Of a transaction's items under one key, only so many count toward its heat. Otherwise a large transaction would make the key hot by itself, and never be served.
@@ -163,8 +165,11 @@ func (p *part) leastPrice() uint32 { return wire.TransactionPrice * max(1, p.req
 
 // send starts a step, which takes the path of any request. Its transaction already has its share of the router's capacity.
 func (t *transaction) send(p *part, req *wire.Request, deadline time.Duration, then func(*wire.Reply)) *call {
-	c := newCall(t.r, p.table, req, deadline, t.gone, then)
-	c.weight, c.step = 0, true
+	c := newCall(t.r, p.table, req, deadline, t.gone, nil)
+	c.weight, c.step, c.answer = 0, true, func(reply *wire.Reply) {
+		t.doubted = t.doubted || t.writes && c.outcome.inDoubt()
+		then(reply)
+	}
 	t.r.route(c)
 	return c
 }
@@ -196,6 +201,9 @@ func (co *Coordinator) proceed() {
 
 func (t *transaction) end(reply *wire.Reply) {
 	invariant.Hold(t.answer != nil, "a transaction is answered once")
+	if t.doubted && reply.Status == wire.Reply_REFUSED {
+		reply = unanswered
+	}
 	t.r.capacity.leave(t.weight)
 	t.r.env.Answer(t.answer, reply)
 	t.answer = nil
@@ -231,13 +239,12 @@ func (t *transaction) conclude(status wire.StepResult_Status) {
 }
 
 // refuse ends a transaction that has had no effect, with a part's reply.
-// If that is unknown, so is the transaction: a failed condition may have been recorded, which a retry would be told of.
 func (t *transaction) refuse(p *part, reply *wire.Reply) {
 	if reply.PayFirst {
 		prepay(t, p)
 		return
 	}
-	if reply.Status == wire.Reply_UNKNOWN && !t.writes {
+	if reply.Status == wire.Reply_UNKNOWN {
 		reply = unreachable
 	}
 	if reply = blame(p, reply); reply.Refusal.OverALimit() {
@@ -257,6 +264,10 @@ func blame(p *part, reply *wire.Reply) *wire.Reply {
 // denyUnlessSeen gives an answer from which a client concludes that the transaction never took effect.
 // An earlier attempt may have had any of the items for its anchor, so all their leaders are asked about it first (inquiry.go).
 func (t *transaction) denyUnlessSeen(denial *wire.Reply) {
+	if t.doubted {
+		t.end(unanswered)
+		return
+	}
 	if !t.writes || !t.parts[0].req.MayRepeat {
 		t.end(denial)
 		return
