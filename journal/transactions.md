@@ -67,7 +67,7 @@ Items have one order, by table, hash and key. A step may wait for a lock for 700
 Any other step waits 10 to 50 ms. Its attempt then lets go of everything, and the next takes that item in its turn. Routers remember for 2 s which keys were contended.
 Hot items are locked first, so a player's item is not held while they are waited for. A lock goes to the oldest transaction, and writes that take no lock go ahead of them all.
 
-A waiting write leaves its item's queue and admission's count of work in flight. Otherwise one abandoned lock would have got its partition's other keys refused. That was only reasoned.
+No attempt begins while its router knows that one of its items has no leader. A waiting write leaves its item's queue and admission's count of work in flight. Otherwise one abandoned lock would have got its partition's other keys refused. That was only reasoned.
 
 ## Where to decide
 

@@ -81,6 +81,7 @@ func (c collector) shards(e emitter) {
 	e.counter("shared_readers", "Clients answered by those reads.", float64(s.Shared.Readers))
 	e.counter("combined_entries", "Log entries that each held more than one write.", float64(s.Combined.Entries))
 	e.counter("combined_writes", "Writes in those entries.", float64(s.Combined.Writes))
+	e.counter("locks_settled", "Locks of transactions that the node removed without their routers.", float64(s.LocksSettled))
 	e.counter("requests_waited", "Requests that had to wait for a loan.", float64(s.Admission.Waited))
 
 	const help = "Requests answered, by outcome."

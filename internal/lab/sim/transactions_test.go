@@ -350,6 +350,36 @@ func TestNodesFinishWhatADeadRouterBegan(t *testing.T) {
 	}
 }
 
+func TestNothingIsLockedForAPartitionThatIsKnownToBeDown(t *testing.T) {
+	playMarket(t, 4000, func(m market) {
+		w, r, pool := m.w, m.w.routers[0], holding{"pools", "cup"}
+		hosts := func(h holding) []string {
+			table := w.control.named(h.table)
+			route, _ := table.routes.Get(hashOf(table, h.key))
+			return route.Desc.Addresses()
+		}
+		down := hosts(pool)[:2]
+		for _, address := range down {
+			w.faults.inject(allFaults[0], w.machine(address), 12*time.Second)
+		}
+		m.pay(new(tab), r, pool)
+		w.runFor(5 * time.Second)
+		entries, own := new(tab), new(tab)
+		for i := range 40 {
+			h := holding{pick(w, "pools", "players"), fmt.Sprint(i)}
+			if !slices.Contains(hosts(h), down[0]) || !slices.Contains(hosts(h), down[1]) {
+				m.pay(entries, r, h, pool)
+				w.after(200*ms, func() { m.pay(own, r, h) })
+			}
+		}
+		w.runFor(requestTimeout)
+		m.wantAllDone("players' own writes", own, entries.outcomes["UNREACHABLE"])
+		if own.quantile(1) > 200*ms {
+			t.Error("they were held up")
+		}
+	})
+}
+
 func TestACommitUsesTheLastOfTheDisks(t *testing.T) {
 	playMarket(t, 1000, func(m market) {
 		_, locked := m.orphan('c')

@@ -36,8 +36,20 @@ type attempt struct {
 	refusal *wire.Reply            // that one's, if another attempt would do no better
 }
 
-// try begins an attempt.
+// try begins an attempt once all its items have leaders, so that none is locked while another waits out a failover.
 func (t *transaction) try() {
+	for _, p := range t.parts {
+		if leader := p.table.routes.at(p.req.Hash).leader; leader == nil || leader.silent(t.r.now, false) {
+			t.send(p, &wire.Request{Kind: wire.Request_PROBE, Hash: p.req.Hash}, t.deadline-lastAttempt, func(reply *wire.Reply) {
+				if reply.Status == wire.Reply_DONE {
+					t.try()
+				} else {
+					t.refuse(p, reply)
+				}
+			})
+			return
+		}
+	}
 	t.attempts++
 	t.forgetResults()
 	a := &attempt{transaction: t, id: t.r.random.Uint64()}
