@@ -185,6 +185,25 @@ func TestFiveThousandPlayersPayIntoOnePool(t *testing.T) {
 	}
 }
 
+// Entries that find the pool locked must not all take to locking it themselves.
+func TestAPoolKeepsUpOnSlowDisksThoughSomeLockIt(t *testing.T) {
+	playMarket(t, 16_000, func(m market) {
+		const players, length = 4000, 2 * time.Second
+		for _, machine := range m.w.machines {
+			machine.syncTime = 20 * ms
+		}
+		pools := []holding{{"pools", "cup"}, {"pools", "plate"}}
+		entries := m.over(length, players, func(b *tab, r *router, i int) {
+			m.pay(b, r, holding{"pools", fmt.Sprint("p", i)}, pools[i%2])
+		})
+		m.over(length, 10, func(b *tab, r *router, _ int) { m.pay(b, r, pools...) })
+		m.w.runFor(length + requestTimeout)
+		if t.Log(entries); entries.outcomes["DONE"] < players*95/100 {
+			t.Error("want nearly all done")
+		}
+	})
+}
+
 // The pool's table doesn't combine writes, so nine entries in ten are refused. Each player writes its own item just after trying.
 func TestAHotItemCostsItsPlayersNothing(t *testing.T) {
 	playMarket(t, 16_000, func(m market) {

@@ -64,7 +64,7 @@ func (t *transaction) heat(p *part) float32 {
 // anchor returns the last of the parts that are hot, or of all if none is. An earlier one must stand out.
 //
 // If others lock that item, it can be waited for only in its turn, and so the last part decides.
-// One that combines its writes has the most to lose by more locks, so that is put off if it is the only hot one.
+// One that combines its writes has the most to lose by more locks, so that is put off, and never done if it is the only hot one.
 func (t *transaction) anchor() *part {
 	last := t.parts[len(t.parts)-1]
 	anchor, hot := last, 0
@@ -76,7 +76,7 @@ func (t *transaction) anchor() *part {
 			anchor = p
 		}
 	}
-	if crowd, _ := t.crowds.find(t.r.now, keyOf(anchor)); crowd.locked && (!crowd.combines || hot > 1 || t.attempts > 3) {
+	if crowd, _ := t.crowds.find(t.r.now, keyOf(anchor)); crowd.locked && (!crowd.combines || hot > 1 && t.attempts > 2) {
 		return last
 	}
 	return anchor

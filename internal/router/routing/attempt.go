@@ -12,7 +12,7 @@ const (
 	// It is still less than the age at which nodes take the attempt's own locks for abandoned.
 	turnPatience = 700 * time.Millisecond
 	// Any other step waits about as long as a lock usually lasts. Then its attempt lets go of everything, and the next takes that item in its turn.
-	briefPatience = 10 * time.Millisecond
+	briefPatience, stepsPerLock = 10 * time.Millisecond, 4
 	// A transaction is cancelled if it meets a conflict after trying for so long. That outlasts the locks of a router that has died.
 	conflictLimit = 1200 * time.Millisecond
 	// No attempt begins with less time left than lastAttempt.
@@ -27,9 +27,10 @@ type attempt struct {
 	*transaction
 	id, epoch uint64
 	deciders  []*part
-	hot, cold []*part // yet to be prepared
-	locked    []*part // or perhaps locked
-	awaited   int     // replies to those being prepared
+	hot, cold []*part       // yet to be prepared
+	locked    []*part       // or perhaps locked
+	stepTime  time.Duration // of its first prepare of a cold item, which as a rule has waited for no lock
+	awaited   int           // replies to those being prepared
 
 	status  wire.StepResult_Status // the last of the final ones that its steps have met, in their order
 	stopped *part                  // the first that could not be prepared
@@ -61,11 +62,12 @@ func (t *transaction) try() {
 // tryAgain follows an attempt that a part has stopped.
 func (t *transaction) tryAgain(obstacle *part) {
 	inTime := t.r.now < t.deadline-lastAttempt && (!obstacle.contended || t.attempts <= 1 || t.r.now < t.arrived+conflictLimit)
-	switch pause := time.Duration(max(0, t.attempts-freeTries)) * time.Millisecond; {
+	// With no pause, its prepares would arrive with its aborts, and take its locks again ahead of those who wait for them.
+	switch pause := time.Duration(max(0, t.attempts-1)) * time.Millisecond; {
 	case inTime && pause == 0:
 		t.try()
 	case inTime:
-		t.r.at(t.r.now+time.Duration(t.r.random.Int64N(int64(4*pause))), t.try)
+		t.r.at(t.r.now+pause+time.Duration(t.r.random.Int64N(int64(pause))), t.try)
 	case obstacle.contended:
 		t.forgetResults()
 		obstacle.result = &wire.TransactionResult_Part{Conflict: true}
@@ -78,7 +80,8 @@ func (t *transaction) tryAgain(obstacle *part) {
 func (a *attempt) step(role wire.Step_Role, inTurn bool) *wire.Step {
 	patience := turnPatience
 	if !inTurn { // at random, so that of two that wait for each other only one gives up
-		patience = briefPatience + time.Duration(a.r.random.Int64N(int64(min(a.attempts, freeTries))*int64(briefPatience)))
+		brief := max(briefPatience, stepsPerLock*a.stepTime)
+		patience = min(brief+time.Duration(a.r.random.Int64N(int64(brief))), turnPatience/2)
 	}
 	return &wire.Step{Role: role, Attempt: a.id, Epoch: a.epoch, Digest: a.digest, Reads: !a.writes, PatienceMs: uint32(patience.Milliseconds())}
 }
@@ -100,11 +103,16 @@ func (a *attempt) prepare() {
 		return
 	}
 	a.awaited = len(wave)
-	anchor := a.deciders[0].party()
+	anchor, began := a.deciders[0].party(), a.r.now
 	for _, p := range wave {
 		step := a.step(wire.Step_PREPARE, len(wave) == 1 && a.inTurn(wave))
 		step.Anchor, step.Insists = anchor, a.heat(p) > 0 || !a.writes || a.heat(a.deciders[0]) > 0
-		a.send(p, a.request(p, wire.Request_WRITE, step), a.deadline-2*lastTry, func(reply *wire.Reply) { a.prepared(p, reply) })
+		a.send(p, a.request(p, wire.Request_WRITE, step), a.deadline-2*lastTry, func(reply *wire.Reply) {
+			if a.stepTime == 0 && a.heat(p) == 0 {
+				a.stepTime = a.r.now - began
+			}
+			a.prepared(p, reply)
+		})
 	}
 }
 
