@@ -66,8 +66,11 @@ no seal may be confirmed once a run in between has sent one of Raft's messages i
 
 - **A late offer cost a node its seal.** An answer to the previous run reached the next, which kept it, and later wrote a number that was no longer good. An offer now names its run.
 - **A holder was moved away while the node stopped**, and the node never asked again. It now does.
-- **A replica became a voter 20 ms before its node stopped**, too late to get a seal, and waited for the dead node. That remains, and showed in one run of over 1,000.
+- **A replica became a voter 20 ms before its node stopped**, too late to get a seal, and waited for the dead node. That remains.
 - **The checks were wrong twice.** The probe of service was refused behind the clients' backlog, in a partition that was serving them, so here a client's strong read counts too. And a run that an operator had trusted was blamed for a poll, which promises nothing.
+
+Of 1,000 fresh seeds (from 42,000,030,001), in which 2,198 sealed copies were put back, none broke a promise of safety, and four missed service. In three, a running voter was being moved just as the node stopped, so the group was not steady.
+Allowing a holder that is on its way out would be safe, we think, but helps only until it logs its removal. It would be better for control to move no running voter beside a dead one. In the fourth, two narrow partitions had leaders, and refused the probe for the table's budget. That was not traced.
 
 | planted bug | runs of 75 that caught it | a story in `shard/seal_test.go` |
 |---|--:|---|
