@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"runtime"
 
 	"heatsink/internal/node"
+	"heatsink/internal/sys/evloop"
 )
 
 type nodeCmd struct {
@@ -12,5 +14,9 @@ type nodeCmd struct {
 
 func (c *nodeCmd) Run(ctx context.Context) error {
 	// In proportion to the cache, which is how an operator says that memory is scarce.
-	return tuned(nodeGarbagePercent, c.Cache/2, func() error { return node.Run(ctx, c.Config) })
+	return tuned(nodeGarbagePercent, c.Cache/2, func() error {
+		c.Cores = runtime.GOMAXPROCS(0)
+		evloop.AllowNaps(node.NappingThreads)
+		return node.Run(ctx, c.Config)
+	})
 }

@@ -25,6 +25,8 @@ const (
 	// behind is how many pieces of work must be waiting, for each loop, before another is started. A piece takes 10 µs or more, and waking a thread about 50.
 	// A larger number saves CPU, but bystanders then wait longer in a surge.
 	behind = 4
+	// One packet often leads to that many, which its loop has done before another could wake. So one that has only just woken works alone.
+	largestBurst, longestBurst = 24, int64(400 * time.Microsecond)
 )
 
 // A Backlog is work that several loops can do at once.
@@ -49,6 +51,9 @@ type Loops struct {
 	awake      atomic.Int32 // each of these will look for work again before it sleeps or ends
 	sleepsTill atomic.Int64 // zero while none is asleep
 	lastSleep  int64        // how long it was; for the one that sleeps
+	events     rhythm       // that ended sleeps; likewise
+	woke       atomic.Int64 // from the last
+	spawned    atomic.Bool  // a task has stepped aside since, and may be waiting for this very thread
 	users      atomic.Int64 // tasks, sockets and the caller of Start. At zero the loops end, for good
 	mu         sync.Mutex   // for a change of backlogs
 }
@@ -173,8 +178,18 @@ func (l *Loops) sleep(events *[EventsPerRound]event) []event {
 	if l.lastSleep > heldAtLeast {
 		l.guard.rest()
 	}
-	ready := l.poller.sleep(events, alarm)
-	l.lastSleep = now() - began
+	var ready []event
+	if !l.spawned.Swap(false) && l.events.lively(began) && beginNap() {
+		ready = l.poller.nap(events, min(time.Duration(alarm-began), longestNap))
+		endNap()
+	} else {
+		ready = l.poller.sleep(events, alarm)
+	}
+	woke := now()
+	l.woke.Store(woke)
+	if l.lastSleep = woke - began; len(ready) > 0 {
+		l.events.beat(woke)
+	}
 	return ready
 }
 
@@ -201,8 +216,9 @@ func (l *Loops) round(ready []event) bool {
 
 // shareOut calls for help if too much waits, counting so much that this loop has in hand.
 func (l *Loops) shareOut(inHand int) {
-	switch {
-	case inHand+l.waiting() < behind*int(l.awake.Load()) && inHand < EventsPerRound:
+	switch work := inHand + l.waiting(); {
+	case work < behind*int(l.awake.Load()) && inHand < EventsPerRound:
+	case work < largestBurst && now()-l.woke.Load() < longestBurst:
 	case l.sleepsTill.Load() != 0:
 		l.poller.interrupt()
 	default:

@@ -10,6 +10,8 @@ const (
 	// After a slow piece, its like stay off the loops for banishment times as long as it was too slow. So such excess holds the loops up for at most a twentieth of the time.
 	banishment        = 20
 	longestBanishment = int64(time.Second)
+	// So much of it is forgiven after a quiet spell. On a busy machine, most slow pieces have only lost their core for a moment.
+	forgiven = banishment * heldAtMost
 	// A loop that is held up for heldAtLeast may be replaced, and one that is held up for heldAtMost is. The gap spares most pieces a system call.
 	heldAtLeast, heldAtMost = int64(time.Millisecond), int64(3 * time.Millisecond)
 )
@@ -38,8 +40,15 @@ func (p *Probation) Do(t *Task, work func()) {
 		t.aside, t.keptLoop = true, true
 	}
 	if ended := now(); ended-began > quick {
-		p.banishedTill.Store(max(p.banishedTill.Load(), ended+min((ended-began-quick)*banishment, longestBanishment)))
+		p.banish(ended, ended-began-quick)
 	}
+}
+
+// banish takes a piece that was too slow by so much. Banishments add up only while they are forgiven, since pieces that have stepped aside hold nothing up.
+func (p *Probation) banish(at, excess int64) {
+	till := p.banishedTill.Load()
+	from := min(max(till, at-forgiven), at)
+	p.banishedTill.Store(max(till, from+min(excess*banishment, longestBanishment)))
 }
 
 // A guard replaces a loop that work on probation holds up. The work keeps the goroutine, as if it had stepped aside.

@@ -59,6 +59,16 @@ func (s *schedule) setAlarm(t *Task, at int64) {
 	s.alarm.Store(s.alarms.earliest())
 }
 
+func (s *schedule) putOff(t *Task, to int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if t.place != 0 && to > t.alarm {
+		t.alarm = to
+		heap.Fix(&s.alarms, t.place-1)
+		s.alarm.Store(s.alarms.earliest())
+	}
+}
+
 // ring wakes the tasks whose time has come.
 func (s *schedule) ring() {
 	at := now()

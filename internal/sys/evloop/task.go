@@ -110,6 +110,13 @@ func (t *Task) WakeIn(d time.Duration) {
 	}
 }
 
+// PutOff moves a wake that WakeIn has asked for to no sooner than so long from now. It is only a hint, which saves a wake in vain.
+func (t *Task) PutOff(d time.Duration) {
+	if t.loops != nil {
+		t.loops.tasks.putOff(t, now()+int64(d))
+	}
+}
+
 // Wait returns once the task has been woken. If it has been already, others that wait for a loop still go first.
 func (t *Task) Wait() {
 	if t.loops == nil {
@@ -145,6 +152,7 @@ func (t *Task) step() (stillALoop bool) {
 	switch {
 	case !alive:
 	case r == toStepAside:
+		t.loops.spawned.Store(true)
 		go t.step()
 	case !t.state.CompareAndSwap(running, waiting):
 		t.enqueue()
