@@ -80,6 +80,7 @@ func Find(disk store.Reader, chosen func(table uint64) bool) []Stored {
 // Load resumes a stored replica. Unless it is sure to have forgotten nothing, it takes no part until it has recovered.
 func Load(now time.Duration, host Host, owner Owner, s Stored) *Replica {
 	r := start(host, owner, s.Name, s.record, s.state)
+	r.seals.found, s.record.Seal = s.record.Seal, nil
 	r.election.grant = forgottenGrant(now)
 	r.beginRecovery()
 	r.election.searchInTurn(now)
@@ -191,7 +192,9 @@ func Discard(w store.Writer, state *wire.PartitionState) {
 // DiscardBeyond deletes the data of an old range that lies above a new one.
 func DiscardBeyond(w store.Writer, old *wire.PartitionState, kept *wire.Descriptor) {
 	if desc := old.GetDesc(); kept.Last < desc.GetLast() {
-		Discard(w, &wire.PartitionState{Desc: &wire.Descriptor{Table: desc.Table, First: kept.Last + 1, Last: desc.Last}, Settings: old.Settings})
+		beyond := old.CloneVT() // all of it, since that says which kinds of data there are
+		beyond.Desc.First = kept.Last + 1
+		Discard(w, beyond)
 	}
 }
 

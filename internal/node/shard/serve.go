@@ -246,12 +246,11 @@ func (s *server) admit(g *group, c *call) {
 		}
 		return
 	}
-	if spoilsCrowd(s, g, c) {
-		sendBack(s, g, c, wire.StepResult_CROWDED)
+	if c.req.Step != nil && redirectsStep(s, g, c) {
 		return
 	}
 	c.admitter = g.table.admission
-	c.combines = !c.leftCrowd && !c.joinsNoCrowd() && combines(g, c.req)
+	c.combines = !c.leftCrowd && !c.joinsNoCrowd() && combines(g, c)
 	g.lead.writes.crowds.price(c)
 	d := c.admitter.Admit(s.now, &c.ticket, asCharged(c.req))
 	if !c.combines { // or else its entry will count

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"bytes"
+
 	"heatsink/internal/fairness/admission"
 	"heatsink/internal/rpc/wire"
 )
@@ -20,15 +22,44 @@ func finish(s *server, g *group, c *call) {
 	}
 }
 
+// redirectsStep reports whether it has sent back a step that its router should take in another way.
+func redirectsStep(s *server, g *group, c *call) bool {
+	budget := g.replica.State().Settings.WriteBudget
+	if c.req.Kind == wire.Request_GET || c.req.Step.Reads {
+		budget = g.replica.State().Settings.ReadBudget
+	}
+	switch {
+	case uint64(c.req.Step.TablePrice) > budget/2 && !c.req.Retry: // about what is there at one time
+		s.reply(c, &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY, PayFirst: true}, 0)
+	case spoilsCrowd(s, g, c):
+		sendBack(s, g, c, wire.StepResult_CROWDED)
+	default:
+		return false
+	}
+	return true
+}
+
 // spoilsCrowd reports whether a step would lock an item that many want, or keep a hot key's writes from sharing an entry.
 func spoilsCrowd(s *server, g *group, c *call) bool {
 	switch step := c.req.Step; {
-	case step == nil || step.Insists || c.req.Retry:
+	case step.Insists || c.req.Retry:
 		return false
 	case step.Role == wire.Step_PREPARE:
 		return c.req.Announced || admission.Crowded(s.now, g.table.admission, c.req.Hash)
 	}
-	return c.team != nil && combines(g, c.req)
+	return c.team != nil && combines(g, c)
+}
+
+// inThrong reports whether several other writes to the call's item have just come, and are still under way.
+// At twice the price, transactions would otherwise use up what the ceiling has saved before their key had proved hot.
+func (c *call) inThrong() bool {
+	other := c
+	for range crowdedWaiters {
+		if other = other.fellows.older; other == nil || !bytes.Equal(other.req.Key, c.req.Key) {
+			return false
+		}
+	}
+	return true
 }
 
 // joinsNoCrowd reports whether a write is a step that needs a log entry of its own.
@@ -38,16 +69,22 @@ func (c *call) joinsNoCrowd() bool {
 
 // asCharged returns the request as admission is to see it. A transaction of reads pays for reads, even where it takes locks.
 func asCharged(req *wire.Request) *wire.Request {
+	kind := req.Kind
 	if req.Step.GetReads() {
+		kind = wire.Request_GET
+	} else if req.Step.Is(wire.Step_PAY) {
+		kind = wire.Request_WRITE
+	}
+	if kind != req.Kind {
 		req = req.CloneVT()
-		req.Kind = wire.Request_GET
+		req.Kind = kind
 	}
 	return req
 }
 
 // sendBack ends a step of which nothing has been logged, so that its router can try in another way.
 func sendBack(s *server, g *group, c *call, why wire.StepResult_Status) {
-	result := &wire.StepResult{Status: why, Combines: why == wire.StepResult_CROWDED && combines(g, c.req)}
+	result := &wire.StepResult{Status: why, Combines: combines(g, c)}
 	s.reply(c, &wire.Reply{Status: wire.Reply_DONE, Body: encodeResult(result)}, 0)
 }
 

@@ -46,6 +46,9 @@ type transaction struct {
 	attempts int
 }
 
+// Of a transaction's items under one key, only so many count toward its heat. Otherwise a large transaction would make the key hot by itself, and never be served.
+const visitingItems = 4
+
 // A part is one item of a transaction.
 type part struct {
 	index  int // among the client's requests
@@ -53,8 +56,12 @@ type part struct {
 	req    *wire.Request // as it was given
 	result *wire.TransactionResult_Part
 
-	contended bool // an attempt has found it locked, or changing
-	sentBack  bool // its leader has called it crowded, and won't be listened to again
+	tablePrice uint32 // see wire.Step
+	prepaid    bool   // that has been paid
+	follows    bool   // see wire.Step
+	visited    bool   // its leader has had a step for it. The next are the router's doing, and don't make the key hotter
+	contended  bool   // an attempt has found it locked, or changing
+	sentBack   bool   // its leader has called it crowded, and won't be listened to again
 }
 
 // Run takes a transaction: requests for different items, each in the table of the same index. They are either all GETs,
@@ -84,17 +91,30 @@ func (co *Coordinator) Run(now time.Duration, tables []*Table, requests []*wire.
 		r.env.Answer(answer, busy)
 		return
 	}
-	slices.SortFunc(t.parts, func(a, b *part) int {
-		return cmp.Or(cmp.Compare(a.req.Table, b.req.Table), cmp.Compare(a.req.Hash, b.req.Hash), bytes.Compare(a.req.Key, b.req.Key))
-	})
+	slices.SortFunc(t.parts, compareParts)
+	for i := visitingItems; i < len(t.parts); i++ {
+		t.parts[i].follows = keyOf(t.parts[i]) == keyOf(t.parts[i-visitingItems])
+	}
+	addUpPrices(t.parts)
 	t.digest = digestOf(t.parts)
 	if shed := t.shed(); shed != nil {
 		t.refuse(shed, shed.table.ShedReply(now, t.writes))
-	} else if t.writes {
+	} else {
+		t.begin()
+	}
+}
+
+func (t *transaction) begin() {
+	if t.writes {
 		t.try()
 	} else {
 		readTwice(t)
 	}
+}
+
+// compareParts orders items in the same way at every router.
+func compareParts(a, b *part) int {
+	return cmp.Or(cmp.Compare(a.req.Table, b.req.Table), cmp.Compare(a.req.Hash, b.req.Hash), bytes.Compare(a.req.Key, b.req.Key))
 }
 
 // shed returns a part whose leader would refuse it anyway, or nil. Each key is asked about once, however many items it has.
@@ -126,6 +146,12 @@ func (t *transaction) request(p *part, kind wire.Request_Kind, step *wire.Step) 
 		Kind: kind, Step: step, Hash: given.Hash, Key: given.Key, Units: given.Units, Announced: given.Announced,
 		RequestId: given.RequestId, SignedMs: given.SignedMs, RandomId: given.RandomId, Strong: kind == wire.Request_GET,
 		QueuedMs: uint32(max(t.r.now-t.r.unread()-t.arrived, 0).Milliseconds()),
+	}
+	if step != nil && step.Role != wire.Step_PAY {
+		req.Noticed, p.visited = p.visited, true
+		if step.Follows, step.TablePrice = p.follows, p.tablePrice; p.prepaid {
+			req.PageStep, req.PageAgeNs = wire.PageStep_LATER_READ, int64(t.r.now-t.arrived) // it pays only the ceiling
+		}
 	}
 	if kind == wire.Request_WRITE || step.Is(wire.Step_READ_ONCE) {
 		req.Body, req.Units = given.Body, p.leastPrice()
@@ -207,6 +233,10 @@ func (t *transaction) conclude(status wire.StepResult_Status) {
 // refuse ends a transaction that has had no effect, with a part's reply.
 // If that is unknown, so is the transaction: a failed condition may have been recorded, which a retry would be told of.
 func (t *transaction) refuse(p *part, reply *wire.Reply) {
+	if reply.PayFirst {
+		prepay(t, p)
+		return
+	}
 	if reply.Status == wire.Reply_UNKNOWN && !t.writes {
 		reply = unreachable
 	}
