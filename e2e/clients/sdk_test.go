@@ -36,6 +36,7 @@ func TestTheSDKForGo(t *testing.T) {
 		"errors":       application.getsTheModelsErrors,
 		"items":        application.keepsEveryType,
 		"paging":       application.pagesAcrossSplits,
+		"transactions": application.trades,
 		"throttling":   application.isToldWhyItIsRefused,
 		"time to live": application.letsItemsExpire,
 		"access keys":  application.usesALimitedKey,

@@ -17,7 +17,7 @@ func TestTheTournamentExampleLetsEveryoneIn(t *testing.T) {
 	example.Env = append(os.Environ(), "AWS_ENDPOINT_URL=http://"+m.Endpoints()[0], "AWS_ACCESS_KEY_ID="+m.AccessKey, "AWS_SECRET_ACCESS_KEY="+m.SecretKey)
 	example.Stderr = t.Output()
 	out, err := example.Output()
-	const want = "100 players found the tournament full, and the rest got 900 different seats\nthe podiums that they saw: [[543 101 644]]\n"
+	const want = "100 players found the tournament full, and the rest got 900 different seats\nthe podiums that they saw: [[543 101 644]]\ngold in the prize pool: 9000\n"
 	if err != nil || string(out) != want {
 		t.Errorf("%v, having printed\n%s", err, out)
 	}

@@ -101,7 +101,12 @@ func wantAllServed(t *testing.T, h *history.History) {
 var features = map[string]Fields{
 	client.Dynamo + "TagResource": {"ResourceArn": "arn:aws:dynamodb:local:000000000000:table/" + Table, "Tags": []Fields{{"Key": "heatsink:combine-writes", "Value": "on"}}},
 	client.Dynamo + "UpdateTable": client.Index{Name: "by-guild", PartitionKey: "guild"}.Creation(Table, 100, 100),
+
+	client.Dynamo + "TransactGetItems":   {"TransactItems": []Fields{{"Get": nobody}}},
+	client.Dynamo + "TransactWriteItems": {"TransactItems": []Fields{{"Delete": nobody}}},
 }
+
+var nobody = Fields{"TableName": Table, "Key": Fields{"pk": Fields{"S": "nobody"}}}
 
 // wantFeatures makes each of those calls, which must work, or else say what the operator has to do.
 func (s site) wantFeatures(ctx context.Context, on bool) error {

@@ -64,7 +64,7 @@ func createTable(ctx context.Context, db *dynamodb.Client) error {
 }
 
 func shop(ctx context.Context, db *dynamodb.Client) error {
-	if err := give(ctx, db, "ada", "gold", 100); err != nil {
+	if _, err := db.PutItem(ctx, &dynamodb.PutItemInput{TableName: table, Item: holding("ada", "gold", 100)}); err != nil {
 		return err
 	}
 	if err := buy(ctx, db, "ada", "sword", 60); err != nil {
@@ -76,32 +76,34 @@ func shop(ctx context.Context, db *dynamodb.Client) error {
 	return showInventory(ctx, db, "ada")
 }
 
-func give(ctx context.Context, db *dynamodb.Client, player, thing string, amount int) error {
-	_, err := db.PutItem(ctx, &dynamodb.PutItemInput{
-		TableName: table,
-		Item:      attributes{"player": text(player), "thing": text(thing), "amount": number(amount)},
-	})
-	return err
+func holding(player, thing string, amount int) attributes {
+	return attributes{"player": text(player), "thing": text(thing), "amount": number(amount)}
 }
 
 func buy(ctx context.Context, db *dynamodb.Client, player, thing string, price int) error {
-	paid, err := db.UpdateItem(ctx, &dynamodb.UpdateItemInput{
-		TableName:                 table,
-		Key:                       attributes{"player": text(player), "thing": text("gold")},
-		UpdateExpression:          aws.String("SET amount = amount - :price"),
-		ConditionExpression:       aws.String("amount >= :price"),
-		ExpressionAttributeValues: attributes{":price": number(price)},
-		ReturnValues:              types.ReturnValueUpdatedNew,
-	})
-	if _, tooPoor := errors.AsType[*types.ConditionalCheckFailedException](err); tooPoor {
+	purse := attributes{"player": text(player), "thing": text("gold")}
+	_, err := db.TransactWriteItems(ctx, &dynamodb.TransactWriteItemsInput{TransactItems: []types.TransactWriteItem{
+		{Update: &types.Update{
+			TableName:                 table,
+			Key:                       purse,
+			UpdateExpression:          aws.String("SET amount = amount - :price"),
+			ConditionExpression:       aws.String("amount >= :price"),
+			ExpressionAttributeValues: attributes{":price": number(price)},
+		}},
+		{Put: &types.Put{TableName: table, Item: holding(player, thing, 1)}},
+	}})
+	if cancelled, ok := errors.AsType[*types.TransactionCanceledException](err); ok && *cancelled.CancellationReasons[0].Code == "ConditionalCheckFailed" {
 		fmt.Printf("%s can't afford a %s\n", player, thing)
 		return nil
 	}
 	if err != nil {
 		return err
 	}
-	fmt.Printf("%s buys a %s: %s gold left\n", player, thing, paid.Attributes["amount"].(*types.AttributeValueMemberN).Value)
-	return give(ctx, db, player, thing, 1)
+	left, err := db.GetItem(ctx, &dynamodb.GetItemInput{TableName: table, Key: purse, ConsistentRead: aws.Bool(true)})
+	if err == nil {
+		fmt.Printf("%s buys a %s: %s gold left\n", player, thing, left.Item["amount"].(*types.AttributeValueMemberN).Value)
+	}
+	return err
 }
 
 func showInventory(ctx context.Context, db *dynamodb.Client, player string) error {

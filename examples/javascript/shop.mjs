@@ -1,10 +1,5 @@
 // A player's inventory in Heatsink, through the AWS SDK for JavaScript. See ../README.md.
-import {
-  ConditionalCheckFailedException,
-  DynamoDB,
-  paginateQuery,
-  waitUntilTableExists,
-} from "@aws-sdk/client-dynamodb";
+import { DynamoDB, paginateQuery, waitUntilTableExists } from "@aws-sdk/client-dynamodb";
 
 const client = new DynamoDB({
   endpoint: process.env.AWS_ENDPOINT_URL ?? "http://127.0.0.1:8000",
@@ -14,25 +9,25 @@ const TableName = "shop-javascript";
 
 const key = (player, thing) => ({ player: { S: player }, thing: { S: thing } });
 
-const give = (player, thing, amount) =>
-  client.putItem({ TableName, Item: { ...key(player, thing), amount: { N: `${amount}` } } });
+const holding = (player, thing, amount) => ({ ...key(player, thing), amount: { N: `${amount}` } });
 
 async function buy(player, thing, price) {
+  const purse = { TableName, Key: key(player, "gold") };
+  const pay = {
+    ...purse,
+    UpdateExpression: "SET amount = amount - :price",
+    ConditionExpression: "amount >= :price",
+    ExpressionAttributeValues: { ":price": { N: `${price}` } },
+  };
+  const receive = { TableName, Item: holding(player, thing, 1) };
   try {
-    const paid = await client.updateItem({
-      TableName,
-      Key: key(player, "gold"),
-      UpdateExpression: "SET amount = amount - :price",
-      ConditionExpression: "amount >= :price",
-      ExpressionAttributeValues: { ":price": { N: `${price}` } },
-      ReturnValues: "UPDATED_NEW",
-    });
-    await give(player, thing, 1);
-    console.log(`${player} buys a ${thing}: ${paid.Attributes.amount.N} gold left`);
+    await client.transactWriteItems({ TransactItems: [{ Update: pay }, { Put: receive }] });
   } catch (error) {
-    if (!(error instanceof ConditionalCheckFailedException)) throw error;
-    console.log(`${player} can't afford a ${thing}`);
+    if (error.CancellationReasons?.[0].Code !== "ConditionalCheckFailed") throw error;
+    return console.log(`${player} can't afford a ${thing}`);
   }
+  const left = await client.getItem({ ...purse, ConsistentRead: true });
+  console.log(`${player} buys a ${thing}: ${left.Item.amount.N} gold left`);
 }
 
 async function inventory(player) {
@@ -63,7 +58,7 @@ await client.createTable({
 });
 try {
   await waitUntilTableExists({ client, minDelay: 1, maxWaitTime: 60 }, { TableName });
-  await give("ada", "gold", 100);
+  await client.putItem({ TableName, Item: holding("ada", "gold", 100) });
   await buy("ada", "sword", 60);
   await buy("ada", "shield", 50);
   console.log("ada has:", (await inventory("ada")).join(", "));

@@ -18,19 +18,23 @@ dynamodb.meta.client.meta.events.register(
 
 
 def buy(table, player, thing, price):
+    db, purse = table.meta.client, {"player": player, "thing": "gold"}
+    pay = {
+        "TableName": table.name,
+        "Key": purse,
+        "UpdateExpression": "SET amount = amount - :price",
+        "ConditionExpression": "amount >= :price",
+        "ExpressionAttributeValues": {":price": price},
+    }
+    receive = {"TableName": table.name, "Item": {"player": player, "thing": thing, "amount": 1}}
     try:
-        paid = table.update_item(
-            Key={"player": player, "thing": "gold"},
-            UpdateExpression="SET amount = amount - :price",
-            ConditionExpression="amount >= :price",
-            ExpressionAttributeValues={":price": price},
-            ReturnValues="UPDATED_NEW",
-        )
-    except dynamodb.meta.client.exceptions.ConditionalCheckFailedException:
+        db.transact_write_items(TransactItems=[{"Update": pay}, {"Put": receive}])
+    except db.exceptions.TransactionCanceledException as cancelled:
+        if cancelled.response["CancellationReasons"][0]["Code"] != "ConditionalCheckFailed":
+            raise
         print(f"{player} can't afford a {thing}")
         return
-    table.put_item(Item={"player": player, "thing": thing, "amount": 1})
-    print(f"{player} buys a {thing}: {paid['Attributes']['amount']} gold left")
+    print(f"{player} buys a {thing}: {table.get_item(Key=purse, ConsistentRead=True)['Item']['amount']} gold left")
 
 
 def inventory(table, player):

@@ -26,7 +26,10 @@ var (
 
 	table = aws.String("tournaments")
 	cup   = text("cup#final")
+	pool  = attributes{"cup": cup, "entry": text("pool")}
 )
+
+const startingGold, fee = 100, 10
 
 type attributes = map[string]types.AttributeValue
 
@@ -62,7 +65,7 @@ func main() {
 }
 
 func createTable(ctx context.Context, db *dynamodb.Client) error {
-	budget := aws.Int64(int64(3*float64(*players)/within.Seconds()) + 1) // every request still counts against it
+	budget := aws.Int64(int64(6*float64(*players)/within.Seconds()) + 1) // every request still counts against it, and a fee costs 4 units
 	_, err := db.CreateTable(ctx, &dynamodb.CreateTableInput{
 		TableName:             table,
 		KeySchema:             []types.KeySchemaElement{{AttributeName: aws.String("cup"), KeyType: "HASH"}, {AttributeName: aws.String("entry"), KeyType: "RANGE"}},
@@ -99,6 +102,21 @@ func signUp(ctx context.Context, db *dynamodb.Client, seats int) (int, error) {
 	return whole(out.Attributes["taken"]), nil
 }
 
+// payFee moves gold from the player's purse to the prize pool. Either both change or neither does.
+func payFee(ctx context.Context, db *dynamodb.Client, player int) error {
+	_, err := db.TransactWriteItems(ctx, &dynamodb.TransactWriteItemsInput{TransactItems: []types.TransactWriteItem{
+		{Update: &types.Update{
+			TableName:                 table,
+			Key:                       attributes{"cup": text(fmt.Sprint("player#", player)), "entry": text("purse")},
+			UpdateExpression:          aws.String("SET gold = if_not_exists(gold, :start) - :fee"),
+			ConditionExpression:       aws.String("attribute_not_exists(gold) OR gold >= :fee"),
+			ExpressionAttributeValues: attributes{":start": number(startingGold), ":fee": number(fee)},
+		}},
+		{Update: &types.Update{TableName: table, Key: pool, UpdateExpression: aws.String("ADD gold :fee"), ExpressionAttributeValues: attributes{":fee": number(fee)}}},
+	}})
+	return err
+}
+
 func postScore(ctx context.Context, db *dynamodb.Client, seat, score int) error {
 	item := attributes{"cup": cup, "entry": text(fmt.Sprintf("score#%06d#%d", score, seat)), "seat": number(seat)}
 	_, err := db.PutItem(ctx, &dynamodb.PutItemInput{TableName: table, Item: item})
@@ -130,6 +148,12 @@ func play(ctx context.Context) error {
 		seats[player], err = signUp(ctx, db, *players*9/10)
 		return err
 	})
+	err = errors.Join(err, everyone("fees", func(db *dynamodb.Client, player int) error {
+		if seats[player] != 0 {
+			return payFee(ctx, db, player)
+		}
+		return nil
+	}))
 	err = errors.Join(err, everyone("scores", func(db *dynamodb.Client, player int) error {
 		if seat := seats[player]; seat != 0 {
 			return postScore(ctx, db, seat, seat*7919%100_003)
@@ -143,7 +167,11 @@ func play(ctx context.Context) error {
 	taken := slices.DeleteFunc(seats, func(seat int) bool { return seat == 0 })
 	fmt.Printf("%d players found the tournament full, and the rest got %d different seats\n", *players-len(taken), len(slices.Compact(slices.Sorted(slices.Values(taken)))))
 	fmt.Println("the podiums that they saw:", slices.Compact(seen))
-	return err
+	prize, unread := servers[0].GetItem(ctx, &dynamodb.GetItemInput{TableName: table, Key: pool, ConsistentRead: aws.Bool(true)})
+	if unread == nil && prize.Item != nil {
+		fmt.Println("gold in the prize pool:", whole(prize.Item["gold"]))
+	}
+	return errors.Join(err, unread)
 }
 
 // everyone has each player make a call, and logs how long they took.

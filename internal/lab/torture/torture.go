@@ -78,6 +78,10 @@ func Run(ctx context.Context, cfg Config, out io.Writer) error {
 	if err != nil {
 		return err
 	}
+	markets, err := rig.Markets(ctx)
+	if err != nil {
+		return err
+	}
 	ladders, err := rig.Ladders(ctx)
 	if err != nil {
 		return err
@@ -93,7 +97,7 @@ func Run(ctx context.Context, cfg Config, out io.Writer) error {
 			others = append(others, func(ctx context.Context) { rig.survey(ctx, table.Name) })
 		}
 	}
-	rig.Under(ctx, crowds, script, others...)
+	rig.Under(ctx, append(crowds, markets...), script, others...)
 	report, err := rig.Verdict(ctx)
 	fmt.Fprintf(out, "%v\n%v\n", rig.Reshaped(), report)
 	return errors.Join(err, report.Err())

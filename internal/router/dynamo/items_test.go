@@ -304,7 +304,7 @@ func TestWhatIsUnsupportedIsRejectedByName(t *testing.T) {
 	d := openDoor(t)
 	const table = `'TableName':'new','BillingMode':'PAY_PER_REQUEST','KeySchema':[{'AttributeName':'pk','KeyType':'HASH'}],` +
 		`'AttributeDefinitions':[{'AttributeName':'pk','AttributeType':'S'}]`
-	d.call("TransactWriteItems", `{}`).fails(400, "UnknownOperationException", "TransactWriteItems")
+	d.call("ExecuteTransaction", `{}`).fails(400, "UnknownOperationException", "ExecuteTransaction")
 	d.call("GetItem", `{`+ann+`,'ConditionExpression':'a = b'}`).fails(400, "ValidationException", "ConditionExpression")
 	d.call("BatchWriteItem", `{'RequestItems':{'players':[{'DeleteRequest':{'Key':{'pk':{'S':'a'}},'Expected':{}}}]}}`).fails(400, "ValidationException", "Expected")
 	d.call("UpdateTable", `{'TableName':'players','ReplicaUpdates':[{}]}`).fails(400, "ValidationException", "ReplicaUpdates")

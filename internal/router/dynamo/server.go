@@ -163,6 +163,9 @@ func NewServer(config Config, backend Backend, registry prometheus.Registerer) (
 		"Scan":           {answer: paging(wire.Request_SCAN), needs: Read},
 		"BatchGetItem":   {answer: (*call).batchGet, needs: Read, quick: true},
 		"BatchWriteItem": {answer: (*call).batchWrite, needs: Write, quick: true},
+
+		"TransactGetItems":   {answer: transacting(Read), needs: Read, quick: true},
+		"TransactWriteItems": {answer: transacting(Write), needs: Write, quick: true},
 	} {
 		answer := r.answer
 		r.answer = func(c *call) error { return c.forItems(answer) }

@@ -30,11 +30,8 @@ type action struct {
 
 var errUnfinishedUpgrade = item.Invalidf(`Transactions need cluster level %d: an operator must finish the upgrade, with "heatsink upgrade --finish"`, level.Transactions)
 
-func (s *Server) routeTransactions() {
-	for name, right := range map[string]Right{"TransactGetItems": Read, "TransactWriteItems": Write} {
-		begin := func(c *call) error { return (&transaction{call: c, right: right}).begin() }
-		s.route(dynamoDB+name, route{answer: func(c *call) error { return c.forItems(begin) }, needs: right, quick: true})
-	}
+func transacting(right Right) func(*call) error {
+	return func(c *call) error { return (&transaction{call: c, right: right}).begin() }
 }
 
 func (t *transaction) begin() (err error) {

@@ -57,10 +57,6 @@ func decided(result *wire.TransactionResult) *wire.Reply {
 	return &wire.Reply{Status: wire.Reply_DONE, Body: body}
 }
 
-func openDoorToTransactions(t *testing.T) *door {
-	return openDoorWith(t, Config{}, (*Server).routeTransactions)
-}
-
 const (
 	sword     = `'TableName':'bags','Key':{'pk':{'S':'ann'},'sk':{'N':'1'}}`
 	giveSword = `{'Put':{'TableName':'bags','Item':{'pk':{'S':'ann'},'sk':{'N':'1'}}}}`
@@ -72,7 +68,7 @@ const (
 func actions(list ...string) string { return `{'TransactItems':[` + strings.Join(list, ",") + `]}` }
 
 func TestAPurchaseItsReplayAndItsCancellation(t *testing.T) {
-	d := openDoorToTransactions(t)
+	d := openDoor(t)
 	d.call("PutItem", putAnn).is(`{}`)
 	const priced = `{'ClientRequestToken':'first','ReturnConsumedCapacity':'TOTAL',` + purchase + `}`
 	for _, side := range []string{"Write", "Read"} {
@@ -91,7 +87,7 @@ func TestAPurchaseItsReplayAndItsCancellation(t *testing.T) {
 }
 
 func TestABadTransactionIsNeverSent(t *testing.T) {
-	d := openDoorToTransactions(t)
+	d := openDoor(t)
 	d.intercept = func(r *wire.Request) *wire.Reply {
 		if r.Kind != wire.Request_PROBE {
 			t.Errorf("a %v was sent", r.Kind)
@@ -132,7 +128,7 @@ func TestABadTransactionIsNeverSent(t *testing.T) {
 }
 
 func TestATransactionReadsAtMost4MB(t *testing.T) {
-	d := openDoorToTransactions(t)
+	d := openDoor(t)
 	for i := range 11 {
 		d.call("PutItem", fmt.Sprintf(`{'TableName':'players','Item':{'pk':{'S':'%d'},'a':%s}}`, i, text(390<<10))).is(`{}`)
 	}
@@ -142,7 +138,7 @@ func TestATransactionReadsAtMost4MB(t *testing.T) {
 }
 
 func TestATransactionNeedsEveryActionsRights(t *testing.T) {
-	d := openDoorToTransactions(t)
+	d := openDoor(t)
 	const denied = "AccessDeniedException"
 	porter := d.as(&wire.AccessKey{Tables: []string{"bags"}, Read: true, Write: true})
 	porter.call("TransactWriteItems", `{`+purchase+`}`).fails(400, denied, "write the table players")
@@ -156,7 +152,7 @@ func TestATransactionNeedsEveryActionsRights(t *testing.T) {
 
 func TestATokenIsASignedIDThatMayHaveBeenSentBefore(t *testing.T) {
 	t.Parallel()
-	d := startDoorAsGiven(t, Config{}, (*Server).routeTransactions)
+	d := startDoorAsGiven(t, Config{}, func(*Server) {})
 	d.intercept = func(r *wire.Request) *wire.Reply {
 		if string(r.RequestId) != "token" || !r.MayRepeat || r.SignedMs == 0 {
 			t.Errorf("a write was sent as %v", r)
@@ -171,7 +167,7 @@ func TestATokenIsASignedIDThatMayHaveBeenSentBefore(t *testing.T) {
 }
 
 func TestWhatTheClusterSaysOfATransactionIsPassedOn(t *testing.T) {
-	d := openDoorToTransactions(t)
+	d := openDoor(t)
 	blaming := func(status wire.TransactionResult_Status, second *wire.WriteResult) *wire.Reply {
 		body, _ := second.MarshalVT()
 		return decided(&wire.TransactionResult{Status: status, Parts: []*wire.TransactionResult_Part{{}, {Body: body, Conflict: second == nil}}})
