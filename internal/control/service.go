@@ -352,7 +352,7 @@ func (s *service) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.
 	}
 	return decide(ctx, l, func(st *controller.Controller, _ time.Duration) (*wire.Changes, error) {
 		changes := st.Changes(request.Cursor)
-		changes.Founding = l.term.Founding()
+		changes.Founding, changes.Level = l.term.Founding(), uint32(s.level.Level())
 		changes.Nodes, changes.NodesDigest = st.NodeAddresses(request.NodesDigest)
 		s.time.tellRouter(changes)
 		return changes, nil

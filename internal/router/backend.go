@@ -11,6 +11,7 @@ import (
 	"heatsink/internal/router/dispatch"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/clock"
+	"heatsink/internal/sys/level"
 	"heatsink/internal/sys/wait"
 )
 
@@ -74,6 +75,7 @@ func (b *backend) watch(ctx context.Context) {
 		b.date.Hear(asked, clock.Now(), changes.ClusterMs, changes.AgreedMs) // before the keys, which let requests in
 		steady.Hear(clock.Now(), changes.NodesReachedMs)
 		remembered.Hear(clock.Now(), changes.AgreedMs)
+		b.dispatcher.HearLevel(level.Level(changes.Level))
 		b.apply(changes)
 		b.hear(began, changes.Keys)
 		if b.outOfTouch.Swap(false) {

@@ -34,8 +34,9 @@ type Backend interface {
 	// known, since the news may be old, and control may be down when that one is next wanted.
 	Forget(name string, id uint64)
 
-	// Allows reports whether the cluster is known to have reached a level.
+	// Allows reports whether the cluster is known to have reached a level. AwaitLevel first waits for news from control.
 	Allows(level.Level) bool
+	AwaitLevel(level.Level) (bool, error)
 
 	// Transact is Table.Send for a transaction: GETs, or WRITEs under one ID, each for the table of the same index. It does its own shedding.
 	// A reply that is DONE holds a wire.TransactionResult. Any other's Part says which request met it.

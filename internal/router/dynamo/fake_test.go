@@ -49,7 +49,8 @@ type fakeCluster struct {
 	forgotten func(name string)
 	awaitKey  func(id string)
 	deadline  time.Time // of the latest request
-	upgrading bool
+
+	upgrading, levelHeard bool
 }
 
 type fakeTable struct {

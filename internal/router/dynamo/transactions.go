@@ -1,6 +1,7 @@
 package dynamo
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -35,6 +36,9 @@ func transacting(right Right) func(*call) error {
 }
 
 func (t *transaction) begin() (err error) {
+	if err := t.checkLevel(); err != nil {
+		return err
+	}
 	first, actions := t.params.TransactionOutline()
 	if err := enterMany(t.call, t.right, first, actions, t.mayRepeat()); err != nil {
 		return err
@@ -53,6 +57,19 @@ func (t *transaction) begin() (err error) {
 		}
 	}
 	return t.send()
+}
+
+func (t *transaction) checkLevel() error {
+	if t.server.backend.Allows(level.Transactions) {
+		return nil
+	} else if !t.mayWait {
+		return errMustWait
+	}
+	t.leaveLane()
+	if allowed, err := t.server.backend.AwaitLevel(level.Transactions); !allowed {
+		return cmp.Or(err, errUnfinishedUpgrade)
+	}
+	return nil
 }
 
 // mayRepeat can't go by an SDK's count if there is a token: an application that sends its own again does so in a new call, which counts from 1.
@@ -83,9 +100,6 @@ func (t *transaction) openTables() error {
 		}
 		p := t.parts[at]
 		p.entries, t.actions = append(p.entries, &entries[i]), append(t.actions, action{&entries[i], p})
-	}
-	if !t.server.backend.Allows(level.Transactions) {
-		return errUnfinishedUpgrade
 	}
 	work := t.work + t.Work
 	for _, p := range t.parts {

@@ -14,8 +14,13 @@ import (
 )
 
 func (f *fakeCluster) Allows(level.Level) (allowed bool) {
-	f.with(func() { allowed = !f.upgrading })
+	f.with(func() { allowed = f.levelHeard && !f.upgrading })
 	return allowed
+}
+
+func (f *fakeCluster) AwaitLevel(l level.Level) (bool, error) {
+	f.with(func() { f.levelHeard = true })
+	return f.Allows(l), nil
 }
 
 // Transact needs no protocol, since it has the whole cluster to itself.

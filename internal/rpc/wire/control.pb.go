@@ -2159,6 +2159,7 @@ type Changes struct {
 	AgreedMs       int64          `protobuf:"varint,45,opt,name=agreed_ms,json=agreedMs,proto3" json:"agreed_ms,omitempty"`                     // see clock.Tally.Agreed
 	// Drawn at each founding of the catalog, which may have been on an old copy. Cursors and keys of another count for nothing.
 	Founding      uint64 `protobuf:"fixed64,46,opt,name=founding,proto3" json:"founding,omitempty"`
+	Level         uint32 `protobuf:"varint,370,opt,name=level,proto3" json:"level,omitempty"` // the cluster's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2259,6 +2260,13 @@ func (x *Changes) GetAgreedMs() int64 {
 func (x *Changes) GetFounding() uint64 {
 	if x != nil {
 		return x.Founding
+	}
+	return 0
+}
+
+func (x *Changes) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
 	}
 	return 0
 }
@@ -4112,7 +4120,7 @@ const file_control_proto_rawDesc = "" +
 	"\tsteady_ms\x18) \x01(\x03R\bsteadyMs\x12#\n" +
 	"\rremembered_ms\x18+ \x01(\x03R\frememberedMs\x12!\n" +
 	"\fnodes_digest\x18* \x01(\x06R\vnodesDigest\x12\x1a\n" +
-	"\bfounding\x18, \x01(\x06R\bfounding\"\xdd\x02\n" +
+	"\bfounding\x18, \x01(\x06R\bfounding\"\xf4\x02\n" +
 	"\aChanges\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x1d\n" +
 	"\n" +
@@ -4125,7 +4133,8 @@ const file_control_proto_rawDesc = "" +
 	"\fnodes_digest\x18* \x01(\x06R\vnodesDigest\x12(\n" +
 	"\x10nodes_reached_ms\x18( \x01(\x03R\x0enodesReachedMs\x12\x1b\n" +
 	"\tagreed_ms\x18- \x01(\x03R\bagreedMs\x12\x1a\n" +
-	"\bfounding\x18. \x01(\x06R\bfounding\"\xb7\x01\n" +
+	"\bfounding\x18. \x01(\x06R\bfounding\x12\x15\n" +
+	"\x05level\x18\xf2\x02 \x01(\rR\x05level\"\xb7\x01\n" +
 	"\vTableChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +
