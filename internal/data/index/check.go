@@ -2,6 +2,7 @@ package index
 
 import (
 	"cmp"
+	"slices"
 
 	"heatsink/internal/data/item"
 )
@@ -33,6 +34,13 @@ func CheckUpdated(indexes []Index, it item.Item) error {
 		return item.Invalid("Item size to update has exceeded the maximum allowed size")
 	}
 	return err
+}
+
+// InOrderOfBlame joins a table's local and global indexes. Of those that an item doesn't fit, DynamoDB names the first in the alphabet.
+func InOrderOfBlame(local, global []Index) []Index {
+	all := slices.Concat(local, global)
+	slices.SortFunc(all, func(a, b Index) int { return cmp.Compare(a.Name, b.Name) })
+	return all
 }
 
 const errNotValid = "One or more parameter values are not valid. "

@@ -205,8 +205,8 @@ func (w *loadedWrite) decide(old row, l layout, err error) (*wire.WriteResult, r
 	if w.Kind == wire.Write_UPDATE {
 		check = index.CheckUpdated
 	}
-	if err := cmp.Or(err, check(l.indexes, next.item), check(l.globals, next.item)); err != nil {
-		return invalid(err), row{}
+	if cmp.Or(err, check(l.indexes, next.item), check(l.globals, next.item)) != nil {
+		return invalid(cmp.Or(err, check(index.InOrderOfBlame(l.indexes, l.globals), next.item))), row{}
 	}
 	return &wire.WriteResult{Item: returned(w.Returns, w.update, old.item, next.item)}, next
 }

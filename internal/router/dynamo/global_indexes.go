@@ -1,7 +1,6 @@
 package dynamo
 
 import (
-	"cmp"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -83,11 +82,9 @@ func (t *table) globalIndexes() (indexes []index.Index) {
 	return indexes
 }
 
-// indexesToBlame is only for the wording of a write that is rejected anyway. Of the indexes that an item doesn't fit, DynamoDB names the first in the alphabet.
+// indexesToBlame is only for the wording of a write that is rejected anyway.
 func (t *table) indexesToBlame() []index.Index {
-	all := append(t.globalIndexes(), t.indexes()...)
-	slices.SortFunc(all, func(a, b index.Index) int { return cmp.Compare(a.Name, b.Name) })
-	return all
+	return index.InOrderOfBlame(t.indexes(), t.globalIndexes())
 }
 
 func firstMisfit(p *part) *entry {
