@@ -108,7 +108,7 @@ wrong answers don't suffer from that. Latencies do.
 
 **Finding bugs**
 
-- [simulation](simulation.md), [checking-histories](checking-histories.md), [checks](checks.md), [faults-found](faults-found.md), [review](review.md)
+- [simulation](simulation.md), [checking-histories](checking-histories.md), [checking-transactions](checking-transactions.md), [checks](checks.md), [faults-found](faults-found.md), [review](review.md)
 - [a-quiet-past](a-quiet-past.md): why a key that became steady stayed hot, and why its baseline now starts again
 - [admissions-parts](admissions-parts.md): each part switched off in turn, over many seeds with faults, and the one that was deleted
 - [failing-seeds](failing-seeds.md): the seeds that still failed, each traced, and how often new ones do

@@ -239,21 +239,18 @@ func (t *transaction) putItems() error {
 	return nil
 }
 
-// transactionFactor is how many times as much an item costs in a transaction. Its entries in global indexes cost the usual.
-const transactionFactor = 2
-
-// putCommit reports a replay as DynamoDB does, at the price of reading its items.
+// putCommit reports a replay as DynamoDB does, at the price of reading its items. Entries in global indexes cost no more than usual.
 func (t *transaction) putCommit(replayed bool) {
 	for _, a := range t.actions {
 		if replayed {
-			bytes := int(a.reply.Units) / transactionFactor * item.WriteUnitBytes
-			a.part.cost.add(price{units: transactionFactor * item.ReadUnits(bytes), side: readUnits})
+			bytes := int(a.reply.Units) / wire.TransactionPrice * item.WriteUnitBytes
+			a.part.cost.add(price{units: wire.TransactionPrice * item.ReadUnits(bytes), side: readUnits})
 			continue
 		}
 		result := a.result()
 		cost := priceOf(a.reply.Units, result.IndexUnits, result.FeedUnits...)
 		for i := range cost.indexes {
-			cost.indexes[i] *= transactionFactor
+			cost.indexes[i] *= wire.TransactionPrice
 		}
 		cost.side = writeUnits
 		a.part.cost.add(cost)

@@ -49,7 +49,7 @@ func (f *fakeCluster) Transact(tables []Table, requests []*wire.Request, _ time.
 		} else if e.Command != nil && write.Kind != wire.Write_CHECK {
 			partition.Apply(batch, state, &wire.Command{Kind: &wire.Command_Write{Write: e.Command}})
 		}
-		result.Parts = append(result.Parts, &wire.TransactionResult_Part{Body: e.Body, Units: transactionFactor * e.Units})
+		result.Parts = append(result.Parts, &wire.TransactionResult_Part{Body: e.Body, Units: wire.TransactionPrice * e.Units})
 	}
 	if result.Status == wire.TransactionResult_COMMITTED {
 		batch.Commit()
@@ -188,6 +188,7 @@ func TestWhatTheClusterSaysOfATransactionIsPassedOn(t *testing.T) {
 		{&wire.Reply{Status: wire.Reply_UNKNOWN}, 500, "InternalServerError", "may or may not"},
 		{&wire.Reply{Status: wire.Reply_NO_TABLE}, 400, "ResourceNotFoundException", ""},
 		{decided(&wire.TransactionResult{Status: wire.TransactionResult_MISMATCH}), 400, "IdempotentParameterMismatchException", ""},
+		{blaming(wire.TransactionResult_TOO_LATE, invalid), 400, "ValidationException", "why"},
 		{blaming(cancelled, nil), 400, "TransactionCanceledException", "[None, TransactionConflict]"},
 		{blaming(cancelled, invalid), 400, "TransactionCanceledException", `{"Code":"ValidationError","Message":"why"}`},
 		{blaming(cancelled, &wire.WriteResult{Status: wire.WriteResult_COLLECTION_FULL}), 400, "TransactionCanceledException", "ItemCollectionSizeLimitExceeded"},
