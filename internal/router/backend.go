@@ -30,12 +30,13 @@ type backend struct {
 	*keys
 	*tables
 	control   wire.ControlClient
+	gate      *level.Gate
 	preloaded atomic.Bool
 }
 
 // newBackend returns a backend that follows control until ctx ends.
 func newBackend(ctx context.Context, control wire.ControlClient, dispatcher *dispatch.Dispatcher) *backend {
-	b := &backend{keys: newKeys(), tables: newTables(ctx, control, dispatcher), control: control}
+	b := &backend{keys: newKeys(), tables: newTables(ctx, control, dispatcher), control: control, gate: dispatcher.Gate()}
 	go b.watch(ctx)
 	go b.recheck(ctx)
 	go b.fetcher.run(ctx)
@@ -75,7 +76,7 @@ func (b *backend) watch(ctx context.Context) {
 		b.date.Hear(asked, clock.Now(), changes.ClusterMs, changes.AgreedMs) // before the keys, which let requests in
 		steady.Hear(clock.Now(), changes.NodesReachedMs)
 		remembered.Hear(clock.Now(), changes.AgreedMs)
-		b.dispatcher.HearLevel(level.Level(changes.Level))
+		_ = b.gate.Raise(level.Level(changes.Level)) // if this build doesn't support that, its next report to control stops it
 		b.apply(changes)
 		b.hear(began, changes.Keys)
 		if b.outOfTouch.Swap(false) {

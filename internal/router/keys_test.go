@@ -12,6 +12,7 @@ import (
 
 	"heatsink/internal/control/client"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // A rejection tells the client not to retry, so a router that has just started must never give one for a valid key.
@@ -32,11 +33,12 @@ type watchedControl struct {
 	silent atomic.Bool
 	made   atomic.Bool // a second key, which calls that come from then on are told of
 	calls  atomic.Int64
+	level  atomic.Uint32
 }
 
 func (c *watchedControl) Watch(ctx context.Context, request *wire.WatchRequest, _ ...grpc.CallOption) (*wire.Changes, error) {
 	c.calls.Add(1)
-	changes, hold := &wire.Changes{Cursor: 1, ClusterMs: time.Now().UnixMilli()}, client.WatchHold
+	changes, hold := &wire.Changes{Cursor: 1, Level: c.level.Load(), ClusterMs: time.Now().UnixMilli()}, client.WatchHold
 	if request.Cursor == 0 {
 		changes.Keys, hold = &wire.AccessKeyList{Keys: []*wire.AccessKey{{Id: "old"}}}, 0
 	} else if request.WantsTime {
@@ -59,7 +61,7 @@ func (c *watchedControl) Watch(ctx context.Context, request *wire.WatchRequest, 
 func withWatchedControl(t *testing.T, play func(*testing.T, *backend, *watchedControl)) {
 	synctest.Test(t, func(t *testing.T) {
 		control := new(watchedControl)
-		b := &backend{tables: new(tables), keys: newKeys(), control: control}
+		b := &backend{tables: new(tables), keys: newKeys(), control: control, gate: level.NewGate(0)}
 		var watching sync.WaitGroup
 		watching.Go(func() { b.watch(t.Context()) })
 		t.Cleanup(watching.Wait)
@@ -141,5 +143,22 @@ func TestOnlySoManyStrangersWaitLongForASilentControl(t *testing.T) {
 			t.Errorf("one more got %v after %v", err, time.Since(came))
 		}
 		strangers.Wait()
+	})
+}
+
+func TestALevelIsDeniedOnlyOnNewsThatIsLaterThanTheRequest(t *testing.T) {
+	withWatchedControl(t, func(t *testing.T, b *backend, control *watchedControl) {
+		for _, at := range []level.Level{level.Transactions - 1, level.Transactions} {
+			control.level.Store(uint32(at))
+			if allowed, err := b.AwaitLevel(level.Transactions); allowed != (at == level.Transactions) || err != nil {
+				t.Errorf("at level %d: %t, %v", at, allowed, err)
+			}
+		}
+	})
+	withWatchedControl(t, func(t *testing.T, b *backend, control *watchedControl) {
+		control.silent.Store(true)
+		if _, err := b.AwaitLevel(level.Transactions); err == nil {
+			t.Error("it tells the level, which it can't know")
+		}
 	})
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // Allows implements dynamo.Backend.
-func (b *backend) Allows(l level.Level) bool { return b.dispatcher.Allows(l) }
+func (b *backend) Allows(l level.Level) bool { return b.gate.Allows(l) }
 
 // Transact implements dynamo.Backend.
 func (b *backend) Transact(tables []dynamo.Table, requests []*wire.Request, deadline time.Time, gone func() bool, answer func(*wire.Reply)) {

@@ -8,11 +8,8 @@ import (
 	"heatsink/internal/sys/level"
 )
 
-// Allows reports whether the cluster is known to have reached a level.
-func (d *Dispatcher) Allows(l level.Level) bool { return d.gate.Allows(l) }
-
-// HearLevel takes control's word of the cluster's level. If this build doesn't support that, its next report to control stops it.
-func (d *Dispatcher) HearLevel(l level.Level) { _ = d.gate.Raise(l) }
+// Gate returns the one in its Options.
+func (d *Dispatcher) Gate() *level.Gate { return d.gate }
 
 // Transact is routing.Coordinator.Run, and answers as Table.Send does. It needs level.Transactions.
 func (d *Dispatcher) Transact(tables []*Table, requests []*wire.Request, deadline time.Time, gone func() bool, answer func(*wire.Reply)) {

@@ -88,6 +88,8 @@ func TestRights(t *testing.T) {
 		{"Scan", players, "reader"},
 		{"Query", `{'TableName':'players','KeyConditionExpression':'pk = :p','ExpressionAttributeValues':{':p':{'S':'ann'}}}`, "reader"},
 		{"BatchGetItem", `{'RequestItems':{'players':{'Keys':[{'pk':{'S':'ann'}}]}}}`, "reader"},
+		{"TransactGetItems", actions(`{'Get':` + getAnn + `}`), "reader"},
+		{"TransactWriteItems", actions(giveSword, `{'Put':`+putAnn+`}`), "writer"},
 		{"PutItem", putAnn, "writer"},
 		{"UpdateItem DeleteItem", getAnn, "writer"},
 		{"UpdateItem", payAnn, ""}, // it returns attributes, so it takes both rights
