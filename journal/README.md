@@ -46,6 +46,7 @@ wrong answers don't suffer from that. Latencies do.
 - [minting](minting.md): no token is minted twice, even behind a firewall
 - [old-disks](old-disks.md): suspect every restart
 - [proof-of-the-latest-disk](proof-of-the-latest-disk.md): a mark outside the disk, so that a restart needn't wait for the dead
+- [seals](seals.md): proof left with one peer, so that a planned reboot needn't either
 - [holes](holes.md): a chain through every batch, since the last sync doesn't prove those before it
 - [missed-splits](missed-splits.md): a stale replica gives up its data and keeps its vote, so that no partition waits for a neighbour
 - [storage](storage.md): one Pebble, and a disk that misbehaves
@@ -56,6 +57,7 @@ wrong answers don't suffer from that. Latencies do.
 - [bad-disks](bad-disks.md): syncs that fail or hang, full disks and flipped bits, on real processes
 - [full-disks](full-disks.md): a compaction that waited for its own room, bursts, and ballast
 - [clocks](clocks.md): the time that most nodes agree on
+- [refilling](refilling.md): what really limited a refill, and why a follower may send a snapshot
 - [rebuilding](rebuilding.md): why a large partition under writes was never rebuilt, and why no test saw it
 - [replica-parts](replica-parts.md): one type of 120 methods becomes a dozen
 - [request-ids](request-ids.md): remembering every write for ten minutes
@@ -68,6 +70,8 @@ wrong answers don't suffer from that. Latencies do.
 - [api-model](api-model.md): what the API model, OpenTofu and other stores' habits showed that our own clients never had
 - [protocol](protocol.md), [routing](routing.md)
 - [catching-up](catching-up.md): an old catalog takes from the nodes what it has missed, where it used to overrule them
+- [revoked-keys](revoked-keys.md): nodes remember revocations for an old catalog
+- [a-blocked-log](a-blocked-log.md): no process waits for standard error
 - [cluster-levels](cluster-levels.md): two releases side by side, and a process that stops on what it doesn't know
 - [catalog](catalog.md), [control-recovery](control-recovery.md), [placement](placement.md)
 - [cells](cells.md): pools that lend to each other, and tables kept to a part of a large cluster

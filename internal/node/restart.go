@@ -72,13 +72,18 @@ var errDisproved = errors.New("a peer has seen this node run elsewhere, so its m
 
 // disprove ends the run, since its replicas have taken part as if they had forgotten nothing. The next run has no proof.
 func (d *markedDisk) disprove() {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if !d.void {
-		d.void = true
-		d.file.Set(nil)
+	if d.giveUpMark() {
 		close(d.disproved)
 	}
+}
+
+// giveUpMark clears the mark for good, and reports whether it had stood until then.
+func (d *markedDisk) giveUpMark() (stood bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	stood, d.void = !d.void, true
+	d.file.Set(nil)
+	return stood
 }
 
 func (d *markedDisk) trust() {
@@ -92,6 +97,9 @@ func (d *markedDisk) trust() {
 func (n *node) TrustDisk(ctx context.Context, _ *wire.Empty) (*wire.DiskTrusted, error) {
 	waiting := n.stats(ctx).Waiting
 	slog.Warn("an operator has vouched for the disk", "replicas_waiting", waiting)
+	for _, w := range n.workers {
+		w.inbox.post(func(time.Duration) { w.shard.DropSeals() })
+	}
 	n.marked.trust()
 	n.changeConditions(func(c *shard.Conditions) { c.TrustDisk = true })
 	alive, _ := n.mesh.census()

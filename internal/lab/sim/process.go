@@ -60,7 +60,7 @@ func newProcess(m *machine, self *wire.Identity, run *incarnation.Incarnation) *
 			Self: self, FirstBoot: run.First, Index: i, Count: count, Engine: watchedDisk{m.disk.Engine, p}, Env: k, Hints: &p.hints, LogLimits: m.logLimits,
 			ItemCache: m.itemCache, Minted: p.minted, Level: w.level, TombstoneReview: pick(w, ms, 3*time.Second),
 			Nodes: func() []string { return m.allNodes },
-			Rand:  rand.New(rand.NewPCG(w.id(), 0)), Log: slog.New(slog.DiscardHandler),
+			Rand:  rand.New(rand.NewPCG(w.id(), 0)), Log: slog.New(slog.DiscardHandler), Background: snapshotRate(self),
 		})
 	}
 	p.tellConditions()
@@ -82,6 +82,7 @@ func (p *process) countStats() {
 		p.w.counts["merges"] += int(s.Merges)
 		p.w.counts["replicas that yielded"] += int(s.Yields)
 		p.w.counts["snapshots"] += int(s.Snapshots)
+		p.w.counts["snapshots sent by followers"] += int(s.Delegated)
 		p.w.counts["readers shared at leaders"] += int(s.Shared.Readers)
 		p.w.counts["writes combined"] += int(s.Combined.Writes)
 		p.w.counts["locks settled by nodes"] += int(s.LocksSettled)

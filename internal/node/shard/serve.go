@@ -160,7 +160,7 @@ func (s *server) begin(c *call) {
 		s.unanswered.add(c)
 		s.overdue.watch(c)
 		if g.leads() && !req.Step.Finishes() {
-			c.standing = s.unseen.judge(c, g.lead.soleSince)
+			c.standing = s.unseen.judge(c, g.lead.inherited.at)
 		}
 	}
 	if g != nil {
@@ -246,8 +246,7 @@ func (s *server) admit(g *group, c *call) {
 		}
 		return
 	}
-	if spoilsCrowd(s, g, c) {
-		sendBack(s, g, c, wire.StepResult_CROWDED)
+	if c.req.Step != nil && redirectsStep(s, g, c) {
 		return
 	}
 	c.admitter = g.table.admission
@@ -262,6 +261,7 @@ func (s *server) admit(g *group, c *call) {
 }
 
 func (s *server) write(g *group, c *call) {
+	s.unseen.referToRecord(c, g)
 	c.evaluateBy = cmp.Or(c.evaluateBy, c.deadline-(c.deadline-s.now)/4)
 	s.overdue.watch(c)
 	if !hasRoom(g.replica.AsLeader(), c.req) { // the disks have filled while it waited

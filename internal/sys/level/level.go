@@ -31,9 +31,14 @@ const (
 	SeparatedValues Level = 2 // Pebble keeps large values in files of their own
 	Cells           Level = 2
 
+	DelegatedSnapshots Level = 3
+
 	Ring           Level = 3 // a node keeps a log of its own, and Pebble none
+	Seals          Level = 3 // a node that stops for a reboot leaves proof with its peers
 	GlobalIndexes  Level = 3
 	CombinedWrites Level = 3
+	Revocations    Level = 3 // nodes remember which access keys were revoked
+	LoggedDenials  Level = 3 // a partition records the retries that were throttled
 	Transactions   Level = 3
 
 	latest Level = 3
@@ -53,6 +58,9 @@ var introduced = map[Level][]string{
 		"TableChange.preparation", "ClusterStatus.announcements", "Request.announced",
 	},
 	3: {
+		// Snapshots that followers send.
+		"PeerMessage.delegation", "PeerMessage.delegation_result",
+
 		// Feeding a global index.
 		"Index.partition_key", "IndexedTable.feeds", "Settings.index_of", "Directory.feeds", "PartitionState.feed", "PartitionState.fed_epoch",
 		"Change.global_entries", "SweptItem.global_entries", "EntryChange.global_index", "Command.feed", "Command.entries",
@@ -62,15 +70,22 @@ var introduced = map[Level][]string{
 		"Table.global_indexes", "Table.index_of", "TableUpdate.global_indexes", "TableChange.global_indexes", "RestoreRequest.global_indexes",
 		"Spread.index_keys", "ClusterStatus.lagging",
 
+		// Seals.
+		"PeerMessage.seal_request", "PeerMessage.seal_offer", "RecoveryRequest.seal", "RecoveryResponse.seal_intact", "ReplicaRecord.seal",
+
 		// Combined writes and shared queries.
 		"Settings.combine_writes", "WriteCommand.combined", "WriteCommand.records", "WriteCommand.other_items",
 		"Reply.tag_would_help", "BusyKey.sharing_would_help", "BusyKey.combining_would_help",
 
 		// Transactions.
-		"Write.CHECK", "Request.step", "Reply.part", "Reply.stamp", "PeerMessage.settlement", "PartitionState.transactions",
+		"Write.CHECK", "Request.step", "Reply.part", "Reply.stamp", "Reply.pay_first", "PeerMessage.settlement", "PartitionState.transactions",
 		"Command.transactions", "WriteCommand.lock", "WriteCommand.unlock", "WriteCommand.commitments",
 
 		// Inquiries.
+		"Command.denials", "PartitionState.denials",
+
+		// Revoked keys.
+		"Keyring.revocations", "AccessKeyList.revocations", "AdminOp.keep_revocations", "NodeReport.revocations",
 
 		// Admission.
 
