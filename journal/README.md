@@ -40,6 +40,7 @@ wrong answers don't suffer from that. Latencies do.
 - [local-indexes](local-indexes.md): where entries are filed, copies against pointers, and a collection's size without a counter
 - [global-indexes](global-indexes.md): a hidden table that follows from its owner's record, and what routers may assume of it
 - [feeding-indexes](feeding-indexes.md): how changes reach a global index, why it never goes back, and who is refused when it falls behind
+- [transactions](transactions.md): two-phase commit that is decided at the hottest item, and why it is safe
 - [change](change.md): what a leader logs of an item, for indexes, combined writes and transactions alike
 - [consensus](consensus.md): Raft without its clock, one thread for a table, splits without elections
 - [liveness](liveness.md): nodes ping, groups sleep
@@ -70,6 +71,8 @@ wrong answers don't suffer from that. Latencies do.
 - [api-model](api-model.md): what the API model, OpenTofu and other stores' habits showed that our own clients never had
 - [protocol](protocol.md), [routing](routing.md)
 - [catching-up](catching-up.md): an old catalog takes from the nodes what it has missed, where it used to overrule them
+- [revoked-keys](revoked-keys.md): nodes remember revocations for an old catalog
+- [a-blocked-log](a-blocked-log.md): no process waits for standard error
 - [cluster-levels](cluster-levels.md): two releases side by side, and a process that stops on what it doesn't know
 - [catalog](catalog.md), [control-recovery](control-recovery.md), [placement](placement.md)
 - [cells](cells.md): pools that lend to each other, and tables kept to a part of a large cluster
@@ -110,7 +113,7 @@ wrong answers don't suffer from that. Latencies do.
 
 **Finding bugs**
 
-- [simulation](simulation.md), [checking-histories](checking-histories.md), [checks](checks.md), [faults-found](faults-found.md), [review](review.md)
+- [simulation](simulation.md), [checking-histories](checking-histories.md), [checking-transactions](checking-transactions.md), [checks](checks.md), [faults-found](faults-found.md), [review](review.md)
 - [a-quiet-past](a-quiet-past.md): why a key that became steady stayed hot, and why its baseline now starts again
 - [admissions-parts](admissions-parts.md): each part switched off in turn, over many seeds with faults, and the one that was deleted
 - [failing-seeds](failing-seeds.md): the seeds that still failed, each traced, and how often new ones do

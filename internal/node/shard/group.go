@@ -77,7 +77,9 @@ func (g *group) flush() {
 		return
 	}
 	if g.lead != nil {
+		before := g.s.server.lastProposal
 		g.lead.writes.propose()
+		g.lead.denials.propose(g.lead, g.s.server.lastProposal != before)
 	}
 	more := g.replica.Flush(g.s.now)
 	if tombstone := g.replica.Removal(); tombstone != nil {
@@ -100,6 +102,7 @@ func (g *group) flush() {
 		due = earliest(earliest(due, g.lead.maintenanceDue), g.lead.impatience.due)
 		due = earliest(earliest(due, g.lead.locks.review()), g.lead.settler.review())
 		due = earliest(due, g.lead.writes.crowds.review(g.s.server))
+		due = earliest(due, g.lead.denials.review(g.lead))
 		due = earliest(due, g.lead.proofs.review(g.lead))
 	}
 	g.s.runQueue.schedule(g, earliest(due, g.merger.review()))

@@ -14,8 +14,13 @@ import (
 )
 
 func (f *fakeCluster) Allows(level.Level) (allowed bool) {
-	f.with(func() { allowed = !f.upgrading })
+	f.with(func() { allowed = f.levelHeard && !f.upgrading })
 	return allowed
+}
+
+func (f *fakeCluster) AwaitLevel(l level.Level) (bool, error) {
+	f.with(func() { f.levelHeard = true })
+	return f.Allows(l), nil
 }
 
 // Transact needs no protocol, since it has the whole cluster to itself.
@@ -44,7 +49,7 @@ func (f *fakeCluster) Transact(tables []Table, requests []*wire.Request, _ time.
 		} else if e.Command != nil && write.Kind != wire.Write_CHECK {
 			partition.Apply(batch, state, &wire.Command{Kind: &wire.Command_Write{Write: e.Command}})
 		}
-		result.Parts = append(result.Parts, &wire.TransactionResult_Part{Body: e.Body, Units: transactionFactor * e.Units})
+		result.Parts = append(result.Parts, &wire.TransactionResult_Part{Body: e.Body, Units: wire.TransactionPrice * e.Units})
 	}
 	if result.Status == wire.TransactionResult_COMMITTED {
 		batch.Commit()
@@ -55,10 +60,6 @@ func (f *fakeCluster) Transact(tables []Table, requests []*wire.Request, _ time.
 func decided(result *wire.TransactionResult) *wire.Reply {
 	body, _ := result.MarshalVT()
 	return &wire.Reply{Status: wire.Reply_DONE, Body: body}
-}
-
-func openDoorToTransactions(t *testing.T) *door {
-	return openDoorWith(t, Config{}, (*Server).routeTransactions)
 }
 
 const (
@@ -72,7 +73,7 @@ const (
 func actions(list ...string) string { return `{'TransactItems':[` + strings.Join(list, ",") + `]}` }
 
 func TestAPurchaseItsReplayAndItsCancellation(t *testing.T) {
-	d := openDoorToTransactions(t)
+	d := openDoor(t)
 	d.call("PutItem", putAnn).is(`{}`)
 	const priced = `{'ClientRequestToken':'first','ReturnConsumedCapacity':'TOTAL',` + purchase + `}`
 	for _, side := range []string{"Write", "Read"} {
@@ -91,7 +92,7 @@ func TestAPurchaseItsReplayAndItsCancellation(t *testing.T) {
 }
 
 func TestABadTransactionIsNeverSent(t *testing.T) {
-	d := openDoorToTransactions(t)
+	d := openDoor(t)
 	d.intercept = func(r *wire.Request) *wire.Reply {
 		if r.Kind != wire.Request_PROBE {
 			t.Errorf("a %v was sent", r.Kind)
@@ -132,7 +133,7 @@ func TestABadTransactionIsNeverSent(t *testing.T) {
 }
 
 func TestATransactionReadsAtMost4MB(t *testing.T) {
-	d := openDoorToTransactions(t)
+	d := openDoor(t)
 	for i := range 11 {
 		d.call("PutItem", fmt.Sprintf(`{'TableName':'players','Item':{'pk':{'S':'%d'},'a':%s}}`, i, text(390<<10))).is(`{}`)
 	}
@@ -142,7 +143,7 @@ func TestATransactionReadsAtMost4MB(t *testing.T) {
 }
 
 func TestATransactionNeedsEveryActionsRights(t *testing.T) {
-	d := openDoorToTransactions(t)
+	d := openDoor(t)
 	const denied = "AccessDeniedException"
 	porter := d.as(&wire.AccessKey{Tables: []string{"bags"}, Read: true, Write: true})
 	porter.call("TransactWriteItems", `{`+purchase+`}`).fails(400, denied, "write the table players")
@@ -156,7 +157,7 @@ func TestATransactionNeedsEveryActionsRights(t *testing.T) {
 
 func TestATokenIsASignedIDThatMayHaveBeenSentBefore(t *testing.T) {
 	t.Parallel()
-	d := startDoorAsGiven(t, Config{}, (*Server).routeTransactions)
+	d := startDoorAsGiven(t, Config{}, func(*Server) {})
 	d.intercept = func(r *wire.Request) *wire.Reply {
 		if string(r.RequestId) != "token" || !r.MayRepeat || r.SignedMs == 0 {
 			t.Errorf("a write was sent as %v", r)
@@ -171,7 +172,7 @@ func TestATokenIsASignedIDThatMayHaveBeenSentBefore(t *testing.T) {
 }
 
 func TestWhatTheClusterSaysOfATransactionIsPassedOn(t *testing.T) {
-	d := openDoorToTransactions(t)
+	d := openDoor(t)
 	blaming := func(status wire.TransactionResult_Status, second *wire.WriteResult) *wire.Reply {
 		body, _ := second.MarshalVT()
 		return decided(&wire.TransactionResult{Status: status, Parts: []*wire.TransactionResult_Part{{}, {Body: body, Conflict: second == nil}}})
@@ -187,6 +188,7 @@ func TestWhatTheClusterSaysOfATransactionIsPassedOn(t *testing.T) {
 		{&wire.Reply{Status: wire.Reply_UNKNOWN}, 500, "InternalServerError", "may or may not"},
 		{&wire.Reply{Status: wire.Reply_NO_TABLE}, 400, "ResourceNotFoundException", ""},
 		{decided(&wire.TransactionResult{Status: wire.TransactionResult_MISMATCH}), 400, "IdempotentParameterMismatchException", ""},
+		{blaming(wire.TransactionResult_TOO_LATE, invalid), 400, "ValidationException", "why"},
 		{blaming(cancelled, nil), 400, "TransactionCanceledException", "[None, TransactionConflict]"},
 		{blaming(cancelled, invalid), 400, "TransactionCanceledException", `{"Code":"ValidationError","Message":"why"}`},
 		{blaming(cancelled, &wire.WriteResult{Status: wire.WriteResult_COLLECTION_FULL}), 400, "TransactionCanceledException", "ItemCollectionSizeLimitExceeded"},

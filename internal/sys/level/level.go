@@ -37,6 +37,8 @@ const (
 	Seals          Level = 3 // a node that stops for a reboot leaves proof with its peers
 	GlobalIndexes  Level = 3
 	CombinedWrites Level = 3
+	Revocations    Level = 3 // nodes remember which access keys were revoked
+	LoggedDenials  Level = 3 // a partition records the retries that were throttled
 	Transactions   Level = 3
 
 	latest Level = 3
@@ -80,6 +82,10 @@ var introduced = map[Level][]string{
 		"Command.transactions", "WriteCommand.lock", "WriteCommand.unlock", "WriteCommand.commitments",
 
 		// Inquiries.
+		"Command.denials", "PartitionState.denials",
+
+		// Revoked keys.
+		"Keyring.revocations", "AccessKeyList.revocations", "AdminOp.keep_revocations", "NodeReport.revocations",
 
 		// Admission.
 
