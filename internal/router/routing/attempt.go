@@ -55,8 +55,18 @@ func (t *transaction) try() {
 	t.forgetResults()
 	a := &attempt{transaction: t, id: t.r.random.Uint64()}
 	a.deciders, a.hot, a.cold = t.divide()
+	if anchor := a.deciders[0]; len(a.deciders) < len(t.parts) && stalled(t.r.now, anchor) {
+		t.refuse(anchor, hotKey)
+		return
+	}
 	a.epoch = a.deciders[0].table.epoch
 	a.prepare()
+}
+
+// stalled reports whether the router would now refuse a write of a hot part by itself. Preparing the others would then be work for nothing.
+func stalled(now time.Duration, p *part) bool {
+	write := call{req: p.req, outcome: outcome{write: true}}
+	return write.hot() && (p.table.flights.full(now, &write) || p.table.routes.at(p.req.Hash).leader.silent(now, true))
 }
 
 // tryAgain follows an attempt that a part has stopped.
@@ -107,7 +117,10 @@ func (a *attempt) prepare() {
 	for _, p := range wave {
 		step := a.step(wire.Step_PREPARE, len(wave) == 1 && a.inTurn(wave))
 		step.Anchor, step.Insists = anchor, a.heat(p) > 0 || !a.writes || a.heat(a.deciders[0]) > 0
-		a.send(p, a.request(p, wire.Request_WRITE, step), a.deadline-2*lastTry, func(reply *wire.Reply) {
+		req := a.request(p, wire.Request_WRITE, step)
+		// It is a hot key's load, and so gives way in windows and inboxes. Its leader still admits it by its own key.
+		req.Announced = req.Announced || a.deciders[0].req.PaysFirst()
+		a.send(p, req, a.deadline-2*lastTry, func(reply *wire.Reply) {
 			if a.stepTime == 0 && a.heat(p) == 0 {
 				a.stepTime = a.r.now - began
 			}
