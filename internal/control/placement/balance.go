@@ -220,14 +220,14 @@ func (pl *plan) shedReplicas(n *node, targets []*node) {
 			return
 		}
 		pl.take(Move, c.p, n, c.to, c.reason)
-		c.p.restUntil = pl.now + replicaRest
+		c.p.settledUntil = pl.now + replicaRest
 		shed += c.p.traffic()
 	}
 }
 
 // bestMove also reports whether a step was passed over only because others are under way.
 // It leaves leaders' replicas alone, since moving one would cost a transfer as well.
-// A replica goes to a target in its partition's cell, and only the need for another zone takes it anywhere else.
+// A replica goes to a target in its partition's cell.
 func (pl *plan) bestMove(n *node, targets []*node) (best choice, blocked bool) {
 	lighter := map[int][]*node{} // by cell
 	for _, to := range targets {
@@ -236,26 +236,18 @@ func (pl *plan) bestMove(n *node, targets []*node) (best choice, blocked bool) {
 		}
 	}
 	pl.search(n, following, func(p *partition) {
-		crowded, candidates := n.sharesZone(p.seats), lighter[p.cell()]
-		if crowded > 0 {
-			candidates = targets
-		} else if p.bound && n.cell != p.cell() {
+		if p.bound && n.cell != p.cell() {
 			return // it is to leave the cell
 		}
-		if !p.Healthy || p.leader.congestion.late() || len(candidates) == 0 {
+		candidates := lighter[p.cell()]
+		if !p.Healthy || pl.now < p.settledUntil || p.leader.congestion.late() || len(candidates) == 0 {
 			return
 		}
 		others := p.without(n)
 		for _, to := range candidates {
 			c := choice{p, to, gain(p.heldWeight(), n.held, to.held), "its node holds more than its share"}
-			if shared := to.sharesZone(others); shared > crowded || slices.Contains(p.seats, to) || to.congestion.late() {
-				continue
-			} else if shared < crowded {
-				c.gain, c.reason = zoneGain-to.held.total(), "another replica is in the same zone"
-				if to.cell != p.cell() {
-					c.gain /= 2
-				}
-			} else if c.gain <= best.gain || to.cell != p.cell() || to.extraPeers(others, maxPeers) > 0 {
+			if c.gain <= best.gain || to.sharesZone(others) > n.sharesZone(others) || slices.Contains(p.seats, to) ||
+				to.congestion.late() || to.extraPeers(others, maxPeers) > 0 {
 				continue
 			}
 			if to.hasRoom(p, balanceTraffic) && p.leader.hasRoom(p, balanceTraffic) {
@@ -267,6 +259,3 @@ func (pl *plan) bestMove(n *node, targets []*node) (best choice, blocked bool) {
 	})
 	return best, blocked
 }
-
-// zoneGain puts separating two replicas ahead of any gain in balance.
-const zoneGain = 1e12

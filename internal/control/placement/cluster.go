@@ -86,6 +86,7 @@ type node struct {
 	overfilledUntil  time.Duration // for how long that is held against it
 	leaderImbalance  imbalance
 	replicaImbalance imbalance
+	zoneImbalance    imbalance
 }
 
 type partition struct {
@@ -93,10 +94,11 @@ type partition struct {
 	Partition
 	step         *step
 	restUntil    time.Duration // it isn't disturbed for the sake of balance until then
+	settledUntil time.Duration // likewise, but its leadership may move, since that copies nothing
 	home         int           // its cell, or zero
 	bound        bool          // it is being brought home
 	mergingUntil time.Duration // it keeps its home until then
-	stayUntil    time.Duration // it isn't brought home until then
+	stayUntil    time.Duration // it isn't brought home, or spread over zones, until then
 
 	// Where it is counted: as reported, but with the step taken.
 	seats  []*node

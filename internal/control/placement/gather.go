@@ -29,6 +29,9 @@ func (p *partition) strays(other *partition) (strays []*node) {
 func (c *Cluster) Gather(id, with ID, now time.Duration) (steps []Step, arrived bool) {
 	const reason = "it is to merge with a neighbour"
 	p, host := c.partitions[id], c.partitions[with]
+	if c.awaitsSeparation(p, now) || c.awaitsSeparation(host, now) {
+		return nil, false
+	}
 	p.restUntil, host.restUntil = max(p.restUntil, now+gatherRest), max(host.restUntil, now+gatherRest)
 	p.home, p.mergingUntil, host.mergingUntil, p.stayUntil = host.cell(), now+gatherRest, now+gatherRest, now+gatherRest
 	if !p.steerable() || !host.steerable() || p.degraded() || slices.ContainsFunc(host.seats, func(n *node) bool { return n.condition != Up }) {
