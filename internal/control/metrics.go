@@ -37,7 +37,7 @@ func gauge(name, help string, labels ...string) *prometheus.Desc {
 var (
 	electedGauge    = gauge("elected", "1 on the elected control process, which alone has the gauges of the cluster.")
 	catalogGauge    = gauge("catalog_bytes", "Size of this process's copy of the catalog, with about five minutes of its history.")
-	nodesGauge      = gauge("nodes", "Storage nodes, by state: up, down, draining or disk_full.", "state")
+	nodesGauge      = gauge("nodes", "Storage nodes, by state: up, down, draining, slow or disk_full.", "state")
 	tablesGauge     = gauge("tables", "Tables.")
 	partitionsGauge = gauge("partitions", "Partitions.")
 	unhealthyGauge  = gauge("unhealthy_partitions", "Partitions with fewer than three replicas up and caught up.")
@@ -102,7 +102,7 @@ func (g clusterGauges) Collect(out chan<- prometheus.Metric) {
 	emit(leaderlessGauge, c.LeaderlessPartitions)
 	emit(movesGauge, c.Moves)
 	emit(heldUpGauge, uint32(len(l.backups.HeldUp())))
-	states := map[string]uint32{"up": 0, "down": 0, "draining": 0, "disk_full": 0}
+	states := map[string]uint32{"up": 0, "down": 0, "draining": 0, "slow": 0, "disk_full": 0}
 	for _, n := range c.Nodes {
 		states[nodeState(n)]++
 	}
@@ -131,6 +131,8 @@ func nodeState(n *wire.NodeStatus) string {
 		return "disk_full"
 	case n.Draining:
 		return "draining"
+	case n.Slow:
+		return "slow"
 	}
 	return "up"
 }

@@ -147,6 +147,7 @@ func (l *line[T]) send(c *connection, hello *wire.PeerBatch, leave func() bool) 
 	defer context.AfterFunc(c.ctx, l.outbox.Wake)()
 	write := func(task *evloop.Task, batch *wire.PeerBatch, queued []T) error {
 		l.fill(batch, queued)
+		l.node.mesh.effort.sent(batch.SizeVT())
 		err := link.Send(task, c.peerStream, batch)
 		if err != nil {
 			c.hangUp(err)

@@ -25,8 +25,9 @@ const idleLimit = 30 * time.Second
 // The mesh joins a node to the others. Pings have connections and goroutines of their own, one each way, so that no load can
 // delay them. All other messages share the one that the node with the lower address dials. It is the peers.Env of its tracker.
 type mesh struct {
-	node *node
-	sent struct{ pings, replication, pool atomic.Uint64 }
+	node   *node
+	effort effort
+	sent   struct{ pings, replication, pool atomic.Uint64 }
 
 	echoed atomic.Int64 // for the tracker: the latest stamp that a router has echoed
 	late   atomic.Int64 // the tracker's lateness, for those who can't wait for the lock
@@ -49,6 +50,7 @@ func newMesh(n *node) *mesh {
 }
 
 func (m *mesh) run() {
+	defer m.effort.spin(0)
 	timer := time.NewTimer(0)
 	sweepAt := idleLimit
 	for {
@@ -58,8 +60,10 @@ func (m *mesh) run() {
 		case <-timer.C:
 		}
 		var slow bool
+		worked := m.effort.total()
 		wasStuck := m.node.stuck.Load()
 		m.track(func(now time.Duration) {
+			m.tracker.Worked(now, worked)
 			m.tracker.ShardsWaited(now, m.node.longestShardWait(now))
 			m.node.stuck.Store(m.tracker.Stuck())
 			m.tracker.RouterEchoed(time.Duration(m.echoed.Load()))
@@ -69,6 +73,7 @@ func (m *mesh) run() {
 			timer.Reset(m.tracker.Tick(now) - now)
 			m.late.Store(int64(m.tracker.Lateness()))
 			slow = m.tracker.Slow()
+			m.effort.spin(m.tracker.Spinners(now))
 			if now >= sweepAt {
 				sweepAt = now + idleLimit
 				m.sweep()

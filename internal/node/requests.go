@@ -99,6 +99,7 @@ func (n *node) writeReplies(stream requestStream, r *routerStream) error {
 		n.losses.Tell(&batch)
 		batch.Hints = n.hints.Since(n.now(), &cursor)
 		batch.GapNs, batch.LatenessNs = int64(n.gap()), int64(n.mesh.lateness())
+		n.mesh.effort.sent(batch.SizeVT())
 		return max(time.Duration(batch.GapNs), pace), link.Send(task, stream, &batch)
 	})
 }

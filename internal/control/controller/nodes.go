@@ -33,6 +33,7 @@ type node struct {
 	behind      bool
 	unreachable bool // by a command, since its last report
 	stopping    bool
+	slow        bool
 	diskFull    bool
 	fullSince   time.Duration // while it is
 	waiting     string        // what one of its replicas waits for
@@ -199,6 +200,7 @@ func (ns *nodeSet) heard(now time.Duration, report *wire.NodeReport) *node {
 	if !n.diskFull {
 		n.fullSince = now
 	}
+	ns.noteSpeed(n, report.Slow)
 	n.synced = n.synced && n.up(now)
 	n.heard, n.unreachable, n.stopping, n.diskFull = now, false, report.Stopping, report.DiskFull
 	n.version, n.levels = report.Version, report.Levels
@@ -211,6 +213,18 @@ func (ns *nodeSet) heard(now time.Duration, report *wire.NodeReport) *node {
 	ns.assess(now, n)
 	ns.placement.SetCongestion(address, time.Duration(report.QueueingNs), time.Duration(report.PaceNs), report.Slow)
 	return n
+}
+
+func (ns *nodeSet) noteSpeed(n *node, slow bool) {
+	switch address := n.identity().Address; {
+	case slow && !n.slow:
+		ns.log.Warn("a node is much slower than its peers; its replicas will be moved if that lasts", "node", address)
+		ns.history.note(wire.Event_MEMBER, "", "node %s is much slower than its peers, and leaves leading to them", address)
+	case n.slow && !slow:
+		ns.log.Info("a node is no longer slow", "node", address)
+		ns.history.note(wire.Event_MEMBER, "", "node %s is no longer slow", address)
+	}
+	n.slow = slow
 }
 
 func (ns *nodeSet) save(n *node) { ns.out.put(nodePrefix+n.identity().Address, n.record) }
@@ -301,7 +315,7 @@ func (ns *nodeSet) describe(now time.Duration, n *node) *wire.NodeStatus {
 	u := ns.placement.Usage(n.identity().Address)
 	return &wire.NodeStatus{
 		Node: n.identity(), Zone: n.record.Zone, Up: n.up(now) && n.synced, Draining: n.record.Draining, Lost: ns.isLost(n),
-		DiskFull: n.diskFull, Replicas: uint32(u.Replicas), Leaders: uint32(u.Leaders), Peers: uint32(u.Peers),
+		DiskFull: n.diskFull, Slow: n.slow, Replicas: uint32(u.Replicas), Leaders: uint32(u.Leaders), Peers: uint32(u.Peers),
 		Bytes: u.Bytes, Load: float32(u.Load), SilentMs: uint64((now - n.heard).Milliseconds()), Version: n.version, Cell: n.record.Membership.GetCell(),
 	}
 }

@@ -124,7 +124,6 @@ func (c *choice) consider(other choice) {
 func (pl *plan) balance() {
 	nodes := slices.DeleteFunc(slices.Clone(pl.nodes), func(n *node) bool { return !n.condition.running() })
 	slices.SortStableFunc(nodes, func(a, b *node) int { return cmp.Compare(a.held.total(), b.held.total()) })
-	pl.reviewRelapses(nodes)
 	pl.cells.plans++
 	var targets []*node
 	inZone := map[cellZone]int{}
@@ -132,7 +131,7 @@ func (pl *plan) balance() {
 		if n.condition == Full {
 			n.overfilledUntil = pl.now + overfilledRest
 		}
-		if place := (cellZone{n.cell, n.zone}); n.condition == Up && inZone[place] < targetsPerZone {
+		if place := (cellZone{n.cell, n.zone}); n.condition == Up && !n.congestion.slow && inZone[place] < targetsPerZone {
 			inZone[place]++
 			targets = append(targets, n)
 		}
@@ -154,7 +153,7 @@ func (pl *plan) search(n *node, as role, visit func(*partition)) {
 	start := pl.rand.IntN(len(n.partitions) + 1)
 	for i := range n.partitions {
 		p := n.partitions[(start+i)%len(n.partitions)]
-		if role(p.leader == n) == as && pl.now >= p.restUntil && p.steerable() && (p.Healthy || p.degraded()) {
+		if role(p.leader == n) == as && pl.now >= p.restUntil && p.steerable() && (p.Healthy || p.degraded() || p.hasSlowSeat()) {
 			visit(p)
 		}
 	}
@@ -181,7 +180,6 @@ func (pl *plan) shedLeaders(n *node) {
 func (pl *plan) transfer(from *node, c choice) {
 	pl.take(Transfer, c.p, from, c.to, c.reason)
 	c.p.restUntil = pl.now + leaderRest
-	c.to.beginTrial(pl.now)
 }
 
 // mayLeadMore is false of a node that is busy with a repair, whose network is no better, or that a router can't reach.
@@ -191,7 +189,7 @@ func (n *node) mayLeadMore(from *node, now time.Duration) bool {
 
 // welcomesLeader is also false of a node that has lately had to be relieved. It is for transfers that only even things out.
 func (n *node) welcomesLeader(from *node, now time.Duration) bool {
-	return n.mayLeadMore(from, now) && now >= max(n.congestion.sparedUntil, n.relapses.backoffUntil, n.badLinkUntil)
+	return n.mayLeadMore(from, now) && now >= max(n.congestion.sparedUntil, n.badLinkUntil)
 }
 
 func (pl *plan) bestTransfer(n *node) (best choice) {

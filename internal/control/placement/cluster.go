@@ -64,6 +64,7 @@ type Cluster struct {
 	stepping   []*partition // those with a step under way
 	moves      int
 	reports    uint64 // of congestion, so far
+	grace      time.Duration
 	cells      cells
 	homes      homes
 }
@@ -79,7 +80,7 @@ type node struct {
 	held, led        weight
 	traffic          int // of the moves that it sends or receives
 	congestion       congestion
-	relapses         relapses
+	slowness         imbalance
 	outOfReachUntil  time.Duration // by some router's word
 	badLinkUntil     time.Duration // likewise
 	filledAt         float64       // its bulk when it last became Full
@@ -92,13 +93,14 @@ type node struct {
 type partition struct {
 	id ID
 	Partition
-	step         *step
-	restUntil    time.Duration // it isn't disturbed for the sake of balance until then
-	settledUntil time.Duration // likewise, but its leadership may move, since that copies nothing
-	home         int           // its cell, or zero
-	bound        bool          // it is being brought home
-	mergingUntil time.Duration // it keeps its home until then
-	stayUntil    time.Duration // it isn't brought home, or spread over zones, until then
+	step          *step
+	restUntil     time.Duration // it isn't disturbed for the sake of balance until then
+	settledUntil  time.Duration // likewise, but its leadership may move, since that copies nothing
+	home          int           // its cell, or zero
+	bound         bool          // it is being brought home
+	mergingUntil  time.Duration // it keeps its home until then
+	gatheredUntil time.Duration // it is going to a neighbour's nodes, and isn't brought home until then
+	stayUntil     time.Duration // after an operator's move or a step that failed, only an evacuation moves it until then
 
 	// Where it is counted: as reported, but with the step taken.
 	seats  []*node

@@ -355,7 +355,7 @@ func (pl *plan) bringHome() {
 		if pl.moves >= maxMoves/2 || attempts >= maxAttempts {
 			return
 		}
-		if !p.steerable() || !p.Healthy || pl.now < p.stayUntil || p.leader.congestion.late() || !p.leader.hasRoom(p, balanceTraffic) {
+		if !p.steerable() || !p.Healthy || pl.now < max(p.stayUntil, p.gatheredUntil) || p.leader.congestion.late() || !p.leader.hasRoom(p, balanceTraffic) {
 			continue
 		}
 		// The leader's replica goes last, since moving it costs a transfer as well.
@@ -374,7 +374,7 @@ func (pl *plan) bringHome() {
 // moveHome reports whether the replica has somewhere to go, though it may have to wait for room there.
 func (pl *plan) moveHome(p *partition, from *node) bool {
 	others := p.without(from)
-	unfit := func(n *node) bool { return n.mayFillAgain(pl.now) || n.congestion.late() }
+	unfit := func(n *node) bool { return n.mayFillAgain(pl.now) || !n.congestion.keepsUp() }
 	to := pl.choose(others, p.cell(), peersForRepair, func(n *node) int {
 		if unfit(n) {
 			return 1

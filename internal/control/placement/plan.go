@@ -63,7 +63,7 @@ func (s *step) over(p Partition) bool {
 
 func (p *partition) traffic() int { return min(int(p.heldWeight().total()), heaviestMove) }
 
-// Plan returns the steps to take now: repairs, then drains, then moves between zones, then between cells, then whatever improves the balance.
+// Plan returns the steps to take now: repairs, then drains, then moves between zones, off slow nodes and between cells, then whatever improves the balance.
 func (c *Cluster) Plan(now time.Duration) []Step {
 	for _, p := range slices.Clone(c.stepping) {
 		if !p.step.begun && now > p.step.deadline {
@@ -73,6 +73,7 @@ func (c *Cluster) Plan(now time.Duration) []Step {
 	plan := &plan{Cluster: c, now: now}
 	plan.evacuate()
 	plan.separate()
+	plan.leaveSlowNodes()
 	plan.reviewHomes()
 	plan.bringHome()
 	plan.balance()

@@ -77,6 +77,8 @@ func (g *congestion) delay() time.Duration { return max(g.queueing, g.pace) }
 
 func (g *congestion) late() bool { return g.pace > congestedDelay }
 
+func (g *congestion) keepsUp() bool { return !g.late() && !g.slow }
+
 // sharesLatenessOf reports whether the node may be late only because the other is. Each measures its lateness on its links to the rest,
 // so one that leads far less, as after it was slow, seems nearly as late as those that are overloaded with its share.
 // Load alone is no evidence of that: as traffic begins or surges, nodes report theirs at different times.
@@ -84,22 +86,15 @@ func (n *node) sharesLatenessOf(from *node) bool {
 	return n.led.bulk < from.led.bulk/idleRatio && n.led.heat < from.led.heat/idleRatio && n.congestion.pace < from.congestion.pace
 }
 
-// lagsBehind reports whether the node is slow by itself: it is far later than the other, though it serves far less.
-// The other is then a little late too, from sending it again what it has missed, and has room all the same.
-func (n *node) lagsBehind(other *node) bool {
-	pace := n.congestion.pace
-	return pace >= congestedPace && other.congestion.pace < pace/reliefRatio && n.led.heat < other.led.heat/reliefRatio
-}
-
 // relief is how much sooner requests would be served here, if the node has said that it has room since the other was known to be congested.
 // Each reports once a second, so as an overload of all begins, the first to tell of it seems to be alone.
-// And one that is late at all by itself has no room: among such nodes, leaders would go round and round. Only one that lags may give it more.
+// And one that is late at all by itself has no room: among such nodes, leaders would go round and round.
 func (n *node) relief(from *node) time.Duration {
 	g := &n.congestion
 	switch {
 	case g.heard <= from.congestion.confirmed:
 		return 0
-	case !g.late() || from.lagsBehind(n):
+	case !g.late():
 		return from.congestion.delay() - reliefRatio*g.delay()
 	case n.sharesLatenessOf(from):
 		return from.congestion.delay() - reliefRatio*g.queueing
@@ -134,13 +129,12 @@ func (pl *plan) relieve(n *node) {
 }
 
 // bestRelief prefers a busy partition, and a transferee with a short delay.
-// The bounds on its load don't hold for a node that lags. All that it serves is little to the transferee, and far less than it is asked for.
 func (pl *plan) bestRelief(n *node, least, most float64) (best choice) {
 	pl.search(n, leading, func(p *partition) {
 		heat := p.ledWeight().heat
 		for _, to := range p.seats {
-			if to.mayLeadMore(n, pl.now) && (least <= heat && heat <= most || n.lagsBehind(to)) {
-				best.consider(choice{p, to, max(heat, least) * to.relief(n).Seconds(), "its node can't keep up"})
+			if to.mayLeadMore(n, pl.now) && least <= heat && heat <= most {
+				best.consider(choice{p, to, heat * to.relief(n).Seconds(), "its node can't keep up"})
 			}
 		}
 	})

@@ -61,7 +61,7 @@ func (s *spread) move(p *partition) bool {
 	for _, from := range append(p.without(p.leader), p.leader) {
 		others := p.without(from)
 		to := s.choose(others, p.cell(), maxPeers, func(n *node) int { return s.held[n] })
-		if to.condition != Up || to.cell != p.cell() || s.held[to] >= s.held[from] || to.mayFillAgain(s.now) || to.sharesZone(others) > from.sharesZone(others) {
+		if to.condition != Up || to.congestion.slow || to.cell != p.cell() || s.held[to] >= s.held[from] || to.mayFillAgain(s.now) || to.sharesZone(others) > from.sharesZone(others) {
 			continue
 		}
 		if to.hasRoom(p, urgentTraffic/2) && p.leader.hasRoom(p, urgentTraffic/2) && s.moves < maxMoves/2 {

@@ -21,6 +21,9 @@ type line struct {
 // writeTo returns a write for the run that is listening on the machine now, if any.
 func (p *process) writeTo(m *machine, t cargo, bytes int, deliver func(to *process)) write {
 	to := m.process
+	if t != snapshots {
+		p.sent(bytes)
+	}
 	lose := func(refused bool) {
 		if t == messages {
 			p.after(p.w.between(0, 50*ms), func() { p.tracker.Lost(m.address) })
@@ -38,6 +41,11 @@ func (p *process) writeTo(m *machine, t cargo, bytes int, deliver func(to *proce
 			to.run(func() { deliver(to) })
 		}
 	}}
+}
+
+func (p *process) sent(bytes int) {
+	p.effort.Bytes += float64(bytes)
+	p.effort.Batches++
 }
 
 // sendNow is for traffic that has no outbox here.

@@ -24,6 +24,7 @@ type process struct {
 	ended       bool
 
 	tracker     *peers.Tracker
+	effort      peers.Effort // which has no CPU here
 	workers     []*worker
 	hints       heat.Bulletin
 	losses      intake.Losses
@@ -129,6 +130,7 @@ func (p *process) tick() {
 	for _, k := range p.workers {
 		wait = max(wait, k.pulse.Look(p.now(), k.turns, k.awake))
 	}
+	p.tracker.Worked(p.now(), p.effort)
 	p.tracker.ShardsWaited(p.now(), wait)
 	p.tracker.RouterEchoed(p.echoed)
 	p.after(p.until(p.tracker.Tick(p.now())), p.tick)
@@ -136,6 +138,7 @@ func (p *process) tick() {
 		p.w.log("%s is late by %v", p.self.Address, late)
 	}
 	if p.tracker.Slow() != wasSlow {
+		p.w.log("%s is slow: %v", p.self.Address, !wasSlow)
 		p.w.counts["changes of fitness to lead"]++
 		p.tellConditions()
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"heatsink/internal/lab/knownbug"
+	"heatsink/internal/rpc/wire"
 )
 
 // Promise 9. The links carry the load whole until one of them is cut to a tenth for 5 s. From 10 s after that,
@@ -38,7 +39,7 @@ func onNarrowLinks(t *testing.T, seed uint64, bytes, rate float64, end time.Dura
 	})
 }
 
-// Promise 9. One link stays too slow for its node's share, but not so late that the node gives up leading by itself. A quarter of the load is at stake.
+// Promise 9. One link stays too slow for its node's share. A quarter of the load is at stake.
 func TestControlRelievesANodeWhoseLinkStaysSlow(t *testing.T) {
 	t.Parallel()
 	const from, end, seeds = 3 * time.Second, 18 * time.Second, 8
@@ -54,16 +55,76 @@ func TestControlRelievesANodeWhoseLinkStaysSlow(t *testing.T) {
 
 // Promise 9. One link stays slow. The other two nodes could serve it all, and soon do if that link is five times slower still.
 func TestLeadersLeaveANodeWhoseLinkStaysSlow(t *testing.T) {
-	if knownbug.Fails(t, "F12") {
-		return
-	}
 	t.Parallel()
 	const from, end = 3 * time.Second, 18 * time.Second
-	for seed := range uint64(24) { // about one in six shows it
+	for seed := range uint64(24) {
 		r := onNarrowLinks(t, 1+seed, 150e3, 600, end, Fault{Kind: SlowLink, At: from, For: end, Share: 0.15})
 		if share := shareUnserved(r, from+10*time.Second, end); share > 0.01 {
 			t.Fatalf("seed %d: %.0f%% were refused or took over a second, from 10 s after the link turned slow", 1+seed, 100*share)
 		}
+	}
+}
+
+// Promise 9. The node keeps up as a follower, and is probed again and again. None of that may reach a client.
+func TestANodeThatStaysSlowIsNotOverloadedAgain(t *testing.T) {
+	t.Parallel()
+	const from, end = 3 * time.Second, 100 * time.Second
+	r := onNarrowLinks(t, 1, 150e3, 600, end, Fault{Kind: SlowLink, At: from, For: end, Share: 0.3})
+	if share := shareUnserved(r, from+10*time.Second, end); share > 0 {
+		t.Errorf("%.2f%% were refused or took over a second, from 10 s after the link turned slow", 100*share)
+	}
+}
+
+// onSixNodes returns the replicas and leaders of the fault's node as the fault ends and at the end, and the number of moves.
+func onSixNodes(t *testing.T, rate float64, end time.Duration, f Fault) (during, after *wire.NodeStatus, moves int) {
+	s := Scenario{
+		Seed: 1, Cluster: Cluster{Nodes: 6, Routers: 3, Ceiling: 500, NodeLink: Link{Packets: 1e5, Bytes: 150e3}},
+		ReadBudget: 4000, WriteBudget: 4000, Partitions: 24,
+		Traffic: Traffic{Duration: end, Writes: 0.3, Cold: rate}, Faults: []Fault{f},
+	}
+	p := &performance{world: newWorld(s.Seed, nil), Record: &Record{Scenario: s}}
+	p.workLimit = 1 << 40
+	p.every(func() time.Duration { return time.Second }, func() bool {
+		for _, n := range p.control.DescribeCluster(p.control.now()).Nodes {
+			if p.began == 0 || n.Node.Address != p.ranks[f.Node].address {
+				continue
+			}
+			if after = n; p.now < p.began+f.At+f.For {
+				during = n
+			}
+		}
+		return true
+	})
+	p.judge(p.play).check(t)
+	return during, after, p.counts["moves"]
+}
+
+func TestANodeThatStaysSlowLosesItsReplicasUntilItHasRecovered(t *testing.T) {
+	t.Parallel()
+	during, after, _ := onSixNodes(t, 600, 80*time.Second, Fault{Kind: SlowLink, At: 3 * time.Second, For: 35 * time.Second, Share: 0.15})
+	if !during.Slow || during.Replicas > 0 {
+		t.Errorf("while its link is slow: %v", during)
+	}
+	if after.Slow || after.Leaders == 0 {
+		t.Errorf("afterwards: %v", after)
+	}
+}
+
+func TestAnOverloadOfAllNodesMovesNoReplica(t *testing.T) {
+	t.Parallel()
+	if _, _, moves := onSixNodes(t, 1200, 45*time.Second, Fault{Kind: Squeeze, At: 3 * time.Second, For: time.Minute, Share: 0.3}); moves > 0 {
+		t.Errorf("%d were moved", moves)
+	}
+}
+
+// The node is too slow to follow, and is left behind. Then its link is only narrow, and the majority comes to depend on it.
+func TestAFollowerThatWasLeftBehindIsCaughtUpOnceItIsNeeded(t *testing.T) {
+	t.Parallel()
+	const from, crash, end = 3 * time.Second, 15 * time.Second, 30 * time.Second
+	r := onNarrowLinks(t, 1, 1e6, 300, end, Fault{Kind: SlowLink, At: from, For: end, Share: 0.004},
+		Fault{Kind: SlowLink, At: crash, For: end, Share: 0.03}, Fault{Kind: Crash, At: crash, For: end, Node: 1})
+	if share := shareUnserved(r, crash+10*time.Second, end); share > 0.01 {
+		t.Errorf("%.0f%% were refused or took over a second, from 10 s after the crash", 100*share)
 	}
 }
 

@@ -312,6 +312,7 @@ func (s *stream) packReplies(queued []*wire.Reply, large bool) (write, time.Dura
 		p.losses.Tell(batch)
 		batch.Hints = p.hints.Since(p.now(), &s.cursor)
 	}
+	p.sent(batch.SizeVT())
 	return write{bytes: frameBytes + batch.SizeVT(), lose: s.fail, arrive: func() {
 		r.run(func() {
 			r.core.Receive(r.now(), s.state, batch)

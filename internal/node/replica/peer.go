@@ -22,6 +22,8 @@ type Peer struct {
 	LeaseEnds time.Duration
 	// OthersBy is set if this node was cut off from everyone when the peer came back. It is by when the rest should have too.
 	OthersBy time.Duration
+	// It is too slow even to follow. Catching it up would load its leaders, and it would only fall behind again.
+	Overwhelmed bool
 }
 
 func (p Peer) known() bool { return p.Address != "" }

@@ -189,6 +189,9 @@ func (r *Replica) followUp(now time.Duration) {
 
 // PeerChanged takes news of the node of one of the group's members.
 func (r *Replica) PeerChanged(now time.Duration, was, is Peer) {
+	if was.Overwhelmed = is.Overwhelmed; was == is { // no message has been lost
+		return
+	}
 	for m := range r.Contacts {
 		if m.Address != is.Address {
 			continue

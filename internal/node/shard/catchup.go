@@ -44,6 +44,8 @@ func (l *leadership) readLog() {
 		return
 	case !leader.HasMajorityInStep():
 		u = needed
+	case !leader.Rebuilding() && onlyOverwhelmedLag(l):
+		return
 	case leader.Rebuilding() || leader.LogReadIsOverdue():
 		u = hurried
 	}
@@ -51,6 +53,16 @@ func (l *leadership) readLog() {
 		l.awaitsCatchUp[u] = true
 		l.s.catchUps.waiting[u] = append(l.s.catchUps.waiting[u], l)
 	}
+}
+
+// onlyOverwhelmedLag reports whether all the followers that are behind may stay so, as if they were down, until the majority needs them.
+func onlyOverwhelmedLag(l *leadership) (some bool) {
+	for address := range l.g.replica.AsLeader().CatchingUp {
+		if some = l.s.host.Peer(address).Overwhelmed; !some {
+			break
+		}
+	}
+	return some
 }
 
 // lateness is that of this node, or of the latest follower that is catching up. It is most often the follower's own link that

@@ -21,7 +21,6 @@ type Account struct {
 	lateness      time.Duration // smoothed
 	peak          time.Duration // of the lateness that has stood; fading
 	feared        time.Duration // the same, by silence and single round trips, until the links prove to be on time
-	veryLateSince time.Duration // or zero
 	heard         time.Duration // the latest word on any link
 	deafUntil     time.Duration // the first word after the last time that there was none for deafAfter
 	lossyUntil    time.Duration // see Link.Overflows
@@ -69,11 +68,6 @@ func (a *Account) Review(now time.Duration) {
 	}
 	a.reviewed, a.silenceCounts = now, a.silenceIsLateness(now)
 	late := max(0, a.reachedBy(now, 3, a.latenessOf)-jitter)
-	if late < slowAt {
-		a.veryLateSince = 0
-	} else if a.veryLateSince == 0 {
-		a.veryLateSince = now
-	}
 	switch {
 	case late > a.lateness:
 		a.lateness = approach(a.lateness, late, elapsed, riseTime)
@@ -86,7 +80,7 @@ func (a *Account) Review(now time.Duration) {
 	fade := func(was, is time.Duration) time.Duration {
 		return min(max(approach(was, 0, elapsed, peakMemory), is), maxGrace/graceFactor)
 	}
-	a.peak = fade(a.peak, a.reachedBy(now, 3, (*Link).standing)-jitter)
+	a.peak = fade(a.peak, a.reachedBy(now, 3, (*Link).Standing)-jitter)
 	a.feared = fade(a.feared, max(late, a.onset(now)))
 	if a.onTime(now) {
 		a.feared = 0
@@ -99,8 +93,8 @@ func (a *Account) onTime(now time.Duration) bool {
 	return a.reachedBy(now, 1, func(l *Link) time.Duration { return max(l.trips.excess(l.trips.latest), l.Silence(now)) }) <= PaceFrom
 }
 
-// standing is the part of the link's round trips that is a queue, and has lasted.
-func (l *Link) standing() time.Duration { return l.trips.excess(l.trips.standing.value()) }
+// Standing is the part of the link's round trips that is a queue, and has lasted.
+func (l *Link) Standing() time.Duration { return l.trips.excess(l.trips.standing.value()) }
 
 // onset is the lateness by single round trips, while several links are silent. A queue that fills at once drops packets before any
 // lateness has stood, and their links would be given up for it. With no silence it may be a hiccup, and there is nobody to wait for.
@@ -115,9 +109,9 @@ func (a *Account) onset(now time.Duration) time.Duration {
 // One that hears nobody can't tell a late network from being cut off: see BlackoutGrace.
 func (a *Account) latenessOf(l *Link) time.Duration {
 	if !a.silenceCounts {
-		return l.standing()
+		return l.Standing()
 	}
-	return max(l.standing(), min(l.Silence(a.heard), maxGrace/graceFactor))
+	return max(l.Standing(), min(l.Silence(a.heard), maxGrace/graceFactor))
 }
 
 // silenceIsLateness reports whether there is reason to blame the network for the links that are silent: they are many, or one
@@ -178,25 +172,6 @@ func (a *Account) BlackoutGrace(now, reachedRouter time.Duration) time.Duration 
 		return 0
 	}
 	return maxGrace
-}
-
-// Alone reports whether this process is very late while most of the others say that they are far less so.
-// Only what they have said since they could have noticed counts: when the whole network slows, so does the news of it.
-func (a *Account) Alone() bool {
-	if a.veryLateSince == 0 {
-		return false
-	}
-	var prompt, late int
-	for _, l := range a.links {
-		switch {
-		case l.reportedAt < a.veryLateSince+noticeTime:
-		case l.reported < a.lateness/slowRatio:
-			prompt++
-		default:
-			late++
-		}
-	}
-	return prompt > max(1, 2*late)
 }
 
 // Rejoining returns until when a process that was cut off from everyone should expect links to come back by themselves.
@@ -263,7 +238,7 @@ func (l *Link) Time(now, roundTrip time.Duration) {
 		l.account.lossyUntil = now + recentMemory
 	}
 	// Against the quickest trip, however long that is: a path that has always been long is not bad.
-	if roundTrip-l.trips.quickest.value() < slowAt {
+	if roundTrip-l.trips.quickest.value() < badAt {
 		l.slowSince = 0
 	} else if l.slowSince == 0 {
 		l.slowSince = now
@@ -290,7 +265,7 @@ func (l *Link) Bad(now time.Duration) bool {
 	if calm := l.Lateness() == 0 && (l.pacedAt == 0 || now-l.pacedAt > recentMemory); calm {
 		return slowFor >= badAfter
 	}
-	return slowFor >= recentMemory && l.account.lateness == 0 && l.standing() >= slowAt+2*l.reported
+	return slowFor >= recentMemory && l.account.lateness == 0 && l.Standing() >= badAt+2*l.reported
 }
 
 // Strained reports whether the link has lately been paced, or shown a long queue. It may then overflow at any moment, and lose packets.
@@ -331,7 +306,7 @@ func (l *Link) Path() time.Duration {
 // Congested reports whether the link is paced, and its own round trips show a queue too.
 // The pace alone doesn't: after an outage it follows from the silence of links that have yet to come back.
 func (l *Link) Congested() bool {
-	return l.Pace() > 0 && l.standing() > PaceFrom
+	return l.Pace() > 0 && l.Standing() > PaceFrom
 }
 
 // Late reports whether the link's latest round trip shows a queue, which need not have lasted.

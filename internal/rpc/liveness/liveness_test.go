@@ -124,23 +124,6 @@ func TestALinkIsPacedForWhicheverEndIsLater(t *testing.T) {
 	}
 }
 
-func TestAProcessIsAloneInBeingLateOnlyOnTheOthersFreshWord(t *testing.T) {
-	p := newProcess()
-	p.run(time.Second, queued(time.Second))
-	if p.Alone() {
-		t.Error("it believed what they said before they could have noticed")
-	}
-	p.run(2*time.Second, queued(time.Second))
-	if !p.Alone() {
-		t.Error("they say that they are on time")
-	}
-	p.reported = time.Second
-	p.run(PingInterval, queued(time.Second))
-	if p.Alone() {
-		t.Error("they say that they are late too")
-	}
-}
-
 func TestAfterABlackoutLinksGetTimeToComeBack(t *testing.T) {
 	p := newProcess()
 	p.run(5*time.Second, first(4, lost))

@@ -43,12 +43,8 @@ const (
 	// Background work sends so many bytes between pauses. At the slowest, that is 64 KiB and 1 MiB a second.
 	// A node can lead nothing until it has caught up, and the network may be late just for want of it.
 	catchUpBytes, snapshotBytes = 8 << 10, 128 << 10
-	// A node that is this late, and so many times later than its peers, gives up leading.
-	slowAt, slowRatio = 150 * time.Millisecond, 5
-	// Those that are late too have noticed it after this long.
-	noticeTime = 500 * time.Millisecond
-	// A link that alone has been that late for this long is bad. By then either end would have said if all of its links were.
-	badAfter = 300 * time.Millisecond
+	// A link that alone has been this late for this long is bad. By then either end would have said if all of its links were.
+	badAt, badAfter = 150 * time.Millisecond, 300 * time.Millisecond
 
 	graceFactor, maxGrace = 8, 5 * time.Second
 	// Fewer peers than this may well fail together by themselves.
@@ -96,5 +92,5 @@ const (
 	_ = uint64(RedialAfter - DeadAfter)                            // a stall that is forgiven costs no handshake
 	_ = uint64(inUseFor - DeadAfter)                               // a silent link has a say for as long as it matters
 	_ = uint64(rejoinFor - LongestRetransmission - 2*PingInterval) // every link has been tried again, and has had a round trip
-	_ = uint64(slowAt - PaceFrom - MaxPace)                        // pacing is tried before leaders are moved
+
 )

@@ -3435,6 +3435,7 @@ type NodeStatus struct {
 	Draining      bool                   `protobuf:"varint,4,opt,name=draining,proto3" json:"draining,omitempty"`
 	Lost          bool                   `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
 	DiskFull      bool                   `protobuf:"varint,6,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	Slow          bool                   `protobuf:"varint,410,opt,name=slow,proto3" json:"slow,omitempty"`
 	Replicas      uint32                 `protobuf:"varint,7,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	Leaders       uint32                 `protobuf:"varint,8,opt,name=leaders,proto3" json:"leaders,omitempty"`
 	Peers         uint32                 `protobuf:"varint,9,opt,name=peers,proto3" json:"peers,omitempty"`
@@ -3521,6 +3522,13 @@ func (x *NodeStatus) GetLost() bool {
 func (x *NodeStatus) GetDiskFull() bool {
 	if x != nil {
 		return x.DiskFull
+	}
+	return false
+}
+
+func (x *NodeStatus) GetSlow() bool {
+	if x != nil {
+		return x.Slow
 	}
 	return false
 }
@@ -4241,7 +4249,7 @@ const file_control_proto_rawDesc = "" +
 	"\x05zones\x18^ \x01(\rR\x05zones\x123\n" +
 	"\x16partitions_in_one_zone\x18_ \x01(\rR\x13partitionsInOneZone\x12&\n" +
 	"\x0fbackups_held_up\x18` \x03(\tR\rbackupsHeldUp\x12@\n" +
-	"\rannouncements\x18\x8c\x01 \x03(\v2\x19.heatsink.v1.AnnouncementR\rannouncements\"\xea\x02\n" +
+	"\rannouncements\x18\x8c\x01 \x03(\v2\x19.heatsink.v1.AnnouncementR\rannouncements\"\xff\x02\n" +
 	"\n" +
 	"NodeStatus\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +
@@ -4250,7 +4258,8 @@ const file_control_proto_rawDesc = "" +
 	"\x02up\x18\x03 \x01(\bR\x02up\x12\x1a\n" +
 	"\bdraining\x18\x04 \x01(\bR\bdraining\x12\x12\n" +
 	"\x04lost\x18\x05 \x01(\bR\x04lost\x12\x1b\n" +
-	"\tdisk_full\x18\x06 \x01(\bR\bdiskFull\x12\x1a\n" +
+	"\tdisk_full\x18\x06 \x01(\bR\bdiskFull\x12\x13\n" +
+	"\x04slow\x18\x9a\x03 \x01(\bR\x04slow\x12\x1a\n" +
 	"\breplicas\x18\a \x01(\rR\breplicas\x12\x18\n" +
 	"\aleaders\x18\b \x01(\rR\aleaders\x12\x14\n" +
 	"\x05peers\x18\t \x01(\rR\x05peers\x12\x14\n" +

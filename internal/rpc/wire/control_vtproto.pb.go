@@ -1048,6 +1048,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Draining = m.Draining
 	r.Lost = m.Lost
 	r.DiskFull = m.DiskFull
+	r.Slow = m.Slow
 	r.Replicas = m.Replicas
 	r.Leaders = m.Leaders
 	r.Peers = m.Peers
@@ -2858,6 +2859,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.Cell != that.Cell {
+		return false
+	}
+	if this.Slow != that.Slow {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6079,6 +6083,18 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Slow {
+		i--
+		if m.Slow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Cell != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cell))
 		i--
@@ -7744,6 +7760,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.Cell != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Cell))
+	}
+	if m.Slow {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16073,6 +16092,26 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 410:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Slow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

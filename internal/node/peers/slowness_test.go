@@ -1,0 +1,144 @@
+package peers
+
+import (
+	"testing"
+	"time"
+
+	"heatsink/internal/node/replica"
+	"heatsink/internal/rpc/wire"
+)
+
+// A trio is three nodes that watch each other. The first is the one that may be slow.
+type trio struct {
+	now   time.Duration
+	nodes [3]*member
+}
+
+type member struct {
+	*Tracker
+	trio  *trio
+	id    *wire.Identity
+	due   time.Duration
+	inbox []letter
+
+	delay       time.Duration // of what it sends
+	busy, cores float64       // that its real work wants, and that it can get
+	spinners    int
+	total       Effort
+}
+
+func newTrio() *trio {
+	c := &trio{}
+	for i := range c.nodes {
+		m := &member{trio: c, id: &wire.Identity{Address: string(rune('a' + i)), Boot: uint64(1 + i)}, busy: 2, cores: 4}
+		m.Tracker, c.nodes[i] = NewTracker(m.id.Boot, m), m
+	}
+	c.watch(true)
+	c.run(10 * time.Second)
+	return c
+}
+
+func (c *trio) watch(on bool) {
+	for _, m := range c.nodes {
+		for _, other := range c.nodes {
+			if other != m && (on || m == c.nodes[0] || other == c.nodes[0]) {
+				m.Watch(c.now, other.id.Address, on)
+				m.Need(c.now, other.id.Address, time.Hour)
+			}
+		}
+	}
+}
+
+func (m *member) Ping(address string, ping *wire.Ping) {
+	to := m.trio.nodes[address[0]-'a']
+	jitter := m.delay * (m.trio.now / Interval % 4) / 16 // or it would pass for a longer path
+	to.inbox = append(to.inbox, letter{m.trio.now + m.delay + jitter, m.id, ping})
+}
+
+func (*member) Changed(replica.Peer) {}
+func (*member) HangUp(string)        {}
+
+// run returns for how much of the time the first node was slow.
+func (c *trio) run(span time.Duration) (slow time.Duration) {
+	for range span / ms {
+		c.now += ms
+		for _, m := range c.nodes {
+			m.step(c.now)
+		}
+		if c.nodes[0].Slow() {
+			slow += ms
+		}
+	}
+	return slow
+}
+
+func (m *member) step(now time.Duration) {
+	m.total.CPU += min(m.busy+float64(m.spinners), m.cores) * ms.Seconds()
+	if now >= m.due {
+		m.Worked(now, m.total)
+		m.due = m.Tick(now)
+		m.spinners = m.Spinners(now)
+	}
+	inbox := m.inbox
+	m.inbox = nil
+	for _, l := range inbox {
+		if l.at <= now {
+			m.Receive(now, l.from, l.ping)
+		} else {
+			m.inbox = append(m.inbox, l)
+		}
+	}
+}
+
+// withholdCores leaves the first node a third of its cores. It is late until it has handed over, and on time as a follower.
+func (c *trio) withholdCores(t *testing.T) *member {
+	m := c.nodes[0]
+	m.cores, m.delay = 1.3, 60*ms
+	if c.run(3 * time.Second); !m.Slow() {
+		t.Fatal("it goes on leading")
+	}
+	m.busy, m.delay = 0.8, 0
+	return m
+}
+
+func TestANodeThatLacksCoresStaysSlowUntilItHasThemBack(t *testing.T) {
+	for _, emptied := range []bool{false, true} {
+		c := newTrio()
+		m := c.withholdCores(t)
+		if emptied {
+			c.watch(false)
+		}
+		if slow := c.run(3 * time.Minute); slow < 3*time.Minute {
+			t.Errorf("emptied %v: it passed a probe after %v", emptied, slow)
+		}
+		m.cores = 4
+		if c.run(longestRest + 2*probeLength); m.Slow() || m.spinners > 0 {
+			t.Errorf("emptied %v: it has its cores back, but is slow or still spins", emptied)
+		}
+	}
+}
+
+func TestANodeThatLacksCoresStillHelpsPeersThatCannotKeepUp(t *testing.T) {
+	c := newTrio()
+	m := c.withholdCores(t)
+	c.nodes[1].delay, c.nodes[2].delay = 50*ms, 50*ms
+	if c.run(2 * probeLength); m.Slow() {
+		t.Error("it leaves all the work to them")
+	}
+}
+
+func TestANodeIsSlowOnlyOnItsPeersFreshWord(t *testing.T) {
+	for _, delay := range []time.Duration{40 * ms, 200 * ms, 700 * ms} {
+		c := newTrio()
+		for _, m := range c.nodes {
+			m.delay = delay
+		}
+		if slow := c.run(20 * time.Second); slow > 0 {
+			t.Errorf("it was slow for %v, though all were %v late", slow, delay)
+		}
+		c.nodes[1].delay, c.nodes[2].delay = 0, 0
+		if c.run(20 * time.Second); !c.nodes[0].Slow() {
+			t.Errorf("it isn't slow, though it alone is %v late", delay)
+		}
+	}
+}
