@@ -69,7 +69,7 @@ func (x AdminResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AdminResult_Status.Descriptor instead.
 func (AdminResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{19, 0}
+	return file_node_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // An Identity names one run of one store.
@@ -1174,12 +1174,13 @@ func (*SnapshotAck) Descriptor() ([]byte, []int) {
 }
 
 type AdminRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ops           []*AdminOp             `protobuf:"bytes,1,rep,name=ops,proto3" json:"ops,omitempty"`
-	ListNodes     bool                   `protobuf:"varint,96,opt,name=list_nodes,json=listNodes,proto3" json:"list_nodes,omitempty"`
-	Levels        *Levels                `protobuf:"bytes,130,opt,name=levels,proto3" json:"levels,omitempty"` // the caller's
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Ops            []*AdminOp             `protobuf:"bytes,1,rep,name=ops,proto3" json:"ops,omitempty"`
+	ListNodes      bool                   `protobuf:"varint,96,opt,name=list_nodes,json=listNodes,proto3" json:"list_nodes,omitempty"`
+	DescribeHealth bool                   `protobuf:"varint,430,opt,name=describe_health,json=describeHealth,proto3" json:"describe_health,omitempty"`
+	Levels         *Levels                `protobuf:"bytes,130,opt,name=levels,proto3" json:"levels,omitempty"` // the caller's
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AdminRequest) Reset() {
@@ -1226,6 +1227,13 @@ func (x *AdminRequest) GetListNodes() bool {
 	return false
 }
 
+func (x *AdminRequest) GetDescribeHealth() bool {
+	if x != nil {
+		return x.DescribeHealth
+	}
+	return false
+}
+
 func (x *AdminRequest) GetLevels() *Levels {
 	if x != nil {
 		return x.Levels
@@ -1237,6 +1245,7 @@ type AdminResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Results       []*AdminResult         `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"` // one for each op, in order
 	Nodes         []string               `protobuf:"bytes,96,rep,name=nodes,proto3" json:"nodes,omitempty"`    // if asked for: all the cluster's, as control last listed them to this one
+	Health        *NodeHealth            `protobuf:"bytes,430,opt,name=health,proto3" json:"health,omitempty"` // if asked for
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1285,6 +1294,82 @@ func (x *AdminResponse) GetNodes() []string {
 	return nil
 }
 
+func (x *AdminResponse) GetHealth() *NodeHealth {
+	if x != nil {
+		return x.Health
+	}
+	return nil
+}
+
+// NodeHealth is what a node can say of itself without control.
+type NodeHealth struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replicas      uint32                 `protobuf:"varint,1,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Leaders       uint32                 `protobuf:"varint,2,opt,name=leaders,proto3" json:"leaders,omitempty"`
+	Leaderless    uint32                 `protobuf:"varint,3,opt,name=leaderless,proto3" json:"leaderless,omitempty"` // replicas that know of no leader
+	Waiting       string                 `protobuf:"bytes,4,opt,name=waiting,proto3" json:"waiting,omitempty"`        // why it isn't ready
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeHealth) Reset() {
+	*x = NodeHealth{}
+	mi := &file_node_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeHealth) ProtoMessage() {}
+
+func (x *NodeHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeHealth.ProtoReflect.Descriptor instead.
+func (*NodeHealth) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *NodeHealth) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
+func (x *NodeHealth) GetLeaders() uint32 {
+	if x != nil {
+		return x.Leaders
+	}
+	return 0
+}
+
+func (x *NodeHealth) GetLeaderless() uint32 {
+	if x != nil {
+		return x.Leaderless
+	}
+	return 0
+}
+
+func (x *NodeHealth) GetWaiting() string {
+	if x != nil {
+		return x.Waiting
+	}
+	return ""
+}
+
 // Every AdminOp may be repeated. Those marked "leader" go to the leader of the
 // partition that holds hash, and are answered once they have applied.
 type AdminOp struct {
@@ -1317,7 +1402,7 @@ type AdminOp struct {
 
 func (x *AdminOp) Reset() {
 	*x = AdminOp{}
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1414,7 @@ func (x *AdminOp) String() string {
 func (*AdminOp) ProtoMessage() {}
 
 func (x *AdminOp) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1427,7 @@ func (x *AdminOp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminOp.ProtoReflect.Descriptor instead.
 func (*AdminOp) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{13}
+	return file_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AdminOp) GetTable() uint64 {
@@ -1617,7 +1702,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1714,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1727,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{14}
+	return file_node_proto_rawDescGZIP(), []int{15}
 }
 
 // A Recall is answered with the status of every replica that has data, the table's directory, and the latest settings that any has logged.
@@ -1655,7 +1740,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1752,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1765,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{15}
+	return file_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Recall) GetKnownVersion() uint64 {
@@ -1701,7 +1786,7 @@ type CreateReplica struct {
 
 func (x *CreateReplica) Reset() {
 	*x = CreateReplica{}
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1798,7 @@ func (x *CreateReplica) String() string {
 func (*CreateReplica) ProtoMessage() {}
 
 func (x *CreateReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1811,7 @@ func (x *CreateReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateReplica.ProtoReflect.Descriptor instead.
 func (*CreateReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{16}
+	return file_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CreateReplica) GetDesc() *Descriptor {
@@ -1760,7 +1845,7 @@ type MergeOrder struct {
 
 func (x *MergeOrder) Reset() {
 	*x = MergeOrder{}
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1857,7 @@ func (x *MergeOrder) String() string {
 func (*MergeOrder) ProtoMessage() {}
 
 func (x *MergeOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1870,7 @@ func (x *MergeOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeOrder.ProtoReflect.Descriptor instead.
 func (*MergeOrder) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{17}
+	return file_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MergeOrder) GetRightGeneration() uint64 {
@@ -1812,7 +1897,7 @@ type MoveReplica struct {
 
 func (x *MoveReplica) Reset() {
 	*x = MoveReplica{}
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +1909,7 @@ func (x *MoveReplica) String() string {
 func (*MoveReplica) ProtoMessage() {}
 
 func (x *MoveReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +1922,7 @@ func (x *MoveReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplica.ProtoReflect.Descriptor instead.
 func (*MoveReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{18}
+	return file_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MoveReplica) GetFromStore() uint64 {
@@ -1870,7 +1955,7 @@ type AdminResult struct {
 
 func (x *AdminResult) Reset() {
 	*x = AdminResult{}
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +1967,7 @@ func (x *AdminResult) String() string {
 func (*AdminResult) ProtoMessage() {}
 
 func (x *AdminResult) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +1980,7 @@ func (x *AdminResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResult.ProtoReflect.Descriptor instead.
 func (*AdminResult) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{19}
+	return file_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AdminResult) GetStatus() AdminResult_Status {
@@ -1975,7 +2060,7 @@ type RecentWrites struct {
 
 func (x *RecentWrites) Reset() {
 	*x = RecentWrites{}
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +2072,7 @@ func (x *RecentWrites) String() string {
 func (*RecentWrites) ProtoMessage() {}
 
 func (x *RecentWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2085,7 @@ func (x *RecentWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentWrites.ProtoReflect.Descriptor instead.
 func (*RecentWrites) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{20}
+	return file_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecentWrites) GetFirst() uint64 {
@@ -2112,7 +2197,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2124,7 +2209,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2137,7 +2222,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{21}
+	return file_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PartitionStatus) GetRoute() *Route {
@@ -2286,7 +2371,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2298,7 +2383,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2311,7 +2396,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{22}
+	return file_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NodeReport) GetMembership() *Membership {
@@ -2502,7 +2587,7 @@ type NodeReportAck struct {
 
 func (x *NodeReportAck) Reset() {
 	*x = NodeReportAck{}
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2514,7 +2599,7 @@ func (x *NodeReportAck) String() string {
 func (*NodeReportAck) ProtoMessage() {}
 
 func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2527,7 +2612,7 @@ func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReportAck.ProtoReflect.Descriptor instead.
 func (*NodeReportAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{23}
+	return file_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NodeReportAck) GetLevel() uint32 {
@@ -2626,7 +2711,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2723,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2736,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{24}
+	return file_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NodeList) GetAddresses() []string {
@@ -2686,7 +2771,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_node_proto_msgTypes[25]
+	mi := &file_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2698,7 +2783,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[25]
+	mi := &file_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2711,7 +2796,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{25}
+	return file_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Membership) GetCell() uint32 {
@@ -2831,15 +2916,25 @@ const file_node_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\v2\x1b.heatsink.v1.SnapshotHeaderR\x06header\x12\x14\n" +
 	"\x05pairs\x18\x02 \x03(\fR\x05pairs\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\bR\x04last\"\r\n" +
-	"\vSnapshotAck\"\x83\x01\n" +
+	"\vSnapshotAck\"\xad\x01\n" +
 	"\fAdminRequest\x12&\n" +
 	"\x03ops\x18\x01 \x03(\v2\x14.heatsink.v1.AdminOpR\x03ops\x12\x1d\n" +
 	"\n" +
-	"list_nodes\x18` \x01(\bR\tlistNodes\x12,\n" +
-	"\x06levels\x18\x82\x01 \x01(\v2\x13.heatsink.v1.LevelsR\x06levels\"Y\n" +
+	"list_nodes\x18` \x01(\bR\tlistNodes\x12(\n" +
+	"\x0fdescribe_health\x18\xae\x03 \x01(\bR\x0edescribeHealth\x12,\n" +
+	"\x06levels\x18\x82\x01 \x01(\v2\x13.heatsink.v1.LevelsR\x06levels\"\x8b\x01\n" +
 	"\rAdminResponse\x122\n" +
 	"\aresults\x18\x01 \x03(\v2\x18.heatsink.v1.AdminResultR\aresults\x12\x14\n" +
-	"\x05nodes\x18` \x03(\tR\x05nodes\"\x80\a\n" +
+	"\x05nodes\x18` \x03(\tR\x05nodes\x120\n" +
+	"\x06health\x18\xae\x03 \x01(\v2\x17.heatsink.v1.NodeHealthR\x06health\"|\n" +
+	"\n" +
+	"NodeHealth\x12\x1a\n" +
+	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +
+	"\aleaders\x18\x02 \x01(\rR\aleaders\x12\x1e\n" +
+	"\n" +
+	"leaderless\x18\x03 \x01(\rR\n" +
+	"leaderless\x12\x18\n" +
+	"\awaiting\x18\x04 \x01(\tR\awaiting\"\x80\a\n" +
 	"\aAdminOp\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x1e\n" +
@@ -3017,7 +3112,7 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_node_proto_goTypes = []any{
 	(AdminResult_Status)(0),  // 0: heatsink.v1.AdminResult.Status
 	(*Identity)(nil),         // 1: heatsink.v1.Identity
@@ -3033,37 +3128,38 @@ var file_node_proto_goTypes = []any{
 	(*SnapshotAck)(nil),      // 11: heatsink.v1.SnapshotAck
 	(*AdminRequest)(nil),     // 12: heatsink.v1.AdminRequest
 	(*AdminResponse)(nil),    // 13: heatsink.v1.AdminResponse
-	(*AdminOp)(nil),          // 14: heatsink.v1.AdminOp
-	(*Empty)(nil),            // 15: heatsink.v1.Empty
-	(*Recall)(nil),           // 16: heatsink.v1.Recall
-	(*CreateReplica)(nil),    // 17: heatsink.v1.CreateReplica
-	(*MergeOrder)(nil),       // 18: heatsink.v1.MergeOrder
-	(*MoveReplica)(nil),      // 19: heatsink.v1.MoveReplica
-	(*AdminResult)(nil),      // 20: heatsink.v1.AdminResult
-	(*RecentWrites)(nil),     // 21: heatsink.v1.RecentWrites
-	(*PartitionStatus)(nil),  // 22: heatsink.v1.PartitionStatus
-	(*NodeReport)(nil),       // 23: heatsink.v1.NodeReport
-	(*NodeReportAck)(nil),    // 24: heatsink.v1.NodeReportAck
-	(*NodeList)(nil),         // 25: heatsink.v1.NodeList
-	(*Membership)(nil),       // 26: heatsink.v1.Membership
-	nil,                      // 27: heatsink.v1.NodeReport.DirectoriesEntry
-	nil,                      // 28: heatsink.v1.NodeReport.SettingsVersionsEntry
-	(*RaftMessage)(nil),      // 29: heatsink.v1.RaftMessage
-	(*AdmissionMessage)(nil), // 30: heatsink.v1.AdmissionMessage
-	(*LogPosition)(nil),      // 31: heatsink.v1.LogPosition
-	(*Descriptor)(nil),       // 32: heatsink.v1.Descriptor
-	(*FeedBatch)(nil),        // 33: heatsink.v1.FeedBatch
-	(*FeedReceipt)(nil),      // 34: heatsink.v1.FeedReceipt
-	(*PartitionState)(nil),   // 35: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 36: heatsink.v1.Directory
-	(*Levels)(nil),           // 37: heatsink.v1.Levels
-	(*Settings)(nil),         // 38: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 39: heatsink.v1.HeatQuestion
-	(*HeatReport)(nil),       // 40: heatsink.v1.HeatReport
-	(*DateRange)(nil),        // 41: heatsink.v1.DateRange
-	(*Route)(nil),            // 42: heatsink.v1.Route
-	(*IndexCount)(nil),       // 43: heatsink.v1.IndexCount
-	(*FeedStatus)(nil),       // 44: heatsink.v1.FeedStatus
+	(*NodeHealth)(nil),       // 14: heatsink.v1.NodeHealth
+	(*AdminOp)(nil),          // 15: heatsink.v1.AdminOp
+	(*Empty)(nil),            // 16: heatsink.v1.Empty
+	(*Recall)(nil),           // 17: heatsink.v1.Recall
+	(*CreateReplica)(nil),    // 18: heatsink.v1.CreateReplica
+	(*MergeOrder)(nil),       // 19: heatsink.v1.MergeOrder
+	(*MoveReplica)(nil),      // 20: heatsink.v1.MoveReplica
+	(*AdminResult)(nil),      // 21: heatsink.v1.AdminResult
+	(*RecentWrites)(nil),     // 22: heatsink.v1.RecentWrites
+	(*PartitionStatus)(nil),  // 23: heatsink.v1.PartitionStatus
+	(*NodeReport)(nil),       // 24: heatsink.v1.NodeReport
+	(*NodeReportAck)(nil),    // 25: heatsink.v1.NodeReportAck
+	(*NodeList)(nil),         // 26: heatsink.v1.NodeList
+	(*Membership)(nil),       // 27: heatsink.v1.Membership
+	nil,                      // 28: heatsink.v1.NodeReport.DirectoriesEntry
+	nil,                      // 29: heatsink.v1.NodeReport.SettingsVersionsEntry
+	(*RaftMessage)(nil),      // 30: heatsink.v1.RaftMessage
+	(*AdmissionMessage)(nil), // 31: heatsink.v1.AdmissionMessage
+	(*LogPosition)(nil),      // 32: heatsink.v1.LogPosition
+	(*Descriptor)(nil),       // 33: heatsink.v1.Descriptor
+	(*FeedBatch)(nil),        // 34: heatsink.v1.FeedBatch
+	(*FeedReceipt)(nil),      // 35: heatsink.v1.FeedReceipt
+	(*PartitionState)(nil),   // 36: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 37: heatsink.v1.Directory
+	(*Levels)(nil),           // 38: heatsink.v1.Levels
+	(*Settings)(nil),         // 39: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 40: heatsink.v1.HeatQuestion
+	(*HeatReport)(nil),       // 41: heatsink.v1.HeatReport
+	(*DateRange)(nil),        // 42: heatsink.v1.DateRange
+	(*Route)(nil),            // 43: heatsink.v1.Route
+	(*IndexCount)(nil),       // 44: heatsink.v1.IndexCount
+	(*FeedStatus)(nil),       // 45: heatsink.v1.FeedStatus
 }
 var file_node_proto_depIdxs = []int32{
 	3,  // 0: heatsink.v1.Ping.effort:type_name -> heatsink.v1.Effort
@@ -3071,70 +3167,71 @@ var file_node_proto_depIdxs = []int32{
 	4,  // 2: heatsink.v1.PeerBatch.lineage:type_name -> heatsink.v1.Lineage
 	2,  // 3: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
 	6,  // 4: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
-	29, // 5: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
+	30, // 5: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
 	7,  // 6: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
 	8,  // 7: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
-	30, // 8: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	31, // 9: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
-	32, // 10: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
-	33, // 11: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
-	34, // 12: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
-	31, // 13: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	32, // 14: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	32, // 15: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	31, // 16: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	31, // 8: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
+	32, // 9: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
+	33, // 10: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
+	34, // 11: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
+	35, // 12: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
+	32, // 13: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	33, // 14: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	33, // 15: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	32, // 16: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
 	1,  // 17: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	35, // 18: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	36, // 19: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	36, // 18: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	37, // 19: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
 	9,  // 20: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
-	14, // 21: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	37, // 22: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
-	20, // 23: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
-	17, // 24: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	38, // 25: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
-	15, // 26: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	19, // 27: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
-	15, // 28: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
-	15, // 29: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	36, // 30: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
-	15, // 31: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	32, // 32: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	16, // 33: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
-	39, // 34: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	18, // 35: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	32, // 36: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	38, // 37: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	36, // 38: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 39: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 40: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	22, // 41: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	40, // 42: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	21, // 43: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	38, // 44: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
-	36, // 45: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
-	41, // 46: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	41, // 47: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	42, // 48: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	43, // 49: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
-	44, // 50: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
-	26, // 51: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
-	1,  // 52: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	37, // 53: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
-	22, // 54: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	22, // 55: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	27, // 56: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	32, // 57: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	28, // 58: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
-	14, // 59: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	25, // 60: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	26, // 61: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
-	12, // 62: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	13, // 63: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	63, // [63:64] is the sub-list for method output_type
-	62, // [62:63] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	15, // 21: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
+	38, // 22: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
+	21, // 23: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	14, // 24: heatsink.v1.AdminResponse.health:type_name -> heatsink.v1.NodeHealth
+	18, // 25: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
+	39, // 26: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	16, // 27: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
+	20, // 28: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	16, // 29: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
+	16, // 30: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
+	37, // 31: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	16, // 32: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
+	33, // 33: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	17, // 34: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
+	40, // 35: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	19, // 36: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	33, // 37: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	39, // 38: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	37, // 39: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	1,  // 40: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 41: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	23, // 42: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	41, // 43: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	22, // 44: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	39, // 45: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
+	37, // 46: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
+	42, // 47: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	42, // 48: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	43, // 49: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	44, // 50: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
+	45, // 51: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
+	27, // 52: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
+	1,  // 53: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	38, // 54: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
+	23, // 55: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	23, // 56: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	28, // 57: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	33, // 58: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	29, // 59: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
+	15, // 60: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	26, // 61: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	27, // 62: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
+	12, // 63: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	13, // 64: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	64, // [64:65] is the sub-list for method output_type
+	63, // [63:64] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -3162,7 +3259,7 @@ func file_node_proto_init() {
 		(*PeerMessage_FeedBatch)(nil),
 		(*PeerMessage_FeedReceipt)(nil),
 	}
-	file_node_proto_msgTypes[13].OneofWrappers = []any{
+	file_node_proto_msgTypes[14].OneofWrappers = []any{
 		(*AdminOp_Create)(nil),
 		(*AdminOp_Configure)(nil),
 		(*AdminOp_Split)(nil),
@@ -3185,7 +3282,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
