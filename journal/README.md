@@ -29,6 +29,8 @@ wrong answers don't suffer from that. Latencies do.
 - [failover-queue](failover-queue.md): who waits, and in what order, while there is no leader
 - [landing](landing.md): where a lost node's leaders go, and why they all went to one
 - [overload](overload.md): bound the work, not the number of requests
+- [slow-nodes](slow-nodes.md): a node that stays slow is probed with ballast, and then emptied
+- [zones-first](zones-first.md): spreading over zones is a repair, and new nodes soon lead
 - [lateness](lateness.md): one account of it, a pace and a window, in place of three loops that kept the cluster down
 - [recovery](recovery.md): why it was slow after retries, a slow machine or a full core
 - [plateau](plateau.md): why overload brought handovers, elections and unknown writes, and why hot keys didn't pay for all of it
@@ -258,7 +260,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [F13](bug-f13-slowed-neighbours.md) | a surge slows bystanders up to twice, and another table's batches 13 times | **open** |
 | [F14](bug-f14-full-size.md) | the store collapsed at production's size, and the cure has been run only on a tenth of it | **open** |
 | [F15](bug-f15-onset-of-a-plateau.md) | the onset of an overload of the network can cause elections, and leave writes in doubt | **partly open** |
-| [F16](bug-f16-leaders-flap.md) | leaders flapped on and off a node whose link stayed slow | **partly open** |
+| [F16](bug-f16-leaders-flap.md) | leaders flapped on and off a node whose link stayed slow | fixed |
 | [F17](bug-f17-a-router-that-keeps-stalling.md) | beside a router that keeps stalling, a crowd keeps bystanders waiting for seconds; with no stall, it got them refused | **partly open** |
 | [F18](bug-f18-a-backlog-before-its-leader-mints.md) | what a router had held was refused as hot if it came before its new leader could mint | fixed |
 | [F19](bug-f19-a-bar-that-is-refused.md) | a throttled batch gets a 500, because its bars are refused | fixed |

@@ -38,7 +38,7 @@ Going by load alone moved a leader just as traffic began, in `TestTheOnsetOfAPla
 
 ## A link that stays slow
 
-This is partly open. The author of the fix above found it. Three nodes take 600 requests a second, which any two can carry. If one link is cut to 3%, all are served again within 2 s.
+This is fixed by [one rule for slow nodes](slow-nodes.md), which replaced the rule below. The author of the fix above found it. Three nodes take 600 requests a second, which any two can carry. If one link is cut to 3%, all are served again within 2 s.
 If it is cut to 15 or 20%, most seeds still had about a quarter refused or late from 10 to 15 s later.
 
 **Cause.** Traces showed the slow node 50 to 120 ms late, short of the 150 at which it gives up leading by itself. So it was up to control, which gave leaders only to a node that was on time, or led far less.
@@ -59,12 +59,12 @@ Those seeds had no part in choosing the rule. It was not measured on real proces
 **What lost.** Keeping to a third of the node's load for each report took 7 s or more, and never moved the last partition. Asking for less than three times the lateness gained nothing.
 Nor, over 72 seeds, did moving partitions whose followers were behind.
 
-**Tests.** `TestControlRelievesANodeWhoseLinkStaysSlow` and `TestANodeThatIsFarLaterThoughItServesFarLessGivesUpItsLeaders`.
+**Tests.** `TestControlRelievesANodeWhoseLinkStaysSlow`.
 
-**What is left.** Traces of the seeds that still fail show three more causes:
+**What that left.** Traces of the seeds that still fail show three more causes:
 
 - The slow node's reports are lost on its link, for 4 s at a time, so control goes on taking it for busy.
 - A peer gives it up now and then. Its partitions then don't count as healthy, and control leaves them alone.
 - With every leader gone from it, routers still refuse requests in spells. We guess that catching it up overflows the others' links.
 
-`TestLeadersLeaveANodeWhoseLinkStaysSlow` is marked as expected to fail.
+`TestLeadersLeaveANodeWhoseLinkStaysSlow` showed those, and now passes.

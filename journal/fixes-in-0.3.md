@@ -39,7 +39,7 @@ The [changelog](../CHANGELOG.md) says what a user gains and must do. This is the
 - Two `UpdateTable` or `UpdateTimeToLive` calls at the same moment could both succeed, though one undid the other. One now gets a `ResourceInUseException`.
 - Time to live no longer skips an item that is being written, nor waits for a partition to stop splitting before it finds items that are older than the setting.
 - `DescribeTimeToLive` says `DISABLING` until every partition has stopped deleting.
-- Leaders [no longer return every 15 s](bug-f16-leaders-flap.md) to a node that stays slow. One that is slow again when it gets them back waits a minute for the next try, and then twice as long each time, up to 8 minutes.
+- Leaders [no longer return](bug-f16-leaders-flap.md) to a node that stays slow. It must first [pass a probe](slow-nodes.md).
 - A jump of the clocks no longer deletes items before their time. Time to live goes by a date that most nodes and most routers have reached, not counting jumps. After a start it waits some 4 s for control and a router.
   If every clock is stepped forward to correct it, items expire late until [the whole cluster is stopped and told to forget that date](../docs/operations.md). Restarts don't move it: each node keeps it in a second small file in `--mark-dir`. A router whose clock is right no longer rejects signatures because the nodes' have jumped.
 - Replicas are moved off a disk that has been full for `--grace`. A partition that has no majority without a full disk may use its reserve to bring it up to date, and so serves reads and is repaired.

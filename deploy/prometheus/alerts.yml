@@ -85,6 +85,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "A node can't reach most of its peers."}
 
+      - alert: HeatsinkNodeSlow
+        expr: heatsink_node_slow == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "A node is far slower than its peers."}
+
       - alert: HeatsinkDiskSlow
         expr: |
           rate(heatsink_node_sync_seconds_total[5m]) / rate(heatsink_node_syncs_total[5m]) > 0.05

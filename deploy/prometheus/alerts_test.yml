@@ -207,6 +207,22 @@ tests:
       - {series: 'heatsink_node_peers_alive{instance="a"}', values: 12x40}
     alert_rule_test: [{alertname: HeatsinkNodeCutOff, eval_time: 40m}]
 
+  - name: HeatsinkNodeSlow fires
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_node_slow{instance="a"}', values: 1x40}
+    alert_rule_test:
+      - alertname: HeatsinkNodeSlow
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: "A node is far slower than its peers."}
+  - name: but not for a few minutes of it
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_node_slow{instance="a"}', values: 0x30 1x9}
+    alert_rule_test: [{alertname: HeatsinkNodeSlow, eval_time: 40m}]
+
   - name: HeatsinkDiskSlow fires
     interval: 1m
     input_series:

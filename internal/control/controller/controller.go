@@ -23,7 +23,7 @@ type Policy struct {
 	Ceiling       uint64        `default:"500" help:"Hard limit of one partition, in units a second, reads and writes together."`
 	DefaultBudget uint64        `default:"2000" help:"Read budget and write budget, in units a second, of a PAY_PER_REQUEST table that names none."`
 	SplitBytes    uint64        `default:"1073741824" help:"Size at which a partition splits."`
-	Grace         time.Duration `default:"20s" help:"How long a node may be down before its replicas are rebuilt elsewhere."`
+	Grace         time.Duration `default:"20s" help:"How long a node may be down, full or slow before its replicas are rebuilt elsewhere."`
 	MergeAfter    time.Duration `default:"5m" help:"How long partitions that were split for heat stay apart once they have cooled."`
 }
 

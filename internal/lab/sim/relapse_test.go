@@ -85,8 +85,11 @@ func onSixNodes(t *testing.T, rate float64, end time.Duration, f Fault) (during,
 	p := &performance{world: newWorld(s.Seed, nil), Record: &Record{Scenario: s}}
 	p.workLimit = 1 << 40
 	p.every(func() time.Duration { return time.Second }, func() bool {
+		if p.began == 0 {
+			return true
+		}
 		for _, n := range p.control.DescribeCluster(p.control.now()).Nodes {
-			if p.began == 0 || n.Node.Address != p.ranks[f.Node].address {
+			if n.Node.Address != p.ranks[f.Node].address {
 				continue
 			}
 			if after = n; p.now < p.began+f.At+f.For {

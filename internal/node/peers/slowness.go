@@ -27,6 +27,7 @@ const (
 type slowness struct {
 	judged    time.Duration
 	late      bool          // by slowAt or more
+	veryLate  bool          // just now
 	comparing bool          // it needs to know its peers' effort
 	evidence  time.Duration // for how long it has been far later than its peers, weighed by how late
 	probe     *probe        // nil unless it is slow
@@ -49,7 +50,7 @@ func (t *Tracker) judgeSelf(now time.Duration) {
 		}
 	}
 	elapsed := min(now-s.judged, Interval)
-	s.judged, s.late = now, late >= slowAt
+	s.judged, s.late, s.veryLate = now, late >= slowAt, present >= veryLate
 	prompter, rest := t.peersUnder(now, late/leastRatio, false)
 	s.comparing = s.probe != nil || s.late && prompter > rest
 	if s.probe != nil {
@@ -101,13 +102,13 @@ func (t *Tracker) presentLateness(now time.Duration) time.Duration {
 	return lateness[len(lateness)/4]
 }
 
-// farPrompter counts the peers that are far less late than this node, and the others.
+// farPrompter counts the peers that are far less late than this node and not very late themselves, and the others.
 func (t *Tracker) farPrompter(now, late time.Duration, onlyFresh bool) (prompt, others int) {
 	if late < slowAt {
 		return 0, 0
 	}
 	ratio := max(leastRatio, slowRatio*min(t.workload(), 1))
-	return t.peersUnder(now, time.Duration(float64(late)/ratio), onlyFresh)
+	return t.peersUnder(now, min(time.Duration(float64(late)/ratio), veryLate), onlyFresh)
 }
 
 func (t *Tracker) peersUnder(now, limit time.Duration, onlyFresh bool) (under, others int) {
@@ -135,9 +136,10 @@ func (t *Tracker) workload() float64 { return (t.effort.rate.Bytes + 1) / (t.sha
 // Slow reports whether the node's partitions are better led by its peers.
 func (t *Tracker) Slow() bool { return t.slowness.probe != nil }
 
-// tellSpeed fills in a ping. It adds nothing in calm, or while all are late.
+// tellSpeed fills in a ping. It adds nothing in calm, and little while all are late.
 func (t *Tracker) tellSpeed(p *peer, ping *wire.Ping) {
 	ping.Comparing, ping.Overwhelmed = t.slowness.comparing, t.Slow() && t.slowness.probe.overwhelmed
+	ping.VeryLate = t.slowness.veryLate
 	if p.yardstick.comparing && !t.Slow() {
 		ping.Effort = t.effort.rate.message()
 	}
@@ -145,4 +147,7 @@ func (t *Tracker) tellSpeed(p *peer, ping *wire.Ping) {
 
 func (y *yardstick) hear(ping *wire.Ping) {
 	y.lateness, y.effort, y.comparing = time.Duration(max(ping.Lateness, ping.ShardWait)), ping.Effort, ping.Comparing
+	if ping.VeryLate {
+		y.lateness = max(y.lateness, veryLate)
+	}
 }

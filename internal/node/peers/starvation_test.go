@@ -16,7 +16,7 @@ type vigil struct {
 func newVigil(peersWait time.Duration) *vigil {
 	v := &vigil{Tracker: &Tracker{}}
 	for range 2 {
-		v.peers = append(v.peers, &peer{Peer: replica.Peer{Alive: true}, shardWait: peersWait})
+		v.peers = append(v.peers, &peer{Peer: replica.Peer{Alive: true}, shardWait: peersWait, link: v.account.Add()})
 	}
 	return v
 }
@@ -24,7 +24,7 @@ func newVigil(peersWait time.Duration) *vigil {
 func (v *vigil) look(after, wait time.Duration) {
 	v.now += after
 	for _, p := range v.peers {
-		p.heardAt = v.now
+		p.heardAt, p.toEcho.arrived = v.now, v.now
 	}
 	v.ShardsWaited(v.now, wait)
 	v.judgeSelf(v.now)
@@ -74,7 +74,7 @@ func TestANodeFallsSilentOnceForAsLongAsItStaysSlow(t *testing.T) {
 	if v.silenceDuring(4*time.Second, Interval); !v.Slow() {
 		t.Fatal("it would take leaders again at once")
 	}
-	if silence := v.silenceDuring(4*time.Second, 2*slowFor); silence != 0 {
+	if silence := v.silenceDuring(4*time.Second, 10*time.Second); silence != 0 {
 		t.Errorf("it was silent for %v more, with nothing left to give up", silence)
 	}
 	if v.silenceDuring(4*time.Second, 0) == 0 {

@@ -155,6 +155,7 @@ type Ping struct {
 	Comparing     bool                   `protobuf:"varint,410,opt,name=comparing,proto3" json:"comparing,omitempty"`                              // the sender may be slow, and wants to know the receiver's effort
 	Effort        *Effort                `protobuf:"bytes,411,opt,name=effort,proto3" json:"effort,omitempty"`                                     // if that was asked for, unless the sender is slow too
 	Overwhelmed   bool                   `protobuf:"varint,413,opt,name=overwhelmed,proto3" json:"overwhelmed,omitempty"`                          // the sender is slow, and has not shown that it can even follow
+	VeryLate      bool                   `protobuf:"varint,414,opt,name=very_late,json=veryLate,proto3" json:"very_late,omitempty"`                // most of the sender's pings are, or are lost, which its lateness may not show yet
 	Ballast       []byte                 `protobuf:"bytes,412,opt,name=ballast,proto3" json:"ballast,omitempty"`                                   // means nothing: it loads the sender's link
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -312,6 +313,13 @@ func (x *Ping) GetEffort() *Effort {
 func (x *Ping) GetOverwhelmed() bool {
 	if x != nil {
 		return x.Overwhelmed
+	}
+	return false
+}
+
+func (x *Ping) GetVeryLate() bool {
+	if x != nil {
+		return x.VeryLate
 	}
 	return false
 }
@@ -2823,7 +2831,7 @@ const file_node_proto_rawDesc = "" +
 	"\bIdentity\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x06R\x05store\x12\x12\n" +
-	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\x9e\x04\n" +
+	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xbc\x04\n" +
 	"\x04Ping\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12\x1b\n" +
 	"\techo_boot\x18\x02 \x01(\x06R\bechoBoot\x12\x12\n" +
@@ -2844,7 +2852,8 @@ const file_node_proto_rawDesc = "" +
 	"\x0edisproved_boot\x18( \x01(\x06R\rdisprovedBoot\x12\x1d\n" +
 	"\tcomparing\x18\x9a\x03 \x01(\bR\tcomparing\x12,\n" +
 	"\x06effort\x18\x9b\x03 \x01(\v2\x13.heatsink.v1.EffortR\x06effort\x12!\n" +
-	"\voverwhelmed\x18\x9d\x03 \x01(\bR\voverwhelmed\x12\x19\n" +
+	"\voverwhelmed\x18\x9d\x03 \x01(\bR\voverwhelmed\x12\x1c\n" +
+	"\tvery_late\x18\x9e\x03 \x01(\bR\bveryLate\x12\x19\n" +
 	"\aballast\x18\x9c\x03 \x01(\fR\aballast\"N\n" +
 	"\x06Effort\x12\x14\n" +
 	"\x05cores\x18\x01 \x01(\x02R\x05cores\x12\x14\n" +

@@ -63,6 +63,7 @@ func (m *Ping) CloneVT() *Ping {
 	r.Comparing = m.Comparing
 	r.Effort = m.Effort.CloneVT()
 	r.Overwhelmed = m.Overwhelmed
+	r.VeryLate = m.VeryLate
 	if rhs := m.Ballast; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1063,6 +1064,9 @@ func (this *Ping) EqualVT(that *Ping) bool {
 		return false
 	}
 	if this.Overwhelmed != that.Overwhelmed {
+		return false
+	}
+	if this.VeryLate != that.VeryLate {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2830,6 +2834,18 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.VeryLate {
+		i--
+		if m.VeryLate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Overwhelmed {
 		i--
@@ -5615,6 +5631,9 @@ func (m *Ping) SizeVT() (n int) {
 	if m.Overwhelmed {
 		n += 3
 	}
+	if m.VeryLate {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7194,6 +7213,26 @@ func (m *Ping) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Overwhelmed = bool(v != 0)
+		case 414:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VeryLate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.VeryLate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
