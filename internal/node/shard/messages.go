@@ -38,6 +38,9 @@ func (s *Shard) Deliver(now time.Duration, from *wire.Identity, m *wire.PeerMess
 	case *wire.PeerMessage_WhoHolds:
 		s.tellHolder(from, m.Table, kind.WhoHolds)
 		return
+	case *wire.PeerMessage_Settlement:
+		takeSettlement(s.server, from.Address, kind.Settlement)
+		return
 	case *wire.PeerMessage_FeedBatch:
 		takeBatch(s.server, from.Address, m.Table, kind.FeedBatch)
 		return
@@ -45,6 +48,12 @@ func (s *Shard) Deliver(now time.Duration, from *wire.Identity, m *wire.PeerMess
 		if t := s.tables.byID[m.Table]; t != nil && t.feeder != nil {
 			t.feeder.Receive(now, from.Address, kind.FeedReceipt)
 		}
+		return
+	case *wire.PeerMessage_Delegation:
+		s.snapshots.requests = append(s.snapshots.requests, m)
+		return
+	case *wire.PeerMessage_DelegationResult:
+		s.snapshots.hear(kind.DelegationResult)
 		return
 	case *wire.PeerMessage_Holder:
 		s.hearOf(kind.Holder)

@@ -1,0 +1,95 @@
+package routing
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"heatsink/internal/rpc/wire"
+)
+
+const (
+	// An item is decided out of its order only if it is this many times as hot as those after it.
+	// Routers then seldom disagree, which would have their attempts wait for each other.
+	outranks = 4
+	// A leader's word that a key is crowded counts for crowdLife. A router keeps it for at most maxCrowds keys.
+	crowdLife, maxCrowds = 2 * time.Second, 4096
+)
+
+type tableKey struct{ table, hash uint64 }
+
+func keyOf(p *part) tableKey { return tableKey{p.req.Table, p.req.Hash} }
+
+// crowds are the keys that transactions have lately met on. Their leaders' word of that comes sooner than any hint of heat, and also where no limit is near.
+type crowds struct {
+	byKey map[tableKey]crowd
+	swept time.Duration
+}
+
+type crowd struct {
+	until    time.Duration
+	combines bool
+	locked   bool // other transactions lock it, so they have a hotter item, or none that stands out
+}
+
+// note takes a step that was sent back as CROWDED, or for a CONFLICT.
+func (cs *crowds) note(now time.Duration, key tableKey, why *wire.StepResult) {
+	if cs.byKey == nil {
+		cs.byKey = map[tableKey]crowd{}
+	}
+	if now > cs.swept+crowdLife {
+		cs.swept = now
+		maps.DeleteFunc(cs.byKey, func(_ tableKey, c crowd) bool { return c.until <= now })
+	}
+	if was, found := cs.find(now, key); found || len(cs.byKey) < maxCrowds {
+		cs.byKey[key] = crowd{now + crowdLife, why.Combines, was.locked || why.Status == wire.StepResult_CONFLICT}
+	}
+}
+
+func (cs *crowds) find(now time.Duration, key tableKey) (c crowd, found bool) {
+	if c = cs.byKey[key]; c.until <= now {
+		return crowd{}, false
+	}
+	return c, true
+}
+
+// heat is zero for an item that others are not known to want.
+func (t *transaction) heat(p *part) float32 {
+	if _, crowded := t.crowds.find(t.r.now, keyOf(p)); crowded || p.sentBack || p.contended || p.req.Announced {
+		return max(1, p.req.Heat)
+	}
+	return p.req.Heat
+}
+
+// anchor returns the last of the parts that are hot, or of all if none is. An earlier one must stand out, for all who use it.
+func (t *transaction) anchor() *part {
+	anchor := t.parts[len(t.parts)-1]
+	for _, p := range slices.Backward(t.parts) {
+		crowd, _ := t.crowds.find(t.r.now, keyOf(p))
+		if rival := t.heat(anchor); t.heat(p) > outranks*rival && (rival == 0 || !crowd.locked || crowd.combines) {
+			anchor = p
+		}
+	}
+	return anchor
+}
+
+// divide returns the anchor and the rest of its partition, then the other parts that are hot, and then the cold ones.
+// An anchor whose writes are combined stands alone, so that it can share its log entry with other transactions.
+func (t *transaction) divide() (deciders, hot, cold []*part) {
+	anchor := t.anchor()
+	crowd, _ := t.crowds.find(t.r.now, keyOf(anchor))
+	hashes := anchor.table.routes.at(anchor.req.Hash)
+	deciders = []*part{anchor}
+	for _, p := range t.parts {
+		switch {
+		case p == anchor:
+		case !crowd.combines && p.table == anchor.table && p.table.routes.at(p.req.Hash) == hashes:
+			deciders = append(deciders, p)
+		case t.heat(p) > 0:
+			hot = append(hot, p)
+		default:
+			cold = append(cold, p)
+		}
+	}
+	return deciders, hot, cold
+}
