@@ -205,7 +205,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [H15](bug-h15-moved-table.md) | with control down, a router couldn't find a table that had moved | fixed |
 | [H16](bug-h16-three-of-five.md) | three of five control processes never served | fixed |
 | [H17](bug-h17-no-room-to-recover.md) | a store that was set aside took the room for its refill, and the ballast was too small to delete a table | fixed |
-| [H18](bug-h18-useless-leaders.md) | a leader that couldn't do its job was kept, or was given the job again | **partly open** |
+| [H18](bug-h18-useless-leaders.md) | a leader that couldn't do its job was kept, or was given the job again | fixed |
 | [H19](bug-h19-wait-for-a-key.md) | a large request to a starting router was answered after 5.5 s | fixed |
 | [H20](bug-h20-failure-passes-for-success.md) | a failing backup went unseen, the systemd units couldn't write a backup folder, and `trust-disks` exited 0 though it may have missed nodes | fixed |
 | [H21](bug-h21-work-in-a-long-outage.md) | routers and nodes don't come to rest during a long outage | fixed |

@@ -114,8 +114,16 @@ After 300 ms the leader called the handover off, passed that follower over for 2
 The election then takes several terms, and the old leader may win it and have to hand over again. Requests waited 2 to 4 s in about three such cuts in ten. With syncs of up to 20 ms, and turns up to 30 ms apart, none did.
 So the fix hardly shows in the sum: of about 1,500 cuts, 75 had a wait of over 2 s before it, and 72 after. With quick disks and turns up to 80 ms apart, the longest fell from 4.0 s to 2.7.
 
-## What is left
+## Several waits in a row
 
 Requests still failed in 9 of those 72 runs, against 56 before. The failures that we looked at were of requests from the fault's first second.
 A request takes several turns, so a wait that is just too short for silence, a second wait and the failover can add up to its 4 s (judged by their timing only).
-`TestNoRequestFailsAsALeadersTurnsBecomeASecondOrTwoApart` shows that, and is marked as expected to fail. Falling silent sooner would trade it for elections after single long turns, which `TestABusyShardCausesNoElection` forbids at 1.5 s.
+`TestNoRequestFailsAsALeadersTurnsBecomeASecondOrTwoApart` showed that. Falling silent sooner would trade it for elections after single long turns, which `TestABusyShardCausesNoElection` forbids at 1.5 s.
+
+**Fix.** Once a node is slow, long waits that follow each other count as one. A single long turn is treated as before.
+With turns up to 3 s apart, 8 of 60 fresh seeds had failed requests before, 223 in all. Now none has.
+
+**Wrong turn.** At first waits were added up on any node. If all nodes' turns are up to 600 ms apart, the peers' mean wait is now and then under 150 ms by chance, and nodes fell silent in turn.
+`TestLeadersThatAreAllEquallySlowStay` caught that.
+
+**Cost** (reasoned). A starved node may fall silent, once, though its handover would have been in time.

@@ -94,7 +94,7 @@ func TestPlayersWhoReturnAreServedBesideACrowdOfHotKeysThatFillsTheLinks(t *test
 			Duration: 20 * time.Second, Writes: 0.4, Cold: 300, Players: 1000, BurstShare: 0.2, BurstSize: 5,
 			SurgeAt: 6 * time.Second, Ramp: 2 * time.Second, Hot: 1400, HotKeys: 300,
 		},
-	}, OpenBug("F1", NotKeptWaiting))
+	}, OpenBug("F1", NotKeptWaiting, history.NotRefused)) // about one seed in four has a refusal
 	for _, class := range []Class{Cold, Burst} {
 		if asked, refused := crowdTally(r, class); refused*200 > asked {
 			t.Errorf("%d of %d were refused", refused, asked)

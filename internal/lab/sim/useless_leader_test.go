@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"heatsink/internal/lab/history"
-	"heatsink/internal/lab/knownbug"
 )
 
 // One node of six can't be reached by routers for a minute, while nodes and control reach it as usual.
@@ -192,11 +191,8 @@ func TestALeaderThatSeldomGetsATurnIsReplacedBeforeRequestsFail(t *testing.T) {
 	}
 }
 
-// A request takes several turns. So it can run out of time in waits that are each too short for the node to fall silent.
+// A request takes several turns. So the node must fall silent for waits that are too long only together.
 func TestNoRequestFailsAsALeadersTurnsBecomeASecondOrTwoApart(t *testing.T) {
-	if knownbug.Fails(t, "H18") {
-		return
-	}
 	t.Parallel()
 	for seed := range uint64(60) {
 		s := Scenario{

@@ -12,7 +12,7 @@ const (
 	// It must also be in a long wait that began soon after another ended. A shard can hand over only once
 	// its wait is over, so after a single one, however long, that would cost a failover and cure nothing.
 	longWait, recursWithin = 250 * time.Millisecond, 2 * time.Second
-	// But a shard that has waited this long may get no turn before its requests fail, so the node falls silent, for long enough to be given up.
+	// But a shard that has waited this long, at once or in a row, may get no turn before its requests fail, so the node falls silent, for long enough to be given up.
 	stuckAfter, shortestSilence = 2 * time.Second, deadAfter + 2*Interval
 )
 
@@ -21,12 +21,15 @@ type shardWaits struct {
 	mean, latest time.Duration
 	sampled      time.Duration
 	longEnded    time.Duration // when a long wait last did, or zero
+	before       time.Duration // the long waits that led straight up to the latest, which a request may have sat through too
 	witnessed    time.Duration // as much of the latest as passed while the rest of the process ran
 }
 
 func (w *shardWaits) add(now, wait time.Duration) {
 	if w.latest >= longWait && wait < w.latest {
-		w.longEnded = now
+		w.longEnded, w.before = now, w.before+w.witnessed
+	} else if now-wait-w.longEnded > longWait {
+		w.before = 0
 	}
 	w.mean = wait + time.Duration(float64(w.mean-wait)*math.Exp(-float64(now-w.sampled)/float64(waitMemory)))
 	w.witnessed = min(wait, w.witnessed+now-w.sampled)
@@ -75,7 +78,7 @@ func (t *Tracker) reviewSilence(now, wait time.Duration) {
 	case t.stuck:
 		t.stuck = wait >= stuckAfter || now < t.fellSilent+shortestSilence
 	case t.fellSilent != 0 && t.Slow():
-	case wait >= stuckAfter && t.peersWaitUnder(now, starvedAt):
+	case (wait >= stuckAfter || t.Slow() && wait >= longWait && wait+t.waits.before >= stuckAfter) && t.peersWaitUnder(now, starvedAt):
 		t.stuck, t.fellSilent = true, now
 	default:
 		t.fellSilent = 0

@@ -60,6 +60,16 @@ func TestANodeFallsSilentOnlyForALongWaitThatItsPeersDoNotShare(t *testing.T) {
 	}
 }
 
+func TestLongWaitsInARowCountAsOne(t *testing.T) {
+	for idle, want := range map[time.Duration]bool{0: true, time.Second: false} {
+		v := newVigil(0)
+		v.silenceDuring(1500*ms, idle)
+		if silent := v.silenceDuring(1500*ms, 0) > 0; silent != want {
+			t.Errorf("with %v between two waits, it fell silent: %v", idle, silent)
+		}
+	}
+}
+
 func TestAPauseOfTheWholeProcessIsNoStuckShard(t *testing.T) {
 	v := newVigil(0)
 	v.look(Interval, 0)
