@@ -21,6 +21,7 @@ func Join(w store.Writer, left, right *wire.PartitionState, joined *wire.Descrip
 
 	joinFeeds(left, right)
 	joinDedup(left, right)
+	joinDenials(left, right)
 	if right.Transactions != nil {
 		raiseEpoch(left, right.Transactions.Epoch)
 	}

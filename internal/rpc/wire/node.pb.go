@@ -69,7 +69,7 @@ func (x AdminResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AdminResult_Status.Descriptor instead.
 func (AdminResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{22, 0}
+	return file_node_proto_rawDescGZIP(), []int{24, 0}
 }
 
 // An Identity names one run of one store.
@@ -554,6 +554,8 @@ type PeerMessage struct {
 	//	*PeerMessage_CannotLog
 	//	*PeerMessage_WhoHolds
 	//	*PeerMessage_Holder
+	//	*PeerMessage_SealRequest
+	//	*PeerMessage_SealOffer
 	//	*PeerMessage_Settlement
 	//	*PeerMessage_FeedBatch
 	//	*PeerMessage_FeedReceipt
@@ -702,6 +704,24 @@ func (x *PeerMessage) GetHolder() *Descriptor {
 	return nil
 }
 
+func (x *PeerMessage) GetSealRequest() *SealRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_SealRequest); ok {
+			return x.SealRequest
+		}
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetSealOffer() *SealOffer {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_SealOffer); ok {
+			return x.SealOffer
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetSettlement() *Settlement {
 	if x != nil {
 		if x, ok := x.Kind.(*PeerMessage_Settlement); ok {
@@ -790,6 +810,14 @@ type PeerMessage_Holder struct {
 	Holder *Descriptor `protobuf:"bytes,62,opt,name=holder,proto3,oneof"` // the answer, if one has
 }
 
+type PeerMessage_SealRequest struct {
+	SealRequest *SealRequest `protobuf:"bytes,420,opt,name=seal_request,json=sealRequest,proto3,oneof"` // from a voter whose machine is about to reboot
+}
+
+type PeerMessage_SealOffer struct {
+	SealOffer *SealOffer `protobuf:"bytes,421,opt,name=seal_offer,json=sealOffer,proto3,oneof"` // the answer
+}
+
 type PeerMessage_Settlement struct {
 	Settlement *Settlement `protobuf:"bytes,340,opt,name=settlement,proto3,oneof"` // for the table; the other addresses are zero
 }
@@ -826,6 +854,10 @@ func (*PeerMessage_WhoHolds) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Holder) isPeerMessage_Kind() {}
 
+func (*PeerMessage_SealRequest) isPeerMessage_Kind() {}
+
+func (*PeerMessage_SealOffer) isPeerMessage_Kind() {}
+
 func (*PeerMessage_Settlement) isPeerMessage_Kind() {}
 
 func (*PeerMessage_FeedBatch) isPeerMessage_Kind() {}
@@ -843,6 +875,7 @@ type RecoveryRequest struct {
 	LaterTerm     uint64                 `protobuf:"varint,2,opt,name=later_term,json=laterTerm,proto3" json:"later_term,omitempty"` // to a leader: some replica has reached this term, so step down
 	Applied       *LogPosition           `protobuf:"bytes,3,opt,name=applied,proto3" json:"applied,omitempty"`                       // the last entry that the sender has applied, and so knows to be committed
 	Desc          *Descriptor            `protobuf:"bytes,4,opt,name=desc,proto3" json:"desc,omitempty"`                             // the newest that the sender knows, if any, without its members
+	Seal          uint64                 `protobuf:"fixed64,420,opt,name=seal,proto3" json:"seal,omitempty"`                         // to the holder of the seal that the sender found on its disk: its number
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -905,6 +938,13 @@ func (x *RecoveryRequest) GetDesc() *Descriptor {
 	return nil
 }
 
+func (x *RecoveryRequest) GetSeal() uint64 {
+	if x != nil {
+		return x.Seal
+	}
+	return 0
+}
+
 // A RecoveryResponse answers a RecoveryRequest, or tells a replica unasked that it was removed.
 type RecoveryResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -920,7 +960,8 @@ type RecoveryResponse struct {
 	Applied    *LogPosition `protobuf:"bytes,28,opt,name=applied,proto3" json:"applied,omitempty"` // as in the request
 	// The sender has forgotten nothing, or has since heard from all who could remind it. So desc shows any move that it had a part in.
 	Vouches       bool `protobuf:"varint,20,opt,name=vouches,proto3" json:"vouches,omitempty"`
-	OtherStore    bool `protobuf:"varint,21,opt,name=other_store,json=otherStore,proto3" json:"other_store,omitempty"` // the store that was asked is gone, and this is from the one that now has its address
+	OtherStore    bool `protobuf:"varint,21,opt,name=other_store,json=otherStore,proto3" json:"other_store,omitempty"`  // the store that was asked is gone, and this is from the one that now has its address
+	SealIntact    bool `protobuf:"varint,420,opt,name=seal_intact,json=sealIntact,proto3" json:"seal_intact,omitempty"` // from the holder of the asker's seal: no other run has taken part since it was written
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1032,6 +1073,118 @@ func (x *RecoveryResponse) GetOtherStore() bool {
 	return false
 }
 
+func (x *RecoveryResponse) GetSealIntact() bool {
+	if x != nil {
+		return x.SealIntact
+	}
+	return false
+}
+
+// A SealRequest asks another voter to hold a seal (replica/seal.go).
+type SealRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"` // of the descriptor that the sender has applied
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealRequest) Reset() {
+	*x = SealRequest{}
+	mi := &file_node_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealRequest) ProtoMessage() {}
+
+func (x *SealRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
+func (*SealRequest) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SealRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+type SealOffer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"` // as in the request
+	Number        uint64                 `protobuf:"fixed64,2,opt,name=number,proto3" json:"number,omitempty"`
+	Boot          uint64                 `protobuf:"fixed64,3,opt,name=boot,proto3" json:"boot,omitempty"` // of the run that asked
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealOffer) Reset() {
+	*x = SealOffer{}
+	mi := &file_node_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealOffer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealOffer) ProtoMessage() {}
+
+func (x *SealOffer) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealOffer.ProtoReflect.Descriptor instead.
+func (*SealOffer) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SealOffer) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *SealOffer) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *SealOffer) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
 type SnapshotHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sender        *Identity              `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"` // the leader's node, even if a follower sends the data
@@ -1049,7 +1202,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_node_proto_msgTypes[8]
+	mi := &file_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1214,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[8]
+	mi := &file_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1227,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{8}
+	return file_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotHeader) GetSender() *Identity {
@@ -1152,7 +1305,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_node_proto_msgTypes[9]
+	mi := &file_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1317,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[9]
+	mi := &file_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1330,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{9}
+	return file_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotChunk) GetHeader() *SnapshotHeader {
@@ -1209,7 +1362,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_node_proto_msgTypes[10]
+	mi := &file_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1374,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[10]
+	mi := &file_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1387,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{10}
+	return file_node_proto_rawDescGZIP(), []int{12}
 }
 
 // A Delegation asks a follower to send a snapshot in its leader's name. It is always answered.
@@ -1251,7 +1404,7 @@ type Delegation struct {
 
 func (x *Delegation) Reset() {
 	*x = Delegation{}
-	mi := &file_node_proto_msgTypes[11]
+	mi := &file_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1416,7 @@ func (x *Delegation) String() string {
 func (*Delegation) ProtoMessage() {}
 
 func (x *Delegation) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[11]
+	mi := &file_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1429,7 @@ func (x *Delegation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delegation.ProtoReflect.Descriptor instead.
 func (*Delegation) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{11}
+	return file_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Delegation) GetId() uint64 {
@@ -1325,7 +1478,7 @@ type DelegationResult struct {
 
 func (x *DelegationResult) Reset() {
 	*x = DelegationResult{}
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1490,7 @@ func (x *DelegationResult) String() string {
 func (*DelegationResult) ProtoMessage() {}
 
 func (x *DelegationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1503,7 @@ func (x *DelegationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DelegationResult.ProtoReflect.Descriptor instead.
 func (*DelegationResult) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{12}
+	return file_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DelegationResult) GetId() uint64 {
@@ -1386,7 +1539,7 @@ type AdminRequest struct {
 
 func (x *AdminRequest) Reset() {
 	*x = AdminRequest{}
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1551,7 @@ func (x *AdminRequest) String() string {
 func (*AdminRequest) ProtoMessage() {}
 
 func (x *AdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1564,7 @@ func (x *AdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminRequest.ProtoReflect.Descriptor instead.
 func (*AdminRequest) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{13}
+	return file_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AdminRequest) GetOps() []*AdminOp {
@@ -1453,7 +1606,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1618,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1631,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{14}
+	return file_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AdminResponse) GetResults() []*AdminResult {
@@ -1515,7 +1668,7 @@ type NodeHealth struct {
 
 func (x *NodeHealth) Reset() {
 	*x = NodeHealth{}
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1680,7 @@ func (x *NodeHealth) String() string {
 func (*NodeHealth) ProtoMessage() {}
 
 func (x *NodeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1693,7 @@ func (x *NodeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeHealth.ProtoReflect.Descriptor instead.
 func (*NodeHealth) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{15}
+	return file_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeHealth) GetReplicas() uint32 {
@@ -1594,6 +1747,7 @@ type AdminOp struct {
 	//	*AdminOp_Collect
 	//	*AdminOp_ListWrites
 	//	*AdminOp_Recall
+	//	*AdminOp_KeepRevocations
 	//	*AdminOp_DescribeHeat
 	//	*AdminOp_Merge
 	Kind          isAdminOp_Kind `protobuf_oneof:"kind"`
@@ -1603,7 +1757,7 @@ type AdminOp struct {
 
 func (x *AdminOp) Reset() {
 	*x = AdminOp{}
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1769,7 @@ func (x *AdminOp) String() string {
 func (*AdminOp) ProtoMessage() {}
 
 func (x *AdminOp) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1782,7 @@ func (x *AdminOp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminOp.ProtoReflect.Descriptor instead.
 func (*AdminOp) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{16}
+	return file_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AdminOp) GetTable() uint64 {
@@ -1783,6 +1937,15 @@ func (x *AdminOp) GetRecall() *Recall {
 	return nil
 }
 
+func (x *AdminOp) GetKeepRevocations() *Revocations {
+	if x != nil {
+		if x, ok := x.Kind.(*AdminOp_KeepRevocations); ok {
+			return x.KeepRevocations
+		}
+	}
+	return nil
+}
+
 func (x *AdminOp) GetDescribeHeat() *HeatQuestion {
 	if x != nil {
 		if x, ok := x.Kind.(*AdminOp_DescribeHeat); ok {
@@ -1857,6 +2020,10 @@ type AdminOp_Recall struct {
 	Recall *Recall `protobuf:"bytes,100,opt,name=recall,proto3,oneof"` // any node: all that it has of the table, for a catalog that may have missed some of that
 }
 
+type AdminOp_KeepRevocations struct {
+	KeepRevocations *Revocations `protobuf:"bytes,330,opt,name=keep_revocations,json=keepRevocations,proto3,oneof"` // any node, for no table: answered once synced
+}
+
 type AdminOp_DescribeHeat struct {
 	DescribeHeat *HeatQuestion `protobuf:"bytes,30,opt,name=describe_heat,json=describeHeat,proto3,oneof"` // any host
 }
@@ -1891,6 +2058,8 @@ func (*AdminOp_ListWrites) isAdminOp_Kind() {}
 
 func (*AdminOp_Recall) isAdminOp_Kind() {}
 
+func (*AdminOp_KeepRevocations) isAdminOp_Kind() {}
+
 func (*AdminOp_DescribeHeat) isAdminOp_Kind() {}
 
 func (*AdminOp_Merge) isAdminOp_Kind() {}
@@ -1903,7 +2072,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +2084,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2097,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{17}
+	return file_node_proto_rawDescGZIP(), []int{19}
 }
 
 // A Recall is answered with the status of every replica that has data, the table's directory, and the latest settings that any has logged.
@@ -1941,7 +2110,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2122,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2135,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{18}
+	return file_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Recall) GetKnownVersion() uint64 {
@@ -1987,7 +2156,7 @@ type CreateReplica struct {
 
 func (x *CreateReplica) Reset() {
 	*x = CreateReplica{}
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2168,7 @@ func (x *CreateReplica) String() string {
 func (*CreateReplica) ProtoMessage() {}
 
 func (x *CreateReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2181,7 @@ func (x *CreateReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateReplica.ProtoReflect.Descriptor instead.
 func (*CreateReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{19}
+	return file_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CreateReplica) GetDesc() *Descriptor {
@@ -2046,7 +2215,7 @@ type MergeOrder struct {
 
 func (x *MergeOrder) Reset() {
 	*x = MergeOrder{}
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2227,7 @@ func (x *MergeOrder) String() string {
 func (*MergeOrder) ProtoMessage() {}
 
 func (x *MergeOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2240,7 @@ func (x *MergeOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeOrder.ProtoReflect.Descriptor instead.
 func (*MergeOrder) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{20}
+	return file_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MergeOrder) GetRightGeneration() uint64 {
@@ -2098,7 +2267,7 @@ type MoveReplica struct {
 
 func (x *MoveReplica) Reset() {
 	*x = MoveReplica{}
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2279,7 @@ func (x *MoveReplica) String() string {
 func (*MoveReplica) ProtoMessage() {}
 
 func (x *MoveReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2292,7 @@ func (x *MoveReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplica.ProtoReflect.Descriptor instead.
 func (*MoveReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{21}
+	return file_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MoveReplica) GetFromStore() uint64 {
@@ -2156,7 +2325,7 @@ type AdminResult struct {
 
 func (x *AdminResult) Reset() {
 	*x = AdminResult{}
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2168,7 +2337,7 @@ func (x *AdminResult) String() string {
 func (*AdminResult) ProtoMessage() {}
 
 func (x *AdminResult) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2181,7 +2350,7 @@ func (x *AdminResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResult.ProtoReflect.Descriptor instead.
 func (*AdminResult) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{22}
+	return file_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AdminResult) GetStatus() AdminResult_Status {
@@ -2261,7 +2430,7 @@ type RecentWrites struct {
 
 func (x *RecentWrites) Reset() {
 	*x = RecentWrites{}
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2442,7 @@ func (x *RecentWrites) String() string {
 func (*RecentWrites) ProtoMessage() {}
 
 func (x *RecentWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2455,7 @@ func (x *RecentWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentWrites.ProtoReflect.Descriptor instead.
 func (*RecentWrites) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{23}
+	return file_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecentWrites) GetFirst() uint64 {
@@ -2398,7 +2567,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2410,7 +2579,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2423,7 +2592,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{24}
+	return file_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PartitionStatus) GetRoute() *Route {
@@ -2553,6 +2722,7 @@ type NodeReport struct {
 	Tombstones        []*Descriptor          `protobuf:"bytes,50,rep,name=tombstones,proto3" json:"tombstones,omitempty"`                                                                                                                   // some of those that it keeps, in case their partitions have been merged away
 	SettingsVersions  map[uint64]uint64      `protobuf:"bytes,101,rep,name=settings_versions,json=settingsVersions,proto3" json:"settings_versions,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // in a full report: for each table, the latest that any of its replicas has applied
 	LastDropped       []uint64               `protobuf:"fixed64,102,rep,packed,name=last_dropped,json=lastDropped,proto3" json:"last_dropped,omitempty"`                                                                                    // in a full report: the table that each shard dropped last, which an old catalog may never have heard of
+	Revocations       *Revocations           `protobuf:"bytes,330,opt,name=revocations,proto3" json:"revocations,omitempty"`                                                                                                                // in a full report: all that it has been told to keep
 	Nodes             []string               `protobuf:"bytes,100,rep,name=nodes,proto3" json:"nodes,omitempty"`                                                                                                                            // in a full report: its NodeList, which may name nodes that an old catalog lacks
 	Stopping          bool                   `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	DiskFull          bool                   `protobuf:"varint,8,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
@@ -2572,7 +2742,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_node_proto_msgTypes[25]
+	mi := &file_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2584,7 +2754,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[25]
+	mi := &file_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2597,7 +2767,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{25}
+	return file_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NodeReport) GetMembership() *Membership {
@@ -2673,6 +2843,13 @@ func (x *NodeReport) GetSettingsVersions() map[uint64]uint64 {
 func (x *NodeReport) GetLastDropped() []uint64 {
 	if x != nil {
 		return x.LastDropped
+	}
+	return nil
+}
+
+func (x *NodeReport) GetRevocations() *Revocations {
+	if x != nil {
+		return x.Revocations
 	}
 	return nil
 }
@@ -2788,7 +2965,7 @@ type NodeReportAck struct {
 
 func (x *NodeReportAck) Reset() {
 	*x = NodeReportAck{}
-	mi := &file_node_proto_msgTypes[26]
+	mi := &file_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2800,7 +2977,7 @@ func (x *NodeReportAck) String() string {
 func (*NodeReportAck) ProtoMessage() {}
 
 func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[26]
+	mi := &file_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2813,7 +2990,7 @@ func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReportAck.ProtoReflect.Descriptor instead.
 func (*NodeReportAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{26}
+	return file_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NodeReportAck) GetLevel() uint32 {
@@ -2912,7 +3089,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_node_proto_msgTypes[27]
+	mi := &file_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2924,7 +3101,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[27]
+	mi := &file_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2937,7 +3114,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{27}
+	return file_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *NodeList) GetAddresses() []string {
@@ -2972,7 +3149,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_node_proto_msgTypes[28]
+	mi := &file_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2984,7 +3161,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[28]
+	mi := &file_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2997,7 +3174,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{28}
+	return file_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Membership) GetCell() uint32 {
@@ -3012,6 +3189,51 @@ func (x *Membership) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+// Revocations are the access keys that have been revoked. Nodes keep them for a catalog that may be an old copy.
+type Revocations struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RevokedMs     map[uint64]int64       `protobuf:"bytes,1,rep,name=revoked_ms,json=revokedMs,proto3" json:"revoked_ms,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by the key's Fingerprint: the date, by which the oldest are forgotten
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revocations) Reset() {
+	*x = Revocations{}
+	mi := &file_node_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocations) ProtoMessage() {}
+
+func (x *Revocations) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
+func (*Revocations) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Revocations) GetRevokedMs() map[uint64]int64 {
+	if x != nil {
+		return x.RevokedMs
+	}
+	return nil
 }
 
 var File_node_proto protoreflect.FileDescriptor
@@ -3063,7 +3285,7 @@ const file_node_proto_rawDesc = "" +
 	"\x04ping\x18\x04 \x01(\v2\x11.heatsink.v1.PingR\x04ping\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.heatsink.v1.PeerMessageR\bmessages\x12\x15\n" +
 	"\x06gap_ns\x18\x05 \x01(\x03R\x05gapNs\x12\x12\n" +
-	"\x04last\x18\x06 \x01(\bR\x04last\"\x84\a\n" +
+	"\x04last\x18\x06 \x01(\bR\x04last\"\xfe\a\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x12\n" +
@@ -3077,7 +3299,10 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"cannot_log\x182 \x01(\x04H\x00R\tcannotLog\x12\x1d\n" +
 	"\twho_holds\x18= \x01(\x06H\x00R\bwhoHolds\x121\n" +
-	"\x06holder\x18> \x01(\v2\x17.heatsink.v1.DescriptorH\x00R\x06holder\x12:\n" +
+	"\x06holder\x18> \x01(\v2\x17.heatsink.v1.DescriptorH\x00R\x06holder\x12>\n" +
+	"\fseal_request\x18\xa4\x03 \x01(\v2\x18.heatsink.v1.SealRequestH\x00R\vsealRequest\x128\n" +
+	"\n" +
+	"seal_offer\x18\xa5\x03 \x01(\v2\x16.heatsink.v1.SealOfferH\x00R\tsealOffer\x12:\n" +
 	"\n" +
 	"settlement\x18\xd4\x02 \x01(\v2\x17.heatsink.v1.SettlementH\x00R\n" +
 	"settlement\x128\n" +
@@ -3089,13 +3314,14 @@ const file_node_proto_rawDesc = "" +
 	"delegation\x12M\n" +
 	"\x11delegation_result\x18\xfd\x02 \x01(\v2\x1d.heatsink.v1.DelegationResultH\x00R\x10delegationResult\x12\x19\n" +
 	"\bto_store\x18\t \x01(\x06R\atoStoreB\x06\n" +
-	"\x04kindJ\x04\b\x18\x10\x19\"\xa7\x01\n" +
+	"\x04kindJ\x04\b\x18\x10\x19\"\xbc\x01\n" +
 	"\x0fRecoveryRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
 	"later_term\x18\x02 \x01(\x04R\tlaterTerm\x122\n" +
 	"\aapplied\x18\x03 \x01(\v2\x18.heatsink.v1.LogPositionR\aapplied\x12+\n" +
-	"\x04desc\x18\x04 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\"\xee\x02\n" +
+	"\x04desc\x18\x04 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x12\x13\n" +
+	"\x04seal\x18\xa4\x03 \x01(\x06R\x04seal\"\x90\x03\n" +
 	"\x10RecoveryResponse\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12+\n" +
 	"\x04desc\x18\x02 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x12\x12\n" +
@@ -3111,7 +3337,19 @@ const file_node_proto_rawDesc = "" +
 	"\aapplied\x18\x1c \x01(\v2\x18.heatsink.v1.LogPositionR\aapplied\x12\x18\n" +
 	"\avouches\x18\x14 \x01(\bR\avouches\x12\x1f\n" +
 	"\vother_store\x18\x15 \x01(\bR\n" +
-	"otherStore\"\xac\x02\n" +
+	"otherStore\x12 \n" +
+	"\vseal_intact\x18\xa4\x03 \x01(\bR\n" +
+	"sealIntact\"-\n" +
+	"\vSealRequest\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\"W\n" +
+	"\tSealOffer\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x06R\x06number\x12\x12\n" +
+	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xac\x02\n" +
 	"\x0eSnapshotHeader\x12-\n" +
 	"\x06sender\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x06sender\x12\x19\n" +
 	"\bto_store\x18\x02 \x01(\x06R\atoStore\x12\x12\n" +
@@ -3157,7 +3395,7 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"leaderless\x18\x03 \x01(\rR\n" +
 	"leaderless\x12\x18\n" +
-	"\awaiting\x18\x04 \x01(\tR\awaiting\"\x80\a\n" +
+	"\awaiting\x18\x04 \x01(\tR\awaiting\"\xc8\a\n" +
 	"\aAdminOp\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x1e\n" +
@@ -3181,7 +3419,8 @@ const file_node_proto_rawDesc = "" +
 	"\acollect\x18\x0e \x01(\v2\x17.heatsink.v1.DescriptorH\x00R\acollect\x12!\n" +
 	"\vlist_writes\x18\x0f \x01(\rH\x00R\n" +
 	"listWrites\x12-\n" +
-	"\x06recall\x18d \x01(\v2\x13.heatsink.v1.RecallH\x00R\x06recall\x12@\n" +
+	"\x06recall\x18d \x01(\v2\x13.heatsink.v1.RecallH\x00R\x06recall\x12F\n" +
+	"\x10keep_revocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsH\x00R\x0fkeepRevocations\x12@\n" +
 	"\rdescribe_heat\x18\x1e \x01(\v2\x19.heatsink.v1.HeatQuestionH\x00R\fdescribeHeat\x12/\n" +
 	"\x05merge\x182 \x01(\v2\x17.heatsink.v1.MergeOrderH\x00R\x05mergeB\x06\n" +
 	"\x04kindJ\x04\b\x10\x10\x11\"\a\n" +
@@ -3251,7 +3490,7 @@ const file_node_proto_rawDesc = "" +
 	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\x12\x1f\n" +
 	"\vcatching_up\x18d \x01(\bR\n" +
 	"catchingUp\x12\x18\n" +
-	"\adeleted\x18e \x01(\bR\adeletedJ\x04\b\x16\x10\x19\"\xd8\b\n" +
+	"\adeleted\x18e \x01(\bR\adeletedJ\x04\b\x16\x10\x19\"\x95\t\n" +
 	"\n" +
 	"NodeReport\x128\n" +
 	"\n" +
@@ -3270,7 +3509,8 @@ const file_node_proto_rawDesc = "" +
 	"tombstones\x182 \x03(\v2\x17.heatsink.v1.DescriptorR\n" +
 	"tombstones\x12Z\n" +
 	"\x11settings_versions\x18e \x03(\v2-.heatsink.v1.NodeReport.SettingsVersionsEntryR\x10settingsVersions\x12!\n" +
-	"\flast_dropped\x18f \x03(\x06R\vlastDropped\x12\x14\n" +
+	"\flast_dropped\x18f \x03(\x06R\vlastDropped\x12;\n" +
+	"\vrevocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsR\vrevocations\x12\x14\n" +
 	"\x05nodes\x18d \x03(\tR\x05nodes\x12\x1a\n" +
 	"\bstopping\x18\a \x01(\bR\bstopping\x12\x1b\n" +
 	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12/\n" +
@@ -3318,7 +3558,13 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion2F\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x93\x01\n" +
+	"\vRevocations\x12F\n" +
+	"\n" +
+	"revoked_ms\x18\x01 \x03(\v2'.heatsink.v1.Revocations.RevokedMsEntryR\trevokedMs\x1a<\n" +
+	"\x0eRevokedMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x012F\n" +
 	"\x04Node\x12>\n" +
 	"\x05Admin\x12\x19.heatsink.v1.AdminRequest\x1a\x1a.heatsink.v1.AdminResponseB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
@@ -3335,7 +3581,7 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_node_proto_goTypes = []any{
 	(AdminResult_Status)(0),  // 0: heatsink.v1.AdminResult.Status
 	(*Identity)(nil),         // 1: heatsink.v1.Identity
@@ -3346,46 +3592,50 @@ var file_node_proto_goTypes = []any{
 	(*PeerMessage)(nil),      // 6: heatsink.v1.PeerMessage
 	(*RecoveryRequest)(nil),  // 7: heatsink.v1.RecoveryRequest
 	(*RecoveryResponse)(nil), // 8: heatsink.v1.RecoveryResponse
-	(*SnapshotHeader)(nil),   // 9: heatsink.v1.SnapshotHeader
-	(*SnapshotChunk)(nil),    // 10: heatsink.v1.SnapshotChunk
-	(*SnapshotAck)(nil),      // 11: heatsink.v1.SnapshotAck
-	(*Delegation)(nil),       // 12: heatsink.v1.Delegation
-	(*DelegationResult)(nil), // 13: heatsink.v1.DelegationResult
-	(*AdminRequest)(nil),     // 14: heatsink.v1.AdminRequest
-	(*AdminResponse)(nil),    // 15: heatsink.v1.AdminResponse
-	(*NodeHealth)(nil),       // 16: heatsink.v1.NodeHealth
-	(*AdminOp)(nil),          // 17: heatsink.v1.AdminOp
-	(*Empty)(nil),            // 18: heatsink.v1.Empty
-	(*Recall)(nil),           // 19: heatsink.v1.Recall
-	(*CreateReplica)(nil),    // 20: heatsink.v1.CreateReplica
-	(*MergeOrder)(nil),       // 21: heatsink.v1.MergeOrder
-	(*MoveReplica)(nil),      // 22: heatsink.v1.MoveReplica
-	(*AdminResult)(nil),      // 23: heatsink.v1.AdminResult
-	(*RecentWrites)(nil),     // 24: heatsink.v1.RecentWrites
-	(*PartitionStatus)(nil),  // 25: heatsink.v1.PartitionStatus
-	(*NodeReport)(nil),       // 26: heatsink.v1.NodeReport
-	(*NodeReportAck)(nil),    // 27: heatsink.v1.NodeReportAck
-	(*NodeList)(nil),         // 28: heatsink.v1.NodeList
-	(*Membership)(nil),       // 29: heatsink.v1.Membership
-	nil,                      // 30: heatsink.v1.NodeReport.DirectoriesEntry
-	nil,                      // 31: heatsink.v1.NodeReport.SettingsVersionsEntry
-	(*RaftMessage)(nil),      // 32: heatsink.v1.RaftMessage
-	(*AdmissionMessage)(nil), // 33: heatsink.v1.AdmissionMessage
-	(*LogPosition)(nil),      // 34: heatsink.v1.LogPosition
-	(*Descriptor)(nil),       // 35: heatsink.v1.Descriptor
-	(*Settlement)(nil),       // 36: heatsink.v1.Settlement
-	(*FeedBatch)(nil),        // 37: heatsink.v1.FeedBatch
-	(*FeedReceipt)(nil),      // 38: heatsink.v1.FeedReceipt
-	(*PartitionState)(nil),   // 39: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 40: heatsink.v1.Directory
-	(*Levels)(nil),           // 41: heatsink.v1.Levels
-	(*Settings)(nil),         // 42: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 43: heatsink.v1.HeatQuestion
-	(*HeatReport)(nil),       // 44: heatsink.v1.HeatReport
-	(*DateRange)(nil),        // 45: heatsink.v1.DateRange
-	(*Route)(nil),            // 46: heatsink.v1.Route
-	(*IndexCount)(nil),       // 47: heatsink.v1.IndexCount
-	(*FeedStatus)(nil),       // 48: heatsink.v1.FeedStatus
+	(*SealRequest)(nil),      // 9: heatsink.v1.SealRequest
+	(*SealOffer)(nil),        // 10: heatsink.v1.SealOffer
+	(*SnapshotHeader)(nil),   // 11: heatsink.v1.SnapshotHeader
+	(*SnapshotChunk)(nil),    // 12: heatsink.v1.SnapshotChunk
+	(*SnapshotAck)(nil),      // 13: heatsink.v1.SnapshotAck
+	(*Delegation)(nil),       // 14: heatsink.v1.Delegation
+	(*DelegationResult)(nil), // 15: heatsink.v1.DelegationResult
+	(*AdminRequest)(nil),     // 16: heatsink.v1.AdminRequest
+	(*AdminResponse)(nil),    // 17: heatsink.v1.AdminResponse
+	(*NodeHealth)(nil),       // 18: heatsink.v1.NodeHealth
+	(*AdminOp)(nil),          // 19: heatsink.v1.AdminOp
+	(*Empty)(nil),            // 20: heatsink.v1.Empty
+	(*Recall)(nil),           // 21: heatsink.v1.Recall
+	(*CreateReplica)(nil),    // 22: heatsink.v1.CreateReplica
+	(*MergeOrder)(nil),       // 23: heatsink.v1.MergeOrder
+	(*MoveReplica)(nil),      // 24: heatsink.v1.MoveReplica
+	(*AdminResult)(nil),      // 25: heatsink.v1.AdminResult
+	(*RecentWrites)(nil),     // 26: heatsink.v1.RecentWrites
+	(*PartitionStatus)(nil),  // 27: heatsink.v1.PartitionStatus
+	(*NodeReport)(nil),       // 28: heatsink.v1.NodeReport
+	(*NodeReportAck)(nil),    // 29: heatsink.v1.NodeReportAck
+	(*NodeList)(nil),         // 30: heatsink.v1.NodeList
+	(*Membership)(nil),       // 31: heatsink.v1.Membership
+	(*Revocations)(nil),      // 32: heatsink.v1.Revocations
+	nil,                      // 33: heatsink.v1.NodeReport.DirectoriesEntry
+	nil,                      // 34: heatsink.v1.NodeReport.SettingsVersionsEntry
+	nil,                      // 35: heatsink.v1.Revocations.RevokedMsEntry
+	(*RaftMessage)(nil),      // 36: heatsink.v1.RaftMessage
+	(*AdmissionMessage)(nil), // 37: heatsink.v1.AdmissionMessage
+	(*LogPosition)(nil),      // 38: heatsink.v1.LogPosition
+	(*Descriptor)(nil),       // 39: heatsink.v1.Descriptor
+	(*Settlement)(nil),       // 40: heatsink.v1.Settlement
+	(*FeedBatch)(nil),        // 41: heatsink.v1.FeedBatch
+	(*FeedReceipt)(nil),      // 42: heatsink.v1.FeedReceipt
+	(*PartitionState)(nil),   // 43: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 44: heatsink.v1.Directory
+	(*Levels)(nil),           // 45: heatsink.v1.Levels
+	(*Settings)(nil),         // 46: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 47: heatsink.v1.HeatQuestion
+	(*HeatReport)(nil),       // 48: heatsink.v1.HeatReport
+	(*DateRange)(nil),        // 49: heatsink.v1.DateRange
+	(*Route)(nil),            // 50: heatsink.v1.Route
+	(*IndexCount)(nil),       // 51: heatsink.v1.IndexCount
+	(*FeedStatus)(nil),       // 52: heatsink.v1.FeedStatus
 }
 var file_node_proto_depIdxs = []int32{
 	3,  // 0: heatsink.v1.Ping.effort:type_name -> heatsink.v1.Effort
@@ -3393,75 +3643,80 @@ var file_node_proto_depIdxs = []int32{
 	4,  // 2: heatsink.v1.PeerBatch.lineage:type_name -> heatsink.v1.Lineage
 	2,  // 3: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
 	6,  // 4: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
-	32, // 5: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
+	36, // 5: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
 	7,  // 6: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
 	8,  // 7: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
-	33, // 8: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	34, // 9: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
-	35, // 10: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
-	36, // 11: heatsink.v1.PeerMessage.settlement:type_name -> heatsink.v1.Settlement
-	37, // 12: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
-	38, // 13: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
-	12, // 14: heatsink.v1.PeerMessage.delegation:type_name -> heatsink.v1.Delegation
-	13, // 15: heatsink.v1.PeerMessage.delegation_result:type_name -> heatsink.v1.DelegationResult
-	34, // 16: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	35, // 17: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	35, // 18: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	34, // 19: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
-	1,  // 20: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	39, // 21: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	40, // 22: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
-	9,  // 23: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
-	9,  // 24: heatsink.v1.Delegation.header:type_name -> heatsink.v1.SnapshotHeader
-	17, // 25: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	41, // 26: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
-	23, // 27: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
-	16, // 28: heatsink.v1.AdminResponse.health:type_name -> heatsink.v1.NodeHealth
-	20, // 29: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	42, // 30: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
-	18, // 31: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	22, // 32: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
-	18, // 33: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
-	18, // 34: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	40, // 35: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
-	18, // 36: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	35, // 37: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	19, // 38: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
-	43, // 39: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	21, // 40: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	35, // 41: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	42, // 42: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	40, // 43: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 44: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 45: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	25, // 46: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	44, // 47: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	24, // 48: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	42, // 49: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
-	40, // 50: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
-	45, // 51: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	45, // 52: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	46, // 53: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	47, // 54: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
-	48, // 55: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
-	29, // 56: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
-	1,  // 57: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	41, // 58: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
-	25, // 59: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	25, // 60: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	30, // 61: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	35, // 62: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	31, // 63: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
-	17, // 64: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	28, // 65: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	29, // 66: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
-	14, // 67: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	15, // 68: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	68, // [68:69] is the sub-list for method output_type
-	67, // [67:68] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	37, // 8: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
+	38, // 9: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
+	39, // 10: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
+	9,  // 11: heatsink.v1.PeerMessage.seal_request:type_name -> heatsink.v1.SealRequest
+	10, // 12: heatsink.v1.PeerMessage.seal_offer:type_name -> heatsink.v1.SealOffer
+	40, // 13: heatsink.v1.PeerMessage.settlement:type_name -> heatsink.v1.Settlement
+	41, // 14: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
+	42, // 15: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
+	14, // 16: heatsink.v1.PeerMessage.delegation:type_name -> heatsink.v1.Delegation
+	15, // 17: heatsink.v1.PeerMessage.delegation_result:type_name -> heatsink.v1.DelegationResult
+	38, // 18: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	39, // 19: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	39, // 20: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	38, // 21: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	1,  // 22: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
+	43, // 23: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	44, // 24: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	11, // 25: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
+	11, // 26: heatsink.v1.Delegation.header:type_name -> heatsink.v1.SnapshotHeader
+	19, // 27: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
+	45, // 28: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
+	25, // 29: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	18, // 30: heatsink.v1.AdminResponse.health:type_name -> heatsink.v1.NodeHealth
+	22, // 31: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
+	46, // 32: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	20, // 33: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
+	24, // 34: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	20, // 35: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
+	20, // 36: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
+	44, // 37: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	20, // 38: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
+	39, // 39: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	21, // 40: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
+	32, // 41: heatsink.v1.AdminOp.keep_revocations:type_name -> heatsink.v1.Revocations
+	47, // 42: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	23, // 43: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	39, // 44: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	46, // 45: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	44, // 46: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	1,  // 47: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 48: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	27, // 49: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	48, // 50: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	26, // 51: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	46, // 52: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
+	44, // 53: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
+	49, // 54: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	49, // 55: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	50, // 56: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	51, // 57: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
+	52, // 58: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
+	31, // 59: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
+	1,  // 60: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	45, // 61: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
+	27, // 62: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	27, // 63: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	33, // 64: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	39, // 65: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	34, // 66: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
+	32, // 67: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
+	19, // 68: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	30, // 69: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	31, // 70: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
+	35, // 71: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
+	16, // 72: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	17, // 73: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	73, // [73:74] is the sub-list for method output_type
+	72, // [72:73] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -3487,13 +3742,15 @@ func file_node_proto_init() {
 		(*PeerMessage_CannotLog)(nil),
 		(*PeerMessage_WhoHolds)(nil),
 		(*PeerMessage_Holder)(nil),
+		(*PeerMessage_SealRequest)(nil),
+		(*PeerMessage_SealOffer)(nil),
 		(*PeerMessage_Settlement)(nil),
 		(*PeerMessage_FeedBatch)(nil),
 		(*PeerMessage_FeedReceipt)(nil),
 		(*PeerMessage_Delegation)(nil),
 		(*PeerMessage_DelegationResult)(nil),
 	}
-	file_node_proto_msgTypes[16].OneofWrappers = []any{
+	file_node_proto_msgTypes[18].OneofWrappers = []any{
 		(*AdminOp_Create)(nil),
 		(*AdminOp_Configure)(nil),
 		(*AdminOp_Split)(nil),
@@ -3507,6 +3764,7 @@ func file_node_proto_init() {
 		(*AdminOp_Collect)(nil),
 		(*AdminOp_ListWrites)(nil),
 		(*AdminOp_Recall)(nil),
+		(*AdminOp_KeepRevocations)(nil),
 		(*AdminOp_DescribeHeat)(nil),
 		(*AdminOp_Merge)(nil),
 	}
@@ -3516,7 +3774,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

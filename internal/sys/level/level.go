@@ -34,8 +34,11 @@ const (
 	DelegatedSnapshots Level = 3
 
 	Ring           Level = 3 // a node keeps a log of its own, and Pebble none
+	Seals          Level = 3 // a node that stops for a reboot leaves proof with its peers
 	GlobalIndexes  Level = 3
 	CombinedWrites Level = 3
+	Revocations    Level = 3 // nodes remember which access keys were revoked
+	LoggedDenials  Level = 3 // a partition records the retries that were throttled
 	Transactions   Level = 3
 
 	latest Level = 3
@@ -67,15 +70,22 @@ var introduced = map[Level][]string{
 		"Table.global_indexes", "Table.index_of", "TableUpdate.global_indexes", "TableChange.global_indexes", "RestoreRequest.global_indexes",
 		"Spread.index_keys", "ClusterStatus.lagging",
 
+		// Seals.
+		"PeerMessage.seal_request", "PeerMessage.seal_offer", "RecoveryRequest.seal", "RecoveryResponse.seal_intact", "ReplicaRecord.seal",
+
 		// Combined writes and shared queries.
 		"Settings.combine_writes", "WriteCommand.combined", "WriteCommand.records", "WriteCommand.other_items",
 		"Reply.tag_would_help", "BusyKey.sharing_would_help", "BusyKey.combining_would_help",
 
 		// Transactions.
-		"Write.CHECK", "Request.step", "Reply.part", "Reply.stamp", "PeerMessage.settlement", "PartitionState.transactions",
+		"Write.CHECK", "Request.step", "Reply.part", "Reply.stamp", "Reply.pay_first", "PeerMessage.settlement", "PartitionState.transactions",
 		"Command.transactions", "WriteCommand.lock", "WriteCommand.unlock", "WriteCommand.commitments",
 
 		// Inquiries.
+		"Command.denials", "PartitionState.denials",
+
+		// Revoked keys.
+		"Keyring.revocations", "AccessKeyList.revocations", "AdminOp.keep_revocations", "NodeReport.revocations",
 
 		// Admission.
 
