@@ -374,7 +374,7 @@ func (pl *plan) bringHome() {
 // moveHome reports whether the replica has somewhere to go, though it may have to wait for room there.
 func (pl *plan) moveHome(p *partition, from *node) bool {
 	others := p.without(from)
-	unfit := func(n *node) bool { return n.mayFillAgain(pl.now) || !n.congestion.keepsUp() }
+	unfit := func(n *node) bool { return n.mayFillAgain(pl.now) || n.congestion.late() || n.congestion.slow }
 	to := pl.choose(others, p.cell(), peersForRepair, func(n *node) int {
 		if unfit(n) {
 			return 1

@@ -77,7 +77,10 @@ func (g *congestion) delay() time.Duration { return max(g.queueing, g.pace) }
 
 func (g *congestion) late() bool { return g.pace > congestedDelay }
 
-func (g *congestion) keepsUp() bool { return !g.late() && !g.slow }
+// keepsUp is true of a node that is only a little late, as busy ones often are.
+func (g *congestion) keepsUp() bool {
+	return g.queueing < congestedDelay && g.pace < congestedPace && !g.slow
+}
 
 // sharesLatenessOf reports whether the node may be late only because the other is. Each measures its lateness on its links to the rest,
 // so one that leads far less, as after it was slow, seems nearly as late as those that are overloaded with its share.

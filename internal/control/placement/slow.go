@@ -8,7 +8,7 @@ import (
 // A node that is far later than its peers hands over what it leads, and says that it is slow until it has passed a probe (package peers).
 // Meanwhile it gets no leaders, and replicas only for want of another node or zone. After the grace its replicas are moved, as a dead node's are.
 //
-// They still work, so that is never worth a risk. It goes at the pace of balancing, between nodes that are on time, and keeps the zones apart.
+// They still work, so that is never worth a risk. It goes at the pace of balancing, between nodes that keep up, and keeps the zones apart.
 
 // fewSlow bounds the part of a cluster that is emptied: one node in so many, or one in all.
 // If more are slow, the cause is probably one that they share, and the rest couldn't carry their load.
@@ -34,7 +34,7 @@ func (pl *plan) leaveSlowNodes() {
 	attempts := 0
 	for _, n := range pl.staySlow() {
 		for _, p := range slices.Clone(n.partitions) {
-			if !p.steerable() || p.degraded() || pl.now < p.stayUntil || p.leader.congestion.late() || !p.leader.hasRoom(p, balanceTraffic) {
+			if !p.steerable() || p.degraded() || pl.now < p.stayUntil || !p.leader.congestion.keepsUp() || !p.leader.hasRoom(p, balanceTraffic) {
 				continue
 			}
 			if attempts++; pl.moves >= maxMoves/2 || attempts > maxAttempts {
