@@ -6,22 +6,19 @@ import (
 	"time"
 
 	"heatsink/internal/fairness/budget"
-	"heatsink/internal/lab/knownbug"
+	"heatsink/internal/node/store/cached"
 	"heatsink/internal/node/store/disk"
 	"heatsink/internal/rpc/wire"
 )
 
-// A key is used as a queue, on the real engine. A fix may make the Query cheaper or dearer.
+// A key is used as a queue, on the real engine.
 func TestAQueryBehindDeletedItemsTakesNoMoreWorkThanItPaysFor(t *testing.T) {
-	if knownbug.FailsSlowly(t, "F21") {
-		return
-	}
 	const queue, fresh, deleted = 1, 2, 20_000
 	engine := must(disk.Open(disk.Options{Dir: t.TempDir(), Cache: 64 << 20}))
 	defer engine.Close()
-	st := newTable().parts[0].state
+	st, batch := newTable().parts[0].state, cached.New(engine, 0)
 	do := func(w write) {
-		req, batch := w.request(), engine.NewBatch()
+		req := w.request()
 		stored, _ := batch.Get(Place(st.Desc.Table, req.Hash, req.Key))
 		e := BasisOf(st, 0).Evaluate(batch, req, stored, 1, unlimited)
 		Apply(batch, st, &wire.Command{Kind: &wire.Command_Write{Write: e.Command}})
@@ -37,8 +34,10 @@ func TestAQueryBehindDeletedItemsTakesNoMoreWorkThanItPaysFor(t *testing.T) {
 		keys, least := keyOf(key, 0).Partition().Prefixed(), time.Duration(math.MaxInt64)
 		req := &wire.Request{Kind: wire.Request_QUERY, Hash: hashOf(keys.Start), Body: marshal(&wire.RangeRead{Start: keys.Start, End: keys.End, Limit: 1})}
 		for range 50 {
-			began := time.Now()
-			outcome, _ := ReadRange(engine, st.Desc, req, budget.PageLimitsOf(500, 500), unlimited)
+			began, walk := time.Now(), WalkOf(st.Desc.Table, req)
+			batch.BeginWalk(walk)
+			outcome, _ := ReadRange(engine, st.Desc, req, walk, budget.PageLimitsOf(500, 500), unlimited)
+			batch.EndWalk(walk)
 			least = min(least, time.Since(began)/time.Duration(outcome.Units))
 		}
 		return least

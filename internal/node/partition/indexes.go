@@ -33,12 +33,17 @@ type source struct {
 	frozen store.View // if items are fetched. They must be of the same moment as their entries, or they would come out of order
 }
 
-func openSource(engine store.Engine, table uint64, through *wire.IndexRead) source {
+// sourceOf returns one that can only make keys.
+func sourceOf(table uint64, through *wire.IndexRead) source {
 	if through == nil {
-		return source{Reader: engine, prefix: store.Items.Key(table)}
+		return source{prefix: store.Items.Key(table)}
 	}
-	s := source{Reader: engine, table: table, prefix: indexPrefix(table, through.Index)}
-	if through.Fetch {
+	return source{table: table, prefix: indexPrefix(table, through.Index)}
+}
+
+func openSource(engine store.Engine, table uint64, through *wire.IndexRead) source {
+	s := sourceOf(table, through)
+	if s.Reader = engine; through.GetFetch() {
 		s.frozen = engine.View(nil)
 		s.Reader = s.frozen
 	}
@@ -53,6 +58,10 @@ func (s source) close() {
 
 func (s source) key(hash uint64, key []byte) []byte {
 	return slices.Concat(s.prefix, binary.BigEndian.AppendUint64(make([]byte, 0, 8), hash), key)
+}
+
+func (s source) queried(hash uint64, read *wire.RangeRead) store.Span {
+	return store.Span{Start: s.key(hash, read.Start), End: s.key(hash, read.End)}
 }
 
 // split is the inverse of key.

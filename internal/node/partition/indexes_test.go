@@ -227,7 +227,7 @@ func TestAFetchedItemIsAsOldAsItsEntry(t *testing.T) {
 	p := tb.parts[0]
 	body := marshal(&wire.RangeRead{Start: keys.Start, End: keys.End, Index: &wire.IndexRead{Index: 1, Fetch: true}})
 	engine := busyEngine{p.disk, func() { tb.do(put(key, number("m", 9))) }}
-	o, _ := ReadRange(engine, p.state.Desc, &wire.Request{Kind: wire.Request_QUERY, Hash: hashOf(key), Body: body}, budget.PageLimits{Bytes: 1 << 20}, unlimited)
+	o, _ := ReadRange(engine, p.state.Desc, &wire.Request{Kind: wire.Request_QUERY, Hash: hashOf(key), Body: body}, nil, budget.PageLimits{Bytes: 1 << 20}, unlimited)
 	var page wire.ReadResult
 	if must(0, page.UnmarshalVT(o.Body)); len(page.Items) != 1 || !slices.Equal(page.Items[0], first.Item) || o.Units != 2 {
 		t.Errorf("got %v for %d units", &page, o.Units)

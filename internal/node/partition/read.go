@@ -7,6 +7,7 @@ import (
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/fairness/budget"
 	"heatsink/internal/node/store"
+	"heatsink/internal/node/store/cached"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/level"
 )
@@ -23,9 +24,19 @@ func Get(stored []byte) Outcome {
 	return outcomeOf(&result)
 }
 
+// WalkOf returns the walk that a QUERY will make, or nil for any other request.
+func WalkOf(table uint64, req *wire.Request) *cached.Walk {
+	var read wire.RangeRead
+	if req.Kind != wire.Request_QUERY || level.Unmarshal(req.Body, &read) != nil {
+		return nil
+	}
+	return &cached.Walk{Span: sourceOf(table, read.Index).queried(req.Hash, &read), Reverse: read.Reverse}
+}
+
 // ReadRange answers a QUERY or a SCAN whose hash lies in the partition. It gives up if that would take more than maxEffort steps.
-func ReadRange(r store.Engine, desc *wire.Descriptor, req *wire.Request, limits budget.PageLimits, maxEffort int) (o Outcome, ok bool) {
-	p := page{PageLimits: limits, effortLeft: maxEffort}
+// The walk is the request's WalkOf, which has been begun, or else nil.
+func ReadRange(r store.Engine, desc *wire.Descriptor, req *wire.Request, walk *cached.Walk, limits budget.PageLimits, maxEffort int) (o Outcome, ok bool) {
+	p := page{PageLimits: limits, effortLeft: maxEffort, walk: walk}
 	result := p.read(r, desc, req)
 	if p.effortLeft < 0 {
 		return Outcome{}, false
@@ -47,13 +58,12 @@ func (p *page) read(engine store.Engine, desc *wire.Descriptor, req *wire.Reques
 	p.limit, p.taken, p.enoughBytes = int(read.Limit), int(read.Taken), int(read.MaxBytes)
 	p.source = openSource(engine, desc.Table, read.Index)
 	defer p.source.close()
-	start := p.source.key(req.Hash, read.Start)
 	if req.Kind == wire.Request_QUERY {
-		p.fill(store.Span{Start: start, End: p.source.key(req.Hash, read.End)}, read.Reverse)
+		p.fill(p.source.queried(req.Hash, &read), read.Reverse)
 		return &p.result
 	}
 	hashes := keyspace.Range{First: req.Hash, Last: min(read.LastHash, desc.Last)}
-	p.fill(store.Span{Start: start, End: store.Hashes(p.source.prefix, hashes).End}, false)
+	p.fill(store.Span{Start: p.source.key(req.Hash, read.Start), End: store.Hashes(p.source.prefix, hashes).End}, false)
 	if p.result.Stop == wire.ReadResult_END && desc.Last < read.LastHash {
 		p.result.Stop, p.result.NextHash = wire.ReadResult_PARTITION, desc.Last+1
 	}
@@ -68,6 +78,7 @@ type page struct {
 	enoughBytes int // if not zero, the item that reaches this is the read's last
 	effortLeft  int
 	source      source
+	walk        *cached.Walk
 	result      wire.ReadResult
 }
 
@@ -87,7 +98,7 @@ func (p *page) fill(span store.Span, reverse bool) {
 		return
 	}
 	var last []byte
-	p.source.Scan(span, reverse, func(key, value []byte) bool {
+	visit := func(key, value []byte) bool {
 		next, effort := p.source.row(key, value)
 		if p.effortLeft -= effort; p.effortLeft < 0 {
 			return false
@@ -105,7 +116,12 @@ func (p *page) fill(span store.Span, reverse bool) {
 			p.result.Stop = wire.ReadResult_FULL
 		}
 		return p.result.Stop == wire.ReadResult_END
-	})
+	}
+	if p.walk != nil {
+		p.walk.Scan(p.source.Reader, visit)
+	} else {
+		p.source.Scan(span, reverse, visit)
+	}
 	if last != nil {
 		p.result.NextHash, p.result.LastKey = p.source.split(last)
 	}

@@ -184,7 +184,7 @@ func (t *table) read(req *wire.Request, maxUnits uint32) (*wire.ReadResult, uint
 	if req.Kind != wire.Request_GET {
 		limits := budget.PageLimitsOf(500, 500)
 		limits.ReadBytes = int(maxUnits) * item.ReadUnitBytes
-		outcome, _ = ReadRange(p.disk, p.state.Desc, req, limits, unlimited)
+		outcome, _ = ReadRange(p.disk, p.state.Desc, req, nil, limits, unlimited)
 	}
 	return must(result, result.UnmarshalVT(outcome.Body)), outcome.Units
 }

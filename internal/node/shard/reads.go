@@ -34,6 +34,9 @@ func (s *server) read(c *call) {
 	} else {
 		j.limits = c.admitter.PageLimits(s.now, &c.ticket)
 	}
+	if j.walk = partition.WalkOf(c.req.Table, c.req); j.walk != nil {
+		s.host.disk.BeginWalk(j.walk)
+	}
 	c.watch.enter(s.now, phaseExecute)
 	c.wait(s.now, 0)
 	j.Job = jobFor(c, j)
@@ -58,6 +61,7 @@ type readJob struct {
 
 	desc   *wire.Descriptor
 	item   cached.Lookup
+	walk   *cached.Walk // of a Query
 	limits budget.PageLimits
 
 	outcome partition.Outcome
@@ -68,12 +72,16 @@ func (j *readJob) run(disk store.Reader, effort int) bool {
 	if req := j.call.req; req.Kind == wire.Request_GET {
 		j.outcome, j.done = partition.Get(j.item.From(disk)), true
 	} else {
-		j.outcome, j.done = partition.ReadRange(j.s.host.cfg.Engine, j.desc, req, j.limits, effort)
+		j.outcome, j.done = partition.ReadRange(j.s.host.cfg.Engine, j.desc, req, j.walk, j.limits, effort)
 	}
 	return j.done
 }
 
 func (j *readJob) finish() {
+	if j.walk != nil && !j.s.host.disk.EndWalk(j.walk) && j.done {
+		j.done, j.s.jobs = false, append(j.s.jobs, &j.Job)
+		return
+	}
 	if j.s.host.disk.End(&j.item); j.done && j.lasts() {
 		j.s.wasRead(j.call, result{j.desc.Id, j.outcome})
 	} else {

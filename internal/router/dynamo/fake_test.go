@@ -211,7 +211,7 @@ func (t *fakeTable) serve(r *wire.Request) *wire.Reply {
 	} else {
 		limits := budget.PageLimitsOf(t.budget, 500)
 		limits.ReadBytes = int(t.pageUnits) * item.ReadUnitBytes
-		result, _ = partition.ReadRange(t.disk, state.Desc, r, limits, math.MaxInt32)
+		result, _ = partition.ReadRange(t.disk, state.Desc, r, nil, limits, math.MaxInt32)
 	}
 	if result.Refusal != 0 {
 		return &wire.Reply{Status: wire.Reply_REFUSED, Refusal: result.Refusal}

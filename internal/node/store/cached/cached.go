@@ -1,5 +1,5 @@
-// Package cached is one shard's way to the disk: the batch that it is filling, and the
-// items that it has looked up most lately.
+// Package cached is one shard's way to the disk: the batch that it is filling, the
+// items that it has looked up most lately, and where Queries have found none (gaps.go).
 //
 // The engine has a cache of its own, but of blocks. Finding an item there, or among the
 // versions of a hot key in the memtable, takes microseconds, and may mean a wait
@@ -35,11 +35,12 @@ type Disk struct {
 	used, room int // bytes, of young
 
 	lookups map[string]*Lookup // under way, of items that haven't been written since they began
+	gaps    gaps
 }
 
 // New returns a Disk that keeps up to this many bytes of items.
 func New(engine store.Engine, size int) *Disk {
-	return &Disk{engine: engine, room: size / 2, lookups: map[string]*Lookup{}}
+	return &Disk{engine: engine, room: size / 2, lookups: map[string]*Lookup{}, gaps: gaps{known: map[approach]store.Span{}, walks: map[string][]*Walk{}}}
 }
 
 func isItem(key []byte) bool { return store.Family(key[0]) == store.Items }
@@ -113,6 +114,7 @@ func (d *Disk) Set(key, value []byte) {
 	d.writer().Set(key, value)
 	d.unwritten += len(key) + len(value)
 	d.changed(key, value)
+	d.gaps.fill(key)
 }
 
 // QuoteFrom implements store.Quoter.
@@ -172,6 +174,7 @@ func (d *Disk) Commit() {
 func (d *Disk) Forget() {
 	d.young, d.old, d.used = nil, nil, 0
 	clear(d.lookups)
+	d.gaps.forget()
 }
 
 func (d *Disk) keep(key, value []byte) {
