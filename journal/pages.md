@@ -76,6 +76,22 @@ These ran for 45 s on a budget of 100, in 12 partitions, with ten attempts for e
 With three attempts, one reader scanned on budgets of 1, 5, 10 (items of 400 KB), 64 and 100, and at a ceiling of 64.
 One run with a dozen of these loads in one Python process, on full cores, saw a window of 112% and an answer after 5.4 s. That client dated a page after parsing it. Five runs that dated it on arrival gave at most 102%, and the slowest answer of all other runs took 4.6 s.
 
+## Deleted items
+
+The engine steps over each deleted item until a compaction drops it, and nobody paid for that (F21). Behind 20,000 of them, a `Query` of one unit took 12 times the usual CPU.
+
+| option | why not (all reasoned) |
+|---|---|
+| Charge the budget | A page's price would depend on compactions |
+| End the page after so many steps | So would the place where it ends |
+| Charge the ceiling | It needs the engine to count them, and would throttle a queue without making it cheaper |
+| Compact a span that reads find full of them | That flushes the whole memtable, and a busy queue would need it every few seconds |
+
+We removed the work instead, where it is repeated. A shard is the only writer of its keys, so it can remember the empty span with which a key's last `Query` began, and shorten that when a key is set in it ([`gaps.go`](../internal/node/store/cached/gaps.go)).
+The next `Query` starts behind the gap. If something is set in the gap while it reads, it might see a later write and miss that one, so it is made again, and skips nothing. No page changes.
+
+That covers queues and stacks, in a table or an index. It doesn't cover deleted items that lie after a `Query`'s first item, or a `Scan`, and so F21 stays open for those.
+
 ## Limits that remain
 
 - boto's token can repeat items if the data changes between two calls, as on DynamoDB, or if a limit is lowered to under 64.
@@ -84,5 +100,4 @@ One run with a dozen of these loads in one Python process, on full cores, saw a 
 - On a budget of 1 full pages are 11 s apart, and so take all three of an SDK's attempts.
 - Readers that share a small budget take turns, and one turn can be 4 s. Four segments on a budget of 100 needed up to four attempts, and eight on a budget of 20 up to five. boto3 makes ten, but the SDKs for Go and JavaScript only three.
 - The SDK for Go also has a quota of retries, which pages of three attempts slowly drain: on a budget of 1 it may give up after some 100 pages (reasoned).
-- F21: deleted items that a read steps over are charged to nobody, but for the table's turn at the executor. Charging the budget would make a page's price depend on compactions. Charging the ceiling would work, but needs the store to count them, and would throttle a queue without making it cheaper. We did neither.
 - A crowd of hot keys that are each under 25 a second, and together use the whole budget, leaves nothing for a large page (reasoned).

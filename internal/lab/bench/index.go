@@ -182,6 +182,7 @@ func (b *Index) judge(r *report.Report, all []*trial) {
 			checkServed(r, "None of the "+name+" is refused", c.measured())
 			c.checkSlowdown(r, limit)
 			c.whole.headlineInterval(r, part, limit)
+			r.Figure(part+"_ratio", c.whole.ratio)
 			compared = append(compared, c)
 		}
 		switch part {
@@ -202,6 +203,7 @@ func (b *Index) judge(r *report.Report, all []*trial) {
 	}
 	if len(compared) > 0 {
 		comparisonTable(r, "Ordinary requests", "calm", "event", compared...)
+		stageTable(r, "calm", "event", compared...)
 	}
 }
 

@@ -13,6 +13,19 @@ import (
 
 // A key is used as a queue, on the real engine.
 func TestAQueryBehindDeletedItemsTakesNoMoreWorkThanItPaysFor(t *testing.T) {
+	queryPastDeletedItems(t, 0)
+}
+
+// A fix may make the Query cheaper or dearer.
+func TestAQueryAcrossDeletedItemsTakesNoMoreWorkThanItPaysFor(t *testing.T) {
+	if knownbug.FailsSlowly(t, "F21") {
+		return
+	}
+	queryPastDeletedItems(t, 1)
+}
+
+// queryPastDeletedItems leaves so many items before the deleted ones, and one after them.
+func queryPastDeletedItems(t *testing.T, before int) {
 	const queue, fresh, deleted = 1, 2, 20_000
 	engine := must(disk.Open(disk.Options{Dir: t.TempDir(), Cache: 64 << 20}))
 	defer engine.Close()
@@ -30,9 +43,12 @@ func TestAQueryBehindDeletedItemsTakesNoMoreWorkThanItPaysFor(t *testing.T) {
 	}
 	// The fastest of many is the one that a busy machine has disturbed least.
 	timePerUnit := func(key int) time.Duration {
+		for i := range before {
+			do(put(keyOf(key, i)))
+		}
 		do(put(keyOf(key, deleted)))
 		keys, least := keyOf(key, 0).Partition().Prefixed(), time.Duration(math.MaxInt64)
-		req := &wire.Request{Kind: wire.Request_QUERY, Hash: hashOf(keys.Start), Body: marshal(&wire.RangeRead{Start: keys.Start, End: keys.End, Limit: 1})}
+		req := &wire.Request{Kind: wire.Request_QUERY, Hash: hashOf(keys.Start), Body: marshal(&wire.RangeRead{Start: keys.Start, End: keys.End})}
 		for range 50 {
 			began, walk := time.Now(), WalkOf(st.Desc.Table, req)
 			batch.BeginWalk(walk)

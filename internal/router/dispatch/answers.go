@@ -31,10 +31,10 @@ type answerer struct {
 
 func (a *answerer) start(loops *evloop.Loops) {
 	// Served requests get as long as a round takes to read, so that they don't pile up.
-	a.served.turn, a.refused.turn = 400*time.Microsecond, 100*time.Microsecond
+	a.served.turn, a.refused.turn = 400*time.Microsecond, 30*time.Microsecond
 	if a.loops = loops; loops != evloop.None {
 		loops.Add(&a.served)
-		loops.Add(&a.refused)
+		loops.Add(patient{&a.refused})
 	}
 }
 
@@ -90,3 +90,8 @@ func (q *answerQueue) Work() {
 		give(q.take(room[:]))
 	}
 }
+
+// A patient queue starts more loops only once it is long.
+type patient struct{ *answerQueue }
+
+func (p patient) Len() int { return evloop.Patient(p.answerQueue.Len()) }

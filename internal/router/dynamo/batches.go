@@ -69,6 +69,14 @@ func (c *call) prepare(batch request.Batch, right Right, id []byte) ([]*part, er
 
 // sendAll sends the entries side by side, so that none waits for another.
 func (c *call) sendAll(parts []*part) {
+	if c.costly() {
+		entries := 0
+		for _, p := range parts {
+			entries += len(p.entries)
+		}
+		c.leaveLane()
+		defer c.server.lanes.paceBatch(parts[0].table.flow(), entries)()
+	}
 	var sending sync.WaitGroup
 	for _, p := range parts {
 		for _, e := range p.entries {
@@ -81,16 +89,16 @@ func (c *call) sendAll(parts []*part) {
 }
 
 func (c *call) sendEntry(t *table, e *entry, done func()) {
-	a := account{t.id, e.compiled.Kind == wire.Request_WRITE}
+	a := account{table: t.id, write: e.compiled.Kind == wire.Request_WRITE}
 	answer := func(reply *wire.Reply) {
 		if c.costly() {
-			c.server.waste.note(time.Now(), a, reply, entryBytes+len(e.text))
+			c.server.waste.note(time.Now(), a, e.compiled, reply, entryBytes+len(e.text))
 		}
 		e.reply = reply
 		t.Counter().CountReply(e.compiled, reply)
 		done()
 	}
-	if c.wasteful(a) {
+	if c.mayBeWaste() && c.server.waste.refusal(time.Now(), a) == overBudget {
 		refuseWriteUnlessSeen(c, t, e.compiled, overBudget, answer)
 	} else if refusal := t.Shed(e.compiled.Hash, e.compiled.Key, a.write); refusal != nil {
 		refuseWriteUnlessSeen(c, t, e.compiled, refusal, answer)
@@ -119,7 +127,7 @@ func enterMany(c *call, right Right, name []byte, entries int, mayRepeat bool) e
 }
 
 func weighMany(c *call, t *table, right Right, work int, mayRepeat bool) error {
-	err := c.weigh(t, right == Write, work)
+	err := c.weigh(t, account{table: t.id, write: right == Write}, work)
 	if err == error(&c.shed) && mayRepeat { // only the work that is being refused could show that nothing was written
 		return &refusal{reason: wire.Refusal_BUSY, detail: "The table is so far over its budget that the router can't check whether an earlier attempt at this call was written"}
 	}

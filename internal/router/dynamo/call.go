@@ -35,6 +35,8 @@ type call struct {
 	lanes   []*lane.Lane // that it holds
 	work    int          // that decoding and sending it takes
 	account account
+	deposit deposit
+	paused  bool // its response waits for wastePause
 
 	// What a call that begins again needn't repeat, or mustn't.
 	auth      sigv4.Authorization
@@ -89,7 +91,7 @@ func (s *Server) newCall(x *httpd.Exchange) *call {
 	return c
 }
 
-// run takes a step, and reports whether that made the response.
+// run takes a step, and reports whether the response is now to be sent.
 func (c *call) run(step func(*call) error) (answered bool) {
 	err := c.guarded(step)
 	switch err {
@@ -115,10 +117,14 @@ func (c *call) run(step func(*call) error) (answered bool) {
 	}
 	c.leaveLane() // only now, since a failed condition's response may have an item too
 	c.dischargeBody()
+	c.server.waste.release(c.deposit)
 	c.params.Reset()
+	if answered = !c.paused; c.paused {
+		time.AfterFunc(wastePause-time.Since(c.start), c.http.Finish)
+	}
 	*c = call{scratch: c.scratch}
 	calls.Put(c)
-	return true
+	return answered
 }
 
 // resume takes a step after the first, for which httpd isn't waiting.
@@ -164,7 +170,7 @@ func (c *call) replied(reply *wire.Reply) {
 func concludeWith(c *call, reply *wire.Reply, write bool) {
 	c.reply = reply
 	if c.costly() {
-		c.server.waste.note(time.Now(), c.account, reply, c.work)
+		c.server.waste.note(time.Now(), c.account, c.sent, reply, c.work)
 	}
 	if len(reply.Body) <= quickBytes {
 		c.resume(c.conclude)

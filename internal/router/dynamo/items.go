@@ -86,7 +86,8 @@ func (c *call) screen(right Right, keyParam string) error {
 			}
 		}
 	}
-	err := c.weigh(&c.table, right == Write, c.params.Work())
+	work := c.params.Work()
+	err := c.weigh(&c.table, account{c.table.id, right == Write, work > hugeBytes}, work)
 	if err == error(&c.shed) {
 		return refuseUnlessSeen(c, keyParam)
 	}

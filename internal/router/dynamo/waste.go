@@ -5,77 +5,137 @@ import (
 	"sync"
 	"time"
 
+	"heatsink/internal/fairness/queue"
 	"heatsink/internal/rpc/wire"
 )
 
 const (
-	// wastePerSecond is in bytes of work: 16,000 entries of batches, which is about a tenth of what one stream can carry.
-	wastePerSecond = 8 << 20
+	// wastePerSecond is in bytes of work: 4,000 entries of batches, which is about a fortieth of what one stream can carry.
+	wastePerSecond = 2 << 20
 	// wasteBurst covers the start of a surge, until its hot keys are known and refused as such.
-	wasteBurst = time.Second
+	wasteBurst = 4 * time.Second
+	// wastePause is how long a refusal for waste takes. Clients that ask again at once would otherwise
+	// keep all the router's cores busy reading and hashing what it then refuses.
+	wastePause = queue.HotPatience * 2 / 3
 )
 
-// waste bounds the costly requests that a table sends only to have them refused for its budget.
+// waste bounds the work that a table's costly requests cause and no unit pays for.
 //
 // Shedding is by key, so it misses a table that is over its budget with evenly spread keys. That does no harm
 // while each request costs its client as much as it costs us. But batches and huge bodies would fill the
 // stream to a node, which other tables share. So past the bound the router refuses the table's costly requests itself.
 // What it lets through is always more than the budget admits, or it would not be wasted.
 type waste struct {
-	mu     sync.Mutex
-	repaid map[account]time.Time // when each one's waste will have been made up for
+	mu    sync.Mutex
+	debts map[account]*debt
 }
 
 // An account is one of a table's two budgets.
 type account struct {
 	table uint64
 	write bool
+	huge  bool // calls for one item that are over hugeBytes are kept apart, so that only they are ever refused as overweight
 }
 
-// note takes the reply to a costly request, or to a part of one.
-func (w *waste) note(now time.Time, a account, reply *wire.Reply, bytes int) {
-	if reply.Refusal != wire.Refusal_TABLE_BUDGET || reply == overBudget || reply.Index != "" { // an index's budget says nothing of the writes that don't feed it
-		return
+type debt struct {
+	repaid   time.Time     // when the waste will have been made up for
+	deposits time.Duration // what the requests under way would add to that
+	refusal  *wire.Reply
+}
+
+// A deposit is one request's. The zero value is none.
+type deposit struct {
+	with  *debt
+	worth time.Duration
+}
+
+var (
+	overBudget = &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_TABLE_BUDGET, RetryAfterMs: defaultRetryAfterMs}
+	overweight = &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY, RetryAfterMs: defaultRetryAfterMs}
+)
+
+func worth(bytes int) time.Duration { return time.Duration(bytes) * time.Second / wastePerSecond }
+
+// note takes the reply to a costly request, or to an entry of one, which was so many bytes of work.
+func (w *waste) note(now time.Time, a account, sent *wire.Request, reply *wire.Reply, bytes int) {
+	switch {
+	case reply == overBudget || reply == overweight: // it was never sent
+	case reply.Refusal == wire.Refusal_TABLE_BUDGET && reply.Index == "": // an index's budget says nothing of the writes that don't feed it
+		w.charge(now, a, bytes, overBudget)
+	case a.huge && len(sent.Body) > hugeBytes: // most of it is the values of expressions, and only items cost units
+		w.charge(now, a, bytes, overweight)
 	}
+}
+
+func (w *waste) charge(now time.Time, a account, bytes int, refusal *wire.Reply) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	repaid := w.repaid[a]
-	if repaid.Before(now) {
-		repaid = now
-		maps.DeleteFunc(w.repaid, func(_ account, t time.Time) bool { return t.Before(now) })
-	}
-	if w.repaid == nil {
-		w.repaid = map[account]time.Time{}
+	d := w.debts[a]
+	if d == nil || d.repaid.Before(now) {
+		maps.DeleteFunc(w.debts, func(_ account, d *debt) bool { return d.repaid.Before(now) })
+		if d = (&debt{repaid: now}); w.debts == nil {
+			w.debts = map[account]*debt{}
+		}
+		w.debts[a] = d
 	}
 	// However much was in flight, the table isn't shut out for longer than its clients are told to wait.
-	w.repaid[a] = now.Add(min(repaid.Sub(now)+time.Duration(bytes)*time.Second/wastePerSecond, wasteBurst+defaultRetryAfterMs*time.Millisecond))
+	d.repaid, d.refusal = now.Add(min(d.repaid.Sub(now)+worth(bytes), wasteBurst+defaultRetryAfterMs*time.Millisecond)), refusal
 }
 
-var overBudget = &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_TABLE_BUDGET, RetryAfterMs: defaultRetryAfterMs}
+// refusal returns the answer to an account's costly requests, or nil if they may be sent.
+func (w *waste) refusal(now time.Time, a account) *wire.Reply {
+	_, refusal := w.admit(now, a, 0)
+	return refusal
+}
 
-// exceeded reports whether a costly request is to be answered with overBudget.
-func (w *waste) exceeded(now time.Time, a account) bool {
+// admit is like refusal, for a request of so many bytes of work. Near the bound it takes a deposit, which counts as waste until it is
+// released. Otherwise all the table's callers would get in together whenever there was room for one.
+func (w *waste) admit(now time.Time, a account, bytes int) (deposit, *wire.Reply) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.repaid[a].Sub(now) > wasteBurst
+	switch d := w.debts[a]; {
+	case d == nil || d.repaid.Sub(now) < wasteBurst/2:
+		return deposit{}, nil
+	case d.repaid.Sub(now)+d.deposits > wasteBurst:
+		return deposit{}, d.refusal
+	default:
+		d.deposits += worth(bytes)
+		return deposit{d, worth(bytes)}, nil
+	}
+}
+
+func (w *waste) release(d deposit) {
+	if d.with != nil {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		d.with.deposits -= d.worth
+	}
 }
 
 // weigh returns once the call may do so much work for a table, or else why it may not.
-func (c *call) weigh(t *table, write bool, work int) error {
-	c.work, c.account = work, account{t.id, write}
-	if !c.wasteful(c.account) {
+func (c *call) weigh(t *table, a account, work int) error {
+	c.work, c.account = work, a
+	var refusal *wire.Reply
+	admitted := func() bool {
+		if c.mayBeWaste() {
+			c.deposit, refusal = c.server.waste.admit(time.Now(), c.account, work)
+		}
+		return refusal == nil
+	}
+	if admitted() {
 		// Ask again after the wait: all that were waiting with it passed too.
-		if err := c.enterLane(t.flow(), work); err != nil || !c.wasteful(c.account) {
+		if err := c.enterLane(t.flow(), work); err != nil || admitted() {
 			return err
 		}
 	}
-	t.Counter().Count(overBudget.Refusal)
-	c.shed = t.refusal(overBudget, write)
+	t.Counter().Count(refusal.Refusal)
+	if c.shed, c.paused = t.refusal(refusal, a.write), true; refusal == overweight {
+		c.shed.detail = "This router has lately been sent too many requests for this table with over 1 MB of expression values"
+		return new(c.shed) // which is no refusal over a limit, and so needs no inquiry
+	}
 	return &c.shed
 }
 
 func (c *call) costly() bool { return c.work > quickBytes }
 
-func (c *call) wasteful(a account) bool {
-	return c.costly() && !c.seen && c.server.waste.exceeded(time.Now(), a)
-}
+func (c *call) mayBeWaste() bool { return c.costly() && !c.seen && c.deposit.with == nil }

@@ -3,8 +3,10 @@ package dynamo
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"heatsink/internal/fairness/queue"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -15,22 +17,22 @@ func TestWasteIsHeldToItsRate(t *testing.T) {
 	var w waste
 	now, reads, sent := time.Now(), account{table: 1}, 0
 	for range seconds * 1000 {
-		if now = now.Add(time.Millisecond); !w.exceeded(now, reads) {
-			w.note(now, reads, leaderOverBudget, bytes)
+		if now = now.Add(time.Millisecond); w.refusal(now, reads) == nil {
+			w.note(now, reads, nil, leaderOverBudget, bytes)
 			sent += bytes
 		} else {
-			w.note(now, reads, overBudget, bytes) // which cost no node anything
+			w.note(now, reads, nil, overBudget, bytes) // which cost no node anything
 		}
-		w.note(now, account{table: 2}, hotKeyReply, bytes)
-		if w.exceeded(now, account{table: 2}) || w.exceeded(now, account{table: 1, write: true}) {
+		w.note(now, account{table: 2}, nil, hotKeyReply, bytes)
+		if w.refusal(now, account{table: 2}) != nil || w.refusal(now, account{table: 1, write: true}) != nil {
 			t.Fatal("a budget that refused nothing is taken to be spent")
 		}
 	}
 	if got := float64(sent) / wastePerSecond; got < seconds || got > seconds+1.1*wasteBurst.Seconds() {
 		t.Errorf("%.2f seconds' worth was wasted in %d", got, seconds)
 	}
-	w.note(now, reads, leaderOverBudget, 1000*wastePerSecond)
-	if w.exceeded(now.Add(defaultRetryAfterMs*time.Millisecond), reads) {
+	w.note(now, reads, nil, leaderOverBudget, 1000*wastePerSecond)
+	if w.refusal(now.Add(defaultRetryAfterMs*time.Millisecond), reads) != nil {
 		t.Error("a client that waited as it was told is refused")
 	}
 }
@@ -52,13 +54,17 @@ func TestATableOverItsBudgetIsRefusedItsCostlyRequestsAtTheRouter(t *testing.T) 
 	for write, c := range map[bool][2]string{false: {"BatchGetItem", `{'RequestItems':{` + keys + `}}`}, true: {"PutItem", putWith(text(2 * quickBytes))}} {
 		d.call(c[0], c[1]).has("X-Heatsink-Refusal", "table-budget")
 		d.server.waste.mu.Lock()
-		if _, noted := d.server.waste.repaid[account{1, write}]; !noted {
+		if d.server.waste.debts[account{table: 1, write: write}] == nil {
 			t.Errorf("a refused %s wasn't counted", c[0])
 		}
-		d.server.waste.repaid[account{1, write}] = time.Now().Add(time.Hour)
+		d.server.waste.debts[account{table: 1, write: write}] = &debt{repaid: time.Now().Add(time.Hour), refusal: overBudget}
 		d.server.waste.mu.Unlock()
 		d.with(func() { sent = 0 })
+		began := time.Now()
 		d.call(c[0], c[1]).fails(400, "ProvisionedThroughputExceededException", "").has("X-Heatsink-Refusal", "table-budget")
+		if took := time.Since(began); took < wastePause {
+			t.Errorf("a %s could be sent again after %v", c[0], took)
+		}
 		if !write {
 			d.call(c[0], fmt.Sprintf(`{'RequestItems':{%s,%s}}`, keys, bag)).mentions(`"UnprocessedKeys":{"players"`)
 		}
@@ -70,4 +76,48 @@ func TestATableOverItsBudgetIsRefusedItsCostlyRequestsAtTheRouter(t *testing.T) 
 	}
 	d.call("GetItem", getBob).is(`{}`)
 	d.call("DeleteItem", getBob).is(`{}`)
+}
+
+func TestCallersDoNotAllGetInWhenThereIsRoomForOnesWaste(t *testing.T) {
+	const bytes = 64 << 10
+	var w waste
+	now, reads := time.Now(), account{table: 1}
+	w.charge(now, reads, int(wasteBurst.Seconds())*wastePerSecond, overBudget)
+	for range 3 { // none is refused by its leader, so each makes room for the next
+		first, refusal := w.admit(now, reads, bytes)
+		if _, second := w.admit(now, reads, bytes); refusal != nil || second != overBudget {
+			t.Fatalf("the first caller got %v, and the second %v", refusal, second)
+		}
+		w.release(first)
+	}
+}
+
+func TestHugeExpressionsAreWasteThoughTheyAreServed(t *testing.T) {
+	d := openDoor(t)
+	huge := `{'TableName':'players','Key':{'pk':{'S':'bob'}},'ConditionExpression':'pk IN (:0,:1,:2)','ExpressionAttributeValues':{` +
+		numbered(`':%d':`+text(390_000), 3) + `}}`
+	d.call("DeleteItem", huge).fails(400, "ConditionalCheckFailedException", "")
+	d.server.waste.mu.Lock()
+	for _, debt := range d.server.waste.debts {
+		debt.repaid = time.Now().Add(time.Hour)
+	}
+	d.server.waste.mu.Unlock()
+	d.call("DeleteItem", huge).has("X-Heatsink-Refusal", "busy")
+	d.call("PutItem", putWith(text(390_000))).is(`{}`)
+}
+
+func TestLargeBatchesTakeTurnsButOneThatIsStuckHoldsUpNone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const entries = 100
+		l, began := newLanes(8), time.Now()
+		for range 3 * batchesAtOnce {
+			l.paceBatch(queue.Flow{}, entries)()
+		}
+		for i := range 3 * batchesAtOnce {
+			defer l.paceBatch(queue.Flow{}, entries)()
+			if got, want := time.Since(began), time.Duration(i/batchesAtOnce)*entries*entryTime; got != want {
+				t.Errorf("behind %d unanswered batches, one left after %v, not %v", i, got, want)
+			}
+		}
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"heatsink/internal/fairness/queue"
+	"heatsink/internal/sys/evloop"
 )
 
 // Work is counted in bytes of a request's body.
@@ -16,39 +17,57 @@ const (
 	workPerRound = 4 * smallWork
 )
 
-// A backlog is what the loops do with the time that small, ordinary requests leave: write refusals, and
-// handle larger requests, each size in a flow of its own. It holds a connection at most once.
+// A backlog is what the loops do with the time that small, ordinary requests leave. It holds a connection at most once.
 //
-// Reading is quicker than either, so in a flood it is here that the flooding connections
-// wait, and not in the kernel's list, where the first to come would be served first.
+// To put a connection here takes next to no time, so in a flood it is here that the flooding connections
+// wait, and not in the kernel's list, where other clients and the nodes' replies would wait behind them.
 type backlog struct {
 	mu      sync.Mutex
-	waiting queue.Queue[*conn]
+	waiting queue.Queue[chore]
 	len     atomic.Int32
 }
 
+// A chore is the next thing to do for a connection.
+type chore struct {
+	do func(*conn)
+	of *conn
+}
+
+// Each size of larger request has a flow too. A refusal's client loses least by waiting, and an unread request may yet be a bystander's.
+var unread, refusals = queue.Flow{}, queue.Flow{Hot: true}
+
+func (b *backlog) readLater(c *conn) { b.add(unread, smallWork, chore{(*conn).takeUp, c}) }
+
+func (b *backlog) replyLater(c *conn) { b.add(refusals, smallWork, chore{(*conn).reply, c}) }
+
+func (b *backlog) handleLater(c *conn) {
+	size := len(c.x.Body)
+	b.add(queue.Flow{ID: uint64(bits.Len(uint(size)))}, size, chore{(*conn).handleAndReply, c})
+}
+
 // add is for a loop.
-func (b *backlog) add(c *conn) {
-	r := queue.Request{Cost: smallWork}
-	if size := len(c.x.Body); !c.answered() {
-		r = queue.Request{Flow: queue.Flow{ID: uint64(bits.Len(uint(size)))}, Cost: int64(size)}
-	}
+func (b *backlog) add(flow queue.Flow, work int, c chore) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.waiting.Push(r, c)
-	b.len.Add(1)
+	b.waiting.Push(queue.Request{Flow: flow, Cost: int64(work)}, c)
+	b.count()
 }
 
 // take appends a round's work.
-func (b *backlog) take(conns []*conn) []*conn {
+func (b *backlog) take(chores []chore) []chore {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for enough := max(0, b.waiting.Cost()-workPerRound); b.waiting.Cost() > enough; {
 		c, _ := b.waiting.Pop()
-		conns = append(conns, c)
+		chores = append(chores, c)
 	}
-	b.len.Store(int32(b.waiting.Len()))
-	return conns
+	b.count()
+	return chores
+}
+
+func (b *backlog) count() {
+	patient := b.waiting.Queued(unread) + b.waiting.Queued(refusals)
+	b.len.Store(int32(b.waiting.Len() - patient + evloop.Patient(patient)))
 }
 
 // Len implements evloop.Backlog.
@@ -56,13 +75,8 @@ func (b *backlog) Len() int { return int(b.len.Load()) }
 
 // Work implements evloop.Backlog.
 func (b *backlog) Work() {
-	var room [workPerRound / smallWork]*conn
+	var room [workPerRound / smallWork]chore
 	for _, c := range b.take(room[:0]) {
-		if c.answered() || c.handle() {
-			c.reply()
-		}
+		c.do(c.of)
 	}
 }
-
-// answered reports whether a connection in the backlog has only its response to be written.
-func (c *conn) answered() bool { return c.phase.Load() == serving }

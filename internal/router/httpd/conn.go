@@ -56,6 +56,7 @@ type conn struct {
 	hasTurn      bool          // see turns.go
 	turnsHad     uint8         // up to sparedTurns
 	answeredOnce bool          // a response has been made for it
+	refused      bool          // the last was a refusal
 	delayed      time.Duration // for how long the router has put off reading this request
 
 	phase       atomic.Int32
@@ -171,7 +172,7 @@ func (c *conn) beginResponse() {
 	x.last = x.last || x.Err != nil || c.evicted.Load() != nil
 	x.format()
 	c.releaseBody()
-	c.answeredOnce, c.delayed = true, 0
+	c.answeredOnce, c.refused, c.delayed = true, x.Refused, 0
 	if x.heldOut {
 		c.server.roster.responses.hold(c, 0)
 	}
@@ -294,7 +295,13 @@ func (c *conn) park() {
 
 // stepAside takes a step that no loop will, since none will be told of more to read.
 func (c *conn) stepAside() {
-	if c.step() && c.handle() {
+	if c.step() {
+		c.handleAndReply()
+	}
+}
+
+func (c *conn) handleAndReply() {
+	if c.handle() {
 		c.reply()
 	}
 }

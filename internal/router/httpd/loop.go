@@ -23,12 +23,28 @@ func (c *conn) adopt() (err error) {
 	return nil
 }
 
-// Ready implements evloop.Watcher. It handles a small request at once, and leaves any other, or a refusal that is to be written, in the backlog.
+// Ready implements evloop.Watcher. Whether a request is part of a flood is known only once it has been read and its signature checked, which is half
+// the work of refusing it. What can be known sooner is that its connection's last one was refused.
 func (c *conn) Ready(hungUp bool) {
 	if hungUp {
 		c.polled.hungUp.Store(true)
 	}
-	if c.polled.signal() && c.step() && (len(c.x.Body) > smallWork || c.handle()) {
-		c.server.backlog.add(c)
+	switch {
+	case !c.polled.signal():
+	case c.refused:
+		c.server.backlog.readLater(c)
+	default:
+		c.takeUp()
+	}
+}
+
+// takeUp reads a request. It handles a small one at once, and leaves any other, or a refusal that is to be written, in the backlog.
+func (c *conn) takeUp() {
+	switch {
+	case !c.step():
+	case len(c.x.Body) > smallWork:
+		c.server.backlog.handleLater(c)
+	case c.handle():
+		c.server.backlog.replyLater(c)
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"heatsink/internal/sys/evloop"
 )
 
@@ -34,11 +36,7 @@ func TestARequestIsSentOnBeforeEarlierRefusalsAreWritten(t *testing.T) {
 	for range storm + 2 {
 		clients = append(clients, s.trusted())
 	}
-	for c := range s.roster.all {
-		for c.polled.state.Load() != parked {
-			time.Sleep(time.Millisecond)
-		}
-	}
+	s.awaitParked()
 
 	clients[0].send(post("stall"))
 	<-stalled
@@ -54,4 +52,51 @@ func TestARequestIsSentOnBeforeEarlierRefusalsAreWritten(t *testing.T) {
 	if n := unwritten.Load(); n < storm/2 {
 		t.Errorf("only %d of %d refusals waited for the ordinary request", n, storm)
 	}
+}
+
+func (s *site) awaitParked() {
+	for c := range s.roster.all {
+		for c.polled.state.Load() != parked {
+			time.Sleep(time.Millisecond)
+		}
+	}
+}
+
+func TestConnectionsThatWereJustRefusedAreReadLast(t *testing.T) {
+	t.Parallel()
+	handled, proceed := make(chan string, 8), make(chan struct{})
+	s := open(t, &Server{Limits: roomy, Loops: startLoops(t, 1), Handler: func(x *Exchange) bool {
+		switch body := string(x.Body); body {
+		case "stall":
+			handled <- body
+			<-proceed
+		case "first", "second":
+			handled <- body
+		case "hot":
+			x.Refused = true
+		}
+		return echo(x)
+	}})
+	staller, suspect, other := s.trusted(), s.trusted(), s.trusted()
+	suspect.send(post("hot"))
+	suspect.expect(200, "hot")
+	s.awaitParked()
+
+	staller.send(post("stall"))
+	<-handled
+	suspect.send(post("first"))
+	other.send(post("second"))
+	for arrived := 0; arrived < 2; time.Sleep(time.Millisecond) {
+		arrived = 0
+		for c := range s.roster.all {
+			bytes, _ := unix.IoctlGetInt(c.polled.FD(), unix.SIOCINQ)
+			arrived += min(bytes, 1)
+		}
+	}
+	close(proceed)
+	if got := <-handled; got != "second" {
+		t.Error("a request waited for that of a connection that had just been refused")
+	}
+	suspect.expect(200, "first")
+	other.expect(200, "second")
 }

@@ -2,7 +2,7 @@
 //
 // It schedules. With a goroutine for each connection, an ordinary request waits behind every hot one that
 // came just before it. Here an event loop reads all the sockets that are ready and shows each request to the
-// handler, which sends the ordinary ones on. Those that it refuses are answered afterwards (loop.go, backlog.go).
+// handler, which sends the ordinary ones on. Those that it refuses are answered afterwards, and their connections are read last (loop.go, backlog.go).
 //
 // And no client can use it up. When connections or memory run short, the clients that have kept the
 // router waiting longest are told so and cut off, and the newcomer is served (roster.go).
