@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"heatsink/internal/fairness/budget"
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/node/store/cached"
 	"heatsink/internal/node/store/disk"
 	"heatsink/internal/rpc/wire"
