@@ -23,18 +23,18 @@ func give(answers []answer) {
 }
 
 // An answerer has the event loops give answers. One batch from a node may hold hundreds, so they are
-// shared among the loops, which go on reading meanwhile. Those that were served don't wait behind a storm's refusals.
+// shared among the loops, which go on reading meanwhile. Light ones don't wait behind heavy ones, which are a storm's refusals and a crowd's answers.
 type answerer struct {
-	loops           *evloop.Loops
-	served, refused answerQueue
+	loops        *evloop.Loops
+	light, heavy answerQueue
 }
 
 func (a *answerer) start(loops *evloop.Loops) {
-	// Served requests get as long as a round takes to read, so that they don't pile up.
-	a.served.turn, a.refused.turn = 400*time.Microsecond, 30*time.Microsecond
+	// Light ones get as long as a round takes to read, so that they don't pile up.
+	a.light.turn, a.heavy.turn = 400*time.Microsecond, 30*time.Microsecond
 	if a.loops = loops; loops != evloop.None {
-		loops.Add(&a.served)
-		loops.Add(patient{&a.refused})
+		loops.Add(&a.light)
+		loops.Add(patient{&a.heavy})
 	}
 }
 
@@ -43,8 +43,8 @@ func (a *answerer) take(answers []answer) bool {
 	if a.loops == evloop.None || len(answers) == 0 {
 		return len(answers) == 0
 	}
-	a.served.add(answers, true)
-	a.refused.add(answers, false)
+	a.light.add(answers, true)
+	a.heavy.add(answers, false)
 	a.loops.Notify()
 	return true
 }
@@ -59,11 +59,11 @@ type answerQueue struct {
 	given   int // of those
 }
 
-func (q *answerQueue) add(answers []answer, served bool) {
+func (q *answerQueue) add(answers []answer, light bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, a := range answers {
-		if (a.reply.Status == wire.Reply_DONE) == served {
+		if (a.reply.Status == wire.Reply_DONE && a.reply.GatherNs == 0) == light {
 			q.answers = append(q.answers, a)
 		}
 	}

@@ -168,7 +168,7 @@ func (c *call) replied(reply *wire.Reply) {
 
 // concludeWith takes a call's second step: at once, or on a goroutine if the reply is large.
 func concludeWith(c *call, reply *wire.Reply, write bool) {
-	c.reply = reply
+	c.reply, c.http.Heavy = reply, reply.GatherNs != 0
 	if c.costly() {
 		c.server.waste.note(time.Now(), c.account, c.sent, reply, c.work)
 	}

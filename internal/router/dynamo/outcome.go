@@ -164,7 +164,7 @@ func (c *call) respond(err error) outcome {
 	c.http.Status = http.StatusOK
 	switch e := explain(err).(type) {
 	case *refusal:
-		result, c.http.Refused = c.refuse(e), true
+		result, c.http.Heavy = c.refuse(e), true
 	case *failure:
 		result = c.fail(e)
 	}

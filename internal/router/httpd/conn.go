@@ -56,7 +56,7 @@ type conn struct {
 	hasTurn      bool          // see turns.go
 	turnsHad     uint8         // up to sparedTurns
 	answeredOnce bool          // a response has been made for it
-	refused      bool          // the last was a refusal
+	heavy        bool          // the last one was Heavy
 	delayed      time.Duration // for how long the router has put off reading this request
 
 	phase       atomic.Int32
@@ -172,7 +172,7 @@ func (c *conn) beginResponse() {
 	x.last = x.last || x.Err != nil || c.evicted.Load() != nil
 	x.format()
 	c.releaseBody()
-	c.answeredOnce, c.refused, c.delayed = true, x.Refused, 0
+	c.answeredOnce, c.heavy, c.delayed = true, x.Heavy, 0
 	if x.heldOut {
 		c.server.roster.responses.hold(c, 0)
 	}

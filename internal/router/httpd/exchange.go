@@ -26,8 +26,8 @@ type Exchange struct {
 
 	Status int
 	Out    []byte // the response's body; empty at first, but with room
-	// Refused says that the client asks for more than it can have. Its next request is read after those of others.
-	Refused bool
+	// Heavy says that the request was part of a flood or a crowd. Its connection's next one is read after those of others.
+	Heavy bool
 
 	conn     *conn
 	in       *bufio.Reader

@@ -24,14 +24,14 @@ func (c *conn) adopt() (err error) {
 }
 
 // Ready implements evloop.Watcher. Whether a request is part of a flood is known only once it has been read and its signature checked, which is half
-// the work of refusing it. What can be known sooner is that its connection's last one was refused.
+// the work of refusing it. What can be known sooner is that its connection's last one was.
 func (c *conn) Ready(hungUp bool) {
 	if hungUp {
 		c.polled.hungUp.Store(true)
 	}
 	switch {
 	case !c.polled.signal():
-	case c.refused:
+	case c.heavy:
 		c.server.backlog.readLater(c)
 	default:
 		c.takeUp()

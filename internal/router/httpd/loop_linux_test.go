@@ -73,7 +73,7 @@ func TestConnectionsThatWereJustRefusedAreReadLast(t *testing.T) {
 		case "first", "second":
 			handled <- body
 		case "hot":
-			x.Refused = true
+			x.Heavy = true
 		}
 		return echo(x)
 	}})
