@@ -188,6 +188,7 @@ func (p *pager) readOn() error {
 		}
 	}
 	slot := p.sharedSlot(reply)
+	p.http.Heavy = p.http.Heavy || slot != nil
 	if slot != nil && p.takeShared(slot, reply) {
 		count(p.latest)
 		return nil
