@@ -100,6 +100,8 @@ type world struct {
 	bank      *bank   // nil unless there are transactions
 	guilds    *guilds // nil unless a table has global indexes
 
+	seals *sealWatch // nil unless there are planned reboots
+
 	lastKnown []*wire.Descriptor // when the machines that stay down went down
 	swapped   *machine           // the last to be given an old or empty disk
 
@@ -194,7 +196,7 @@ func (w *world) survive(play func()) {
 
 func (w *world) play() {
 	// A leader panics on a command that its level doesn't allow, so these runs find one that lacks its gate.
-	if seed := w.history.Seed; seed%2 == 0 && !hasIndexes(seed) && !among(seed, firstGlobalIndexSeed) && !among(seed, firstBankSeed) {
+	if seed := w.history.Seed; seed%2 == 0 && !hasIndexes(seed) && !among(seed, firstGlobalIndexSeed) && !among(seed, firstBankSeed) && !among(seed, firstProxiedSeed) {
 		w.level = level.NewGate(level.Oldest)
 	}
 	// The ceiling is low enough for the busiest keys to cause splits.
@@ -205,6 +207,9 @@ func (w *world) play() {
 	cluster := Cluster{Nodes: 5, Routers: 3, Ceiling: ceiling, Delay: pick(w, ms/10, ms, 4*ms)}
 	if among(w.history.Seed, firstCellSeed) {
 		w.level, cluster.Nodes, cluster.CellSize = nil, pick(w, 7, 8), 3
+	}
+	if among(w.history.Seed, firstRebootSeed) {
+		w.level, cluster.Nodes = nil, pick(w, 3, 5, 5)
 	}
 	w.build(cluster,
 		controller.Policy{Grace: pick(w, 4*time.Second, usualPolicy.Grace), MergeAfter: pick(w, 2*time.Second, usualPolicy.MergeAfter), SplitBytes: usualPolicy.SplitBytes})
@@ -222,6 +227,9 @@ func (w *world) play() {
 	w.clients.start()
 	if among(w.history.Seed, firstAbsenceSeed) || among(w.history.Seed, firstUpheavalSeed) {
 		w.absence()
+	} else if among(w.history.Seed, firstRebootSeed) {
+		w.seals = watchSeals(w)
+		reboots{w, &faults{w: w}}.play()
 	} else {
 		w.faults = newFaults(w)
 		w.runFor(faultsEnd)

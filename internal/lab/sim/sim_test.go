@@ -35,7 +35,7 @@ func defaultSeeds() uint64 {
 // The runs keep little and allocate much, so the collector would otherwise take a quarter of their time.
 func init() { debug.SetGCPercent(400) }
 
-func TestSeeds(t *testing.T) { runSeeds(t, *first, *seeds) }
+func TestSeeds(t *testing.T) { runSeeds(t, *first, *seeds, "snapshots sent by followers") }
 
 func TestSeedsThatShareReads(t *testing.T) {
 	runSeeds(t, firstSharingSeed+*first, *seeds/4, "readers shared at routers", "readers shared at leaders")
@@ -59,6 +59,10 @@ func TestSeedsThatReshapeAllTheTimeAndLoseAMachine(t *testing.T) {
 	runSeeds(t, firstUpheavalSeed+*first, (*seeds+3)/4, "partitions probed", "splits ordered", "merges ordered")
 }
 
+func TestSeedsWithPlannedReboots(t *testing.T) {
+	runSeeds(t, firstRebootSeed+*first, (*seeds+7)/8, "seals confirmed", "sealed copies put back", "probes served")
+}
+
 func TestSeedsWithLocalIndexes(t *testing.T) {
 	runSeeds(t, firstIndexSeed+*first, (*seeds+3)/4, "reads through an index", "entries compared")
 }
@@ -69,6 +73,10 @@ func TestSeedsWithAnOldCatalog(t *testing.T) {
 
 func TestSeedsWithClientsThatHangUp(t *testing.T) {
 	runSeeds(t, firstImpatientSeed+*first, *seeds/10, "hang-ups")
+}
+
+func TestSeedsBehindAProxyThatHidesHangUps(t *testing.T) {
+	runSeeds(t, firstProxiedSeed+*first, *seeds/10, "hang-ups", "attempts held back")
 }
 
 // runSeeds also wants the runs to have met each of the extra things, as often as there are seeds.

@@ -1,8 +1,8 @@
 package dynamo
 
 import (
+	"cmp"
 	"slices"
-	"time"
 
 	"heatsink/internal/data/item"
 	"heatsink/internal/router/dynamo/request"
@@ -30,14 +30,14 @@ type action struct {
 
 var errUnfinishedUpgrade = item.Invalidf(`Transactions need cluster level %d: an operator must finish the upgrade, with "heatsink upgrade --finish"`, level.Transactions)
 
-func (s *Server) routeTransactions() {
-	for name, right := range map[string]Right{"TransactGetItems": Read, "TransactWriteItems": Write} {
-		begin := func(c *call) error { return (&transaction{call: c, right: right}).begin() }
-		s.route(dynamoDB+name, route{answer: func(c *call) error { return c.forItems(begin) }, needs: right, quick: true})
-	}
+func transacting(right Right) func(*call) error {
+	return func(c *call) error { return (&transaction{call: c, right: right}).begin() }
 }
 
 func (t *transaction) begin() (err error) {
+	if err := t.checkLevel(); err != nil {
+		return err
+	}
 	first, actions := t.params.TransactionOutline()
 	if err := enterMany(t.call, t.right, first, actions, t.mayRepeat()); err != nil {
 		return err
@@ -56,6 +56,19 @@ func (t *transaction) begin() (err error) {
 		}
 	}
 	return t.send()
+}
+
+func (t *transaction) checkLevel() error {
+	if t.server.backend.Allows(level.Transactions) {
+		return nil
+	} else if !t.mayWait {
+		return errMustWait
+	}
+	t.leaveLane()
+	if allowed, err := t.server.backend.AwaitLevel(level.Transactions); !allowed {
+		return cmp.Or(err, errUnfinishedUpgrade)
+	}
+	return nil
 }
 
 // mayRepeat can't go by an SDK's count if there is a token: an application that sends its own again does so in a new call, which counts from 1.
@@ -86,9 +99,6 @@ func (t *transaction) openTables() error {
 		}
 		p := t.parts[at]
 		p.entries, t.actions = append(p.entries, &entries[i]), append(t.actions, action{&entries[i], p})
-	}
-	if !t.server.backend.Allows(level.Transactions) {
-		return errUnfinishedUpgrade
 	}
 	work := t.work + t.Work
 	for _, p := range t.parts {
@@ -146,7 +156,9 @@ func (t *transaction) identify() (err error) {
 		if err := identifyWrite(t.call, &a.part.table, a.compiled, id, repeats); err != nil {
 			return err
 		}
-		a.compiled.QueuedMs = uint32(time.Since(t.start).Milliseconds())
+		if tellAge(t.call, a.compiled); t.Token == nil { // a token may be the application's own
+			placeAttempt(t.call, a.compiled)
+		}
 	}
 	return nil
 }
@@ -228,21 +240,18 @@ func (t *transaction) putItems() error {
 	return nil
 }
 
-// transactionFactor is how many times as much an item costs in a transaction. Its entries in global indexes cost the usual.
-const transactionFactor = 2
-
-// putCommit reports a replay as DynamoDB does, at the price of reading its items.
+// putCommit reports a replay as DynamoDB does, at the price of reading its items. Entries in global indexes cost no more than usual.
 func (t *transaction) putCommit(replayed bool) {
 	for _, a := range t.actions {
 		if replayed {
-			bytes := int(a.reply.Units) / transactionFactor * item.WriteUnitBytes
-			a.part.cost.add(price{units: transactionFactor * item.ReadUnits(bytes), side: readUnits})
+			bytes := int(a.reply.Units) / wire.TransactionPrice * item.WriteUnitBytes
+			a.part.cost.add(price{units: wire.TransactionPrice * item.ReadUnits(bytes), side: readUnits})
 			continue
 		}
-		result := a.result()
+		result := resultIn(a.reply)
 		cost := priceOf(a.reply.Units, result.IndexUnits, result.FeedUnits...)
 		for i := range cost.indexes {
-			cost.indexes[i] *= transactionFactor
+			cost.indexes[i] *= wire.TransactionPrice
 		}
 		cost.side = writeUnits
 		a.part.cost.add(cost)

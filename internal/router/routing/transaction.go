@@ -44,6 +44,8 @@ type transaction struct {
 	gone     func() bool
 	answer   func(*wire.Reply) // nil once it has been called
 	attempts int
+	// doubted says that some try has had no answer. It may have recorded a false condition, which a retry would be told of. So no refusal is true any more.
+	doubted bool
 }
 
 // Of a transaction's items under one key, only so many count toward its heat. Otherwise a large transaction would make the key hot by itself, and never be served.
@@ -56,9 +58,12 @@ type part struct {
 	req    *wire.Request // as it was given
 	result *wire.TransactionResult_Part
 
-	follows   bool // see wire.Step
-	contended bool // an attempt has found it locked, or changing
-	sentBack  bool // its leader has called it crowded, and won't be listened to again
+	tablePrice uint32 // see wire.Step
+	prepaid    bool   // that has been paid
+	follows    bool   // see wire.Step
+	visited    bool   // its leader has had a step for it. The next are the router's doing, and don't make the key hotter
+	contended  bool   // an attempt has found it locked, or changing
+	sentBack   bool   // its leader has called it crowded, and won't be listened to again
 }
 
 // Run takes a transaction: requests for different items, each in the table of the same index. They are either all GETs,
@@ -92,10 +97,17 @@ func (co *Coordinator) Run(now time.Duration, tables []*Table, requests []*wire.
 	for i := visitingItems; i < len(t.parts); i++ {
 		t.parts[i].follows = keyOf(t.parts[i]) == keyOf(t.parts[i-visitingItems])
 	}
+	addUpPrices(t.parts)
 	t.digest = digestOf(t.parts)
 	if shed := t.shed(); shed != nil {
 		t.refuse(shed, shed.table.ShedReply(now, t.writes))
-	} else if t.writes {
+	} else {
+		t.begin()
+	}
+}
+
+func (t *transaction) begin() {
+	if t.writes {
 		t.try()
 	} else {
 		readTwice(t)
@@ -135,10 +147,13 @@ func (t *transaction) request(p *part, kind wire.Request_Kind, step *wire.Step) 
 	req := &wire.Request{
 		Kind: kind, Step: step, Hash: given.Hash, Key: given.Key, Units: given.Units, Announced: given.Announced,
 		RequestId: given.RequestId, SignedMs: given.SignedMs, RandomId: given.RandomId, Strong: kind == wire.Request_GET,
-		QueuedMs: uint32(max(t.r.now-t.r.unread()-t.arrived, 0).Milliseconds()),
+		QueuedMs: uint32(max(t.r.now-t.r.unread()-t.arrived, 0).Milliseconds()), UnreadMs: given.UnreadMs, Attempt: given.Attempt,
 	}
-	if step != nil {
-		step.Follows = p.follows
+	if step != nil && step.Role != wire.Step_PAY {
+		req.Noticed, p.visited = p.visited, true
+		if step.Follows, step.TablePrice = p.follows, p.tablePrice; p.prepaid {
+			req.PageStep, req.PageAgeNs = wire.PageStep_LATER_READ, int64(t.r.now-t.arrived) // it pays only the ceiling
+		}
 	}
 	if kind == wire.Request_WRITE || step.Is(wire.Step_READ_ONCE) {
 		req.Body, req.Units = given.Body, p.leastPrice()
@@ -150,8 +165,11 @@ func (p *part) leastPrice() uint32 { return wire.TransactionPrice * max(1, p.req
 
 // send starts a step, which takes the path of any request. Its transaction already has its share of the router's capacity.
 func (t *transaction) send(p *part, req *wire.Request, deadline time.Duration, then func(*wire.Reply)) *call {
-	c := newCall(t.r, p.table, req, deadline, t.gone, then)
-	c.weight, c.step = 0, true
+	c := newCall(t.r, p.table, req, deadline, t.gone, nil)
+	c.weight, c.step, c.answer = 0, true, func(reply *wire.Reply) {
+		t.doubted = t.doubted || t.writes && c.outcome.inDoubt()
+		then(reply)
+	}
 	t.r.route(c)
 	return c
 }
@@ -183,6 +201,9 @@ func (co *Coordinator) proceed() {
 
 func (t *transaction) end(reply *wire.Reply) {
 	invariant.Hold(t.answer != nil, "a transaction is answered once")
+	if t.doubted && reply.Status == wire.Reply_REFUSED {
+		reply = unanswered
+	}
 	t.r.capacity.leave(t.weight)
 	t.r.env.Answer(t.answer, reply)
 	t.answer = nil
@@ -218,9 +239,12 @@ func (t *transaction) conclude(status wire.StepResult_Status) {
 }
 
 // refuse ends a transaction that has had no effect, with a part's reply.
-// If that is unknown, so is the transaction: a failed condition may have been recorded, which a retry would be told of.
 func (t *transaction) refuse(p *part, reply *wire.Reply) {
-	if reply.Status == wire.Reply_UNKNOWN && !t.writes {
+	if reply.PayFirst {
+		prepay(t, p)
+		return
+	}
+	if reply.Status == wire.Reply_UNKNOWN {
 		reply = unreachable
 	}
 	if reply = blame(p, reply); reply.Refusal.OverALimit() {
@@ -240,6 +264,10 @@ func blame(p *part, reply *wire.Reply) *wire.Reply {
 // denyUnlessSeen gives an answer from which a client concludes that the transaction never took effect.
 // An earlier attempt may have had any of the items for its anchor, so all their leaders are asked about it first (inquiry.go).
 func (t *transaction) denyUnlessSeen(denial *wire.Reply) {
+	if t.doubted {
+		t.end(unanswered)
+		return
+	}
 	if !t.writes || !t.parts[0].req.MayRepeat {
 		t.end(denial)
 		return

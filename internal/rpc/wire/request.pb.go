@@ -507,16 +507,22 @@ type Request struct {
 	SignedMs  int64                  `protobuf:"varint,45,opt,name=signed_ms,json=signedMs,proto3" json:"signed_ms,omitempty"`  // likewise: the date of the client's signature, in Unix milliseconds; zero if there is none
 	RandomId  bool                   `protobuf:"varint,47,opt,name=random_id,json=randomId,proto3" json:"random_id,omitempty"`  // likewise: the ID has no date, even if it looks like a UUIDv7
 	// For a probe with an ID: if that has no result, log that its attempts signed up to signed_ms are to get this refusal.
-	Bar                Refusal  `protobuf:"varint,46,opt,name=bar,proto3,enum=heatsink.v1.Refusal" json:"bar,omitempty"`
-	BarAnyDate         bool     `protobuf:"varint,48,opt,name=bar_any_date,json=barAnyDate,proto3" json:"bar_any_date,omitempty"`                       // and so are all later ones
-	Digest             uint64   `protobuf:"fixed64,52,opt,name=digest,proto3" json:"digest,omitempty"`                                                  // with a bar: the WriteDigest of the write to bar. If the ID's result is that write's success, the answer is WRITTEN
-	Step               *Step    `protobuf:"bytes,340,opt,name=step,proto3" json:"step,omitempty"`                                                       // if it is a part of a transaction
-	Strong             bool     `protobuf:"varint,8,opt,name=strong,proto3" json:"strong,omitempty"`                                                    // reads only
-	Units              uint32   `protobuf:"varint,9,opt,name=units,proto3" json:"units,omitempty"`                                                      // the least that it can cost
-	Generation         uint64   `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`                                           // of the router's descriptor; if it is old, the reply corrects it
-	TimeoutMs          uint32   `protobuf:"varint,11,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`                            // how long the router will still wait
-	WaitedMs           uint32   `protobuf:"varint,15,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`                               // how long ago it arose, if a failover, a pause or an earlier try has held it up
-	QueuedMs           uint32   `protobuf:"varint,280,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`                              // the rest of its age, which it has spent in queues and sockets
+	Bar        Refusal  `protobuf:"varint,46,opt,name=bar,proto3,enum=heatsink.v1.Refusal" json:"bar,omitempty"`
+	BarAnyDate bool     `protobuf:"varint,48,opt,name=bar_any_date,json=barAnyDate,proto3" json:"bar_any_date,omitempty"` // and so are all later ones
+	Digest     uint64   `protobuf:"fixed64,52,opt,name=digest,proto3" json:"digest,omitempty"`                            // with a bar: the WriteDigest of the write to bar. If the ID's result is that write's success, the answer is WRITTEN
+	Step       *Step    `protobuf:"bytes,340,opt,name=step,proto3" json:"step,omitempty"`                                 // if it is a part of a transaction
+	Strong     bool     `protobuf:"varint,8,opt,name=strong,proto3" json:"strong,omitempty"`                              // reads only
+	Units      uint32   `protobuf:"varint,9,opt,name=units,proto3" json:"units,omitempty"`                                // the least that it can cost
+	Generation uint64   `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`                     // of the router's descriptor; if it is old, the reply corrects it
+	TimeoutMs  uint32   `protobuf:"varint,11,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`      // how long the router will still wait
+	WaitedMs   uint32   `protobuf:"varint,15,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`         // how long ago it arose, if a failover, a pause or an earlier try has held it up
+	QueuedMs   uint32   `protobuf:"varint,280,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`        // the rest of its age, which it has spent in queues and sockets
+	UnreadMs   uint32   `protobuf:"varint,330,opt,name=unread_ms,json=unreadMs,proto3" json:"unread_ms,omitempty"`        // of a write: how long it lay in its router's socket, by the kernel's count, if that was long
+	Attempt    uint32   `protobuf:"varint,331,opt,name=attempt,proto3" json:"attempt,omitempty"`                          // of a write under an SDK's ID: the SDK's count, from 1. Otherwise zero
+	Attempts   []uint64 `protobuf:"varint,332,rep,packed,name=attempts,proto3" json:"attempts,omitempty"`                 // of an inquiry: the Attempt of each write in its body
+	// Of a write. Its leader fills these in, if it may not remember every denial that concerns it: see DenialsCommand.
+	CheckDenials       bool     `protobuf:"varint,333,opt,name=check_denials,json=checkDenials,proto3" json:"check_denials,omitempty"`
+	PredatesMemory     bool     `protobuf:"varint,334,opt,name=predates_memory,json=predatesMemory,proto3" json:"predates_memory,omitempty"`            // it reached its router before the leader's memory begins
 	WantedNs           int64    `protobuf:"varint,281,opt,name=wanted_ns,json=wantedNs,proto3" json:"wanted_ns,omitempty"`                              // of a write: a time on the node's clock after which its client was still waiting, or zero. The node fills it in
 	Stale              bool     `protobuf:"varint,32,opt,name=stale,proto3" json:"stale,omitempty"`                                                     // it was caught in an outage that lasted longer than a failover
 	Retry              bool     `protobuf:"varint,12,opt,name=retry,proto3" json:"retry,omitempty"`                                                     // an earlier attempt may have applied, so its result is to be looked for before admission
@@ -699,6 +705,41 @@ func (x *Request) GetQueuedMs() uint32 {
 	return 0
 }
 
+func (x *Request) GetUnreadMs() uint32 {
+	if x != nil {
+		return x.UnreadMs
+	}
+	return 0
+}
+
+func (x *Request) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Request) GetAttempts() []uint64 {
+	if x != nil {
+		return x.Attempts
+	}
+	return nil
+}
+
+func (x *Request) GetCheckDenials() bool {
+	if x != nil {
+		return x.CheckDenials
+	}
+	return false
+}
+
+func (x *Request) GetPredatesMemory() bool {
+	if x != nil {
+		return x.PredatesMemory
+	}
+	return false
+}
+
 func (x *Request) GetWantedNs() int64 {
 	if x != nil {
 		return x.WantedNs
@@ -816,6 +857,7 @@ type Reply struct {
 	Routes       []*Route               `protobuf:"bytes,8,rep,name=routes,proto3" json:"routes,omitempty"`                                      // may come with any status
 	SendAgain    bool                   `protobuf:"varint,280,opt,name=send_again,json=sendAgain,proto3" json:"send_again,omitempty"`            // with MISADDRESSED, to a router that said clients_wait: this node leads, but needs a later word of that
 	Part         uint32                 `protobuf:"varint,340,opt,name=part,proto3" json:"part,omitempty"`                                       // of a transaction that is REFUSED or has NO_TABLE: which of its requests met that; or of a step, which of its items
+	PayFirst     bool                   `protobuf:"varint,342,opt,name=pay_first,json=payFirst,proto3" json:"pay_first,omitempty"`               // with a step's refusal: its table_price must be paid at once
 	Stamp        []byte                 `protobuf:"bytes,341,opt,name=stamp,proto3" json:"stamp,omitempty"`                                      // for READ_STAMPED. Two are equal only if the item was neither locked nor changed between them. Empty if it is locked
 	DiskFull     bool                   `protobuf:"varint,15,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`                // is why it was refused as BUSY
 	Index        string                 `protobuf:"bytes,240,opt,name=index,proto3" json:"index,omitempty"`                                      // the name of the global index for whose sake a write was refused
@@ -928,6 +970,13 @@ func (x *Reply) GetPart() uint32 {
 		return x.Part
 	}
 	return 0
+}
+
+func (x *Reply) GetPayFirst() bool {
+	if x != nil {
+		return x.PayFirst
+	}
+	return false
 }
 
 func (x *Reply) GetStamp() []byte {
@@ -1173,7 +1222,7 @@ const file_request_proto_rawDesc = "" +
 	"\vlateness_ns\x18\x06 \x01(\x03R\n" +
 	"latenessNs\x12\x17\n" +
 	"\x06losing\x18\x98\x02 \x01(\bR\x06losing\x12\x15\n" +
-	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xc4\b\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xea\t\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -1200,6 +1249,11 @@ const file_request_proto_rawDesc = "" +
 	"timeout_ms\x18\v \x01(\rR\ttimeoutMs\x12\x1b\n" +
 	"\twaited_ms\x18\x0f \x01(\rR\bwaitedMs\x12\x1c\n" +
 	"\tqueued_ms\x18\x98\x02 \x01(\rR\bqueuedMs\x12\x1c\n" +
+	"\tunread_ms\x18\xca\x02 \x01(\rR\bunreadMs\x12\x19\n" +
+	"\aattempt\x18\xcb\x02 \x01(\rR\aattempt\x12\x1b\n" +
+	"\battempts\x18\xcc\x02 \x03(\x04R\battempts\x12$\n" +
+	"\rcheck_denials\x18\xcd\x02 \x01(\bR\fcheckDenials\x12(\n" +
+	"\x0fpredates_memory\x18\xce\x02 \x01(\bR\x0epredatesMemory\x12\x1c\n" +
 	"\twanted_ns\x18\x99\x02 \x01(\x03R\bwantedNs\x12\x14\n" +
 	"\x05stale\x18  \x01(\bR\x05stale\x12\x14\n" +
 	"\x05retry\x18\f \x01(\bR\x05retry\x12\x1d\n" +
@@ -1222,7 +1276,7 @@ const file_request_proto_rawDesc = "" +
 	"\x05QUERY\x10\x02\x12\b\n" +
 	"\x04SCAN\x10\x03\x12\t\n" +
 	"\x05PROBE\x10\x04\x12\v\n" +
-	"\aINQUIRY\x10\x05J\x04\b\x14\x10\x15\"\x9a\x05\n" +
+	"\aINQUIRY\x10\x05J\x04\b\x14\x10\x15\"\xb8\x05\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x19.heatsink.v1.Reply.StatusR\x06status\x12\x12\n" +
@@ -1234,7 +1288,8 @@ const file_request_proto_rawDesc = "" +
 	"\x06routes\x18\b \x03(\v2\x12.heatsink.v1.RouteR\x06routes\x12\x1e\n" +
 	"\n" +
 	"send_again\x18\x98\x02 \x01(\bR\tsendAgain\x12\x13\n" +
-	"\x04part\x18\xd4\x02 \x01(\rR\x04part\x12\x15\n" +
+	"\x04part\x18\xd4\x02 \x01(\rR\x04part\x12\x1c\n" +
+	"\tpay_first\x18\xd6\x02 \x01(\bR\bpayFirst\x12\x15\n" +
 	"\x05stamp\x18\xd5\x02 \x01(\fR\x05stamp\x12\x1b\n" +
 	"\tdisk_full\x18\x0f \x01(\bR\bdiskFull\x12\x15\n" +
 	"\x05index\x18\xf0\x01 \x01(\tR\x05index\x12%\n" +
