@@ -74,7 +74,7 @@ func (c *call) sendAll(parts []*part) {
 			entries += len(p.entries)
 		}
 		c.leaveLane()
-		defer c.server.lanes.paceBatch(parts[0].table.flow(), entries)()
+		defer c.server.pacer.pace(parts[0].table.flow(), entries)()
 	}
 	var sending sync.WaitGroup
 	for _, p := range parts {

@@ -21,10 +21,6 @@ const (
 	// laneWait is how long a request waits for a lane before it is refused. It may
 	// wait twice, and must still have time to be served.
 	laneWait = time.Second
-
-	// So many large batches are on their way at a time, each for at most entryTime for each of its entries.
-	batchesAtOnce = 4
-	entryTime     = 50 * time.Microsecond
 )
 
 // lanes keep costly requests from taking every core. Hashing and decoding 16 MiB takes
@@ -32,29 +28,10 @@ const (
 // behind all of those. So costly work is done on at most half the cores, and huge work on one.
 //
 // A call holds a lane only while it computes, never while it waits for its client or the cluster.
-type lanes struct {
-	large, huge *lane.Lane
-	batches     *lane.Lane // the exception: see paceBatch
-}
+type lanes struct{ large, huge *lane.Lane }
 
 func newLanes(cores int) *lanes {
-	return &lanes{large: lane.New(max(1, cores/2), laneBacklog), huge: lane.New(1, laneBacklog), batches: lane.New(batchesAtOnce, 0)}
-}
-
-// paceBatch waits for a large batch's turn to be sent. Call answered once all of it has been.
-//
-// A router can decode entries ten times as fast as nodes serve them. The excess would wait in the streams' sockets, where no other
-// request can pass it, so it waits here. A batch soon gives up its place, since it may be waiting for tokens or a leader, and none is refused for want of one.
-func (l *lanes) paceBatch(flow queue.Flow, entries int) (answered func()) {
-	if !l.batches.Enter(queue.Request{Flow: flow, Cost: int64(entries)}, time.Now().Add(laneWait)) {
-		return func() {}
-	}
-	overdue := time.AfterFunc(time.Duration(entries)*entryTime, l.batches.Leave)
-	return func() {
-		if overdue.Stop() {
-			l.batches.Leave()
-		}
-	}
+	return &lanes{large: lane.New(max(1, cores/2), laneBacklog), huge: lane.New(1, laneBacklog)}
 }
 
 // unverifiedFlow is that of a body whose signature has yet to be checked. Anybody can name any key, so it is

@@ -3,10 +3,8 @@ package dynamo
 import (
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"heatsink/internal/fairness/queue"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -104,20 +102,4 @@ func TestHugeExpressionsAreWasteThoughTheyAreServed(t *testing.T) {
 	d.server.waste.mu.Unlock()
 	d.call("DeleteItem", huge).has("X-Heatsink-Refusal", "busy")
 	d.call("PutItem", putWith(text(390_000))).is(`{}`)
-}
-
-func TestLargeBatchesTakeTurnsButOneThatIsStuckHoldsUpNone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const entries = 100
-		l, began := newLanes(8), time.Now()
-		for range 3 * batchesAtOnce {
-			l.paceBatch(queue.Flow{}, entries)()
-		}
-		for i := range 3 * batchesAtOnce {
-			defer l.paceBatch(queue.Flow{}, entries)()
-			if got, want := time.Since(began), time.Duration(i/batchesAtOnce)*entries*entryTime; got != want {
-				t.Errorf("behind %d unanswered batches, one left after %v, not %v", i, got, want)
-			}
-		}
-	})
 }

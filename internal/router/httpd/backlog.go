@@ -66,7 +66,7 @@ func (b *backlog) take(chores []chore) []chore {
 }
 
 func (b *backlog) count() {
-	patient := b.waiting.Queued(unread) + b.waiting.Queued(refusals)
+	patient := b.waiting.Queued(refusals)
 	b.len.Store(int32(b.waiting.Len() - patient + evloop.Patient(patient)))
 }
 
