@@ -124,7 +124,6 @@ func (c *choice) consider(other choice) {
 func (pl *plan) balance() {
 	nodes := slices.DeleteFunc(slices.Clone(pl.nodes), func(n *node) bool { return !n.condition.running() })
 	slices.SortStableFunc(nodes, func(a, b *node) int { return cmp.Compare(a.held.total(), b.held.total()) })
-	pl.reviewRelapses(nodes)
 	pl.cells.plans++
 	var targets []*node
 	inZone := map[cellZone]int{}
@@ -132,7 +131,7 @@ func (pl *plan) balance() {
 		if n.condition == Full {
 			n.overfilledUntil = pl.now + overfilledRest
 		}
-		if place := (cellZone{n.cell, n.zone}); n.condition == Up && inZone[place] < targetsPerZone {
+		if place := (cellZone{n.cell, n.zone}); n.condition == Up && !n.congestion.slow && inZone[place] < targetsPerZone {
 			inZone[place]++
 			targets = append(targets, n)
 		}
@@ -154,7 +153,7 @@ func (pl *plan) search(n *node, as role, visit func(*partition)) {
 	start := pl.rand.IntN(len(n.partitions) + 1)
 	for i := range n.partitions {
 		p := n.partitions[(start+i)%len(n.partitions)]
-		if role(p.leader == n) == as && pl.now >= p.restUntil && p.steerable() && (p.Healthy || p.degraded()) {
+		if role(p.leader == n) == as && pl.now >= p.restUntil && p.steerable() && (p.Healthy || p.degraded() || p.hasSlowSeat()) {
 			visit(p)
 		}
 	}
@@ -181,7 +180,6 @@ func (pl *plan) shedLeaders(n *node) {
 func (pl *plan) transfer(from *node, c choice) {
 	pl.take(Transfer, c.p, from, c.to, c.reason)
 	c.p.restUntil = pl.now + leaderRest
-	c.to.beginTrial(pl.now)
 }
 
 // mayLeadMore is false of a node that is busy with a repair, whose network is no better, or that a router can't reach.
@@ -191,7 +189,7 @@ func (n *node) mayLeadMore(from *node, now time.Duration) bool {
 
 // welcomesLeader is also false of a node that has lately had to be relieved. It is for transfers that only even things out.
 func (n *node) welcomesLeader(from *node, now time.Duration) bool {
-	return n.mayLeadMore(from, now) && now >= max(n.congestion.sparedUntil, n.relapses.backoffUntil, n.badLinkUntil)
+	return n.mayLeadMore(from, now) && now >= max(n.congestion.sparedUntil, n.badLinkUntil)
 }
 
 func (pl *plan) bestTransfer(n *node) (best choice) {
@@ -220,14 +218,14 @@ func (pl *plan) shedReplicas(n *node, targets []*node) {
 			return
 		}
 		pl.take(Move, c.p, n, c.to, c.reason)
-		c.p.restUntil = pl.now + replicaRest
+		c.p.settledUntil = pl.now + replicaRest
 		shed += c.p.traffic()
 	}
 }
 
 // bestMove also reports whether a step was passed over only because others are under way.
 // It leaves leaders' replicas alone, since moving one would cost a transfer as well.
-// A replica goes to a target in its partition's cell, and only the need for another zone takes it anywhere else.
+// A replica goes to a target in its partition's cell.
 func (pl *plan) bestMove(n *node, targets []*node) (best choice, blocked bool) {
 	lighter := map[int][]*node{} // by cell
 	for _, to := range targets {
@@ -236,26 +234,18 @@ func (pl *plan) bestMove(n *node, targets []*node) (best choice, blocked bool) {
 		}
 	}
 	pl.search(n, following, func(p *partition) {
-		crowded, candidates := n.sharesZone(p.seats), lighter[p.cell()]
-		if crowded > 0 {
-			candidates = targets
-		} else if p.bound && n.cell != p.cell() {
+		if p.bound && n.cell != p.cell() {
 			return // it is to leave the cell
 		}
-		if !p.Healthy || p.leader.congestion.late() || len(candidates) == 0 {
+		candidates := lighter[p.cell()]
+		if !p.Healthy || pl.now < p.settledUntil || p.leader.congestion.late() || len(candidates) == 0 {
 			return
 		}
 		others := p.without(n)
 		for _, to := range candidates {
 			c := choice{p, to, gain(p.heldWeight(), n.held, to.held), "its node holds more than its share"}
-			if shared := to.sharesZone(others); shared > crowded || slices.Contains(p.seats, to) || to.congestion.late() {
-				continue
-			} else if shared < crowded {
-				c.gain, c.reason = zoneGain-to.held.total(), "another replica is in the same zone"
-				if to.cell != p.cell() {
-					c.gain /= 2
-				}
-			} else if c.gain <= best.gain || to.cell != p.cell() || to.extraPeers(others, maxPeers) > 0 {
+			if c.gain <= best.gain || to.sharesZone(others) > n.sharesZone(others) || slices.Contains(p.seats, to) ||
+				to.congestion.late() || to.extraPeers(others, maxPeers) > 0 {
 				continue
 			}
 			if to.hasRoom(p, balanceTraffic) && p.leader.hasRoom(p, balanceTraffic) {
@@ -267,6 +257,3 @@ func (pl *plan) bestMove(n *node, targets []*node) (best choice, blocked bool) {
 	})
 	return best, blocked
 }
-
-// zoneGain puts separating two replicas ahead of any gain in balance.
-const zoneGain = 1e12
