@@ -7,7 +7,7 @@ and a player's own item stays locked while the transaction queues at the pool. A
 **Decision.** Two-phase commit in which the last item is never locked. A router prepares all the other items, and then writes the hottest one, the *anchor*.
 That write's log entry is the decision. It is an ordinary write in all other ways, so it can be [combined](combined-writes.md) with thousands of others.
 
-All figures here are from the simulation, where a write takes 2.9 ms.
+All figures here are from the simulation, where a write takes 2.9 ms, unless they say otherwise. [Checking transactions](checking-transactions.md) has the checker.
 
 ## The protocol
 
@@ -64,7 +64,7 @@ That logs nothing. If it fails, the transaction takes locks like one that writes
 ## Waiting
 
 Items have one order, by table, hash and key. A step may wait for a lock for 700 ms only if its attempt holds no later one, so those waits form no cycle.
-Any other step waits 10 to 50 ms. Its attempt then lets go of everything, and the next takes that item in its turn. Routers remember for 2 s which keys were contended.
+Any other step waits for about as long as a lock lasts, and at least 10 ms. Its attempt then lets go of everything, and the next takes that item in its turn. Routers remember for 2 s which keys were contended.
 Hot items are locked first, so a player's item is not held while they are waited for. A lock goes to the oldest transaction, and writes that take no lock go ahead of them all.
 
 No attempt begins while its router knows that one of its items has no leader. A waiting write leaves its item's queue and admission's count of work in flight. Otherwise one abandoned lock would have got its partition's other keys refused. That was only reasoned.
@@ -100,8 +100,10 @@ These were only reasoned.
 ## Wrong guesses
 
 - **Any hot item may decide, out of its order.** With eight accounts and 75 trades a second, up to a sixth were cancelled. An attempt waited briefly for its anchor, gave up, and at once took its other locks again, ahead of the transaction that it was waiting for.
-  Now an item that others lock is taken in order. All trades are served, within 36 to 138 ms at p99. At 600 a second, 230 to 290 are served, and nearly all the others are refused at once.
+  Now an item that others lock is taken in order. All trades are served, within 44 to 202 ms at p99. At 600 a second, 190 to 280 are served, and nearly all the others are refused at once.
 - **A lock should go to the step that came first.** A transaction that held three locks then queued behind some that held none.
+- **That rule can apply to a pool too.** On slow disks, a few transactions locked the pool, the entries that met them took to locking it, and 35% were refused. Now an entry waits for as long as a lock lasts, and 9% are, against 6% of plain writes.
+- **A prepare is a player's request.** With a whole cluster on three overloaded cores, prepares crowded out bystanders for decisions that were then refused, and bystanders' p99 rose 48 times. They now give way if their anchor is hot, and it rose 16 times. Those are rough figures, of three runs each. Most entries fail there either way.
 - **Each item is a request.** One transaction of 100 items under one key made that key hot, and was always refused. Now four of them count, and the rest take what ordinary keys leave. A router's own further attempts don't count either.
 - **Each step can pay for itself.** Ten items on a budget of 5 need 4 s of tokens, so the first locks went stale before the last were taken. A transaction that costs over half a second of a budget now pays first, as a page does.
 - **A hint of heat comes soon enough.** At twice the price, the pool's first entries emptied the ceiling before its writes were combined, and one in 5,000 was refused. Now five transactions at one item are a crowd.
@@ -116,6 +118,10 @@ Its seeds from 34,000,000,000 move gold through every fault, while routers pause
 - A snapshot that narrowed a replica's range left the locks of the rest on the disk. It had always left the changes owed to global indexes there too.
 
 Eight bugs were then [planted](../docs/promises.md#does-the-check-catch-bugs), and the 20 default seeds caught each. Two were caught by only one or two seeds: a router that aborts what is in doubt, and a locked item that expires.
+
+It missed two wrong answers, which a separate check on real processes found.
+A transaction of reads returned each item's second value, but an item that isn't cached is read after its stamp is taken, and so could be newer than both stamps. It now returns the first.
+And the digest left out the tables, so a token that was used again with one item moved to another table passed for a retry.
 
 ## What remains
 

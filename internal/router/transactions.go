@@ -17,6 +17,7 @@ func (b *backend) Transact(tables []dynamo.Table, requests []*wire.Request, dead
 	routed := make([]*dispatch.Table, len(tables))
 	for i, t := range tables {
 		t.(*table).markIfAnnounced(requests[i])
+		requests[i].Digest = wire.WriteDigest([]byte(t.Meta().Name))
 		routed[i] = t.(*table).Table
 	}
 	b.dispatcher.Transact(routed, requests, deadline, gone, answer)

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"heatsink/internal/data/expr"
 	"heatsink/internal/data/item"
 	"heatsink/internal/data/keyspace"
+	"heatsink/internal/lab/history"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
@@ -286,6 +288,39 @@ func TestABacklogOfTransactionsDrains(t *testing.T) {
 		m.w.runFor(requestTimeout)
 		m.wantAllDone("last trades", traded, 110)
 		m.wantAllDone("last writes", written, 100)
+	})
+}
+
+// An item that is too large for the cache is read some time after its stamp is taken, and may have changed by then.
+func TestASlowReadShowsNoHalfOfATransaction(t *testing.T) {
+	playMarket(t, 4000, func(m market) {
+		w, pair := m.w, []holding{{"pools", "small"}, {"players", "large"}}
+		players := w.control.named("players")
+		body, err := (&wire.Write{Item: with(with(nil, "pk", item.String("large")), "padding", item.String(strings.Repeat("x", 17<<10)))}).MarshalVT()
+		must(err)
+		put := &wire.Request{Kind: wire.Request_WRITE, Key: encoded("large"), Hash: hashOf(players, "large"), Body: body, Units: 18, RequestId: []byte("put")}
+		caller{router: w.routers[0]}.send(players, put, func(*wire.Reply) {})
+		w.runFor(time.Second)
+		w.every(w.around(2*ms), func() bool {
+			w.readTimes = map[uint64]time.Duration{players.id: pick(w, 0, 0, 40*ms)}
+			return true
+		})
+		m.over(10*time.Second, 60, func(b *tab, r *router, _ int) { m.pay(b, r, pair...) })
+		served := 0
+		m.over(10*time.Second, 150, func(_ *tab, r *router, _ int) {
+			tables, requests := w.clients.compile(m.readOf(pair))
+			caller{router: r}.transact(tables, requests, func(reply *wire.Reply) {
+				read := try{clients: w.clients, attempt: history.Attempt{Request: m.readOf(pair).Request}}
+				if reply.Status == wire.Reply_DONE && read.readParts(reply.Body) == history.Done {
+					if served++; read.attempt.Results[0].Saw.Gold != read.attempt.Results[1].Saw.Gold {
+						t.Errorf("read %v", read.attempt.Results)
+					}
+				}
+			})
+		})
+		if w.runFor(11 * time.Second); served < 100 {
+			t.Errorf("only %d reads were served", served)
+		}
 	})
 }
 

@@ -20,6 +20,7 @@ func readTwice(t *transaction) {
 			readAll(t, twice, wire.Step_READ_STAMPED, func(after []*wire.Reply) {
 				var moved *part
 				for i, p := range twice {
+					p.result.Body = before[i].Body // a value is read after its stamp is taken, so only the first lies between the two
 					if len(before[i].Stamp) == 0 || !bytes.Equal(before[i].Stamp, after[i].Stamp) {
 						moved, p.contended = p, true
 					}

@@ -68,7 +68,8 @@ type part struct {
 
 // Run takes a transaction: requests for different items, each in the table of the same index. They are either all GETs,
 // or all WRITEs with the same request ID, date, RandomId and MayRepeat. Each is as it would be for [Router.Send], with the price
-// of a call for one item. The caller gives them away. Env.Answer follows once, by the deadline:
+// of a call for one item, and with a Digest of its table's name.
+// The caller gives them away. Env.Answer follows once, by the deadline:
 //
 //	DONE               the body is a wire.TransactionResult
 //	REFUSED, NO_TABLE  no effect; the reply's Part says which request met that
@@ -130,11 +131,11 @@ func (t *transaction) shed() *part {
 	return nil
 }
 
-// digestOf leaves out the tables' IDs and the order that follows from them, so that a retry is still known in a restored table.
+// digestOf goes by the tables' names, and not by their IDs or the order that follows from those, so that a retry is still known in a restored table.
 func digestOf(parts []*part) (sum uint64) {
 	for _, p := range parts {
 		d := xxhash.NewWithSeed(uint64(p.index))
-		_, _ = d.Write(binary.BigEndian.AppendUint64(nil, wire.WriteDigest(p.req.Body)))
+		_, _ = d.Write(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, p.req.Digest), wire.WriteDigest(p.req.Body)))
 		_, _ = d.Write(p.req.Key)
 		sum += d.Sum64()
 	}
