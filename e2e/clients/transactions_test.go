@@ -34,7 +34,9 @@ func (a application) trades() {
 	again, err := a.other.TransactWriteItems(a.ctx, purchase("swords", 60, 1))
 	Check(a.t, err)
 	a.equal(again.ConsumedCapacity[0].ReadCapacityUnits, new(2.0))
-	for _, altered := range []*dynamodb.TransactWriteItemsInput{purchase("swords", 1, 1), purchase("swords", 60, 2)} {
+	moved := purchase("swords", 60, 1)
+	moved.TransactItems[1].Put.TableName = purses
+	for _, altered := range []*dynamodb.TransactWriteItemsInput{moved, purchase("swords", 1, 1), purchase("swords", 60, 2)} {
 		_, err = a.other.TransactWriteItems(a.ctx, altered)
 		a.equal(errorCode(err), "IdempotentParameterMismatchException")
 	}
