@@ -294,20 +294,20 @@ func TestABacklogOfTransactionsDrains(t *testing.T) {
 // An item that is too large for the cache is read some time after its stamp is taken, and may have changed by then.
 func TestASlowReadShowsNoHalfOfATransaction(t *testing.T) {
 	playMarket(t, 4000, func(m market) {
-		w, pair := m.w, []holding{{"pools", "small"}, {"players", "large"}}
-		players := w.control.named("players")
-		body, err := (&wire.Write{Item: with(with(nil, "pk", item.String("large")), "padding", item.String(strings.Repeat("x", 17<<10)))}).MarshalVT()
-		must(err)
-		put := &wire.Request{Kind: wire.Request_WRITE, Key: encoded("large"), Hash: hashOf(players, "large"), Body: body, Units: 18, RequestId: []byte("put")}
-		caller{router: w.routers[0]}.send(players, put, func(*wire.Reply) {})
-		w.runFor(time.Second)
-		w.every(w.around(2*ms), func() bool {
-			w.readTimes = map[uint64]time.Duration{players.id: pick(w, 0, 0, 40*ms)}
-			return true
+		const pairs, length = 400, 10 * time.Second
+		w, players, served := m.w, m.w.control.named("players"), 0
+		m.over(length, pairs, func(_ *tab, r *router, i int) {
+			key := player("large", i).key
+			body, err := (&wire.Write{Item: with(with(nil, "pk", item.String(key)), "padding", item.String(strings.Repeat("x", 17<<10)))}).MarshalVT()
+			must(err)
+			put := &wire.Request{Kind: wire.Request_WRITE, Key: encoded(key), Hash: hashOf(players, key), Body: body, Units: 18, RequestId: []byte("put")}
+			caller{router: r}.send(players, put, func(*wire.Reply) {})
 		})
-		m.over(10*time.Second, 60, func(b *tab, r *router, _ int) { m.pay(b, r, pair...) })
-		served := 0
-		m.over(10*time.Second, 150, func(_ *tab, r *router, _ int) {
+		w.runFor(length + time.Second)
+		w.extremes, w.faults.single = true, true // so some jobs begin up to 20 ms late
+		m.over(length, pairs, func(b *tab, r *router, i int) {
+			pair := []holding{{"pools", fmt.Sprint(i)}, player("large", i)}
+			w.after(w.between(ms, 3*ms), func() { m.pay(b, r, pair...) })
 			tables, requests := w.clients.compile(m.readOf(pair))
 			caller{router: r}.transact(tables, requests, func(reply *wire.Reply) {
 				read := try{clients: w.clients, attempt: history.Attempt{Request: m.readOf(pair).Request}}
@@ -318,7 +318,7 @@ func TestASlowReadShowsNoHalfOfATransaction(t *testing.T) {
 				}
 			})
 		})
-		if w.runFor(11 * time.Second); served < 100 {
+		if w.runFor(length + time.Second); served != pairs {
 			t.Errorf("only %d reads were served", served)
 		}
 	})

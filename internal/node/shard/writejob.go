@@ -94,7 +94,9 @@ func (j *writeJob) handOut() {
 	j.basis.Backlog = l.g.table.feeder.Backlog()
 	for i := range j.items {
 		it := &j.items[i]
-		it.item.Key, it.lock = it.queue.place, l.locks.logged(it.queue.place)
+		if it.item.Key = it.queue.place; st.Transactions != nil || it.queue.locking > 0 {
+			it.lock = l.locks.logged(it.queue.place)
+		}
 		if it.item.Value, it.item.Known = it.queue.logged(st.Fence); !it.item.Known {
 			l.s.host.disk.Begin(&it.item)
 		}
