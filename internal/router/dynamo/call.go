@@ -36,7 +36,7 @@ type call struct {
 	work    int          // that decoding and sending it takes
 	account account
 	deposit deposit
-	paused  bool // its response waits for wastePause
+	pause   time.Duration // from its start, before which its response is not sent
 
 	// What a call that begins again needn't repeat, or mustn't.
 	auth      sigv4.Authorization
@@ -119,8 +119,8 @@ func (c *call) run(step func(*call) error) (answered bool) {
 	c.dischargeBody()
 	c.server.waste.release(c.deposit)
 	c.params.Reset()
-	if answered = !c.paused; c.paused {
-		time.AfterFunc(wastePause-time.Since(c.start), c.http.Finish)
+	if answered = c.pause == 0; !answered {
+		c.http.FinishAfter(c.pause - time.Since(c.start))
 	}
 	*c = call{scratch: c.scratch}
 	calls.Put(c)

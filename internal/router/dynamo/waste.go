@@ -17,6 +17,8 @@ const (
 	// wastePause is how long a refusal for waste takes. Clients that ask again at once would otherwise
 	// keep all the router's cores busy reading and hashing what it then refuses.
 	wastePause = queue.HotPatience * 2 / 3
+	// overweightPause is longer, since one such request takes the router as long as a hundred batches.
+	overweightPause = defaultRetryAfterMs * time.Millisecond
 )
 
 // waste bounds the work that a table's costly requests cause and no unit pays for.
@@ -129,7 +131,8 @@ func (c *call) weigh(t *table, a account, work int) error {
 		}
 	}
 	t.Counter().Count(refusal.Refusal)
-	if c.shed, c.paused = t.refusal(refusal, a.write), true; refusal == overweight {
+	if c.shed, c.pause = t.refusal(refusal, a.write), wastePause; refusal == overweight {
+		c.pause = overweightPause
 		c.shed.detail = "This router has lately been sent too many requests for this table with over 1 MB of expression values"
 		return new(c.shed) // which is no refusal over a limit, and so needs no inquiry
 	}

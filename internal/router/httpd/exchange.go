@@ -113,6 +113,12 @@ func (x *Exchange) Finish() {
 	}
 }
 
+// FinishAfter lets go of the request's body, and calls Finish after so long.
+func (x *Exchange) FinishAfter(pause time.Duration) {
+	x.conn.releaseBody()
+	time.AfterFunc(pause, x.Finish)
+}
+
 // ServePage fills in the response with a handler's answer to Page.
 func (x *Exchange) ServePage(handler http.Handler) {
 	w := &pageWriter{x: x, header: http.Header{}}
