@@ -27,11 +27,12 @@ type rig struct {
 	later  []func()
 
 	down  map[string]bool
+	most  int      // changes that the index takes of a key at a time
 	taken []string // each change's key, with + for an entry and - for a removal
 }
 
 func newRig() *rig {
-	r := &rig{now: time.Second, disk: memory.New(), down: map[string]bool{}}
+	r := &rig{now: time.Second, disk: memory.New(), down: map[string]bool{}, most: math.MaxInt}
 	r.state = &wire.PartitionState{Desc: &wire.Descriptor{Table: tableID, Last: math.MaxUint64}, Settings: &wire.Settings{}}
 	r.feeder = New(r, tableID, rand.New(rand.NewPCG(1, 1)))
 	r.source = r.feeder.Open(r)
@@ -72,8 +73,9 @@ func (r *rig) Send(address string, _ uint64, b *wire.FeedBatch) {
 	desc := &wire.Descriptor{First: half.First, Last: half.Last, Members: []*wire.Member{{Replica: 1, Address: address}}}
 	receipt := &wire.FeedReceipt{Id: b.Id, Index: indexID, Routes: []*wire.Route{{Desc: desc, Leader: 1}}}
 	for _, p := range b.Parts {
-		receipt.Parts = append(receipt.Parts, &wire.FeedReceipt_Part{Taken: uint32(len(p.Changes))})
-		for _, c := range p.Changes {
+		taken := p.Changes[:min(len(p.Changes), r.most)]
+		receipt.Parts = append(receipt.Parts, &wire.FeedReceipt_Part{Taken: uint32(len(taken))})
+		for _, c := range taken {
 			r.taken = append(r.taken, map[bool]string{true: "+", false: "-"}[len(c.Row) > 0]+item.Key(p.Key).Name())
 		}
 	}
@@ -197,5 +199,25 @@ func TestDeletingAnIndexDropsWhatWaitsForIt(t *testing.T) {
 	r.setIndex(false).wait(3 * time.Second)
 	if r.join(0, 1, 1) != 0 || r.records() > 0 || r.feeder.Turn(r.now) || len(r.feeder.senders) > 0 {
 		t.Errorf("%d records are left, and the feeder should be idle and refuse nothing", r.records())
+	}
+}
+
+func TestAFloodOnOneKeyIsLetInNoFasterThanItDrains(t *testing.T) {
+	const offered, drained, turns = 20, 2, 2000
+	r := newRig().setIndex(true)
+	r.most = drained
+	var served, largest, lately int
+	for turn := range turns {
+		for i := range offered {
+			if r.join(turn*offered+i, 1, 1) == 0 && turn >= turns/2 {
+				served, lately = served+1, lately+1
+			}
+		}
+		if r.wait(Period); r.now%reviewEvery == 0 {
+			largest, lately = max(largest, lately), 0
+		}
+	}
+	if perReview := drained * int(reviewEvery/Period); served < drained*turns/2*9/10 || largest > 2*perReview {
+		t.Errorf("%d writes were served, and up to %d between two reviews, in which %d drain", served, largest, perReview)
 	}
 }

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"math"
+	"sync/atomic"
 	"time"
 
 	"heatsink/internal/data/item"
@@ -66,17 +67,23 @@ func (ls *limits) note(now time.Duration, o *outlet, delivered int, refusal wire
 	}
 }
 
-// refusals never change once they are made, so any goroutine may read them.
+// refusals never change once they are made, but for the rations. So any goroutine may ask them.
 type refusals struct {
 	index      uint64
 	seed       keyspace.Seed
 	keys       map[string]wire.Refusal
 	partitions keyspace.Map[wire.Refusal]
+	// rations are the changes that each key with a long queue may yet take before the next review. A flood that was
+	// let in for all that time would come in pulses, each of which holds up the table's other writers.
+	rations map[string]*atomic.Int64
 }
 
 func (r *refusals) of(key item.Key) wire.Refusal {
 	if cause := r.keys[string(key)]; cause != 0 {
 		return cause
+	}
+	if ration := r.rations[string(key)]; ration != nil && ration.Add(-1) < 0 {
+		return wire.Refusal_HOT_KEY
 	}
 	cause, _ := r.partitions.Get(r.seed.Hash(key))
 	return cause
@@ -105,16 +112,20 @@ func (ls *limits) review(now time.Duration, index uint64, b *backlog) {
 	// A review looks at every lane, and must stay a small part of the shard's time.
 	ls.reviewAt = now + max(reviewEvery, time.Duration(len(b.lanes))*5*time.Microsecond)
 	late := survey(now, b)
-	r := &refusals{index: index, seed: b.seed, keys: map[string]wire.Refusal{}}
+	r := &refusals{index: index, seed: b.seed, keys: map[string]wire.Refusal{}, rations: map[string]*atomic.Int64{}}
 	longestAllowed := 2 * shortQueue * (1 - ls.fullness(now, b, late.weight)) // from half full on, that is ever shorter
 	for _, l := range b.lanes {
 		switch o := b.outlets.at(l.hash); {
 		case l.bytes > max((roomBytes-b.bytes)/2, leastKeyBytes):
 			r.keys[l.key] = wire.Refusal_HOT_KEY
 		case !l.isLate(now):
-		case l.weight > shortQueue && float64(l.weight*late.longQueues[o]) > o.delivered.read(now):
+		case l.weight > shortQueue && late.room(now, o, l) < 0:
 			r.keys[l.key] = wire.Refusal_HOT_KEY
 		case float64(min(l.weight, shortQueue)) <= longestAllowed:
+			if l.weight > shortQueue {
+				r.rations[l.key] = new(atomic.Int64)
+				r.rations[l.key].Store(int64(late.room(now, o, l) * float64(l.changes.Len()) / float64(l.weight)))
+			}
 		case l.rest > 0:
 			r.keys[l.key] = wire.Refusal_HOT_KEY
 		default:
@@ -129,7 +140,7 @@ func (ls *limits) review(now time.Duration, index uint64, b *backlog) {
 			}
 		}
 	}
-	if ls.refused = r; len(r.keys) == 0 && r.partitions.Len() == 0 {
+	if ls.refused = r; len(r.keys)+len(r.rations) == 0 && r.partitions.Len() == 0 {
 		ls.refused = nil
 	}
 }
@@ -148,6 +159,11 @@ type lateKeys struct {
 	longQueues map[*outlet]int // for each outlet that has any late key
 	weight     int             // in which none counts for more than a short queue
 	coldWeight int             // of those that aren't hot, and have next to no queue
+}
+
+// room returns the weight by which a long queue may yet grow.
+func (late lateKeys) room(now time.Duration, o *outlet, l *lane) float64 {
+	return o.delivered.read(now)/float64(late.longQueues[o]) - float64(l.weight)
 }
 
 func survey(now time.Duration, b *backlog) lateKeys {
