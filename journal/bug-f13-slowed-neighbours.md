@@ -13,3 +13,7 @@ The simulation doesn't show it: there the ratio is 1.02 under both presets, sinc
 **What was tried.** Nothing since [the work on the router's CPU](router-cpu.md) and on [the tail](tail-latency.md).
 
 **Test.** `TestAnotherTablesBatchesDoNotSlowQuietTables` runs that benchmark on real processes, and is marked as expected to fail. The tournaments have no such test: [it takes many openings](intervals.md) on an idle machine to tell such ratios apart.
+
+## Indexes
+
+A flooded key is now given a ration of writes.

@@ -133,7 +133,7 @@ func (c *call) weigh(t *table, a account, work int) error {
 	t.Counter().Count(refusal.Refusal)
 	if c.shed, c.pause = t.refusal(refusal, a.write), wastePause; refusal == overweight {
 		c.pause = overweightPause
-		c.shed.detail = "This router has lately been sent too many requests for this table with over 1 MB of expression values"
+		c.shed.detail = "This router has lately been sent too many requests for this table that come to over 1 MiB with their expression values"
 		return new(c.shed) // which is no refusal over a limit, and so needs no inquiry
 	}
 	return &c.shed
