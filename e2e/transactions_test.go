@@ -7,11 +7,10 @@ import (
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 	. "heatsink/internal/lab/e2etest"
-	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/workload"
 )
 
-// Each router in turn stays out until every account has taken a write through the others, so nodes must free its locks by themselves.
+// Each of two routers in turn stays out until every account has taken a write through the third, so nodes must free its locks by themselves.
 func TestGoldIsKeptWhileRoutersFailDuringTransactions(t *testing.T) {
 	t.Parallel()
 	rig := Start(t, cluster.Config{Ceiling: RoomyCeiling}, client.Table{ReadBudget: 20_000, WriteBudget: 20_000, Partitions: 6})
@@ -32,9 +31,7 @@ func TestGoldIsKeptWhileRoutersFailDuringTransactions(t *testing.T) {
 				ms.Down(router)
 			}
 			for _, key := range keys {
-				if a := rig.Insist(ctx, rig.NewRequest(history.Append, Table, key), i%2+1); a.Outcome != history.Done {
-					t.Errorf("%v: %s", &a, a.Detail)
-				}
+				Check(t, WriteThrough(ctx, rig, 2, key))
 			}
 			if paused {
 				ms.Resume(router)

@@ -199,18 +199,23 @@ type Fields = map[string]any
 func EveryRouterWrites(ctx context.Context, rig *torture.Rig) error {
 	for router := range rig.Machines.Members(cluster.Router) {
 		for _, key := range workload.Keys("probe", 20) {
-			r := rig.NewRequest(history.Append, Table, key)
-			if err := workload.Until(ctx, func() error {
-				if a := rig.Send(r, router); a.Outcome != history.Done {
-					return fmt.Errorf("%v: %s", &a, a.Detail)
-				}
-				return nil
-			}); err != nil {
+			if err := WriteThrough(ctx, rig, router, key); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// WriteThrough retries one write through one router until it is done.
+func WriteThrough(ctx context.Context, rig *torture.Rig, router int, key string) error {
+	r := rig.NewRequest(history.Append, Table, key)
+	return workload.Until(ctx, func() error {
+		if a := rig.Send(r, router); a.Outcome != history.Done {
+			return fmt.Errorf("%v: %s", &a, a.Detail)
+		}
+		return nil
+	})
 }
 
 // ServedBy returns the partitions that have served the key.
