@@ -26,6 +26,8 @@ type Exchange struct {
 
 	Status int
 	Out    []byte // the response's body; empty at first, but with room
+	// Heavy says that the request was part of a flood or a crowd. Its connection's next one is read after those of others.
+	Heavy bool
 
 	conn     *conn
 	in       *bufio.Reader
