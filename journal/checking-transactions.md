@@ -32,6 +32,8 @@ The other checks of values are unchanged. Each item sees its part of a transacti
 ## The front door
 
 - **A token may always be a retry.** For single writes, an SDK's `attempt=1` spares a refusal the question whether an earlier attempt took effect. But an application that repeats its own `ClientRequestToken` makes a new call, which counts from 1 again, and its token looks just like an SDK's. So every throttled transaction that has a token costs an inquiry for each item.
+- **Attempts under a token are ordered both by count and by date.** At first only the date counted, as for an application's own ID. But every SDK fills in a token, and an independent check stored 41 throttled transactions in a minute, behind a proxy that held attempt 2 back until attempt 3 had been throttled in the same second.
+  The count alone would miss an attempt that is held until the application's next call. The price of both is that such a call can get 503s for two seconds.
 - **A late copy is a `ValidationException`, not a cancellation**, since a cancellation says that the transaction never took effect.
 - **Throttling is a refusal, though DynamoDB cancels.** SDKs don't retry a cancellation, so a crowd would fail where it now waits.
 - **A small transaction runs on the event loop**, like a call for one item. Batches take a goroutine, and sharing their path was the other option. The difference was not measured.

@@ -27,7 +27,7 @@ func sdkCount(header *httpd.Header) (count uint32, given bool) {
 	for field := range bytes.SplitSeq(header.Get(sdkCountHeader), []byte(";")) {
 		if number, ok := bytes.CutPrefix(bytes.TrimSpace(field), []byte("attempt=")); ok && (!given || count == 1) {
 			n, _ := strconv.ParseUint(string(number), 10, 32)
-			count, given = uint32(n), true
+			count, given = uint32(min(n, wire.CountMayRestart-1)), true
 		}
 	}
 	return count, given

@@ -156,8 +156,10 @@ func (t *transaction) identify() (err error) {
 		if err := identifyWrite(t.call, &a.part.table, a.compiled, id, repeats); err != nil {
 			return err
 		}
-		if tellAge(t.call, a.compiled); t.Token == nil { // a token may be the application's own
-			placeAttempt(t.call, a.compiled)
+		tellAge(t.call, placeAttempt(t.call, a.compiled))
+		if t.Token != nil {
+			count, _ := sdkCount(&t.http.Header)
+			a.compiled.Attempt = count + wire.CountMayRestart
 		}
 	}
 	return nil

@@ -204,3 +204,26 @@ func TestWhatTheClusterSaysOfATransactionIsPassedOn(t *testing.T) {
 		d.call("TransactWriteItems", `{`+purchase+`}`).fails(c.status, c.kind, c.mention)
 	}
 }
+
+// A proxy may hold any of them back until a later one has been throttled.
+func TestAttemptsUnderATokenAreOrderedByCountAndByDate(t *testing.T) {
+	d := openDoor(t)
+	var sent []*wire.Request
+	d.intercept = func(r *wire.Request) *wire.Reply {
+		sent = append(sent, r.CloneVT())
+		return hotKeyReply
+	}
+	for _, count := range []string{"attempt=2", "attempt=3", "attempt=1"} {
+		d.call("TransactWriteItems", `{'ClientRequestToken':'token',`+purchase+`}`, sdkIDHeader, "id", sdkCountHeader, count)
+	}
+	d.with(func() {
+		sent[0].SignedMs, sent[1].SignedMs, sent[2].SignedMs = 9000, 9000, 12_000 // the last is of the application's next call
+		for i, a := range sent {
+			for j, b := range sent {
+				if wire.AttemptOf(a).GivesWayTo(wire.AttemptOf(b), false) != (i < j) || !wire.AttemptOf(a).GivesWayTo(wire.AttemptOf(b), true) {
+					t.Errorf("attempts %d and %d are taken in the wrong order", i, j)
+				}
+			}
+		}
+	})
+}

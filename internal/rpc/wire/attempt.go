@@ -12,6 +12,10 @@ type Attempt uint64
 // sdkClockSteps is by how many seconds an SDK's dates can go back. It sets its clock by the dates of answers, which are to the second.
 const sdkClockSteps = 2
 
+// CountMayRestart is added to a count, which is less, under an ID that may be either the SDK's or the application's own, as a transaction's token is.
+// The attempt then precedes both those with a higher count and those with a later date.
+const CountMayRestart = 1 << 7
+
 // NewAttempt takes a date in Unix seconds.
 func NewAttempt(signed int64, count byte) Attempt { return Attempt(max(signed, 0))<<8 | Attempt(count) }
 
@@ -24,7 +28,9 @@ func AttemptOf(write *Request) Attempt {
 func (a Attempt) Signed() int64 { return int64(a >> 8) }
 
 // Count is 1 for an SDK's first attempt.
-func (a Attempt) Count() byte { return byte(a) }
+func (a Attempt) Count() byte { return byte(a) &^ CountMayRestart }
+
+func (a Attempt) mayRestart() bool { return a&CountMayRestart != 0 }
 
 // EarliestRetry is the earliest date of any attempt that this one Precedes.
 func (a Attempt) EarliestRetry() int64 {
@@ -36,13 +42,17 @@ func (a Attempt) EarliestRetry() int64 {
 
 // Precedes reports whether a shows that it was made before b. A lower count with a much later date doesn't: its client has begun again.
 func (a Attempt) Precedes(b Attempt) bool {
-	return b.Signed() >= a.EarliestRetry() && (a.Count() == 0 || a.Count() < b.Count())
+	return a.countedBefore(b) || (a.Count() == 0 || a.mayRestart()) && a.Signed() < b.Signed()
+}
+
+func (a Attempt) countedBefore(b Attempt) bool {
+	return a.Count() != 0 && a.Count() < b.Count() && b.Signed() >= a.EarliestRetry()
 }
 
 // GivesWayTo reports whether a must have no effect once the other has been throttled.
-// CameFirst says that a may have reached its router before that. Only a higher count outweighs that, since dates can go back.
+// CameFirst says that a may have reached its router before that. Only a higher count of the same call outweighs that, since dates can go back.
 func (a Attempt) GivesWayTo(throttled Attempt, cameFirst bool) bool {
-	return a.Precedes(throttled) || cameFirst && !(throttled.Count() != 0 && throttled.Precedes(a))
+	return a.Precedes(throttled) || cameFirst && (a.mayRestart() || !throttled.countedBefore(a))
 }
 
 // Age is how long before its arrival at a node a write reached its router's machine.
