@@ -68,7 +68,7 @@ func (p *partition) traffic() int {
 	return min(int(min(w.bulk, largestMove)+w.heat), heaviestMove)
 }
 
-// Plan returns the steps to take now: repairs, then drains, then moves between cells, then whatever improves the balance.
+// Plan returns the steps to take now: repairs, then drains, then moves between zones, off slow nodes and between cells, then whatever improves the balance.
 func (c *Cluster) Plan(now time.Duration) []Step {
 	for _, p := range slices.Clone(c.stepping) {
 		if !p.step.begun && now > p.step.deadline {
@@ -77,6 +77,8 @@ func (c *Cluster) Plan(now time.Duration) []Step {
 	}
 	plan := &plan{Cluster: c, now: now}
 	plan.evacuate()
+	plan.separate()
+	plan.leaveSlowNodes()
 	plan.reviewHomes()
 	plan.bringHome()
 	plan.balance()

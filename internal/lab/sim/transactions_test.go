@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"heatsink/internal/data/expr"
 	"heatsink/internal/data/item"
 	"heatsink/internal/data/keyspace"
+	"heatsink/internal/lab/history"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
@@ -185,6 +187,26 @@ func TestFiveThousandPlayersPayIntoOnePool(t *testing.T) {
 	}
 }
 
+// Entries that find the pool locked must not all take to locking it themselves.
+// On such disks, routers refuse 6% of a pool's plain writes too, since some entries take longer than a hot key may wait.
+func TestAPoolKeepsUpOnSlowDisksThoughSomeLockIt(t *testing.T) {
+	playMarket(t, 16_000, func(m market) {
+		const players, length = 4000, 2 * time.Second
+		for _, machine := range m.w.machines {
+			machine.syncTime = 20 * ms
+		}
+		pools := []holding{{"pools", "cup"}, {"pools", "plate"}}
+		entries := m.over(length, players, func(b *tab, r *router, i int) {
+			m.pay(b, r, holding{"pools", fmt.Sprint("p", i)}, pools[i%2])
+		})
+		m.over(length, 10, func(b *tab, r *router, _ int) { m.pay(b, r, pools...) })
+		m.w.runFor(length + requestTimeout)
+		if t.Log(entries); entries.outcomes["DONE"] < players*85/100 {
+			t.Error("want nearly all done")
+		}
+	})
+}
+
 // The pool's table doesn't combine writes, so nine entries in ten are refused. Each player writes its own item just after trying.
 func TestAHotItemCostsItsPlayersNothing(t *testing.T) {
 	playMarket(t, 16_000, func(m market) {
@@ -269,6 +291,39 @@ func TestABacklogOfTransactionsDrains(t *testing.T) {
 	})
 }
 
+// An item that is too large for the cache is read some time after its stamp is taken, and may have changed by then.
+func TestASlowReadShowsNoHalfOfATransaction(t *testing.T) {
+	playMarket(t, 4000, func(m market) {
+		w, pair := m.w, []holding{{"pools", "small"}, {"players", "large"}}
+		players := w.control.named("players")
+		body, err := (&wire.Write{Item: with(with(nil, "pk", item.String("large")), "padding", item.String(strings.Repeat("x", 17<<10)))}).MarshalVT()
+		must(err)
+		put := &wire.Request{Kind: wire.Request_WRITE, Key: encoded("large"), Hash: hashOf(players, "large"), Body: body, Units: 18, RequestId: []byte("put")}
+		caller{router: w.routers[0]}.send(players, put, func(*wire.Reply) {})
+		w.runFor(time.Second)
+		w.every(w.around(2*ms), func() bool {
+			w.readTimes = map[uint64]time.Duration{players.id: pick(w, 0, 0, 40*ms)}
+			return true
+		})
+		m.over(10*time.Second, 60, func(b *tab, r *router, _ int) { m.pay(b, r, pair...) })
+		served := 0
+		m.over(10*time.Second, 150, func(_ *tab, r *router, _ int) {
+			tables, requests := w.clients.compile(m.readOf(pair))
+			caller{router: r}.transact(tables, requests, func(reply *wire.Reply) {
+				read := try{clients: w.clients, attempt: history.Attempt{Request: m.readOf(pair).Request}}
+				if reply.Status == wire.Reply_DONE && read.readParts(reply.Body) == history.Done {
+					if served++; read.attempt.Results[0].Saw.Gold != read.attempt.Results[1].Saw.Gold {
+						t.Errorf("read %v", read.attempt.Results)
+					}
+				}
+			})
+		})
+		if w.runFor(11 * time.Second); served < 100 {
+			t.Errorf("only %d reads were served", served)
+		}
+	})
+}
+
 func TestTransactionsOfAHundredItems(t *testing.T) {
 	playMarket(t, 4000, func(m market) {
 		for _, format := range []string{"one/%d", "many%d"} {
@@ -348,6 +403,36 @@ func TestNodesFinishWhatADeadRouterBegan(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNothingIsLockedForAPartitionThatIsKnownToBeDown(t *testing.T) {
+	playMarket(t, 4000, func(m market) {
+		w, r, pool := m.w, m.w.routers[0], holding{"pools", "cup"}
+		hosts := func(h holding) []string {
+			table := w.control.named(h.table)
+			route, _ := table.routes.Get(hashOf(table, h.key))
+			return route.Desc.Addresses()
+		}
+		down := hosts(pool)[:2]
+		for _, address := range down {
+			w.faults.inject(allFaults[0], w.machine(address), 12*time.Second)
+		}
+		m.pay(new(tab), r, pool)
+		w.runFor(5 * time.Second)
+		entries, own := new(tab), new(tab)
+		for i := range 40 {
+			h := holding{pick(w, "pools", "players"), fmt.Sprint(i)}
+			if !slices.Contains(hosts(h), down[0]) || !slices.Contains(hosts(h), down[1]) {
+				m.pay(entries, r, h, pool)
+				w.after(200*ms, func() { m.pay(own, r, h) })
+			}
+		}
+		w.runFor(requestTimeout)
+		m.wantAllDone("players' own writes", own, entries.outcomes["UNREACHABLE"])
+		if own.quantile(1) > 200*ms {
+			t.Error("they were held up")
+		}
+	})
 }
 
 func TestACommitUsesTheLastOfTheDisks(t *testing.T) {
