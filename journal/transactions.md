@@ -119,7 +119,9 @@ Its seeds from 34,000,000,000 move gold through every fault, while routers pause
 
 Eight bugs were then [planted](../docs/promises.md#does-the-check-catch-bugs), and the 20 default seeds caught each. Two were caught by only one or two seeds: a router that aborts what is in doubt, and a locked item that expires.
 
-It missed two wrong answers, which a separate check on real processes found.
+Those seeds have five nodes, which all share partitions. A run on 90 showed that a node drops most kinds of message to one that it doesn't ping, and so a dead router's locks stayed for good.
+
+The simulation missed two wrong answers, which a separate check on real processes found.
 A transaction of reads returned each item's second value, but an item that isn't cached is read after its stamp is taken, and so could be newer than both stamps. It now returns the first.
 And the digest left out the tables, so a token that was used again with one item moved to another table passed for a retry.
 

@@ -44,14 +44,16 @@ func (b *tab) String() string {
 	return fmt.Sprintf("%v; %v at the median, %v at p99 and %v at most", b.outcomes, b.quantile(0.5), b.quantile(0.99), b.quantile(1))
 }
 
-func playMarket(t *testing.T, budget float64, play func(market)) {
+func playMarket(t *testing.T, budget float64, play func(market)) { playMarketOn(t, 6, budget, play) }
+
+func playMarketOn(t *testing.T, nodes int, budget float64, play func(market)) {
 	t.Parallel()
 	w := newWorld(*first, nil)
 	if w.workLimit, w.bank = 1<<40, (&bank{w: w}); *trace {
 		w.trace = os.Stdout
 	}
 	w.judge(func() {
-		w.build(Cluster{Nodes: 6, Routers: 4, Ceiling: 500}, usualPolicy)
+		w.build(Cluster{Nodes: nodes, Routers: 4, Ceiling: 500}, usualPolicy)
 		w.faults = &faults{w: w}
 		w.runFor(2 * reportEvery)
 		for _, name := range []string{"pools", "players"} {
@@ -403,6 +405,25 @@ func TestNodesFinishWhatADeadRouterBegan(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Most of these nodes share no partition, and the pool's combined commitments don't say where their locks are.
+func TestNodesThatAreStrangersFinishADeadRoutersEntries(t *testing.T) {
+	playMarketOn(t, 90, 16_000, func(m market) {
+		pool := holding{"pools", "cup"}
+		m.over(300*ms, 1000, func(b *tab, _ *router, i int) { m.pay(b, m.w.routers[0], player("p", i), pool) })
+		m.w.runFor(200 * ms)
+		killRouter(m.w, 0)
+		if m.w.runFor(900 * ms); m.has('l') == 0 {
+			t.Error("the router left no lock")
+		}
+		if m.w.runFor(1100 * ms); m.has('l') != 0 {
+			t.Error("a lock has lasted for 2 s")
+		}
+		if m.w.runFor(3 * time.Second); m.has('c') != 0 {
+			t.Error("a commitment has lasted for 5 s")
+		}
+	})
 }
 
 func TestNothingIsLockedForAPartitionThatIsKnownToBeDown(t *testing.T) {

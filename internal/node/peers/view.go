@@ -80,10 +80,11 @@ func (v *View) Sends(address string, m *wire.PeerMessage) bool {
 }
 
 // needsNoPings reports whether a message may pass between any of a table's nodes, though they share no group.
-// They lend each other tokens, say which partition holds a hash, and feed global indexes.
+// They lend each other tokens, say which partition holds a hash, feed global indexes, and settle transactions.
 func needsNoPings(m *wire.PeerMessage) bool {
 	switch m.Kind.(type) {
-	case *wire.PeerMessage_Admission, *wire.PeerMessage_WhoHolds, *wire.PeerMessage_Holder, *wire.PeerMessage_FeedBatch, *wire.PeerMessage_FeedReceipt:
+	case *wire.PeerMessage_Admission, *wire.PeerMessage_WhoHolds, *wire.PeerMessage_Holder, *wire.PeerMessage_FeedBatch, *wire.PeerMessage_FeedReceipt,
+		*wire.PeerMessage_Settlement:
 		return true
 	}
 	return false
