@@ -407,7 +407,7 @@ func TestNodesFinishWhatADeadRouterBegan(t *testing.T) {
 	}
 }
 
-// Most of these nodes share no partition, and the pool's combined commitments don't say where their locks are.
+// Most of these nodes share no partition, and so don't ping each other.
 func TestNodesThatAreStrangersFinishADeadRoutersEntries(t *testing.T) {
 	playMarketOn(t, 90, 16_000, func(m market) {
 		pool := holding{"pools", "cup"}

@@ -31,7 +31,7 @@ func (b Basis) Combine(stored []byte, writes []*wire.WriteCommand) *wire.WriteCo
 	return all
 }
 
-// withoutHosts returns a commitment in a third of the bytes. The hosts only spare a search if a router dies, and no client waits for that one.
+// withoutHosts returns a commitment in a third of the bytes. Its leader remembers the hosts. Its successor must search for them if the router has died too, but no client waits for that.
 func withoutHosts(c *wire.Commitment) *wire.Commitment {
 	short := &wire.Commitment{Attempt: c.Attempt}
 	for _, party := range c.Locked {

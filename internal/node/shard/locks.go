@@ -79,6 +79,9 @@ func (t *locks) current() map[string]*heldLock {
 	t.copied, t.byPlace, l.settler.commitments = is, nil, nil
 	for _, cmd := range partition.Unfinished(l.s.host.disk, st) {
 		t.note(cmd)
+		for _, c := range cmd.Commitments {
+			l.settler.keep(cmd.Hash, c)
+		}
 	}
 	for place, lock := range t.byPlace {
 		if was := old[place]; was != nil && was.Attempt == lock.Attempt {
@@ -98,16 +101,13 @@ func (t *locks) place(cmd *wire.WriteCommand) string {
 	return string(partition.Place(t.l.g.name.Table, cmd.Hash, cmd.Key))
 }
 
-// note takes the lock and the commitments that a command has made.
+// note takes the lock that a command has made, if any.
 func (t *locks) note(cmd *wire.WriteCommand) {
 	if cmd.Lock != nil {
 		if t.byPlace == nil {
 			t.byPlace = map[string]*heldLock{}
 		}
 		t.byPlace[t.place(cmd)] = &heldLock{Lock: cmd.Lock, hash: cmd.Hash, key: cmd.Key, question: t.l.settler.newQuestion(cmd.Lock.Anchor, staleLock)}
-	}
-	for _, c := range cmd.Commitments {
-		t.l.settler.keep(cmd.Hash, c)
 	}
 }
 

@@ -17,7 +17,7 @@ const (
 	staleCommitment = 2 * staleLock
 	// Questions are asked, and commitments forgotten, together and this often at the most. Pauses between tries grow up to longestQuestionGap.
 	settleGap, longestQuestionGap = 100 * time.Millisecond, time.Second
-	// A leader asks so many questions at a time. For one of them that no node has answered, it also tries so many of the cluster's other nodes.
+	// A leader asks so many questions at a time. For those that no node has answered, it also tries so many of the cluster's other nodes.
 	questionsPerRound, strangersPerRound = 256, 16
 )
 
@@ -27,7 +27,6 @@ type settler struct {
 	l           *leadership
 	commitments map[attemptAt]*commitment
 	due         time.Duration // of its next round, or zero
-	strangers   int           // how many of the cluster's nodes it has tried
 }
 
 type attemptAt struct{ hash, attempt uint64 }
@@ -153,7 +152,18 @@ func (z *settler) review() time.Duration {
 type round struct {
 	*settler
 	questions int
-	searched  bool
+	strangers []string
+}
+
+// someNodes returns the same few for all of a round's questions, so that a search opens few connections at a time.
+func (r *round) someNodes() []string {
+	if host := r.l.s.host; r.strangers == nil && host.cfg.Nodes != nil {
+		all := host.cfg.Nodes()
+		for _, i := range host.Rand().Perm(len(all))[:min(strangersPerRound, len(all))] {
+			r.strangers = append(r.strangers, all[i])
+		}
+	}
+	return r.strangers
 }
 
 // consider asks a question if it is due.
@@ -162,12 +172,8 @@ func (r *round) consider(q *question, kind wire.Settlement_Kind, at attemptAt, e
 	if q.due <= s.now && r.questions > 0 {
 		r.questions--
 		hosts := q.hosts
-		if nodes := s.host.cfg.Nodes; (len(hosts) == 0 || q.quiet > 0) && nodes != nil && !r.searched {
-			all := nodes()
-			r.searched, hosts = true, slices.Clip(hosts)
-			for range min(strangersPerRound, len(all)) {
-				r.strangers, hosts = r.strangers+1, append(hosts, all[r.strangers%len(all)])
-			}
+		if len(hosts) == 0 || q.quiet > 1 {
+			hosts = slices.Concat(hosts, r.someNodes())
 		}
 		asking := &wire.Settlement{
 			Kind: kind, Attempt: at.attempt, Epoch: epoch,
@@ -176,10 +182,8 @@ func (r *round) consider(q *question, kind wire.Settlement_Kind, at attemptAt, e
 		for _, address := range hosts {
 			sendSettlement(s, address, q.of.Table, asking)
 		}
-		if len(hosts) > 0 {
-			q.tries, q.quiet = q.tries+1, q.quiet+1
-			q.due = s.now + min(time.Duration(q.tries)*settleGap, longestQuestionGap) + s.host.Delay()
-		}
+		q.tries, q.quiet = q.tries+1, q.quiet+1
+		q.due = s.now + min(time.Duration(q.tries)*settleGap, longestQuestionGap) + s.host.Delay()
 	}
 	r.due = earliest(r.due, max(q.due, s.now+settleGap))
 }

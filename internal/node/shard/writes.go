@@ -215,11 +215,19 @@ func (q *itemQueue) logged(fence uint64) (row []byte, changed bool) {
 func (w *writeQueues) applied(cmd *wire.WriteCommand, took bool) {
 	for it := range cmd.Items {
 		q, writes := w.byPlace[string(partition.Place(w.l.g.name.Table, it.Hash, it.Key))], max(1, it.Combined)
+		var commitments []*wire.Commitment // with the hosts that a combined entry leaves out
+		for _, alone := range q.unapplied[:writes] {
+			commitments = append(commitments, alone.Commitments...)
+		}
 		clear(q.unapplied[:writes])
 		if q.unapplied = q.unapplied[writes:]; it.Lock != nil || it.Unlock {
 			q.locking--
 		}
-		w.l.locks.applied(it, took)
+		if w.l.locks.applied(it, took); took {
+			for _, c := range commitments {
+				w.l.settler.keep(it.Hash, c)
+			}
+		}
 		q.reconsider()
 	}
 }
