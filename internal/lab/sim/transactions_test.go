@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"heatsink/internal/data/expr"
 	"heatsink/internal/data/item"
 	"heatsink/internal/data/keyspace"
+	"heatsink/internal/lab/history"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
@@ -42,14 +44,16 @@ func (b *tab) String() string {
 	return fmt.Sprintf("%v; %v at the median, %v at p99 and %v at most", b.outcomes, b.quantile(0.5), b.quantile(0.99), b.quantile(1))
 }
 
-func playMarket(t *testing.T, budget float64, play func(market)) {
+func playMarket(t *testing.T, budget float64, play func(market)) { playMarketOn(t, 6, budget, play) }
+
+func playMarketOn(t *testing.T, nodes int, budget float64, play func(market)) {
 	t.Parallel()
 	w := newWorld(*first, nil)
 	if w.workLimit, w.bank = 1<<40, (&bank{w: w}); *trace {
 		w.trace = os.Stdout
 	}
 	w.judge(func() {
-		w.build(Cluster{Nodes: 6, Routers: 4, Ceiling: 500}, usualPolicy)
+		w.build(Cluster{Nodes: nodes, Routers: 4, Ceiling: 500}, usualPolicy)
 		w.faults = &faults{w: w}
 		w.runFor(2 * reportEvery)
 		for _, name := range []string{"pools", "players"} {
@@ -185,6 +189,62 @@ func TestFiveThousandPlayersPayIntoOnePool(t *testing.T) {
 	}
 }
 
+// Entries that find the pool locked must not all take to locking it themselves.
+// On such disks, routers refuse 6% of a pool's plain writes too, since some entries take longer than a hot key may wait.
+func TestAPoolKeepsUpOnSlowDisksThoughSomeLockIt(t *testing.T) {
+	playMarket(t, 16_000, func(m market) {
+		const players, length = 4000, 2 * time.Second
+		for _, machine := range m.w.machines {
+			machine.syncTime = 20 * ms
+		}
+		pools := []holding{{"pools", "cup"}, {"pools", "plate"}}
+		entries := m.over(length, players, func(b *tab, r *router, i int) {
+			m.pay(b, r, holding{"pools", fmt.Sprint("p", i)}, pools[i%2])
+		})
+		m.over(length, 10, func(b *tab, r *router, _ int) { m.pay(b, r, pools...) })
+		m.w.runFor(length + requestTimeout)
+		if t.Log(entries); entries.outcomes["DONE"] < players*85/100 {
+			t.Error("want nearly all done")
+		}
+	})
+}
+
+// The pool's table doesn't combine writes, so nine entries in ten are refused. Each player writes its own item just after trying.
+func TestAHotItemCostsItsPlayersNothing(t *testing.T) {
+	playMarket(t, 16_000, func(m market) {
+		const players, length = 5000, 2 * time.Second
+		pool, own := player("pool", 0), new(tab)
+		entries := m.over(length, players, func(b *tab, r *router, i int) {
+			m.pay(b, r, player("p", i), pool)
+			m.w.after(2*ms, func() { m.pay(own, r, player("p", i)) })
+		})
+		m.w.runFor(length + requestTimeout)
+		m.wantAllDone("players' own writes", own, players)
+		gold, _ := m.gold(pool)
+		if t.Log("entries:", entries); gold != int64(entries.outcomes["DONE"]) || gold < 300 || own.quantile(0.99) > 50*ms {
+			t.Errorf("the pool has %d. Want most of its ceiling used, and the players not held up", gold)
+		}
+	})
+}
+
+func TestTooManyTransactionsOnFewItemsStillGetThrough(t *testing.T) {
+	playMarket(t, 8000, func(m market) {
+		for i := range 8 {
+			m.accounts = append(m.accounts, player("account", i))
+		}
+		trade := func(b *tab, r *router, _ int) { m.pay(b, r, m.some(m.accounts)...) }
+		m.over(3*time.Second, 1800, trade)
+		m.w.runFor(3 * time.Second)
+		traded := m.over(3*time.Second, 1800, trade)
+		m.w.runFor(3 * time.Second)
+		done := traded.outcomes["DONE"]
+		m.w.runFor(requestTimeout)
+		if t.Log(done, traded); done < 300 || traded.quantile(0.9) > time.Second {
+			t.Errorf("%d were done in time. Want 100 a second, and the others refused soon", done)
+		}
+	})
+}
+
 func TestTransactionsThatMeetTakeTurns(t *testing.T) {
 	playMarket(t, 4000, func(m market) {
 		const trades, audits, length = 300, 20, 4 * time.Second
@@ -230,6 +290,39 @@ func TestABacklogOfTransactionsDrains(t *testing.T) {
 		m.w.runFor(requestTimeout)
 		m.wantAllDone("last trades", traded, 110)
 		m.wantAllDone("last writes", written, 100)
+	})
+}
+
+// An item that is too large for the cache is read some time after its stamp is taken, and may have changed by then.
+func TestASlowReadShowsNoHalfOfATransaction(t *testing.T) {
+	playMarket(t, 4000, func(m market) {
+		const pairs, length = 400, 10 * time.Second
+		w, players, served := m.w, m.w.control.named("players"), 0
+		m.over(length, pairs, func(_ *tab, r *router, i int) {
+			key := player("large", i).key
+			body, err := (&wire.Write{Item: with(with(nil, "pk", item.String(key)), "padding", item.String(strings.Repeat("x", 17<<10)))}).MarshalVT()
+			must(err)
+			put := &wire.Request{Kind: wire.Request_WRITE, Key: encoded(key), Hash: hashOf(players, key), Body: body, Units: 18, RequestId: []byte("put")}
+			caller{router: r}.send(players, put, func(*wire.Reply) {})
+		})
+		w.runFor(length + time.Second)
+		w.extremes, w.faults.single = true, true // so some jobs begin up to 20 ms late
+		m.over(length, pairs, func(b *tab, r *router, i int) {
+			pair := []holding{{"pools", fmt.Sprint(i)}, player("large", i)}
+			w.after(w.between(ms, 3*ms), func() { m.pay(b, r, pair...) })
+			tables, requests := w.clients.compile(m.readOf(pair))
+			caller{router: r}.transact(tables, requests, func(reply *wire.Reply) {
+				read := try{clients: w.clients, attempt: history.Attempt{Request: m.readOf(pair).Request}}
+				if reply.Status == wire.Reply_DONE && read.readParts(reply.Body) == history.Done {
+					if served++; read.attempt.Results[0].Saw.Gold != read.attempt.Results[1].Saw.Gold {
+						t.Errorf("read %v", read.attempt.Results)
+					}
+				}
+			})
+		})
+		if w.runFor(length + time.Second); served != pairs {
+			t.Errorf("only %d reads were served", served)
+		}
 	})
 }
 
@@ -312,6 +405,68 @@ func TestNodesFinishWhatADeadRouterBegan(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Most of these nodes share no partition, and so don't ping each other.
+func TestNodesThatAreStrangersFinishADeadRoutersEntries(t *testing.T) {
+	playMarketOn(t, 90, 16_000, func(m market) {
+		pool := holding{"pools", "cup"}
+		m.over(300*ms, 1000, func(b *tab, _ *router, i int) { m.pay(b, m.w.routers[0], player("p", i), pool) })
+		m.w.runFor(200 * ms)
+		killRouter(m.w, 0)
+		if m.w.runFor(900 * ms); m.has('l') == 0 {
+			t.Error("the router left no lock")
+		}
+		if m.w.runFor(1100 * ms); m.has('l') != 0 {
+			t.Error("a lock has lasted for 2 s")
+		}
+		if m.w.runFor(3 * time.Second); m.has('c') != 0 {
+			t.Error("a commitment has lasted for 5 s")
+		}
+	})
+}
+
+func TestNothingIsLockedForAPartitionThatIsKnownToBeDown(t *testing.T) {
+	playMarket(t, 4000, func(m market) {
+		w, r, pool := m.w, m.w.routers[0], holding{"pools", "cup"}
+		hosts := func(h holding) []string {
+			table := w.control.named(h.table)
+			route, _ := table.routes.Get(hashOf(table, h.key))
+			return route.Desc.Addresses()
+		}
+		down := hosts(pool)[:2]
+		for _, address := range down {
+			w.faults.inject(allFaults[0], w.machine(address), 12*time.Second)
+		}
+		m.pay(new(tab), r, pool)
+		w.runFor(5 * time.Second)
+		entries, own := new(tab), new(tab)
+		for i := range 40 {
+			h := holding{pick(w, "pools", "players"), fmt.Sprint(i)}
+			if !slices.Contains(hosts(h), down[0]) || !slices.Contains(hosts(h), down[1]) {
+				m.pay(entries, r, h, pool)
+				w.after(200*ms, func() { m.pay(own, r, h) })
+			}
+		}
+		w.runFor(requestTimeout)
+		m.wantAllDone("players' own writes", own, entries.outcomes["UNREACHABLE"])
+		if own.quantile(1) > 200*ms {
+			t.Error("they were held up")
+		}
+	})
+}
+
+func TestACommitUsesTheLastOfTheDisks(t *testing.T) {
+	playMarket(t, 1000, func(m market) {
+		_, locked := m.orphan('c')
+		for _, machine := range m.w.machines {
+			machine.fullness = wire.Fullness_SPENT
+			machine.process.tellConditions()
+		}
+		if gold, took := m.gold(locked); gold != 1 || took > 2*time.Second {
+			t.Errorf("read %d after %v", gold, took)
+		}
+	})
 }
 
 func TestATableIsNotDroppedWhileALockNeedsItsDecision(t *testing.T) {

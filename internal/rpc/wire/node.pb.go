@@ -69,7 +69,7 @@ func (x AdminResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AdminResult_Status.Descriptor instead.
 func (AdminResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{23, 0}
+	return file_node_proto_rawDescGZIP(), []int{24, 0}
 }
 
 // An Identity names one run of one store.
@@ -152,6 +152,11 @@ type Ping struct {
 	ShardWait     int64                  `protobuf:"varint,13,opt,name=shard_wait,json=shardWait,proto3" json:"shard_wait,omitempty"`              // how long work has lately waited for the sender's slowest shard
 	Stalling      bool                   `protobuf:"varint,30,opt,name=stalling,proto3" json:"stalling,omitempty"`                                 // its disk is slow, and if that lasts it will fall silent on purpose
 	DisprovedBoot uint64                 `protobuf:"fixed64,40,opt,name=disproved_boot,json=disprovedBoot,proto3" json:"disproved_boot,omitempty"` // a run of the receiver that can't have the latest disk, whatever its mark says
+	Comparing     bool                   `protobuf:"varint,410,opt,name=comparing,proto3" json:"comparing,omitempty"`                              // the sender may be slow, and wants to know the receiver's effort
+	Effort        *Effort                `protobuf:"bytes,411,opt,name=effort,proto3" json:"effort,omitempty"`                                     // if that was asked for, unless the sender is slow too
+	Overwhelmed   bool                   `protobuf:"varint,413,opt,name=overwhelmed,proto3" json:"overwhelmed,omitempty"`                          // the sender is slow, and has not shown that it can even follow
+	VeryLate      bool                   `protobuf:"varint,414,opt,name=very_late,json=veryLate,proto3" json:"very_late,omitempty"`                // most of the sender's pings are, or are lost, which its lateness may not show yet
+	Ballast       []byte                 `protobuf:"bytes,412,opt,name=ballast,proto3" json:"ballast,omitempty"`                                   // means nothing: it loads the sender's link
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,6 +296,102 @@ func (x *Ping) GetDisprovedBoot() uint64 {
 	return 0
 }
 
+func (x *Ping) GetComparing() bool {
+	if x != nil {
+		return x.Comparing
+	}
+	return false
+}
+
+func (x *Ping) GetEffort() *Effort {
+	if x != nil {
+		return x.Effort
+	}
+	return nil
+}
+
+func (x *Ping) GetOverwhelmed() bool {
+	if x != nil {
+		return x.Overwhelmed
+	}
+	return false
+}
+
+func (x *Ping) GetVeryLate() bool {
+	if x != nil {
+		return x.VeryLate
+	}
+	return false
+}
+
+func (x *Ping) GetBallast() []byte {
+	if x != nil {
+		return x.Ballast
+	}
+	return nil
+}
+
+// An Effort is what a node has lately spent in a second. See package peers.
+type Effort struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cores         float32                `protobuf:"fixed32,1,opt,name=cores,proto3" json:"cores,omitempty"`
+	Bytes         float32                `protobuf:"fixed32,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Batches       float32                `protobuf:"fixed32,3,opt,name=batches,proto3" json:"batches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Effort) Reset() {
+	*x = Effort{}
+	mi := &file_node_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Effort) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Effort) ProtoMessage() {}
+
+func (x *Effort) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Effort.ProtoReflect.Descriptor instead.
+func (*Effort) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Effort) GetCores() float32 {
+	if x != nil {
+		return x.Cores
+	}
+	return 0
+}
+
+func (x *Effort) GetBytes() float32 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Effort) GetBatches() float32 {
+	if x != nil {
+		return x.Batches
+	}
+	return 0
+}
+
 // A Lineage places a run among the others of its store. See package incarnation.
 type Lineage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -302,7 +403,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_node_proto_msgTypes[2]
+	mi := &file_node_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -314,7 +415,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[2]
+	mi := &file_node_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -327,7 +428,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{2}
+	return file_node_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Lineage) GetFirstBoot() uint64 {
@@ -360,7 +461,7 @@ type PeerBatch struct {
 
 func (x *PeerBatch) Reset() {
 	*x = PeerBatch{}
-	mi := &file_node_proto_msgTypes[3]
+	mi := &file_node_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +473,7 @@ func (x *PeerBatch) String() string {
 func (*PeerBatch) ProtoMessage() {}
 
 func (x *PeerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[3]
+	mi := &file_node_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +486,7 @@ func (x *PeerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerBatch.ProtoReflect.Descriptor instead.
 func (*PeerBatch) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{3}
+	return file_node_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PeerBatch) GetSender() *Identity {
@@ -468,7 +569,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_node_proto_msgTypes[4]
+	mi := &file_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +581,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[4]
+	mi := &file_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +594,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{4}
+	return file_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PeerMessage) GetTable() uint64 {
@@ -781,7 +882,7 @@ type RecoveryRequest struct {
 
 func (x *RecoveryRequest) Reset() {
 	*x = RecoveryRequest{}
-	mi := &file_node_proto_msgTypes[5]
+	mi := &file_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +894,7 @@ func (x *RecoveryRequest) String() string {
 func (*RecoveryRequest) ProtoMessage() {}
 
 func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[5]
+	mi := &file_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +907,7 @@ func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRequest.ProtoReflect.Descriptor instead.
 func (*RecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{5}
+	return file_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecoveryRequest) GetNonce() uint64 {
@@ -867,7 +968,7 @@ type RecoveryResponse struct {
 
 func (x *RecoveryResponse) Reset() {
 	*x = RecoveryResponse{}
-	mi := &file_node_proto_msgTypes[6]
+	mi := &file_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +980,7 @@ func (x *RecoveryResponse) String() string {
 func (*RecoveryResponse) ProtoMessage() {}
 
 func (x *RecoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[6]
+	mi := &file_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +993,7 @@ func (x *RecoveryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryResponse.ProtoReflect.Descriptor instead.
 func (*RecoveryResponse) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{6}
+	return file_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecoveryResponse) GetNonce() uint64 {
@@ -989,7 +1090,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_node_proto_msgTypes[7]
+	mi := &file_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1102,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[7]
+	mi := &file_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1115,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{7}
+	return file_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SealRequest) GetGeneration() uint64 {
@@ -1035,7 +1136,7 @@ type SealOffer struct {
 
 func (x *SealOffer) Reset() {
 	*x = SealOffer{}
-	mi := &file_node_proto_msgTypes[8]
+	mi := &file_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1148,7 @@ func (x *SealOffer) String() string {
 func (*SealOffer) ProtoMessage() {}
 
 func (x *SealOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[8]
+	mi := &file_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1161,7 @@ func (x *SealOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealOffer.ProtoReflect.Descriptor instead.
 func (*SealOffer) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{8}
+	return file_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SealOffer) GetGeneration() uint64 {
@@ -1101,7 +1202,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_node_proto_msgTypes[9]
+	mi := &file_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1214,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[9]
+	mi := &file_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1227,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{9}
+	return file_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotHeader) GetSender() *Identity {
@@ -1204,7 +1305,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_node_proto_msgTypes[10]
+	mi := &file_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1317,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[10]
+	mi := &file_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1330,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{10}
+	return file_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotChunk) GetHeader() *SnapshotHeader {
@@ -1261,7 +1362,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_node_proto_msgTypes[11]
+	mi := &file_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1374,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[11]
+	mi := &file_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1387,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{11}
+	return file_node_proto_rawDescGZIP(), []int{12}
 }
 
 // A Delegation asks a follower to send a snapshot in its leader's name. It is always answered.
@@ -1303,7 +1404,7 @@ type Delegation struct {
 
 func (x *Delegation) Reset() {
 	*x = Delegation{}
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1416,7 @@ func (x *Delegation) String() string {
 func (*Delegation) ProtoMessage() {}
 
 func (x *Delegation) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1429,7 @@ func (x *Delegation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delegation.ProtoReflect.Descriptor instead.
 func (*Delegation) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{12}
+	return file_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Delegation) GetId() uint64 {
@@ -1377,7 +1478,7 @@ type DelegationResult struct {
 
 func (x *DelegationResult) Reset() {
 	*x = DelegationResult{}
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1490,7 @@ func (x *DelegationResult) String() string {
 func (*DelegationResult) ProtoMessage() {}
 
 func (x *DelegationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1503,7 @@ func (x *DelegationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DelegationResult.ProtoReflect.Descriptor instead.
 func (*DelegationResult) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{13}
+	return file_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DelegationResult) GetId() uint64 {
@@ -1438,7 +1539,7 @@ type AdminRequest struct {
 
 func (x *AdminRequest) Reset() {
 	*x = AdminRequest{}
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1551,7 @@ func (x *AdminRequest) String() string {
 func (*AdminRequest) ProtoMessage() {}
 
 func (x *AdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1564,7 @@ func (x *AdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminRequest.ProtoReflect.Descriptor instead.
 func (*AdminRequest) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{14}
+	return file_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AdminRequest) GetOps() []*AdminOp {
@@ -1505,7 +1606,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1618,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1631,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{15}
+	return file_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AdminResponse) GetResults() []*AdminResult {
@@ -1567,7 +1668,7 @@ type NodeHealth struct {
 
 func (x *NodeHealth) Reset() {
 	*x = NodeHealth{}
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1680,7 @@ func (x *NodeHealth) String() string {
 func (*NodeHealth) ProtoMessage() {}
 
 func (x *NodeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1693,7 @@ func (x *NodeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeHealth.ProtoReflect.Descriptor instead.
 func (*NodeHealth) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{16}
+	return file_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeHealth) GetReplicas() uint32 {
@@ -1656,7 +1757,7 @@ type AdminOp struct {
 
 func (x *AdminOp) Reset() {
 	*x = AdminOp{}
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1769,7 @@ func (x *AdminOp) String() string {
 func (*AdminOp) ProtoMessage() {}
 
 func (x *AdminOp) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1782,7 @@ func (x *AdminOp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminOp.ProtoReflect.Descriptor instead.
 func (*AdminOp) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{17}
+	return file_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AdminOp) GetTable() uint64 {
@@ -1971,7 +2072,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2084,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2097,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{18}
+	return file_node_proto_rawDescGZIP(), []int{19}
 }
 
 // A Recall is answered with the status of every replica that has data, the table's directory, and the latest settings that any has logged.
@@ -2009,7 +2110,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2122,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2135,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{19}
+	return file_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Recall) GetKnownVersion() uint64 {
@@ -2055,7 +2156,7 @@ type CreateReplica struct {
 
 func (x *CreateReplica) Reset() {
 	*x = CreateReplica{}
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2168,7 @@ func (x *CreateReplica) String() string {
 func (*CreateReplica) ProtoMessage() {}
 
 func (x *CreateReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2181,7 @@ func (x *CreateReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateReplica.ProtoReflect.Descriptor instead.
 func (*CreateReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{20}
+	return file_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CreateReplica) GetDesc() *Descriptor {
@@ -2114,7 +2215,7 @@ type MergeOrder struct {
 
 func (x *MergeOrder) Reset() {
 	*x = MergeOrder{}
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2126,7 +2227,7 @@ func (x *MergeOrder) String() string {
 func (*MergeOrder) ProtoMessage() {}
 
 func (x *MergeOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2139,7 +2240,7 @@ func (x *MergeOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeOrder.ProtoReflect.Descriptor instead.
 func (*MergeOrder) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{21}
+	return file_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MergeOrder) GetRightGeneration() uint64 {
@@ -2166,7 +2267,7 @@ type MoveReplica struct {
 
 func (x *MoveReplica) Reset() {
 	*x = MoveReplica{}
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2279,7 @@ func (x *MoveReplica) String() string {
 func (*MoveReplica) ProtoMessage() {}
 
 func (x *MoveReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2292,7 @@ func (x *MoveReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplica.ProtoReflect.Descriptor instead.
 func (*MoveReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{22}
+	return file_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MoveReplica) GetFromStore() uint64 {
@@ -2224,7 +2325,7 @@ type AdminResult struct {
 
 func (x *AdminResult) Reset() {
 	*x = AdminResult{}
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2337,7 @@ func (x *AdminResult) String() string {
 func (*AdminResult) ProtoMessage() {}
 
 func (x *AdminResult) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2350,7 @@ func (x *AdminResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResult.ProtoReflect.Descriptor instead.
 func (*AdminResult) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{23}
+	return file_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AdminResult) GetStatus() AdminResult_Status {
@@ -2329,7 +2430,7 @@ type RecentWrites struct {
 
 func (x *RecentWrites) Reset() {
 	*x = RecentWrites{}
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2341,7 +2442,7 @@ func (x *RecentWrites) String() string {
 func (*RecentWrites) ProtoMessage() {}
 
 func (x *RecentWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2354,7 +2455,7 @@ func (x *RecentWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentWrites.ProtoReflect.Descriptor instead.
 func (*RecentWrites) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{24}
+	return file_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecentWrites) GetFirst() uint64 {
@@ -2466,7 +2567,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_node_proto_msgTypes[25]
+	mi := &file_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2478,7 +2579,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[25]
+	mi := &file_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2491,7 +2592,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{25}
+	return file_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PartitionStatus) GetRoute() *Route {
@@ -2641,7 +2742,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_node_proto_msgTypes[26]
+	mi := &file_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2653,7 +2754,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[26]
+	mi := &file_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2666,7 +2767,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{26}
+	return file_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NodeReport) GetMembership() *Membership {
@@ -2864,7 +2965,7 @@ type NodeReportAck struct {
 
 func (x *NodeReportAck) Reset() {
 	*x = NodeReportAck{}
-	mi := &file_node_proto_msgTypes[27]
+	mi := &file_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2876,7 +2977,7 @@ func (x *NodeReportAck) String() string {
 func (*NodeReportAck) ProtoMessage() {}
 
 func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[27]
+	mi := &file_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2889,7 +2990,7 @@ func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReportAck.ProtoReflect.Descriptor instead.
 func (*NodeReportAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{27}
+	return file_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NodeReportAck) GetLevel() uint32 {
@@ -2988,7 +3089,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_node_proto_msgTypes[28]
+	mi := &file_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3000,7 +3101,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[28]
+	mi := &file_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3013,7 +3114,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{28}
+	return file_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *NodeList) GetAddresses() []string {
@@ -3048,7 +3149,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_node_proto_msgTypes[29]
+	mi := &file_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3060,7 +3161,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[29]
+	mi := &file_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3073,7 +3174,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{29}
+	return file_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Membership) GetCell() uint32 {
@@ -3100,7 +3201,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_node_proto_msgTypes[30]
+	mi := &file_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3112,7 +3213,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[30]
+	mi := &file_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3125,7 +3226,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{30}
+	return file_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Revocations) GetRevokedMs() map[uint64]int64 {
@@ -3145,7 +3246,7 @@ const file_node_proto_rawDesc = "" +
 	"\bIdentity\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x06R\x05store\x12\x12\n" +
-	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\x93\x03\n" +
+	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xbc\x04\n" +
 	"\x04Ping\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12\x1b\n" +
 	"\techo_boot\x18\x02 \x01(\x06R\bechoBoot\x12\x12\n" +
@@ -3163,7 +3264,16 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"shard_wait\x18\r \x01(\x03R\tshardWait\x12\x1a\n" +
 	"\bstalling\x18\x1e \x01(\bR\bstalling\x12%\n" +
-	"\x0edisproved_boot\x18( \x01(\x06R\rdisprovedBoot\"B\n" +
+	"\x0edisproved_boot\x18( \x01(\x06R\rdisprovedBoot\x12\x1d\n" +
+	"\tcomparing\x18\x9a\x03 \x01(\bR\tcomparing\x12,\n" +
+	"\x06effort\x18\x9b\x03 \x01(\v2\x13.heatsink.v1.EffortR\x06effort\x12!\n" +
+	"\voverwhelmed\x18\x9d\x03 \x01(\bR\voverwhelmed\x12\x1c\n" +
+	"\tvery_late\x18\x9e\x03 \x01(\bR\bveryLate\x12\x19\n" +
+	"\aballast\x18\x9c\x03 \x01(\fR\aballast\"N\n" +
+	"\x06Effort\x12\x14\n" +
+	"\x05cores\x18\x01 \x01(\x02R\x05cores\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x02R\x05bytes\x12\x18\n" +
+	"\abatches\x18\x03 \x01(\x02R\abatches\"B\n" +
 	"\aLineage\x12\x1d\n" +
 	"\n" +
 	"first_boot\x18\x01 \x01(\x06R\tfirstBoot\x12\x18\n" +
@@ -3471,140 +3581,142 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_node_proto_goTypes = []any{
 	(AdminResult_Status)(0),  // 0: heatsink.v1.AdminResult.Status
 	(*Identity)(nil),         // 1: heatsink.v1.Identity
 	(*Ping)(nil),             // 2: heatsink.v1.Ping
-	(*Lineage)(nil),          // 3: heatsink.v1.Lineage
-	(*PeerBatch)(nil),        // 4: heatsink.v1.PeerBatch
-	(*PeerMessage)(nil),      // 5: heatsink.v1.PeerMessage
-	(*RecoveryRequest)(nil),  // 6: heatsink.v1.RecoveryRequest
-	(*RecoveryResponse)(nil), // 7: heatsink.v1.RecoveryResponse
-	(*SealRequest)(nil),      // 8: heatsink.v1.SealRequest
-	(*SealOffer)(nil),        // 9: heatsink.v1.SealOffer
-	(*SnapshotHeader)(nil),   // 10: heatsink.v1.SnapshotHeader
-	(*SnapshotChunk)(nil),    // 11: heatsink.v1.SnapshotChunk
-	(*SnapshotAck)(nil),      // 12: heatsink.v1.SnapshotAck
-	(*Delegation)(nil),       // 13: heatsink.v1.Delegation
-	(*DelegationResult)(nil), // 14: heatsink.v1.DelegationResult
-	(*AdminRequest)(nil),     // 15: heatsink.v1.AdminRequest
-	(*AdminResponse)(nil),    // 16: heatsink.v1.AdminResponse
-	(*NodeHealth)(nil),       // 17: heatsink.v1.NodeHealth
-	(*AdminOp)(nil),          // 18: heatsink.v1.AdminOp
-	(*Empty)(nil),            // 19: heatsink.v1.Empty
-	(*Recall)(nil),           // 20: heatsink.v1.Recall
-	(*CreateReplica)(nil),    // 21: heatsink.v1.CreateReplica
-	(*MergeOrder)(nil),       // 22: heatsink.v1.MergeOrder
-	(*MoveReplica)(nil),      // 23: heatsink.v1.MoveReplica
-	(*AdminResult)(nil),      // 24: heatsink.v1.AdminResult
-	(*RecentWrites)(nil),     // 25: heatsink.v1.RecentWrites
-	(*PartitionStatus)(nil),  // 26: heatsink.v1.PartitionStatus
-	(*NodeReport)(nil),       // 27: heatsink.v1.NodeReport
-	(*NodeReportAck)(nil),    // 28: heatsink.v1.NodeReportAck
-	(*NodeList)(nil),         // 29: heatsink.v1.NodeList
-	(*Membership)(nil),       // 30: heatsink.v1.Membership
-	(*Revocations)(nil),      // 31: heatsink.v1.Revocations
-	nil,                      // 32: heatsink.v1.NodeReport.DirectoriesEntry
-	nil,                      // 33: heatsink.v1.NodeReport.SettingsVersionsEntry
-	nil,                      // 34: heatsink.v1.Revocations.RevokedMsEntry
-	(*RaftMessage)(nil),      // 35: heatsink.v1.RaftMessage
-	(*AdmissionMessage)(nil), // 36: heatsink.v1.AdmissionMessage
-	(*LogPosition)(nil),      // 37: heatsink.v1.LogPosition
-	(*Descriptor)(nil),       // 38: heatsink.v1.Descriptor
-	(*Settlement)(nil),       // 39: heatsink.v1.Settlement
-	(*FeedBatch)(nil),        // 40: heatsink.v1.FeedBatch
-	(*FeedReceipt)(nil),      // 41: heatsink.v1.FeedReceipt
-	(*PartitionState)(nil),   // 42: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 43: heatsink.v1.Directory
-	(*Levels)(nil),           // 44: heatsink.v1.Levels
-	(*Settings)(nil),         // 45: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 46: heatsink.v1.HeatQuestion
-	(*HeatReport)(nil),       // 47: heatsink.v1.HeatReport
-	(*DateRange)(nil),        // 48: heatsink.v1.DateRange
-	(*Route)(nil),            // 49: heatsink.v1.Route
-	(*IndexCount)(nil),       // 50: heatsink.v1.IndexCount
-	(*FeedStatus)(nil),       // 51: heatsink.v1.FeedStatus
+	(*Effort)(nil),           // 3: heatsink.v1.Effort
+	(*Lineage)(nil),          // 4: heatsink.v1.Lineage
+	(*PeerBatch)(nil),        // 5: heatsink.v1.PeerBatch
+	(*PeerMessage)(nil),      // 6: heatsink.v1.PeerMessage
+	(*RecoveryRequest)(nil),  // 7: heatsink.v1.RecoveryRequest
+	(*RecoveryResponse)(nil), // 8: heatsink.v1.RecoveryResponse
+	(*SealRequest)(nil),      // 9: heatsink.v1.SealRequest
+	(*SealOffer)(nil),        // 10: heatsink.v1.SealOffer
+	(*SnapshotHeader)(nil),   // 11: heatsink.v1.SnapshotHeader
+	(*SnapshotChunk)(nil),    // 12: heatsink.v1.SnapshotChunk
+	(*SnapshotAck)(nil),      // 13: heatsink.v1.SnapshotAck
+	(*Delegation)(nil),       // 14: heatsink.v1.Delegation
+	(*DelegationResult)(nil), // 15: heatsink.v1.DelegationResult
+	(*AdminRequest)(nil),     // 16: heatsink.v1.AdminRequest
+	(*AdminResponse)(nil),    // 17: heatsink.v1.AdminResponse
+	(*NodeHealth)(nil),       // 18: heatsink.v1.NodeHealth
+	(*AdminOp)(nil),          // 19: heatsink.v1.AdminOp
+	(*Empty)(nil),            // 20: heatsink.v1.Empty
+	(*Recall)(nil),           // 21: heatsink.v1.Recall
+	(*CreateReplica)(nil),    // 22: heatsink.v1.CreateReplica
+	(*MergeOrder)(nil),       // 23: heatsink.v1.MergeOrder
+	(*MoveReplica)(nil),      // 24: heatsink.v1.MoveReplica
+	(*AdminResult)(nil),      // 25: heatsink.v1.AdminResult
+	(*RecentWrites)(nil),     // 26: heatsink.v1.RecentWrites
+	(*PartitionStatus)(nil),  // 27: heatsink.v1.PartitionStatus
+	(*NodeReport)(nil),       // 28: heatsink.v1.NodeReport
+	(*NodeReportAck)(nil),    // 29: heatsink.v1.NodeReportAck
+	(*NodeList)(nil),         // 30: heatsink.v1.NodeList
+	(*Membership)(nil),       // 31: heatsink.v1.Membership
+	(*Revocations)(nil),      // 32: heatsink.v1.Revocations
+	nil,                      // 33: heatsink.v1.NodeReport.DirectoriesEntry
+	nil,                      // 34: heatsink.v1.NodeReport.SettingsVersionsEntry
+	nil,                      // 35: heatsink.v1.Revocations.RevokedMsEntry
+	(*RaftMessage)(nil),      // 36: heatsink.v1.RaftMessage
+	(*AdmissionMessage)(nil), // 37: heatsink.v1.AdmissionMessage
+	(*LogPosition)(nil),      // 38: heatsink.v1.LogPosition
+	(*Descriptor)(nil),       // 39: heatsink.v1.Descriptor
+	(*Settlement)(nil),       // 40: heatsink.v1.Settlement
+	(*FeedBatch)(nil),        // 41: heatsink.v1.FeedBatch
+	(*FeedReceipt)(nil),      // 42: heatsink.v1.FeedReceipt
+	(*PartitionState)(nil),   // 43: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 44: heatsink.v1.Directory
+	(*Levels)(nil),           // 45: heatsink.v1.Levels
+	(*Settings)(nil),         // 46: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 47: heatsink.v1.HeatQuestion
+	(*HeatReport)(nil),       // 48: heatsink.v1.HeatReport
+	(*DateRange)(nil),        // 49: heatsink.v1.DateRange
+	(*Route)(nil),            // 50: heatsink.v1.Route
+	(*IndexCount)(nil),       // 51: heatsink.v1.IndexCount
+	(*FeedStatus)(nil),       // 52: heatsink.v1.FeedStatus
 }
 var file_node_proto_depIdxs = []int32{
-	1,  // 0: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
-	3,  // 1: heatsink.v1.PeerBatch.lineage:type_name -> heatsink.v1.Lineage
-	2,  // 2: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
-	5,  // 3: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
-	35, // 4: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
-	6,  // 5: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
-	7,  // 6: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
-	36, // 7: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	37, // 8: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
-	38, // 9: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
-	8,  // 10: heatsink.v1.PeerMessage.seal_request:type_name -> heatsink.v1.SealRequest
-	9,  // 11: heatsink.v1.PeerMessage.seal_offer:type_name -> heatsink.v1.SealOffer
-	39, // 12: heatsink.v1.PeerMessage.settlement:type_name -> heatsink.v1.Settlement
-	40, // 13: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
-	41, // 14: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
-	13, // 15: heatsink.v1.PeerMessage.delegation:type_name -> heatsink.v1.Delegation
-	14, // 16: heatsink.v1.PeerMessage.delegation_result:type_name -> heatsink.v1.DelegationResult
-	37, // 17: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	38, // 18: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	38, // 19: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	37, // 20: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
-	1,  // 21: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	42, // 22: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	43, // 23: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
-	10, // 24: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
-	10, // 25: heatsink.v1.Delegation.header:type_name -> heatsink.v1.SnapshotHeader
-	18, // 26: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	44, // 27: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
-	24, // 28: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
-	17, // 29: heatsink.v1.AdminResponse.health:type_name -> heatsink.v1.NodeHealth
-	21, // 30: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	45, // 31: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
-	19, // 32: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	23, // 33: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
-	19, // 34: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
-	19, // 35: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	43, // 36: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
-	19, // 37: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	38, // 38: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	20, // 39: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
-	31, // 40: heatsink.v1.AdminOp.keep_revocations:type_name -> heatsink.v1.Revocations
-	46, // 41: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	22, // 42: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	38, // 43: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	45, // 44: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	43, // 45: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 46: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 47: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	26, // 48: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	47, // 49: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	25, // 50: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	45, // 51: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
-	43, // 52: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
-	48, // 53: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	48, // 54: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	49, // 55: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	50, // 56: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
-	51, // 57: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
-	30, // 58: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
-	1,  // 59: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	44, // 60: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
-	26, // 61: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	26, // 62: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	32, // 63: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	38, // 64: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	33, // 65: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
-	31, // 66: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
-	18, // 67: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	29, // 68: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	30, // 69: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
-	34, // 70: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
-	15, // 71: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	16, // 72: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	72, // [72:73] is the sub-list for method output_type
-	71, // [71:72] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	3,  // 0: heatsink.v1.Ping.effort:type_name -> heatsink.v1.Effort
+	1,  // 1: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
+	4,  // 2: heatsink.v1.PeerBatch.lineage:type_name -> heatsink.v1.Lineage
+	2,  // 3: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
+	6,  // 4: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
+	36, // 5: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
+	7,  // 6: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
+	8,  // 7: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
+	37, // 8: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
+	38, // 9: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
+	39, // 10: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
+	9,  // 11: heatsink.v1.PeerMessage.seal_request:type_name -> heatsink.v1.SealRequest
+	10, // 12: heatsink.v1.PeerMessage.seal_offer:type_name -> heatsink.v1.SealOffer
+	40, // 13: heatsink.v1.PeerMessage.settlement:type_name -> heatsink.v1.Settlement
+	41, // 14: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
+	42, // 15: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
+	14, // 16: heatsink.v1.PeerMessage.delegation:type_name -> heatsink.v1.Delegation
+	15, // 17: heatsink.v1.PeerMessage.delegation_result:type_name -> heatsink.v1.DelegationResult
+	38, // 18: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	39, // 19: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	39, // 20: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	38, // 21: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	1,  // 22: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
+	43, // 23: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	44, // 24: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	11, // 25: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
+	11, // 26: heatsink.v1.Delegation.header:type_name -> heatsink.v1.SnapshotHeader
+	19, // 27: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
+	45, // 28: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
+	25, // 29: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	18, // 30: heatsink.v1.AdminResponse.health:type_name -> heatsink.v1.NodeHealth
+	22, // 31: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
+	46, // 32: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	20, // 33: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
+	24, // 34: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	20, // 35: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
+	20, // 36: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
+	44, // 37: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	20, // 38: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
+	39, // 39: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	21, // 40: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
+	32, // 41: heatsink.v1.AdminOp.keep_revocations:type_name -> heatsink.v1.Revocations
+	47, // 42: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	23, // 43: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	39, // 44: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	46, // 45: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	44, // 46: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	1,  // 47: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 48: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	27, // 49: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	48, // 50: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	26, // 51: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	46, // 52: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
+	44, // 53: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
+	49, // 54: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	49, // 55: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	50, // 56: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	51, // 57: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
+	52, // 58: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
+	31, // 59: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
+	1,  // 60: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	45, // 61: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
+	27, // 62: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	27, // 63: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	33, // 64: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	39, // 65: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	34, // 66: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
+	32, // 67: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
+	19, // 68: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	30, // 69: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	31, // 70: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
+	35, // 71: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
+	16, // 72: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	17, // 73: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	73, // [73:74] is the sub-list for method output_type
+	72, // [72:73] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -3621,7 +3733,7 @@ func file_node_proto_init() {
 	file_replica_proto_init()
 	file_heatmap_proto_init()
 	file_level_proto_init()
-	file_node_proto_msgTypes[4].OneofWrappers = []any{
+	file_node_proto_msgTypes[5].OneofWrappers = []any{
 		(*PeerMessage_Raft)(nil),
 		(*PeerMessage_RecoveryRequest)(nil),
 		(*PeerMessage_RecoveryResponse)(nil),
@@ -3638,7 +3750,7 @@ func file_node_proto_init() {
 		(*PeerMessage_Delegation)(nil),
 		(*PeerMessage_DelegationResult)(nil),
 	}
-	file_node_proto_msgTypes[17].OneofWrappers = []any{
+	file_node_proto_msgTypes[18].OneofWrappers = []any{
 		(*AdminOp_Create)(nil),
 		(*AdminOp_Configure)(nil),
 		(*AdminOp_Split)(nil),
@@ -3662,7 +3774,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
