@@ -15,7 +15,7 @@ func TestGoldIsKeptWhileRoutersFailDuringTransactions(t *testing.T) {
 	t.Parallel()
 	rig := Start(t, cluster.Config{Ceiling: RoomyCeiling}, client.Table{ReadBudget: 20_000, WriteBudget: 20_000, Partitions: 6})
 	ms, keys := rig.Machines, workload.Keys("trader", 24)
-	traders := workload.Crowd{Table: Table, Keys: keys, Rate: 300, Mix: workload.Trades}
+	traders := workload.Crowd{Table: Table, Keys: keys, Rate: Size(120.0, 300), Mix: workload.Trades}
 	traders.Bank = workload.Bank{Accounts: workload.Accounts(Table, keys), Partners: 3, Audited: true}
 	rig.Under(t.Context(), []workload.Crowd{traders}, func(context.Context) error {
 		for i := range 4 {
