@@ -38,3 +38,12 @@ The other checks of values are unchanged. Each item sees its part of a transacti
 - **Throttling is a refusal, though DynamoDB cancels.** SDKs don't retry a cancellation, so a crowd would fail where it now waits.
 - **A small transaction runs on the event loop**, like a call for one item. Batches take a goroutine, and sharing their path was the other option. The difference was not measured.
 - **A router's idea of the cluster's level was too old.** The first test with a real SDK was told to finish an upgrade on a cluster that was a second old, because routers heard the level only in the answer to their periodic report. It now comes with the access keys too, and a router rejects a transaction for the level only on news that is later than the request.
+
+## Large transactions could never commit
+
+The conformance suite writes ten items of 350 KB to an on-demand table. That was refused after 3.5 s, in 4 tries of 4 under the default ceiling, and in 9 of 10 under a ceiling of 2,500.
+Items that share a partition wait for its ceiling one after another, first among the prepares and then in the decision. After a second the first locks were taken for abandoned, and asking about them voided the attempt. So did the next attempt's.
+
+A longer age for all locks would break the promise that a dead router's items are free within 2 s. But only someone who waits for an item can tell whether it is free.
+So the lock of a transaction that has had to pay first is now asked about after 1 s only if somebody waits for it, and otherwise after 4 s. With only that change, 16 tries of 16 committed at 2,500, in 0.7 to 2.4 s, and 11 of 16 at 500, in 2.5 s.
+The rest are refused at a ceiling. Three such items in one partition are four seconds of it, which no order of steps could mend. Deciding at the cheapest partition would save one of the two waits, and was not tried.

@@ -21,7 +21,7 @@ An *attempt* is one run of it. It has a random number and an *epoch*, which is t
 
 A transaction within one partition is step 2 alone.
 
-If a lock is a second old, its leader asks the anchor. The anchor answers *committed* if it has the commitment. Otherwise it first logs an epoch above the attempt's, and then answers *aborted*.
+If a lock is a second old, its leader asks the anchor ([later, for a large transaction that nobody waits for](checking-transactions.md#large-transactions-could-never-commit)). The anchor answers *committed* if it has the commitment. Otherwise it first logs an epoch above the attempt's, and then answers *aborted*.
 If a commitment is two seconds old, the anchor asks each lock's leader whether the lock has gone. Nodes find each other by the addresses in the lock, or else by asking around. Control has no part.
 
 ## Why it is safe

@@ -133,7 +133,7 @@ func (b *Basis) locking(req *wire.Request, write *wire.WriteCommand, failed bool
 	if write.Change != nil { // the rest depends on the layout, which may change before the commit
 		write.Change = &wire.Change{Row: write.Change.Row}
 	}
-	lock := &wire.Lock{Attempt: req.Step.Attempt, Epoch: req.Step.Epoch, Anchor: req.Step.Anchor, Write: marshal(write)}
+	lock := &wire.Lock{Attempt: req.Step.Attempt, Epoch: req.Step.Epoch, Anchor: req.Step.Anchor, Write: marshal(write), Slow: req.PageStep == wire.PageStep_LATER_READ}
 	if !failed {
 		write = b.inert(req)
 	}

@@ -15,6 +15,8 @@ import (
 )
 
 const (
+	// Asking about a lock voids its attempt. So a slow one that nobody waits for is left alone this much longer: for all the time that its router has.
+	slowRespite = 3 * time.Second
 	// An item is crowded once so many writes wait for its lock.
 	crowdedWaiters = 4
 	// A transaction would wait in vain behind so many, if the first of them has waited so long. It is refused at once, like any hot key's excess.
@@ -49,7 +51,8 @@ type heldLock struct {
 	key       []byte
 	readers   []*lockReader
 	question  question
-	releasing bool // on its anchor's word
+	respite   time.Duration // by which its question has been put off
+	releasing bool          // on its anchor's word
 }
 
 // A lockReader waits for some locks to go.
@@ -85,7 +88,7 @@ func (t *locks) current() map[string]*heldLock {
 	}
 	for place, lock := range t.byPlace {
 		if was := old[place]; was != nil && was.Attempt == lock.Attempt {
-			lock.question = was.question
+			lock.question, lock.respite = was.question, was.respite
 		}
 	}
 	if len(t.writers)+len(t.readers) > 0 { // they begin again, since their items may have gone to another partition
@@ -107,7 +110,20 @@ func (t *locks) note(cmd *wire.WriteCommand) {
 		if t.byPlace == nil {
 			t.byPlace = map[string]*heldLock{}
 		}
-		t.byPlace[t.place(cmd)] = &heldLock{Lock: cmd.Lock, hash: cmd.Hash, key: cmd.Key, question: t.l.settler.newQuestion(cmd.Lock.Anchor, staleLock)}
+		place, held := t.place(cmd), &heldLock{Lock: cmd.Lock, hash: cmd.Hash, key: cmd.Key, question: t.l.settler.newQuestion(cmd.Lock.Anchor, staleLock)}
+		if held.Slow && len(t.writers[place]) == 0 {
+			held.respite = slowRespite
+			held.question.due += slowRespite
+		}
+		t.byPlace[place] = held
+	}
+}
+
+// want ends the respite of a lock, which may be nil, for which somebody now waits.
+func (t *locks) want(held *heldLock) {
+	if held != nil && held.respite != 0 {
+		held.question.due, held.respite = max(held.question.due-held.respite, t.l.s.now), 0
+		t.l.settler.wakeAt(held.question.due)
 	}
 }
 
@@ -164,6 +180,7 @@ func (t *locks) block(c *call) {
 			t.writers = map[string][]*call{}
 		}
 		c.rest(s)
+		t.want(t.byPlace[string(place)])
 		t.writers[string(place)] = append(waiting, c)
 		t.wakeAt(c.waitsForLockUntil())
 	}
@@ -203,6 +220,7 @@ func (t *locks) await(place []byte, hashes keyspace.Range, until time.Duration, 
 			t.readers = append(t.readers, r)
 			t.wakeAt(until)
 		}
+		t.want(held)
 		r.locks, held.readers = r.locks+1, append(slices.DeleteFunc(held.readers, (*lockReader).ended), r)
 	}
 	if place != nil {

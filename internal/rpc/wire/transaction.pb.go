@@ -561,7 +561,8 @@ type Lock struct {
 	Attempt       uint64                 `protobuf:"fixed64,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Anchor        *Party                 `protobuf:"bytes,3,opt,name=anchor,proto3" json:"anchor,omitempty"`
-	Write         []byte                 `protobuf:"bytes,4,opt,name=write,proto3" json:"write,omitempty"` // the WriteCommand that commits it. Of its change, only the row is there
+	Write         []byte                 `protobuf:"bytes,4,opt,name=write,proto3" json:"write,omitempty"`  // the WriteCommand that commits it. Of its change, only the row is there
+	Slow          bool                   `protobuf:"varint,370,opt,name=slow,proto3" json:"slow,omitempty"` // its transaction is so large that it may wait seconds for its ceilings
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -622,6 +623,13 @@ func (x *Lock) GetWrite() []byte {
 		return x.Write
 	}
 	return nil
+}
+
+func (x *Lock) GetSlow() bool {
+	if x != nil {
+		return x.Slow
+	}
+	return false
 }
 
 // A Commitment says that an attempt has committed. Its anchor keeps it until none of its locks is left.
@@ -1023,12 +1031,13 @@ const file_transaction_proto_rawDesc = "" +
 	"\bREPLAYED\x10\x05\x12\v\n" +
 	"\aDECIDED\x10\x06\x12\f\n" +
 	"\bCONFLICT\x10\a\x12\v\n" +
-	"\aCROWDED\x10\b\"x\n" +
+	"\aCROWDED\x10\b\"\x8d\x01\n" +
 	"\x04Lock\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12*\n" +
 	"\x06anchor\x18\x03 \x01(\v2\x12.heatsink.v1.PartyR\x06anchor\x12\x14\n" +
-	"\x05write\x18\x04 \x01(\fR\x05write\"R\n" +
+	"\x05write\x18\x04 \x01(\fR\x05write\x12\x13\n" +
+	"\x04slow\x18\xf2\x02 \x01(\bR\x04slow\"R\n" +
 	"\n" +
 	"Commitment\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12*\n" +

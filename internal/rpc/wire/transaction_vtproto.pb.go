@@ -204,6 +204,7 @@ func (m *Lock) CloneVT() *Lock {
 	r.Attempt = m.Attempt
 	r.Epoch = m.Epoch
 	r.Anchor = m.Anchor.CloneVT()
+	r.Slow = m.Slow
 	if rhs := m.Write; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -571,6 +572,9 @@ func (this *Lock) EqualVT(that *Lock) bool {
 		return false
 	}
 	if string(this.Write) != string(that.Write) {
+		return false
+	}
+	if this.Slow != that.Slow {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1165,6 +1169,18 @@ func (m *Lock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Slow {
+		i--
+		if m.Slow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x17
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.Write) > 0 {
 		i -= len(m.Write)
 		copy(dAtA[i:], m.Write)
@@ -1546,6 +1562,9 @@ func (m *Lock) SizeVT() (n int) {
 	l = len(m.Write)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Slow {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2799,6 +2818,26 @@ func (m *Lock) UnmarshalVT(dAtA []byte) error {
 				m.Write = []byte{}
 			}
 			iNdEx = postIndex
+		case 370:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Slow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4365,6 +4404,26 @@ func (m *Lock) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Write = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 370:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Slow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"heatsink/internal/data/item"
+	"heatsink/internal/rpc/wire"
+)
+
+// storeLarge puts items of 150 KB in one transaction: three in each of two partitions. Each has to wait over a second for its ceiling.
+func (m market) storeLarge(b *tab) (stored []holding) {
+	w, t := m.w, m.w.control.named("players")
+	var tables []*table
+	var requests []*wire.Request
+	for i := 0; len(stored) < 6; i++ {
+		h := player("p", i)
+		if end := []uint64{0, 0xff}[len(stored)%2]; hashOf(t, h.key)>>56 != end {
+			continue
+		}
+		it := with(with(nil, "pk", item.String(h.key)), "save", item.String(strings.Repeat("x", 150_000)))
+		body, err := (&wire.Write{Item: it}).MarshalVT()
+		must(err)
+		stored, tables = append(stored, h), append(tables, t)
+		requests = append(requests, &wire.Request{
+			Kind: wire.Request_WRITE, Key: encoded(h.key), Hash: hashOf(t, h.key), Body: body, Units: item.WriteUnits(it.Size()), RequestId: []byte("id"), SignedMs: w.wallMs(),
+		})
+	}
+	caller{router: w.routers[0]}.transact(tables, requests, b.answer(w))
+	return stored
+}
+
+func TestALargeTransactionMayWaitSecondsForCeilings(t *testing.T) {
+	playMarket(t, 2000, func(m market) {
+		b := new(tab)
+		m.storeLarge(b)
+		m.w.runFor(requestTimeout)
+		m.wantAllDone("large transactions", b, 1)
+	})
+}
+
+func TestALargeTransactionsLocksAreFreedAsSoonAsAnyIfTheyAreWanted(t *testing.T) {
+	playMarket(t, 2000, func(m market) {
+		stored := m.storeLarge(new(tab))
+		m.until(func() bool { return m.has('l') != 0 })
+		killRouter(m.w, 0)
+		var took time.Duration
+		for _, h := range stored {
+			_, wait := m.gold(h)
+			took += wait
+		}
+		if took < 500*ms || took > 2*time.Second {
+			t.Errorf("its items were read after %v; want a wait of at most 2 s", took)
+		}
+	})
+}
