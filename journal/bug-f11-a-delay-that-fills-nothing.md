@@ -29,9 +29,20 @@ With 3 routers and links that could just carry the load, 1 to 3% were refused th
 
 **Tests.** `TestAJitteryDelayThatFillsNothingRefusesLittle` and `TestATrialLastsOnlyWhileMoreIsCarriedInTheSameTime`.
 
-**Still open.** Requests are refused for the first 6 s or so. And only the rate of the last calm is won back: a router that began during the delay makes no trial.
-Trying whenever ordinary requests are refused would cover that, but would overfill the links in every plateau, which is [F15](bug-f15-onset-of-a-plateau.md) (reasoned).
-`TestAJitteryDelayThatWasThereBeforeTheLoadRefusesLittle` is marked as expected to fail.
+## A router that has known no calm
+
+It had no rate to win back, and so made no trial. We tried two rules, on eight fresh seeds each. The figures are of what was refused from 10 s on, and of the writes that ended unknown.
+
+| such a router makes a trial | 0 to 200 ms of jitter | 0 to 300 ms | links that are really full |
+|---|---|---|---|
+| never, as before | 61 to 73% | 91 to 94% | 64 to 67%; 1 unknown in all |
+| always | 0 to 6% | 0 to 25%; 57 unknown | 56 to 70%; 151 unknown |
+| **unless the link has overflowed** | 0 to 6% | 61 to 94%; 80 unknown, in two seeds | as before |
+
+A link nearly always loses a packet as it begins to fill, so that tells the cases apart up to 200 ms. It was not tried with CPU as the limit, where nothing is lost and trials will be made.
+The tests are `TestAJitteryDelayThatWasThereBeforeTheLoadRefusesLittle` and `TestFullLinksThatWereThereBeforeTheLoadAreNotTakenForJitter`.
+
+**Still open.** Requests are refused for the first 6 s or so. And only the rate of the last calm is won back, though the load may have grown since.
 
 ## Links that barely suffice
 

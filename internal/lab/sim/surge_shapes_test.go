@@ -81,9 +81,6 @@ func TestAJitteryDelayThatFillsNothingRefusesLittle(t *testing.T) {
 
 // Promise 9. The same, but the load begins after the delay has, so routers don't know what the nodes carry in calm.
 func TestAJitteryDelayThatWasThereBeforeTheLoadRefusesLittle(t *testing.T) {
-	if knownbug.Fails(t, "F11") {
-		return
-	}
 	t.Parallel()
 	const from, end = 2 * time.Second, 20 * time.Second
 	s := Scenario{
@@ -93,6 +90,28 @@ func TestAJitteryDelayThatWasThereBeforeTheLoadRefusesLittle(t *testing.T) {
 	r := playScripted(t, s, scriptedWrites(rand.New(rand.NewPCG(1, 1)), from, end, 1000, 0, 1, Cold))
 	if asked, refused := scriptedTally(r, Cold, from+10*time.Second, end); refused*20 > asked {
 		t.Errorf("%d of %d were refused, from 10 s after the load began", refused, asked)
+	}
+}
+
+// Promise 9. Routers know no calm here either, but the links are really full. To try more would lose packets, and so writes.
+func TestFullLinksThatWereThereBeforeTheLoadAreNotTakenForJitter(t *testing.T) {
+	t.Parallel()
+	const from, end = 2 * time.Second, 20 * time.Second
+	unknown := 0
+	for seed := range uint64(3) {
+		s := Scenario{
+			Seed: seed, Cluster: Cluster{Nodes: 3, Routers: 8, Ceiling: 5000, NodeLink: Link{Packets: 1e5, Bytes: 150e3}},
+			ReadBudget: 1, WriteBudget: 4000, Partitions: 6,
+			Traffic: Traffic{Duration: end}, Faults: []Fault{{Kind: Squeeze, For: end, Share: 0.4}},
+		}
+		for _, o := range playScripted(t, s, scriptedWrites(rand.New(rand.NewPCG(seed, 1)), from, end, 1000, 0, 1, Cold), NoBystanders).Outcomes {
+			if o.Unknown {
+				unknown++
+			}
+		}
+	}
+	if unknown > 3 { // the onset leaves one now and then
+		t.Errorf("%d writes ended unknown", unknown)
 	}
 }
 

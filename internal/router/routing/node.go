@@ -424,6 +424,9 @@ func (r *Router) Receive(now time.Duration, s *Stream, batch *wire.ReplyBatch) {
 			}
 			took := max(0, now-c.at-time.Duration(reply.OwnNs))
 			n.window.observe(now, c.behind, took)
+			if n.link.Overflows(now) {
+				n.trial.noteLoss()
+			}
 			n.trial.observe(now, took, n.link.Pace() > 0, n.window.waiting() > 0)
 			n.window.judge(now, c.at, took >= n.aim(now).delay())
 		}
