@@ -39,7 +39,10 @@ It had no rate to win back, and so made no trial. We tried two rules, on eight f
 | always | 0 to 6% | 0 to 25%; 57 unknown | 56 to 70%; 151 unknown |
 | **unless the link has overflowed** | 0 to 6% | 61 to 94%; 80 unknown, in two seeds | as before |
 
-A link nearly always loses a packet as it begins to fill, so that tells the cases apart up to 200 ms. It was not tried with CPU as the limit, where nothing is lost and trials will be made.
+A link nearly always loses a packet as it begins to fill, so that tells the cases apart up to 200 ms.
+But links that are always a little late have no calm either, and trials then made bystanders of a surge wait, in 14 seeds of `TestNoSeedKeepsABystanderWaitingAsASurgeOn300KeysFillsTheLinks`.
+Barring such trials once the window has had room for everyone left 2, and barring them also once a busy key has waited left none. So the fix is narrow.
+It was not tried with CPU as the limit, where nothing is lost and trials will be made.
 The tests are `TestAJitteryDelayThatWasThereBeforeTheLoadRefusesLittle` and `TestFullLinksThatWereThereBeforeTheLoadAreNotTakenForJitter`.
 
 **Still open.** Requests are refused for the first 6 s or so. And only the rate of the last calm is won back, though the load may have grown since.

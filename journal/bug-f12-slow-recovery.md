@@ -32,6 +32,9 @@ Going by load alone moved a leader just as traffic began, in `TestTheOnsetOfAPla
 
 **Still open.** Once that scenario was held to the simulation's verdict, two of its six seeds showed a brief relapse, 11 s after the link was back: 14 and 99 requests were refused. That is within the 1% that the test allows. It has not been traced.
 
+Since a slow node must [pass a probe](slow-nodes.md), its leaders return about 3 s later, and so does the overflow that follows their return. Of 24 fresh seeds, 3 now lose over 1% from the 20th second on, where none did.
+Less is lost in the 10 s after the link turns slow: 27%, against 34%. Handing back only an eighth of a node's leaders for each report also left 3 of 24, and was not kept.
+
 **Not checked.** `heatsink bench overload` was not run again, so we don't know how many of its 13 cases remain. The simulation can't show those in which CPU is the limit, and their cause was never traced.
 
 **Tests.** `TestServiceReturnsForGoodAfterOneSlowLink` and `TestANodeThatLeadsNextToNothingRelievesOthersThoughItSharesTheirLateness`.

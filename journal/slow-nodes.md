@@ -40,6 +40,30 @@ That last step at first did great harm, in two ways:
 - With all links squeezed, nodes changed their state 17 times in 12 runs. Seconds of TCP's backoff outweighed any lateness that peers reported. Lost pings now count as 150 ms, and peers tell of theirs.
 - If the other two nodes couldn't carry the load, 10 of 12 seeds still failed 10 s after the link was back. The probe took 4 s, and waited for a smoothed lateness to fade. It now takes 2.5 s, and goes by the present round trips.
 
+## Results
+
+On 24 fresh seeds for each case:
+
+| | before | after |
+|---|--:|--:|
+| a link at 3, 10, 15 or 20%: runs of 96 that lost over 1% | 53 | 0 |
+| all three links at 20%: unserved | 62% | 62% |
+| all six links at 30%: unserved | 39% | 40% |
+| the same: replicas moved; changes of a node between slow and well | 0; 0 | 0; 11 |
+| a link is slow for 5 s, and two nodes can't carry the load: runs that lost over 1% from 10 s after | 0 | **3** |
+
+The last is [a loss](bug-f12-slow-recovery.md).
+
+On real processes, with 400 requests a second, one node was slow for 70 s. These are single runs on two cores of a busy machine. Latencies are from 10 s after the fault began.
+
+| the node | before | after |
+|---|---|---|
+| is one of three, with a link of 250 kbit | 1,133 attempts failed or took over 1.5 s, in two spells; p99 3,100 ms | 273, all at the onset; p99 7 ms |
+| is one of six, and is stopped for 140 ms in every 150 | p99.9 92 ms; it kept its replicas | p99.9 19 ms; it was emptied, and led again within 35 s of recovering |
+
+The onset varies much. In five more runs it cost 199 to 2,052 attempts, against 1,017 to 1,841 in three before. In the worst, the node was slow within 2 s, but its requests were refused for 6 s more. We guess that its handovers were stuck on its link.
+With all six nodes' links capped for 70 s, none was found slow. No machine whose host withholds its cores has been tried.
+
 ## Rejected by reasoning
 
 - **Mirroring real requests** to the slow node would be the truest probe. It loads routers, and a follower can't do a leader's part of a write.

@@ -424,8 +424,8 @@ func (r *Router) Receive(now time.Duration, s *Stream, batch *wire.ReplyBatch) {
 			}
 			took := max(0, now-c.at-time.Duration(reply.OwnNs))
 			n.window.observe(now, c.behind, took)
-			if n.link.Overflows(now) {
-				n.trial.noteLoss()
+			if n.link.Overflows(now) || n.window.waiting() > n.window.waitingTo(wire.Line_ORDINARY) {
+				n.trial.noteOverload()
 			}
 			n.trial.observe(now, took, n.link.Pace() > 0, n.window.waiting() > 0)
 			n.window.judge(now, c.at, took >= n.aim(now).delay())

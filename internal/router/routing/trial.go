@@ -6,7 +6,7 @@ const (
 	// Answers are summed over spans of several slow round trips.
 	trialSpan = 1500 * time.Millisecond
 	// A trial is due when a window holds calls back, and answers come at less than this part of their rate in calm.
-	// A router that has seen no calm goes by whether packets have been lost, as they are when a link begins to fill.
+	// A window that has always held calls back has nothing to compare with. It makes trials until there is a sign of overload.
 	trialBelow = 0.75
 	// It lets them take trialRoom times as long as they did. After trialSpans they must come trialGain times as fast,
 	// or as fast as makes no trial due. And they must never take more than trialLimit times as long.
@@ -29,7 +29,7 @@ type trial struct {
 	held  bool          // and calls waited
 
 	calm         float64    // answers a second in the latest span that was neither
-	lossy        bool       // the link has overflowed since
+	informed     bool       // in some span no call waited, or there has been such a sign
 	before       throughput // the span that led to the trial; zero if there is none
 	spans        int        // that it has lasted
 	rest, rested int        // spans to wait before the next, and how many have passed since calm or the last
@@ -43,7 +43,8 @@ func (t *trial) tolerated() time.Duration {
 	return min(time.Duration(trialRoom*t.before.delay*float64(time.Second)), longestTolerated)
 }
 
-func (t *trial) noteLoss() { t.lossy = true }
+// noteOverload takes a sign that the delay is a queue: packets have been lost, or busy keys wait.
+func (t *trial) noteOverload() { t.informed = true }
 
 // observe takes an answered try, whether its link is paced, and whether calls wait for the window.
 func (t *trial) observe(now, took time.Duration, late, held bool) {
@@ -59,12 +60,13 @@ func (t *trial) observe(now, took time.Duration, late, held bool) {
 }
 
 func (t *trial) judge(span throughput) {
-	short := t.calm == 0 && !t.lossy || span.rate < trialBelow*t.calm
+	t.informed = t.informed || !t.held
+	short := !t.informed || span.rate < trialBelow*t.calm
 	switch {
 	case !t.late && !t.held:
-		*t = trial{calm: span.rate}
+		*t = trial{calm: span.rate, informed: true}
 	case span.delay < t.before.delay/trialRoom: // that delay has gone
-		*t = trial{calm: t.calm, lossy: t.lossy}
+		*t = trial{calm: t.calm, informed: t.informed}
 	case t.spans > 0:
 		t.spans++
 		barren := t.spans > trialSpans && t.held && short && span.rate < trialGain*t.before.rate
