@@ -44,14 +44,16 @@ func (b *tab) String() string {
 	return fmt.Sprintf("%v; %v at the median, %v at p99 and %v at most", b.outcomes, b.quantile(0.5), b.quantile(0.99), b.quantile(1))
 }
 
-func playMarket(t *testing.T, budget float64, play func(market)) {
+func playMarket(t *testing.T, budget float64, play func(market)) { playMarketOn(t, 6, budget, play) }
+
+func playMarketOn(t *testing.T, nodes int, budget float64, play func(market)) {
 	t.Parallel()
 	w := newWorld(*first, nil)
 	if w.workLimit, w.bank = 1<<40, (&bank{w: w}); *trace {
 		w.trace = os.Stdout
 	}
 	w.judge(func() {
-		w.build(Cluster{Nodes: 6, Routers: 4, Ceiling: 500}, usualPolicy)
+		w.build(Cluster{Nodes: nodes, Routers: 4, Ceiling: 500}, usualPolicy)
 		w.faults = &faults{w: w}
 		w.runFor(2 * reportEvery)
 		for _, name := range []string{"pools", "players"} {
@@ -294,20 +296,20 @@ func TestABacklogOfTransactionsDrains(t *testing.T) {
 // An item that is too large for the cache is read some time after its stamp is taken, and may have changed by then.
 func TestASlowReadShowsNoHalfOfATransaction(t *testing.T) {
 	playMarket(t, 4000, func(m market) {
-		w, pair := m.w, []holding{{"pools", "small"}, {"players", "large"}}
-		players := w.control.named("players")
-		body, err := (&wire.Write{Item: with(with(nil, "pk", item.String("large")), "padding", item.String(strings.Repeat("x", 17<<10)))}).MarshalVT()
-		must(err)
-		put := &wire.Request{Kind: wire.Request_WRITE, Key: encoded("large"), Hash: hashOf(players, "large"), Body: body, Units: 18, RequestId: []byte("put")}
-		caller{router: w.routers[0]}.send(players, put, func(*wire.Reply) {})
-		w.runFor(time.Second)
-		w.every(w.around(2*ms), func() bool {
-			w.readTimes = map[uint64]time.Duration{players.id: pick(w, 0, 0, 40*ms)}
-			return true
+		const pairs, length = 400, 10 * time.Second
+		w, players, served := m.w, m.w.control.named("players"), 0
+		m.over(length, pairs, func(_ *tab, r *router, i int) {
+			key := player("large", i).key
+			body, err := (&wire.Write{Item: with(with(nil, "pk", item.String(key)), "padding", item.String(strings.Repeat("x", 17<<10)))}).MarshalVT()
+			must(err)
+			put := &wire.Request{Kind: wire.Request_WRITE, Key: encoded(key), Hash: hashOf(players, key), Body: body, Units: 18, RequestId: []byte("put")}
+			caller{router: r}.send(players, put, func(*wire.Reply) {})
 		})
-		m.over(10*time.Second, 60, func(b *tab, r *router, _ int) { m.pay(b, r, pair...) })
-		served := 0
-		m.over(10*time.Second, 150, func(_ *tab, r *router, _ int) {
+		w.runFor(length + time.Second)
+		w.extremes, w.faults.single = true, true // so some jobs begin up to 20 ms late
+		m.over(length, pairs, func(b *tab, r *router, i int) {
+			pair := []holding{{"pools", fmt.Sprint(i)}, player("large", i)}
+			w.after(w.between(ms, 3*ms), func() { m.pay(b, r, pair...) })
 			tables, requests := w.clients.compile(m.readOf(pair))
 			caller{router: r}.transact(tables, requests, func(reply *wire.Reply) {
 				read := try{clients: w.clients, attempt: history.Attempt{Request: m.readOf(pair).Request}}
@@ -318,7 +320,7 @@ func TestASlowReadShowsNoHalfOfATransaction(t *testing.T) {
 				}
 			})
 		})
-		if w.runFor(11 * time.Second); served < 100 {
+		if w.runFor(length + time.Second); served != pairs {
 			t.Errorf("only %d reads were served", served)
 		}
 	})
@@ -403,6 +405,25 @@ func TestNodesFinishWhatADeadRouterBegan(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Most of these nodes share no partition, and so don't ping each other.
+func TestNodesThatAreStrangersFinishADeadRoutersEntries(t *testing.T) {
+	playMarketOn(t, 90, 16_000, func(m market) {
+		pool := holding{"pools", "cup"}
+		m.over(300*ms, 1000, func(b *tab, _ *router, i int) { m.pay(b, m.w.routers[0], player("p", i), pool) })
+		m.w.runFor(200 * ms)
+		killRouter(m.w, 0)
+		if m.w.runFor(900 * ms); m.has('l') == 0 {
+			t.Error("the router left no lock")
+		}
+		if m.w.runFor(1100 * ms); m.has('l') != 0 {
+			t.Error("a lock has lasted for 2 s")
+		}
+		if m.w.runFor(3 * time.Second); m.has('c') != 0 {
+			t.Error("a commitment has lasted for 5 s")
+		}
+	})
 }
 
 func TestNothingIsLockedForAPartitionThatIsKnownToBeDown(t *testing.T) {
