@@ -61,7 +61,7 @@ On real processes, with 400 requests a second, one node was slow for 70 s. These
 | is one of three, with a link of 250 kbit | 1,133 attempts failed or took over 1.5 s, in two spells; p99 3,100 ms | 273, all at the onset; p99 7 ms |
 | is one of six, and is stopped for 140 ms in every 150 | p99.9 92 ms; it kept its replicas | p99.9 19 ms; it was emptied, and led again within 35 s of recovering |
 
-The onset varies much. In five more runs it cost 199 to 2,052 attempts, against 1,017 to 1,841 in three before. In the worst, the node was slow within 2 s, but its requests were refused for 6 s more. We guess that its handovers were stuck on its link.
+The onset varies much. In five more runs it cost 199 to 2,052 attempts, against 1,017 to 1,841 in three before (a fourth printed no figure, and its log was not kept). In the worst, the node was slow within 2 s, but its requests were refused for 6 s more. We guess that its handovers were stuck on its link.
 With all six nodes' links capped for 70 s, none was found slow. No machine whose host withholds its cores has been tried.
 
 ## Rejected by reasoning
