@@ -74,6 +74,8 @@ These partitions are six times as large as those that gave 73 to 83, which suits
 
 We know of no change to loading's path, and the host was busy in the last run, but we didn't rule out a cost there. The first three changes were not measured apart. Together they gave 230 MB a second on four busy cores with no traffic.
 
+**Followers** gain nothing there, since both senders are alike. With `--snapshot-rate 8` on one of them, and no traffic, 1 GB was refilled in 10 s. That node sent 61 MB of the 524 that it led, which would have taken it 62 s.
+
 How late a request may be before a repair gives way, as a multiple of the calm p98. One run each, with `--surge 5s`. So under traffic, this is nearly all of the gain:
 
 | multiple | MB a second under traffic | p99 over calm |
@@ -88,3 +90,4 @@ We chose 2. Those clients' p99 includes the router and the load generator, which
 
 Three simulated nodes in four now have a limit on snapshots, so that many are delegated in every family of seeds: about 1,200 in `TestSeeds` alone, and 1,100 among constant splits and merges.
 `TestASnapshotOfSeveralFilesIsWholeOrAbsentWhereverThePowerIsCut` cuts the power before each call to the disk, with old keys at every seam.
+On real processes, one run each of power cuts on ext4 images, of empty and old folders, and of a full disk broke no promise. Their partitions were too small for several files.

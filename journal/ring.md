@@ -107,6 +107,8 @@ All three together, old and new in turn on a 32-core virtual machine, with `--co
 | Most memory, MiB | 193, 193 | 191, 186 |
 
 **Scans were a fifth slower, and we don't know why.** They don't touch the ring. In the single runs above the new build scanned faster than the old.
+We later guessed that half as many flushes gather values less often. But with [today's reading ahead](refilling.md), the store alone scanned 200 MB in 1.2 to 1.3 s with the ring, and 1.3 to 1.4 s without.
+That store also showed where a small one's space goes: 1.31 times for the 64 MiB that Pebble keeps above the lowest level, times 1.18 for dead values, plus 0.24 for the ring. The first and last shrink as it grows.
 A comparison with 700 MB ran out of time in five runs of six. The sixth, of the new build, wrote each byte 4.5 times and took 1.73 times the items' size.
 One run with 940 MB, on a busy machine, gave 4.1 and 1.75, where two earlier ones without the ring had given 8.3 to 8.9 and 2.8 to 2.9.
 **Space misses its target of 1.6**, and the bytes written grow with the data: taking the entries' and items' saved copies from the model's 8.3 and 10.2 leaves about 6 at 75 GB, and 8 at 225 (reasoned). The rest is Pebble rewriting values.

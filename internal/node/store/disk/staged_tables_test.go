@@ -13,6 +13,9 @@ import (
 // The snapshot has a span that stays small, one that takes several files, one that takes one, and one that is empty.
 // The old keys lie between all the new ones, and so at the seams between files too.
 func TestASnapshotOfSeveralFilesIsWholeOrAbsentWhereverThePowerIsCut(t *testing.T) {
+	if raced {
+		t.Skip("it is too slow under the race detector")
+	}
 	const large = 300 << 10
 	var spans []store.Span
 	sizes := [][]int{{10, 10}, {10, large, large, large, large, large, large, large, large, large}, {large}, nil}
