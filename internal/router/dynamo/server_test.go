@@ -120,6 +120,7 @@ func TestNoBodyTakesManyTimesItsSize(t *testing.T) {
 		{"GetItem", `{'TableName':'` + strings.Repeat("!", size) + `'}`},
 		{"PutItem", filled(`{'TableName':'players','Item':{'a':{'SS':[`, `'a'`, `]}}}`)},
 		{"PutItem", filled(`{'TableName':'players','Item':{`, `'':{'S':''}`, `}}`)},
+		{"TransactWriteItems", filled(`{'TransactItems':[`, `{}`, `]}`)},
 		{"BatchGetItem", filled(`{'RequestItems':{'players':{'Keys':[`, `{}`, `]}}}`)},
 	} {
 		r := d.repeater(c[0], c[1])

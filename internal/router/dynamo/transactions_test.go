@@ -57,6 +57,10 @@ func (f *fakeCluster) Transact(tables []Table, requests []*wire.Request, _ time.
 	go answer(decided(&result))
 }
 
+func (f *fakeCluster) interceptWith(answer func(*wire.Request) *wire.Reply) {
+	f.with(func() { f.intercept = answer })
+}
+
 func decided(result *wire.TransactionResult) *wire.Reply {
 	body, _ := result.MarshalVT()
 	return &wire.Reply{Status: wire.Reply_DONE, Body: body}
@@ -93,12 +97,12 @@ func TestAPurchaseItsReplayAndItsCancellation(t *testing.T) {
 
 func TestABadTransactionIsNeverSent(t *testing.T) {
 	d := openDoor(t)
-	d.intercept = func(r *wire.Request) *wire.Reply {
+	d.interceptWith(func(r *wire.Request) *wire.Reply {
 		if r.Kind != wire.Request_PROBE {
 			t.Errorf("a %v was sent", r.Kind)
 		}
 		return nil
-	}
+	})
 	const invalid, cancelled = "ValidationException", "TransactionCanceledException"
 	inflated := `{'Delete':{'TableName':'players','Key':{'pk':{'S':'%d'}},'ConditionExpression':'a IN (:v` + strings.Repeat(",:v", 99) +
 		`)','ExpressionAttributeValues':{':v':` + text(1000) + `}}}`
@@ -158,12 +162,12 @@ func TestATransactionNeedsEveryActionsRights(t *testing.T) {
 func TestATokenIsASignedIDThatMayHaveBeenSentBefore(t *testing.T) {
 	t.Parallel()
 	d := startDoorAsGiven(t, Config{}, func(*Server) {})
-	d.intercept = func(r *wire.Request) *wire.Reply {
+	d.interceptWith(func(r *wire.Request) *wire.Reply {
 		if string(r.RequestId) != "token" || !r.MayRepeat || r.SignedMs == 0 {
 			t.Errorf("a write was sent as %v", r)
 		}
 		return nil
-	}
+	})
 	const withToken = `{'ClientRequestToken':'token','TransactItems':[{'Put':` + putAnn + `},` + giveSword + `]}`
 	d.call("TransactWriteItems", actions(giveSword)).fails(400, "ValidationException", "signed request ID")
 	d.call("TransactWriteItems", withToken, sdkIDHeader, "other", sdkCountHeader, "attempt=1").is(`{}`)
@@ -193,13 +197,11 @@ func TestWhatTheClusterSaysOfATransactionIsPassedOn(t *testing.T) {
 		{blaming(cancelled, invalid), 400, "TransactionCanceledException", `{"Code":"ValidationError","Message":"why"}`},
 		{blaming(cancelled, &wire.WriteResult{Status: wire.WriteResult_COLLECTION_FULL}), 400, "TransactionCanceledException", "ItemCollectionSizeLimitExceeded"},
 	} {
-		d.with(func() {
-			d.intercept = func(r *wire.Request) *wire.Reply {
-				if _, sort := item.Key(r.Key).Values(); sort.Exists() {
-					return nil
-				}
-				return c.reply
+		d.interceptWith(func(r *wire.Request) *wire.Reply {
+			if _, sort := item.Key(r.Key).Values(); sort.Exists() {
+				return nil
 			}
+			return c.reply
 		})
 		d.call("TransactWriteItems", `{`+purchase+`}`).fails(c.status, c.kind, c.mention)
 	}
@@ -209,10 +211,10 @@ func TestWhatTheClusterSaysOfATransactionIsPassedOn(t *testing.T) {
 func TestAttemptsUnderATokenAreOrderedByCountAndByDate(t *testing.T) {
 	d := openDoor(t)
 	var sent []*wire.Request
-	d.intercept = func(r *wire.Request) *wire.Reply {
+	d.interceptWith(func(r *wire.Request) *wire.Reply {
 		sent = append(sent, r.CloneVT())
 		return hotKeyReply
-	}
+	})
 	for _, count := range []string{"attempt=2", "attempt=3", "attempt=1"} {
 		d.call("TransactWriteItems", `{'ClientRequestToken':'token',`+purchase+`}`, sdkIDHeader, "id", sdkCountHeader, count)
 	}
