@@ -16,3 +16,11 @@ func Rest(now time.Duration, t *Table, tk *Ticket) bool {
 
 // Resume undoes Rest.
 func Resume(tk *Ticket) { tk.fly(+1) }
+
+// Undo gives the budget back what a finished ticket used, since that has come to nothing. As after a replay, the ceiling and the key's heat stay charged.
+func Undo(now time.Duration, t *Table, tk *Ticket, used uint32) {
+	if t != nil && t.live != nil && tk.step.paysBudget() {
+		t.live.accounts[tk.kind].Refund(now, tk.receipt, tk.cost(used))
+		t.retry(now)
+	}
+}

@@ -202,6 +202,15 @@ func (b *bank) carries(t *table, write *wire.Request, then func(*wire.Reply)) bo
 	return true
 }
 
+// delay returns how much longer than the others a message is to take. It accepts nil.
+// In some runs the nodes are slow to settle transactions, or they would mend a router's mistakes before those could show.
+func (b *bank) delay(m *wire.PeerMessage) time.Duration {
+	if m.GetSettlement() == nil || !b.w.extremes || b.w.history.Seed%4 != 0 || b.w.now >= faultsEnd {
+		return 0
+	}
+	return b.w.between(2*time.Second, 4*time.Second)
+}
+
 // checkEnding reads everything back. It accepts nil.
 func (b *bank) checkEnding() bool {
 	if b == nil {

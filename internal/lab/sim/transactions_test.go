@@ -343,6 +343,46 @@ func TestTransactionsOfAHundredItems(t *testing.T) {
 	})
 }
 
+// Three times the budget is offered, so most transactions are refused at one of their steps.
+func TestATableOverItsBudgetSpendsItOnWholeTransactions(t *testing.T) {
+	playMarket(t, 600, func(m market) {
+		const length, fit = 10 * time.Second, 10 * 600 / 8
+		b := m.over(length, 3*fit, func(b *tab, r *router, i int) {
+			m.pay(b, r, player("a", i), player("b", i), player("c", i), player("d", i))
+		})
+		m.w.runFor(length + requestTimeout)
+		if t.Log(fit, b); b.outcomes["DONE"] < fit*8/10 {
+			t.Errorf("want most of the %d done that fit", fit)
+		}
+	})
+}
+
+func TestATableOverItsBudgetKeepsNoOtherTablesItemsLocked(t *testing.T) {
+	for rich, poor := range map[string]string{"pools": "players", "players": "pools"} {
+		t.Run(poor, func(t *testing.T) {
+			playMarket(t, 300, func(m market) {
+				const length, purchases = 4 * time.Second, 100
+				m.over(2*length, 8*330, func(b *tab, r *router, i int) { m.pay(b, r, holding{poor, fmt.Sprint("other", i)}) })
+				m.w.runFor(length / 2)
+				own := new(tab)
+				m.over(length/2, purchases, func(b *tab, r *router, i int) {
+					m.pay(b, r, holding{rich, fmt.Sprint("o", i)}, holding{poor, fmt.Sprint("o", i)})
+				})
+				m.w.runFor(length / 2)
+				bought := m.over(length, purchases, func(b *tab, r *router, i int) {
+					m.pay(b, r, holding{rich, fmt.Sprint(i)}, holding{poor, fmt.Sprint(i)})
+					m.w.after(10*ms, func() { m.pay(own, r, holding{rich, fmt.Sprint(i)}) })
+				})
+				m.w.runFor(length + requestTimeout)
+				m.wantAllDone("players' own writes", own, purchases)
+				if t.Log(bought); own.quantile(0.95) > 50*ms {
+					t.Error("they were held up")
+				}
+			})
+		})
+	}
+}
+
 func TestATransactionMayCostSecondsOfItsBudget(t *testing.T) {
 	for _, c := range []struct {
 		budget, items int

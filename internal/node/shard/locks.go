@@ -49,6 +49,8 @@ type heldLock struct {
 	key       []byte
 	readers   []*lockReader
 	question  question
+	payer     *call // that took it under this leader, if any
+	price     uint32
 	releasing bool // on its anchor's word
 }
 

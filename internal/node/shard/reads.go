@@ -24,7 +24,9 @@ func (s *server) read(c *call) {
 	if c.req.Kind == wire.Request_GET {
 		place = partition.Place(c.req.Table, c.req.Hash, c.req.Key)
 	}
-	if g.replica.State().Transactions == nil || !g.lead.locks.delays(c, place) {
+	if c.req.Step.Is(wire.Step_STAMP) {
+		s.reply(c, &wire.Reply{Status: wire.Reply_DONE, Stamp: g.lead.stamps.of(g.lead, c.req, place)}, 0)
+	} else if g.replica.State().Transactions == nil || !g.lead.locks.delays(c, place) {
 		s.readUnlocked(g, c, place)
 	}
 }
@@ -32,7 +34,7 @@ func (s *server) read(c *call) {
 // readUnlocked goes on once the locks that a read found have gone. Place is nil for a page.
 func (s *server) readUnlocked(g *group, c *call, place []byte) {
 	if place != nil {
-		if c.req.Step.Is(wire.Step_READ_STAMPED) {
+		if c.req.Step.Is(wire.Step_READ) {
 			c.stamp = g.lead.stamps.of(g.lead, c.req, place)
 		}
 		if row, kept := s.host.disk.Kept(place); kept {
@@ -56,7 +58,7 @@ func (s *server) readUnlocked(g *group, c *call, place []byte) {
 }
 
 func (s *server) wasRead(c *call, r result) {
-	if c.req.Step.Is(wire.Step_READ_ONCE) {
+	if c.req.Step.Is(wire.Step_READ) {
 		r.outcome.Units *= wire.TransactionPrice
 	}
 	if c.req.Step != nil && c.req.PageStep == wire.PageStep_LATER_READ { // its transaction has paid the budget for so many

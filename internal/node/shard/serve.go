@@ -40,21 +40,22 @@ type call struct {
 	evaluateBy  time.Duration // when an admitted write is refused, since it might otherwise end as unknown; or zero
 	patience    time.Duration // when a hot key's call gives up on the queue that it is in, or zero
 	// The table that admitted it, while it holds a ticket that must be finished.
-	admitter  *admission.Table
-	ticket    admission.Ticket
-	result    *result       // of a read that is waiting to pay its true price
-	bulk      uint32        // the units that it has of the shard's
-	among     *bars         // that count it, if any
-	paced     uint32        // the units that its partition's pace has counted for it
-	combines  bool          // it is a write that joins its key's crowd
-	crowdGap  time.Duration // between that crowd's entries, once it is in one
-	leftCrowd bool          // it joins none, since the ceiling had no room for the last one's entry
-	recalled  bool          // its request ID has been looked for in vain
-	team      *team         // that it is a member of, if any
-	resting   bool          // see rest
-	fellows   fellows       // of a write
-	stamp     []byte        // of a transaction's read
-	watch     *stopwatch    // nil unless the request is timed
+	admitter      *admission.Table
+	ticket        admission.Ticket
+	result        *result       // of a read that is waiting to pay its true price
+	bulk          uint32        // the units that it has of the shard's
+	among         *bars         // that count it, if any
+	paced         uint32        // the units that its partition's pace has counted for it
+	combines      bool          // it is a write that joins its key's crowd
+	crowdGap      time.Duration // between that crowd's entries, once it is in one
+	leftCrowd     bool          // it joins none, since the ceiling had no room for the last one's entry
+	recalled      bool          // its request ID has been looked for in vain
+	team          *team         // that it is a member of, if any
+	shortOfTokens bool          // it is a step, and has waited long for them
+	resting       bool          // see rest
+	fellows       fellows       // of a write
+	stamp         []byte        // of a transaction's read
+	watch         *stopwatch    // nil unless the request is timed
 
 	passedOver bool // its item's queue has found it to repeat a write that is ahead of it
 
@@ -206,6 +207,8 @@ func (s *server) route(c *call) {
 		s.holdOrRefuse(g, c)
 	case c.req.Step.Finishes():
 		finish(s, g, c)
+	case c.req.Step.Is(wire.Step_STAMP):
+		g.lead.confirm(c)
 	case c.req.Bar != 0:
 		g.lead.bar(c)
 	case c.req.Kind == wire.Request_PROBE:
@@ -349,8 +352,11 @@ func (s *server) answer(c *call, r result) {
 	if r.outcome.Replayed {
 		used = 0
 	}
+	if c.req.Step.Is(wire.Step_PREPARE) {
+		notePayer(s, c, used)
+	}
 	s.stats.Served++
-	reply := &wire.Reply{Status: wire.Reply_DONE, Body: r.outcome.Body, Partition: r.partition, Units: r.outcome.Units, GatherNs: int64(c.crowdGap), Stamp: c.stamp}
+	reply := &wire.Reply{Status: wire.Reply_DONE, Body: r.outcome.Body, Partition: r.partition, Units: r.outcome.Units, GatherNs: int64(c.crowdGap), Stamp: c.stamp, ShortOfTokens: c.shortOfTokens}
 	if c.req.Readers > 1 {
 		reply.Readers = c.ticket.Readers
 	}
@@ -462,7 +468,9 @@ func (k gatekeeper) Resolve(t *admission.Ticket, d admission.Decision) {
 	if p, ok := t.Handle.(*feed.Payment); ok {
 		p.Decided(k.s.now, d)
 	} else {
-		k.s.decided(t.Handle.(*call), d)
+		c := t.Handle.(*call)
+		c.shortOfTokens = c.req.Step != nil && k.s.now-c.arrived > queue.HotPatience
+		k.s.decided(c, d)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"heatsink/internal/fairness/admission"
+	"heatsink/internal/node/partition"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -16,9 +17,30 @@ func finish(s *server, g *group, c *call) {
 		g.lead.settler.forget(c.req.Hash, step.Attempts)
 		s.reply(c, &wire.Reply{Status: wire.Reply_DONE}, 0)
 	case g.replica.AsLeader().HasRoom(wire.Fullness_EXHAUSTED):
+		if held := g.lead.locks.of(c); held != nil && held.payer != nil && step.Refunds {
+			admission.Undo(s.now, held.payer.admitter, &held.payer.ticket, held.price)
+			held.payer = nil
+		}
 		g.lead.writes.add(c)
 	default: // nothing at all can be logged. Whoever sent it will again
 		s.refuseForRoom(g, c)
+	}
+}
+
+// of returns the lock that a step's attempt has on its item, or nil.
+func (t *locks) of(c *call) *heldLock {
+	if held := t.current()[string(partition.Place(c.req.Table, c.req.Hash, c.req.Key))]; held != nil && held.Attempt == c.req.Step.Attempt {
+		return held
+	}
+	return nil
+}
+
+// notePayer takes a PREPARE that has cost so much.
+func notePayer(s *server, c *call, price uint32) {
+	if g := s.tables.holder(c.req.Table, c.req.Hash); g.leads() && price > 0 {
+		if held := g.lead.locks.of(c); held != nil {
+			held.payer, held.price = c, price
+		}
 	}
 }
 

@@ -61,6 +61,9 @@ func (t *transaction) heat(p *part) float32 {
 	return p.req.Heat
 }
 
+// short reports whether a part's table is short of tokens.
+func (t *transaction) short(p *part) bool { return t.r.now < p.table.shortUntil && !p.prepaid }
+
 // anchor returns the last of the parts that are hot, or of all if none is. An earlier one must stand out.
 //
 // If others lock that item, it can be waited for only in its turn, and so the last part decides.
@@ -74,6 +77,13 @@ func (t *transaction) anchor() *part {
 		}
 		if t.heat(p) > outranks*t.heat(anchor) {
 			anchor = p
+		}
+	}
+	if hot == 0 { // no lock is to be held while tokens are waited for
+		for _, p := range slices.Backward(t.parts) {
+			if !t.short(p) {
+				return p
+			}
 		}
 	}
 	if crowd, _ := t.crowds.find(t.r.now, keyOf(anchor)); crowd.locked && (!crowd.combines || hot > 1 && t.attempts > 2) {

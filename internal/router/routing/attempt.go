@@ -100,12 +100,16 @@ func (p *part) party() *wire.Party {
 	return &wire.Party{Table: p.req.Table, Hash: p.req.Hash, Hosts: p.table.routes.at(p.req.Hash).route.Desc.Addresses()}
 }
 
-// prepare sends the next wave. The hot items go first, one at a time, so that no cold one is locked while they are waited for.
+// prepare sends the next wave. The hot items go first, one at a time, and then those of tables that are short of tokens.
+// So no other is locked while they are waited for.
 func (a *attempt) prepare() {
 	var wave []*part
 	switch {
 	case len(a.hot) > 0:
 		wave, a.hot = a.hot[:1], a.hot[1:]
+	case slices.ContainsFunc(a.cold, a.short):
+		wave = slices.DeleteFunc(slices.Clone(a.cold), func(p *part) bool { return !a.short(p) })
+		a.cold = slices.DeleteFunc(a.cold, a.short)
 	case len(a.cold) > 0:
 		wave, a.cold = a.cold, nil
 	default:

@@ -16,7 +16,7 @@ const (
 // abort removes the locks that the attempt may have.
 func (a *attempt) abort() {
 	for _, p := range a.locked {
-		a.finish(p.table, p.req.Hash, p.req.Key, &wire.Step{Role: wire.Step_ABORT, Attempt: a.id}, func(*wire.Reply) {})
+		a.finish(p.table, p.req.Hash, p.req.Key, &wire.Step{Role: wire.Step_ABORT, Attempt: a.id, Refunds: a.stopped != nil && !final(a.status)}, func(*wire.Reply) {})
 	}
 	a.locked = nil
 }

@@ -7,7 +7,7 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// readTwice tries a transaction of reads without locks or log entries. If no item has been locked or changed between two strong reads of it,
+// readTwice tries a transaction of reads without locks or log entries. It reads every item, and then asks whether any has been locked or changed since. If none has,
 // they all had those values at every moment between the two rounds. A hot item would seldom stand so still, so it is read once, at such a moment.
 // If that fails, the transaction takes locks like one that writes, and so can't be starved.
 func readTwice(t *transaction) {
@@ -15,12 +15,11 @@ func readTwice(t *transaction) {
 	if anchor := t.anchor(); len(t.parts) == 1 || t.heat(anchor) > 0 {
 		twice, once = slices.DeleteFunc(slices.Clone(t.parts), func(p *part) bool { return p == anchor }), []*part{anchor}
 	}
-	readAll(t, twice, wire.Step_READ_STAMPED, func(before []*wire.Reply) {
-		readAll(t, once, wire.Step_READ_ONCE, func([]*wire.Reply) {
-			readAll(t, twice, wire.Step_READ_STAMPED, func(after []*wire.Reply) {
+	readAll(t, twice, wire.Step_READ, func(before []*wire.Reply) {
+		readAll(t, once, wire.Step_READ, func([]*wire.Reply) {
+			readAll(t, twice, wire.Step_STAMP, func(after []*wire.Reply) {
 				var moved *part
 				for i, p := range twice {
-					p.result.Body = before[i].Body // a value is read after its stamp is taken, so only the first lies between the two
 					if len(before[i].Stamp) == 0 || !bytes.Equal(before[i].Stamp, after[i].Stamp) {
 						moved, p.contended = p, true
 					}
@@ -44,9 +43,8 @@ func readAll(t *transaction, parts []*part, role wire.Step_Role, then func([]*wi
 				t.refuse(parts[i], reply)
 				return
 			}
-			parts[i].result = &wire.TransactionResult_Part{Body: reply.Body, Units: reply.Units}
-			if role == wire.Step_READ_STAMPED {
-				parts[i].result.Units *= wire.TransactionPrice
+			if role == wire.Step_READ {
+				parts[i].result = &wire.TransactionResult_Part{Body: reply.Body, Units: reply.Units}
 			}
 		}
 		then(replies)

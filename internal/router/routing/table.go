@@ -23,13 +23,14 @@ const (
 type Table struct {
 	Handle any // the Env's
 
-	id      uint64
-	routes  routes
-	sharing share.Router[*call]
-	advice  advice
-	flights flights
-	dropped atomic.Bool
-	epoch   uint64 // of transactions: the latest that any of its partitions has told of
+	id         uint64
+	routes     routes
+	sharing    share.Router[*call]
+	advice     advice
+	flights    flights
+	dropped    atomic.Bool
+	shortUntil time.Duration // transactions' steps have lately waited for its tokens, or got none
+	epoch      uint64        // of transactions: the latest that any of its partitions has told of
 
 	refreshing  bool
 	nextRefresh time.Duration

@@ -156,7 +156,7 @@ func (t *transaction) request(p *part, kind wire.Request_Kind, step *wire.Step) 
 			req.PageStep, req.PageAgeNs = wire.PageStep_LATER_READ, int64(t.r.now-t.arrived) // it pays only the ceiling
 		}
 	}
-	if kind == wire.Request_WRITE || step.Is(wire.Step_READ_ONCE) {
+	if kind == wire.Request_WRITE || step.Is(wire.Step_READ) {
 		req.Body, req.Units = given.Body, p.leastPrice()
 	}
 	return req
@@ -169,6 +169,9 @@ func (t *transaction) send(p *part, req *wire.Request, deadline time.Duration, t
 	c := newCall(t.r, p.table, req, deadline, t.gone, nil)
 	c.weight, c.step, c.answer = 0, true, func(reply *wire.Reply) {
 		t.doubted = t.doubted || t.writes && c.outcome.inDoubt()
+		if reply.ShortOfTokens || reply.Refusal == wire.Refusal_TABLE_BUDGET {
+			p.table.shortUntil = t.r.now + crowdLife
+		}
 		then(reply)
 	}
 	t.r.route(c)

@@ -846,26 +846,27 @@ func (x *Request) GetPageAgeNs() int64 {
 }
 
 type Reply struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Id           uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Status       Reply_Status           `protobuf:"varint,2,opt,name=status,proto3,enum=heatsink.v1.Reply_Status" json:"status,omitempty"`
-	Body         []byte                 `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
-	Partition    uint64                 `protobuf:"fixed64,4,opt,name=partition,proto3" json:"partition,omitempty"`
-	Units        uint32                 `protobuf:"varint,5,opt,name=units,proto3" json:"units,omitempty"`
-	Refusal      Refusal                `protobuf:"varint,6,opt,name=refusal,proto3,enum=heatsink.v1.Refusal" json:"refusal,omitempty"`
-	RetryAfterMs uint32                 `protobuf:"varint,7,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
-	Routes       []*Route               `protobuf:"bytes,8,rep,name=routes,proto3" json:"routes,omitempty"`                                      // may come with any status
-	SendAgain    bool                   `protobuf:"varint,280,opt,name=send_again,json=sendAgain,proto3" json:"send_again,omitempty"`            // with MISADDRESSED, to a router that said clients_wait: this node leads, but needs a later word of that
-	Part         uint32                 `protobuf:"varint,340,opt,name=part,proto3" json:"part,omitempty"`                                       // of a transaction that is REFUSED or has NO_TABLE: which of its requests met that; or of a step, which of its items
-	PayFirst     bool                   `protobuf:"varint,342,opt,name=pay_first,json=payFirst,proto3" json:"pay_first,omitempty"`               // with a step's refusal: its table_price must be paid at once
-	Stamp        []byte                 `protobuf:"bytes,341,opt,name=stamp,proto3" json:"stamp,omitempty"`                                      // for READ_STAMPED. Two are equal only if the item was neither locked nor changed between them. Empty if it is locked
-	DiskFull     bool                   `protobuf:"varint,15,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`                // is why it was refused as BUSY
-	Index        string                 `protobuf:"bytes,240,opt,name=index,proto3" json:"index,omitempty"`                                      // the name of the global index for whose sake a write was refused
-	TagWouldHelp bool                   `protobuf:"varint,270,opt,name=tag_would_help,json=tagWouldHelp,proto3" json:"tag_would_help,omitempty"` // the ceiling refused it, and its table doesn't share such reads, or combine such writes
-	Least        uint32                 `protobuf:"varint,16,opt,name=least,proto3" json:"least,omitempty"`                                      // if not zero, it was refused since no smaller budget, or ceiling, could ever hold it
-	Readers      uint32                 `protobuf:"varint,30,opt,name=readers,proto3" json:"readers,omitempty"`                                  // how many of the request's readers were paid for and may have the body; zero means one
-	GatherNs     int64                  `protobuf:"varint,31,opt,name=gather_ns,json=gatherNs,proto3" json:"gather_ns,omitempty"`                // if not zero, reads of this item are shared: send one for all, at most this often. For a combined write: the gap between its key's entries
-	Timing       *Timing                `protobuf:"bytes,40,opt,name=timing,proto3" json:"timing,omitempty"`                                     // if the request was timed
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Status        Reply_Status           `protobuf:"varint,2,opt,name=status,proto3,enum=heatsink.v1.Reply_Status" json:"status,omitempty"`
+	Body          []byte                 `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
+	Partition     uint64                 `protobuf:"fixed64,4,opt,name=partition,proto3" json:"partition,omitempty"`
+	Units         uint32                 `protobuf:"varint,5,opt,name=units,proto3" json:"units,omitempty"`
+	Refusal       Refusal                `protobuf:"varint,6,opt,name=refusal,proto3,enum=heatsink.v1.Refusal" json:"refusal,omitempty"`
+	RetryAfterMs  uint32                 `protobuf:"varint,7,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	Routes        []*Route               `protobuf:"bytes,8,rep,name=routes,proto3" json:"routes,omitempty"`                                         // may come with any status
+	SendAgain     bool                   `protobuf:"varint,280,opt,name=send_again,json=sendAgain,proto3" json:"send_again,omitempty"`               // with MISADDRESSED, to a router that said clients_wait: this node leads, but needs a later word of that
+	Part          uint32                 `protobuf:"varint,340,opt,name=part,proto3" json:"part,omitempty"`                                          // of a transaction that is REFUSED or has NO_TABLE: which of its requests met that; or of a step, which of its items
+	PayFirst      bool                   `protobuf:"varint,342,opt,name=pay_first,json=payFirst,proto3" json:"pay_first,omitempty"`                  // with a step's refusal: its table_price must be paid at once
+	ShortOfTokens bool                   `protobuf:"varint,343,opt,name=short_of_tokens,json=shortOfTokens,proto3" json:"short_of_tokens,omitempty"` // a step has waited long for them
+	Stamp         []byte                 `protobuf:"bytes,341,opt,name=stamp,proto3" json:"stamp,omitempty"`                                         // for a step that reads. Two are equal only if the item was neither locked nor changed between them. Empty if it is locked
+	DiskFull      bool                   `protobuf:"varint,15,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`                   // is why it was refused as BUSY
+	Index         string                 `protobuf:"bytes,240,opt,name=index,proto3" json:"index,omitempty"`                                         // the name of the global index for whose sake a write was refused
+	TagWouldHelp  bool                   `protobuf:"varint,270,opt,name=tag_would_help,json=tagWouldHelp,proto3" json:"tag_would_help,omitempty"`    // the ceiling refused it, and its table doesn't share such reads, or combine such writes
+	Least         uint32                 `protobuf:"varint,16,opt,name=least,proto3" json:"least,omitempty"`                                         // if not zero, it was refused since no smaller budget, or ceiling, could ever hold it
+	Readers       uint32                 `protobuf:"varint,30,opt,name=readers,proto3" json:"readers,omitempty"`                                     // how many of the request's readers were paid for and may have the body; zero means one
+	GatherNs      int64                  `protobuf:"varint,31,opt,name=gather_ns,json=gatherNs,proto3" json:"gather_ns,omitempty"`                   // if not zero, reads of this item are shared: send one for all, at most this often. For a combined write: the gap between its key's entries
+	Timing        *Timing                `protobuf:"bytes,40,opt,name=timing,proto3" json:"timing,omitempty"`                                        // if the request was timed
 	// Its time in the node that says nothing of overload: the waits of its own table or item, such as for tokens, and the disk's.
 	OwnNs         int64 `protobuf:"varint,41,opt,name=own_ns,json=ownNs,proto3" json:"own_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -975,6 +976,13 @@ func (x *Reply) GetPart() uint32 {
 func (x *Reply) GetPayFirst() bool {
 	if x != nil {
 		return x.PayFirst
+	}
+	return false
+}
+
+func (x *Reply) GetShortOfTokens() bool {
+	if x != nil {
+		return x.ShortOfTokens
 	}
 	return false
 }
@@ -1276,7 +1284,7 @@ const file_request_proto_rawDesc = "" +
 	"\x05QUERY\x10\x02\x12\b\n" +
 	"\x04SCAN\x10\x03\x12\t\n" +
 	"\x05PROBE\x10\x04\x12\v\n" +
-	"\aINQUIRY\x10\x05J\x04\b\x14\x10\x15\"\xb8\x05\n" +
+	"\aINQUIRY\x10\x05J\x04\b\x14\x10\x15\"\xe1\x05\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x19.heatsink.v1.Reply.StatusR\x06status\x12\x12\n" +
@@ -1289,7 +1297,8 @@ const file_request_proto_rawDesc = "" +
 	"\n" +
 	"send_again\x18\x98\x02 \x01(\bR\tsendAgain\x12\x13\n" +
 	"\x04part\x18\xd4\x02 \x01(\rR\x04part\x12\x1c\n" +
-	"\tpay_first\x18\xd6\x02 \x01(\bR\bpayFirst\x12\x15\n" +
+	"\tpay_first\x18\xd6\x02 \x01(\bR\bpayFirst\x12'\n" +
+	"\x0fshort_of_tokens\x18\xd7\x02 \x01(\bR\rshortOfTokens\x12\x15\n" +
 	"\x05stamp\x18\xd5\x02 \x01(\fR\x05stamp\x12\x1b\n" +
 	"\tdisk_full\x18\x0f \x01(\bR\bdiskFull\x12\x15\n" +
 	"\x05index\x18\xf0\x01 \x01(\tR\x05index\x12%\n" +

@@ -202,6 +202,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.SendAgain = m.SendAgain
 	r.Part = m.Part
 	r.PayFirst = m.PayFirst
+	r.ShortOfTokens = m.ShortOfTokens
 	r.DiskFull = m.DiskFull
 	r.Index = m.Index
 	r.TagWouldHelp = m.TagWouldHelp
@@ -672,6 +673,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.PayFirst != that.PayFirst {
+		return false
+	}
+	if this.ShortOfTokens != that.ShortOfTokens {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1433,6 +1437,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ShortOfTokens {
+		i--
+		if m.ShortOfTokens {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.PayFirst {
 		i--
 		if m.PayFirst {
@@ -2033,6 +2049,9 @@ func (m *Reply) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.PayFirst {
+		n += 3
+	}
+	if m.ShortOfTokens {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4103,6 +4122,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PayFirst = bool(v != 0)
+		case 343:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShortOfTokens", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ShortOfTokens = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -87,8 +87,8 @@ const (
 	Step_ABORT  Step_Role = 4 // only removes it
 	Step_FORGET Step_Role = 5 // says that some attempts which were decided at this hash have no locks left
 	// Of a strong GET:
-	Step_READ_STAMPED Step_Role = 6 // the reply has a stamp
-	Step_READ_ONCE    Step_Role = 7 // it pays for both of the reads that other items get
+	Step_READ  Step_Role = 6 // it has a transaction's price, and its reply has a stamp
+	Step_STAMP Step_Role = 7 // it follows a READ, which has paid for it. Its reply has only a stamp
 	// Of a GET that is a PAYMENT:
 	Step_PAY Step_Role = 8
 )
@@ -102,20 +102,20 @@ var (
 		3: "COMMIT",
 		4: "ABORT",
 		5: "FORGET",
-		6: "READ_STAMPED",
-		7: "READ_ONCE",
+		6: "READ",
+		7: "STAMP",
 		8: "PAY",
 	}
 	Step_Role_value = map[string]int32{
-		"PREPARE":      0,
-		"DECIDE":       1,
-		"REVIEW":       2,
-		"COMMIT":       3,
-		"ABORT":        4,
-		"FORGET":       5,
-		"READ_STAMPED": 6,
-		"READ_ONCE":    7,
-		"PAY":          8,
+		"PREPARE": 0,
+		"DECIDE":  1,
+		"REVIEW":  2,
+		"COMMIT":  3,
+		"ABORT":   4,
+		"FORGET":  5,
+		"READ":    6,
+		"STAMP":   7,
+		"PAY":     8,
 	}
 )
 
@@ -289,6 +289,7 @@ type Step struct {
 	// Several other items of its key go before it, and their admission speaks for the key. It is no visit, and waits for what ordinary keys leave.
 	Follows       bool         `protobuf:"varint,12,opt,name=follows,proto3" json:"follows,omitempty"`
 	TablePrice    uint32       `protobuf:"varint,13,opt,name=table_price,json=tablePrice,proto3" json:"table_price,omitempty"` // the least that the transaction has yet to pay this table, if it has several items there
+	Refunds       bool         `protobuf:"varint,14,opt,name=refunds,proto3" json:"refunds,omitempty"`                         // of an ABORT: the attempt has come to no result, so the budget gets back what the PREPARE paid
 	Anchor        *Party       `protobuf:"bytes,8,opt,name=anchor,proto3" json:"anchor,omitempty"`                             // of a PREPARE: where the attempt will be decided
 	Locked        []*Party     `protobuf:"bytes,9,rep,name=locked,proto3" json:"locked,omitempty"`                             // of a DECIDE: where it has been prepared
 	Others        []*Step_Item `protobuf:"bytes,10,rep,name=others,proto3" json:"others,omitempty"`                            // of a DECIDE or a REVIEW
@@ -388,6 +389,13 @@ func (x *Step) GetTablePrice() uint32 {
 		return x.TablePrice
 	}
 	return 0
+}
+
+func (x *Step) GetRefunds() bool {
+	if x != nil {
+		return x.Refunds
+	}
+	return false
 }
 
 func (x *Step) GetAnchor() *Party {
@@ -962,7 +970,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\tCOMMITTED\x10\x00\x12\r\n" +
 	"\tCANCELLED\x10\x01\x12\f\n" +
 	"\bMISMATCH\x10\x02\x12\f\n" +
-	"\bTOO_LATE\x10\x03\"\xbf\x05\n" +
+	"\bTOO_LATE\x10\x03\"\xcd\x05\n" +
 	"\x04Step\x12*\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x16.heatsink.v1.Step.RoleR\x04role\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x06R\aattempt\x12\x14\n" +
@@ -974,7 +982,8 @@ const file_transaction_proto_rawDesc = "" +
 	"\ainsists\x18\a \x01(\bR\ainsists\x12\x18\n" +
 	"\afollows\x18\f \x01(\bR\afollows\x12\x1f\n" +
 	"\vtable_price\x18\r \x01(\rR\n" +
-	"tablePrice\x12*\n" +
+	"tablePrice\x12\x18\n" +
+	"\arefunds\x18\x0e \x01(\bR\arefunds\x12*\n" +
 	"\x06anchor\x18\b \x01(\v2\x12.heatsink.v1.PartyR\x06anchor\x12*\n" +
 	"\x06locked\x18\t \x03(\v2\x12.heatsink.v1.PartyR\x06locked\x12.\n" +
 	"\x06others\x18\n" +
@@ -987,7 +996,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\x05units\x18\x04 \x01(\rR\x05units\x12\x12\n" +
 	"\x04heat\x18\x05 \x01(\x02R\x04heat\x12\x12\n" +
 	"\x04shed\x18\x06 \x01(\x02R\x04shed\x12\x18\n" +
-	"\afollows\x18\a \x01(\bR\afollows\"x\n" +
+	"\afollows\x18\a \x01(\bR\afollows\"l\n" +
 	"\x04Role\x12\v\n" +
 	"\aPREPARE\x10\x00\x12\n" +
 	"\n" +
@@ -998,9 +1007,9 @@ const file_transaction_proto_rawDesc = "" +
 	"\x06COMMIT\x10\x03\x12\t\n" +
 	"\x05ABORT\x10\x04\x12\n" +
 	"\n" +
-	"\x06FORGET\x10\x05\x12\x10\n" +
-	"\fREAD_STAMPED\x10\x06\x12\r\n" +
-	"\tREAD_ONCE\x10\a\x12\a\n" +
+	"\x06FORGET\x10\x05\x12\b\n" +
+	"\x04READ\x10\x06\x12\t\n" +
+	"\x05STAMP\x10\a\x12\a\n" +
 	"\x03PAY\x10\b\"G\n" +
 	"\x05Party\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +

@@ -115,6 +115,7 @@ func (m *Step) CloneVT() *Step {
 	r.Insists = m.Insists
 	r.Follows = m.Follows
 	r.TablePrice = m.TablePrice
+	r.Refunds = m.Refunds
 	r.Anchor = m.Anchor.CloneVT()
 	if rhs := m.Locked; rhs != nil {
 		tmpContainer := make([]*Party, len(rhs))
@@ -467,6 +468,9 @@ func (this *Step) EqualVT(that *Step) bool {
 		return false
 	}
 	if this.TablePrice != that.TablePrice {
+		return false
+	}
+	if this.Refunds != that.Refunds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -902,6 +906,16 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Refunds {
+		i--
+		if m.Refunds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.TablePrice != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TablePrice))
@@ -1472,6 +1486,9 @@ func (m *Step) SizeVT() (n int) {
 	}
 	if m.TablePrice != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TablePrice))
+	}
+	if m.Refunds {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2384,6 +2401,26 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Refunds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Refunds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3949,6 +3986,26 @@ func (m *Step) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Refunds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Refunds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

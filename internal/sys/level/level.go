@@ -78,7 +78,7 @@ var introduced = map[Level][]string{
 		"Reply.tag_would_help", "BusyKey.sharing_would_help", "BusyKey.combining_would_help",
 
 		// Transactions.
-		"Write.CHECK", "Request.step", "Reply.part", "Reply.stamp", "Reply.pay_first", "PeerMessage.settlement", "PartitionState.transactions",
+		"Write.CHECK", "Request.step", "Reply.part", "Reply.stamp", "Reply.pay_first", "Reply.short_of_tokens", "PeerMessage.settlement", "PartitionState.transactions",
 		"Command.transactions", "WriteCommand.lock", "WriteCommand.unlock", "WriteCommand.commitments",
 
 		// Inquiries.
