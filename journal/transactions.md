@@ -58,7 +58,7 @@ Six rules were left out in turn, and each time the search found a wrong state. T
 ## Reads
 
 Rows have no versions, and equal values prove nothing, since gold goes back and forth. So a leader counts, in memory, the entries that touch each of 1,024 stripes of hashes.
-A router reads every item twice. If the counts, the term and the partition are the same, all the items had those values between the two rounds. A hot item is read once, between the rounds.
+With the term and the partition, that makes a *stamp*. A router reads every item with its stamp, and then asks for the stamps again. If they are the same, all the items had those values between the two rounds. A hot item is read once, between the rounds.
 That logs nothing. If it fails, the transaction takes locks like one that writes, so it can't be starved.
 
 ## Waiting
@@ -106,6 +106,8 @@ These were only reasoned.
 - **A prepare is a player's request.** With a whole cluster on three overloaded cores, prepares crowded out bystanders for decisions that were then refused, and bystanders' p99 rose 48 times. They now give way if their anchor is hot, and it rose 16 times. Those are rough figures, of three runs each. Most entries fail there either way.
 - **Each item is a request.** One transaction of 100 items under one key made that key hot, and was always refused. Now four of them count, and the rest take what ordinary keys leave. A router's own further attempts don't count either.
 - **Each step can pay for itself.** Ten items on a budget of 5 need 4 s of tokens, so the first locks went stale before the last were taken. A transaction that costs over half a second of a budget now pays first, as a page does.
+- **A step that was admitted has been served.** Offered three times its budget, a table spent 45% of it on prepares whose transactions were then refused. An abort now refunds them, and the whole budget goes to commits. Reads have no abort, and still waste theirs.
+- **Any cold item may decide.** One in a table that was over its budget waited 800 ms for tokens, while an item of another table was locked. Routers now remember such tables, and prepare their items first. The other item's own writes take 4 ms at p99.
 - **A hint of heat comes soon enough.** At twice the price, the pool's first entries emptied the ceiling before its writes were combined, and one in 5,000 was refused. Now five transactions at one item are a crowd.
 
 ## What the simulation found
@@ -122,7 +124,7 @@ Eight bugs were then [planted](../docs/promises.md#does-the-check-catch-bugs), a
 Those seeds have five nodes, which all share partitions. A run on 90 showed that a node drops most kinds of message to one that it doesn't ping, and so a dead router's locks stayed for good.
 
 The simulation missed two wrong answers, which a separate check on real processes found.
-A transaction of reads returned each item's second value, but an item that isn't cached is read after its stamp is taken, and so could be newer than both stamps. It now returns the first.
+A transaction of reads returned each item's second value, but an item that isn't cached is read after its stamp is taken, and so could be newer than both stamps. The second round now reads no value.
 And the digest left out the tables, so a token that was used again with one item moved to another table passed for a retry.
 
 ## What remains
