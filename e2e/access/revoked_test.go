@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
@@ -13,24 +14,32 @@ import (
 	"heatsink/internal/lab/workload"
 )
 
-// Routers hear of a revocation some tens of milliseconds late, or much later if they are cut off.
+// The router hears nothing from control, and so takes the key for valid. Its calls still get there.
 func TestAKeyCannotMakeItselfASuccessorOnceItHasBeenRevoked(t *testing.T) {
 	t.Parallel()
-	_, router, operator := lateCopyCluster(t)
-	ctx := Patiently(t)
+	rig := Start(t, cluster.Config{}, lateCopyTable)
+	ctx, machines := Patiently(t), rig.Machines
+	routers, first := machines.Members(cluster.Router), machines.Manifest()
+	operator := client.New([]string{routers[1].Address}, first.AccessKey, first.SecretKey)
+	defer operator.Close()
 	admin := Fields{"Tables": []string{"*"}, "Rights": []string{"admin"}}
-	for range 5 {
-		var made struct {
-			AccessKey struct{ AccessKeyId, SecretAccessKey string }
-		}
-		Check(t, operator.Call(ctx, client.Operator+"CreateAccessKey", admin, &made))
-		thief := client.New([]string{router.Address}, made.AccessKey.AccessKeyId, made.AccessKey.SecretAccessKey)
-		defer thief.Close()
-		Check(t, workload.Until(ctx, func() error { return thief.Call(ctx, client.Dynamo+"ListTables", Fields{}, nil) }))
-		Check(t, operator.Call(ctx, client.Operator+"RevokeAccessKey", Fields{"AccessKeyId": made.AccessKey.AccessKeyId}, nil))
-		if err := thief.Call(ctx, client.Operator+"CreateAccessKey", admin, nil); !client.IsType(err, "UnrecognizedClientException") {
-			t.Fatalf("making another key got the error %v", err)
-		}
+	var made struct {
+		AccessKey struct{ AccessKeyId, SecretAccessKey string }
+	}
+	Check(t, operator.Call(ctx, client.Operator+"CreateAccessKey", admin, &made))
+	thief := client.New([]string{routers[0].Address}, made.AccessKey.AccessKeyId, made.AccessKey.SecretAccessKey)
+	defer thief.Close()
+	Check(t, workload.Until(ctx, func() error { return thief.Call(ctx, client.Dynamo+"ListTables", Fields{}, nil) }))
+
+	machines.Silence(machines.Members(cluster.Control), routers[:1])
+	Check(t, operator.Call(ctx, client.Operator+"RevokeAccessKey", Fields{"AccessKeyId": made.AccessKey.AccessKeyId}, nil))
+	defer time.AfterFunc(time.Second, machines.Heal).Stop() // for the answer, which must be the same however soon that is
+	if err := thief.Call(ctx, client.Operator+"CreateAccessKey", admin, nil); !client.IsType(err, "UnrecognizedClientException") {
+		t.Errorf("making another key got the error %v", err)
+	}
+	var listed struct{ AccessKeys []any }
+	if Check(t, operator.Call(ctx, client.Operator+"ListAccessKeys", Fields{}, &listed)); len(listed.AccessKeys) != 1 {
+		t.Errorf("the keys are %v", listed.AccessKeys)
 	}
 }
 
