@@ -1,0 +1,50 @@
+# Transactions, checked from outside
+
+The simulation and the torture had passed. This check ran transactions on real processes, with a client and a checker that share no code with the product.
+Every write appended its number to its items, and the orders that values and real time impose had to form no cycle. The machine was busy, so the times are rough.
+
+## Three wrong answers, all fixed
+
+| what clients saw | cause |
+|---|---|
+| With no fault, 3 of 6,304 `TransactGetItems` showed half a transaction | An item that isn't cached is read some time after its stamp is taken, and the router returned the second round's value |
+| A token was used again with one item moved to another table. The answer was 200, and nothing was written | The digest left out the tables altogether |
+| Behind a proxy that hides hang-ups, 41 throttled transactions were stored in a minute | With a token, the router dropped the SDK's count of attempts, and SDKs always send a token |
+
+The first two were suspected from the code, and then shown. The third showed as soon as transactions were added to a load for [single writes](bug-d51-an-attempt-that-was-given-up.md#when-the-hang-up-is-hidden-fixed).
+
+## What held
+
+| promise | tried with |
+|---|---|
+| Atomicity, strict serializability, one effect for each token, and none if it was cancelled or throttled | plain writes, strong reads, pages, shared reads and combined writes; members killed, paused, wiped and put back from copies; lost majorities and cut links; splits, merges and moves; no control; a rolling upgrade; the race detector |
+| A dead router's items are free within 2 s | It took 1.2 s at most, also with control down, and between tables that share no node |
+| Indexes, expiry, backups, `DeleteTable` and rights respect transactions | A router was paused while an index was added or a table deleted |
+| The 110% | eight shapes of transaction, at three times the budget |
+| A throttled single write is never stored | about 9,000 writes and transactions that were throttled after an attempt with no answer, through failovers and paused routers |
+
+Locks are released on disks that are down to their reserve. On disks with no free byte nothing can be logged, so locks stay until there is room.
+
+**Denials over very many keys.** 3,800 checked refusals a second, each for a new key, went on for 36 s. A node's folder stayed at about 41 MB, against 36 before denials were logged.
+The node took 12% more CPU, and a refusal 17 ms instead of 13. After the first seconds, another table's p99 was 8 to 9 ms, as with no storm. That is one run of each.
+
+## F44: reads over the budget waste it
+
+Each item of a `TransactGetItems` is admitted by itself. Over the budget each is refused by chance, and one refusal throws away what the others have paid.
+At three times a budget of 200, reads of three small items got 22% of it in the simulation. On real processes, reads of three items of 20 KB got 23%, and of 60 items of 5 KB 10 to 16%.
+
+Having every transaction pay first cured the simulated case. But one within a partition then took 1.5 times as long as a write, where the target is 1.2.
+A payment also yields to every ordinary key, and covers only the least price, since a router doesn't know how large the items are. What is needed is one decision for the whole transaction, which its later steps can rely on.
+
+## F45: shared reads are refused behind a dead router's lock
+
+An item has one shared read under way at a time. While that waits a second for a lock, all later readers gather in one group, and a group is granted at most a twentieth of a second of the budget.
+With 100 reads a second of the item and a budget of 600, 56 to 84 were refused as `hot-key`. With ten times the grant, 12 to 29 still were, and we didn't trace those.
+A backlog would have to be served as several groups in turn (reasoned).
+
+## Are the changed tests as strict?
+
+- **The hint for undecided deletes** lets one act only after it began, and only once. So it passes no history that was illegal before.
+- **The two tests of inquiries** keep their loads and their limits on messages. While the followers' disks are stuck, an unknown write is now "unrecorded" and not "unseen", which the test still tells from "seen".
+- **`TestKeyringKnowsASecondTry`** changed only in how it builds its keyring.
+- **[S11's test](bug-s11-a-revoked-key-made-another.md)** still failed 5 times of 5 without control's check, but only by beating the news to the router. It now keeps the news from that router.
