@@ -106,7 +106,8 @@ These were only reasoned.
 - **A prepare is a player's request.** With a whole cluster on three overloaded cores, prepares crowded out bystanders for decisions that were then refused, and bystanders' p99 rose 48 times. They now give way if their anchor is hot, and it rose 16 times. Those are rough figures, of three runs each. Most entries fail there either way.
 - **Each item is a request.** One transaction of 100 items under one key made that key hot, and was always refused. Now four of them count, and the rest take what ordinary keys leave. A router's own further attempts don't count either.
 - **Each step can pay for itself.** Ten items on a budget of 5 need 4 s of tokens, so the first locks went stale before the last were taken. A transaction that costs over half a second of a budget now pays first, as a page does.
-- **A step that was admitted has been served.** Offered three times its budget, a table spent 45% of it on prepares whose transactions were then refused. An abort now refunds them, and the whole budget goes to commits. Reads have no abort, and still waste theirs.
+- **A step that was admitted has been served.** Offered three times its budget, a table spent 45% of it on prepares whose transactions were then refused. An abort now refunds them, and small transactions get the whole budget. On real processes, those whose items cost more than their requests still got only 40 to 50%. Reads have no abort, and waste theirs.
+- **Every abandoned prepare can be refunded.** Cancelled transactions then came to 143% of a budget, since one false condition cancels a transaction whose other items were refused. Nothing is refunded now while a condition is unread.
 - **Any cold item may decide.** One in a table that was over its budget waited 800 ms for tokens, while an item of another table was locked. Routers now remember such tables, and prepare their items first. The other item's own writes take 4 ms at p99.
 - **A hint of heat comes soon enough.** At twice the price, the pool's first entries emptied the ceiling before its writes were combined, and one in 5,000 was refused. Now five transactions at one item are a crowd.
 

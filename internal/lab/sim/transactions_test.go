@@ -357,6 +357,25 @@ func TestATableOverItsBudgetSpendsItOnWholeTransactions(t *testing.T) {
 	})
 }
 
+func TestCancelledTransactionsStayWithinTheBudget(t *testing.T) {
+	playMarket(t, 600, func(m market) {
+		const length, fit = 20 * time.Second, 20 * 600 / 10
+		b := m.over(length, 3*fit, func(b *tab, r *router, i int) {
+			var parts []history.Part
+			for _, name := range []string{"a", "b", "c", "d", "e"} {
+				parts = append(parts, player(name, i).part(history.Append, 0))
+			}
+			parts[0].IfLast = 1
+			tables, requests := m.w.clients.compile(m.w.clients.newTransaction(parts...))
+			caller{router: r}.transact(tables, requests, b.answer(m.w))
+		})
+		m.w.runFor(length)
+		if t.Log(fit, b); b.outcomes["CANCELLED"] > fit*11/10 || b.outcomes["CANCELLED"] < fit/2 {
+			t.Errorf("want about the %d cancelled that fit", fit)
+		}
+	})
+}
+
 func TestATableOverItsBudgetKeepsNoOtherTablesItemsLocked(t *testing.T) {
 	for rich, poor := range map[string]string{"pools": "players", "players": "pools"} {
 		t.Run(poor, func(t *testing.T) {

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"slices"
 	"time"
 
 	"heatsink/internal/rpc/wire"
@@ -15,10 +16,24 @@ const (
 
 // abort removes the locks that the attempt may have.
 func (a *attempt) abort() {
+	refunds := len(a.locked) > 0 && a.stopped != nil && !final(a.status) && !slices.ContainsFunc(a.parts, a.mightHaveCancelled)
 	for _, p := range a.locked {
-		a.finish(p.table, p.req.Hash, p.req.Key, &wire.Step{Role: wire.Step_ABORT, Attempt: a.id, Refunds: a.stopped != nil && !final(a.status)}, func(*wire.Reply) {})
+		a.finish(p.table, p.req.Hash, p.req.Key, &wire.Step{Role: wire.Step_ABORT, Attempt: a.id, Refunds: refunds}, func(*wire.Reply) {})
 	}
 	a.locked = nil
+}
+
+// mightHaveCancelled reports whether a part was to be prepared, and has a condition that hasn't been looked at.
+// A false one cancels its transaction although other items were refused, and so unpaid. The attempts in which it was refused itself must pay for those, or a table could pass its budget.
+func (a *attempt) mightHaveCancelled(p *part) bool {
+	if p.result != nil || slices.Contains(a.deciders, p) {
+		return false
+	}
+	if p.conditional == nil {
+		var write wire.Write
+		p.conditional = new(write.UnmarshalVT(p.req.Body) != nil || len(write.Condition) > 0)
+	}
+	return *p.conditional
 }
 
 // commit gives the attempt's locks their effect, and then lets the anchor forget it.
