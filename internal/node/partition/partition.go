@@ -50,6 +50,7 @@ type Outcome struct {
 	NoRoom    bool         // no effect and no Body; see Basis.DisksFull
 	Waits     bool         // no effect and no Body: it is to be evaluated again once its item has no lock
 
+	inLock bool                   // see wire.StepResult
 	status wire.StepResult_Status // if the Body is a StepResult
 }
 

@@ -55,7 +55,8 @@ func (b *Basis) EvaluateOn(disk store.Reader, req *wire.Request, it Item, paid u
 	case status == wire.StepResult_VOID:
 		e.Command, e.Units = nil, 0
 	case step.Role == wire.Step_PREPARE:
-		e.Command = b.locking(req, e.Command, status == wire.StepResult_FAILED)
+		e.Command = b.locking(req, e.Command)
+		e.inLock = true
 	case status == wire.StepResult_FAILED: // it is recorded, like any write's
 	case step.Role == wire.Step_REVIEW || status != wire.StepResult_OK:
 		e.Command = b.inert(req)
@@ -115,7 +116,7 @@ func hasFailed(body []byte) bool {
 
 // stepOutcome wraps an item's outcome in a wire.StepResult.
 func (b *Basis) stepOutcome(status wire.StepResult_Status, o Outcome) Outcome {
-	o.Body = marshal(&wire.StepResult{Status: status, Epoch: b.epoch, Parts: []*wire.TransactionResult_Part{{Body: o.Body, Units: o.Units}}})
+	o.Body = marshal(&wire.StepResult{Status: status, Epoch: b.epoch, InLock: o.inLock && status == wire.StepResult_FAILED, Parts: []*wire.TransactionResult_Part{{Body: o.Body, Units: o.Units}}})
 	o.status = status
 	return o
 }
@@ -127,16 +128,13 @@ func (b *Basis) recallStep(disk store.Reader, req *wire.Request, first Outcome) 
 	return b.stepOutcome(status, first), status > wire.StepResult_FAILED || status == wire.StepResult_FAILED && req.Step.Is(wire.Step_REVIEW) && len(req.Step.Others) == 0
 }
 
-// locking turns a write's command into one that keeps it in a lock. A failure is recorded at once, so that no other attempt can
-// commit once a client has heard of it. Its item is locked too, so that all the reasons for a cancellation hold at one moment.
-func (b *Basis) locking(req *wire.Request, write *wire.WriteCommand, failed bool) *wire.WriteCommand {
+// locking turns a write's command into one that keeps it in a lock. A failure is kept there too, so that all the reasons for a cancellation hold at one moment.
+func (b *Basis) locking(req *wire.Request, write *wire.WriteCommand) *wire.WriteCommand {
 	if write.Change != nil { // the rest depends on the layout, which may change before the commit
 		write.Change = &wire.Change{Row: write.Change.Row}
 	}
 	lock := &wire.Lock{Attempt: req.Step.Attempt, Epoch: req.Step.Epoch, Anchor: req.Step.Anchor, Write: marshal(write), Slow: req.PageStep == wire.PageStep_LATER_READ}
-	if !failed {
-		write = b.inert(req)
-	}
+	write = b.inert(req)
 	write.Lock = lock
 	return write
 }
@@ -155,6 +153,9 @@ func (b *Basis) evaluateOwnLock(req *wire.Request, it Item, maxEffort int) Evalu
 		if e.Command, prepared.Fence = prepared, b.Fence; prepared.Change != nil {
 			prepared.Change = b.layout.change(req.Key, decodeRow(it.Row), decodeRow(prepared.Change.Row))
 		}
+		if hasFailed(prepared.Result) {
+			e.Body = prepared.Result
+		}
 	case wire.Step_ABORT:
 	default:
 		invariant.Hold(req.Step.Role == wire.Step_PREPARE, "no attempt is decided at an item that it has locked")
@@ -165,7 +166,7 @@ func (b *Basis) evaluateOwnLock(req *wire.Request, it Item, maxEffort int) Evalu
 		} else if hasFailed(o.Body) {
 			status = wire.StepResult_FAILED
 		}
-		o.Replayed = true
+		o.Replayed, o.inLock = true, true
 		e.Outcome = b.stepOutcome(status, o)
 	}
 	e.Command.Unlock = req.Step.Releases()

@@ -28,6 +28,7 @@ type attempt struct {
 	id, epoch uint64
 	deciders  []*part
 	hot, cold []*part       // yet to be prepared
+	failing   []*part       // those of locked whose failures are not yet on record
 	locked    []*part       // or perhaps locked
 	stepTime  time.Duration // of its first prepare of a cold item, which as a rule has waited for no lock
 	awaited   int           // replies to those being prepared
@@ -149,6 +150,8 @@ func (a *attempt) prepared(p *part, reply *wire.Reply) {
 		if a.refusal == nil {
 			a.stopped, a.refusal = p, reply
 		}
+	case result.InLock:
+		p.result, a.failing, a.locked = result.Parts[0], append(a.failing, p), append(a.locked, p)
 	case status <= wire.StepResult_FAILED:
 		p.result, a.status, a.locked = result.Parts[0], max(a.status, status), append(a.locked, p)
 	case final(status):
@@ -199,7 +202,7 @@ func (a *attempt) giveUp() {
 // decide sends the last step. If a condition has failed, or nothing is to be written, that step only looks at its items while the others are locked.
 func (a *attempt) decide() {
 	anchor, role := a.deciders[0], wire.Step_DECIDE
-	if !a.writes || a.status == wire.StepResult_FAILED {
+	if !a.writes || a.status == wire.StepResult_FAILED || a.failing != nil {
 		role = wire.Step_REVIEW
 	}
 	step := a.step(role, a.inTurn(a.deciders))
@@ -246,6 +249,9 @@ func (a *attempt) decided(commits bool, reply *wire.Reply, doubted bool) {
 	switch {
 	case commits && (status == wire.StepResult_OK || status == wire.StepResult_DECIDED):
 		a.commit()
+	case a.failing != nil && a.stopped == nil && a.status <= wire.StepResult_FAILED:
+		a.cancel()
+		return
 	case !commits || !doubted || status == wire.StepResult_VOID:
 		a.abort()
 	default: // what stops the lost try is a record or a date, and neither lasts for ever. The locks' leaders will make the attempt void

@@ -16,24 +16,35 @@ const (
 
 // abort removes the locks that the attempt may have.
 func (a *attempt) abort() {
-	refunds := len(a.locked) > 0 && a.stopped != nil && !final(a.status) && !slices.ContainsFunc(a.parts, a.mightHaveCancelled)
 	for _, p := range a.locked {
-		a.finish(p.table, p.req.Hash, p.req.Key, &wire.Step{Role: wire.Step_ABORT, Attempt: a.id, Refunds: refunds}, func(*wire.Reply) {})
+		a.finish(p.table, p.req.Hash, p.req.Key, &wire.Step{Role: wire.Step_ABORT, Attempt: a.id, Refunds: a.stopped != nil && !final(a.status)}, func(*wire.Reply) {})
 	}
 	a.locked = nil
 }
 
-// mightHaveCancelled reports whether a part was to be prepared, and has a condition that hasn't been looked at.
-// A false one cancels its transaction although other items were refused, and so unpaid. The attempts in which it was refused itself must pay for those, or a table could pass its budget.
-func (a *attempt) mightHaveCancelled(p *part) bool {
-	if p.result != nil || slices.Contains(a.deciders, p) {
-		return false
+// cancel ends an attempt of which every item has been looked at and paid for, and some prepared ones have failed.
+// No client may hear of that until a failure is on record, where it stops every other attempt.
+func (a *attempt) cancel() {
+	a.locked = slices.DeleteFunc(a.locked, func(p *part) bool { return slices.Contains(a.failing, p) })
+	a.abort()
+	awaited := len(a.failing)
+	for _, p := range a.failing {
+		c := a.finishing(p.table, p.req.Hash, p.req.Key, &wire.Step{Role: wire.Step_COMMIT, Attempt: a.id})
+		c.deadline, c.answer = min(c.deadline, a.deadline), func(reply *wire.Reply) {
+			if reply.Status == wire.Reply_DONE && len(reply.Body) > 0 {
+				a.status = wire.StepResult_FAILED
+			}
+			a.doubted = a.doubted || c.outcome.doubts > 1
+			switch awaited--; {
+			case awaited > 0:
+			case a.status == wire.StepResult_FAILED:
+				a.conclude(a.status)
+			default: // its lock had been taken for abandoned
+				a.tryAgain(p)
+			}
+		}
+		a.r.route(c)
 	}
-	if p.conditional == nil {
-		var write wire.Write
-		p.conditional = new(write.UnmarshalVT(p.req.Body) != nil || len(write.Condition) > 0)
-	}
-	return *p.conditional
 }
 
 // commit gives the attempt's locks their effect, and then lets the anchor forget it.
@@ -54,12 +65,18 @@ func (a *attempt) commit() {
 // finish sends a step that carries out what has been decided. It ranks as an ordinary key's whatever its heat.
 // Like a write that is in doubt, it needs no room in a window, and takes no refusal for an answer.
 func (co *Coordinator) finish(t *Table, hash uint64, key []byte, step *wire.Step, then func(*wire.Reply)) {
+	c := co.finishing(t, hash, key, step)
+	c.answer = then
+	co.r.route(c)
+}
+
+func (co *Coordinator) finishing(t *Table, hash uint64, key []byte, step *wire.Step) *call {
 	r := co.r
 	req := &wire.Request{Table: t.id, Hash: hash, Kind: wire.Request_WRITE, Key: key, Step: step}
-	c := &call{table: t, req: req, arrived: r.now, began: r.now, deadline: r.now + releaseTime, weight: 1, answer: then, step: true}
+	c := &call{table: t, req: req, arrived: r.now, began: r.now, deadline: r.now + releaseTime, weight: 1, step: true}
 	c.outcome = outcome{write: true, doubts: 1}
 	r.capacity.taken += c.weight
-	r.route(c)
+	return c
 }
 
 // forgets gathers finished attempts by their anchor's key, so that a hot one hears of many at a time.

@@ -58,13 +58,12 @@ type part struct {
 	req    *wire.Request // as it was given
 	result *wire.TransactionResult_Part
 
-	tablePrice  uint32 // see wire.Step
-	prepaid     bool   // that has been paid
-	follows     bool   // see wire.Step
-	visited     bool   // its leader has had a step for it. The next are the router's doing, and don't make the key hotter
-	conditional *bool  // nil until its body has been looked into
-	contended   bool   // an attempt has found it locked, or changing
-	sentBack    bool   // its leader has called it crowded, and won't be listened to again
+	tablePrice uint32 // see wire.Step
+	prepaid    bool   // that has been paid
+	follows    bool   // see wire.Step
+	visited    bool   // its leader has had a step for it. The next are the router's doing, and don't make the key hotter
+	contended  bool   // an attempt has found it locked, or changing
+	sentBack   bool   // its leader has called it crowded, and won't be listened to again
 }
 
 // Run takes a transaction: requests for different items, each in the table of the same index. They are either all GETs,

@@ -83,7 +83,7 @@ const (
 	Step_DECIDE  Step_Role = 1 // makes the writes, and so commits the attempt, unless one of them fails
 	Step_REVIEW  Step_Role = 2 // evaluates them like a DECIDE, but changes no item
 	// Of a WRITE that has no body, ID or price:
-	Step_COMMIT Step_Role = 3 // gives the attempt's lock its effect, and removes it
+	Step_COMMIT Step_Role = 3 // gives the attempt's lock its effect, and removes it. The reply has a body only if that has recorded a failure
 	Step_ABORT  Step_Role = 4 // only removes it
 	Step_FORGET Step_Role = 5 // says that some attempts which were decided at this hash have no locks left
 	// Of a strong GET:
@@ -490,10 +490,11 @@ func (x *Party) GetHosts() []string {
 type StepResult struct {
 	state         protoimpl.MessageState    `protogen:"open.v1"`
 	Status        StepResult_Status         `protobuf:"varint,1,opt,name=status,proto3,enum=heatsink.v1.StepResult_Status" json:"status,omitempty"`
-	Parts         []*TransactionResult_Part `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`        // the request's own item, and then the others. Those at the end may be missing
-	Epoch         uint64                    `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`       // the partition's
-	Item          uint32                    `protobuf:"varint,4,opt,name=item,proto3" json:"item,omitempty"`         // which of them is CROWDED or in CONFLICT
-	Combines      bool                      `protobuf:"varint,5,opt,name=combines,proto3" json:"combines,omitempty"` // that one's writes are combined, so a DECIDE of it should have no others
+	Parts         []*TransactionResult_Part `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`                  // the request's own item, and then the others. Those at the end may be missing
+	Epoch         uint64                    `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`                 // the partition's
+	Item          uint32                    `protobuf:"varint,4,opt,name=item,proto3" json:"item,omitempty"`                   // which of them is CROWDED or in CONFLICT
+	InLock        bool                      `protobuf:"varint,6,opt,name=in_lock,json=inLock,proto3" json:"in_lock,omitempty"` // with FAILED: the failure is only in a lock, and goes on record if that is committed
+	Combines      bool                      `protobuf:"varint,5,opt,name=combines,proto3" json:"combines,omitempty"`           // that one's writes are combined, so a DECIDE of it should have no others
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -554,6 +555,13 @@ func (x *StepResult) GetItem() uint32 {
 		return x.Item
 	}
 	return 0
+}
+
+func (x *StepResult) GetInLock() bool {
+	if x != nil {
+		return x.InLock
+	}
+	return false
 }
 
 func (x *StepResult) GetCombines() bool {
@@ -1022,13 +1030,14 @@ const file_transaction_proto_rawDesc = "" +
 	"\x05Party\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x14\n" +
-	"\x05hosts\x18\x03 \x03(\tR\x05hosts\"\xbf\x02\n" +
+	"\x05hosts\x18\x03 \x03(\tR\x05hosts\"\xd8\x02\n" +
 	"\n" +
 	"StepResult\x126\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1e.heatsink.v1.StepResult.StatusR\x06status\x129\n" +
 	"\x05parts\x18\x02 \x03(\v2#.heatsink.v1.TransactionResult.PartR\x05parts\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04item\x18\x04 \x01(\rR\x04item\x12\x1a\n" +
+	"\x04item\x18\x04 \x01(\rR\x04item\x12\x17\n" +
+	"\ain_lock\x18\x06 \x01(\bR\x06inLock\x12\x1a\n" +
 	"\bcombines\x18\x05 \x01(\bR\bcombines\"x\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\n" +

@@ -178,6 +178,7 @@ func (m *StepResult) CloneVT() *StepResult {
 	r.Status = m.Status
 	r.Epoch = m.Epoch
 	r.Item = m.Item
+	r.InLock = m.InLock
 	r.Combines = m.Combines
 	if rhs := m.Parts; rhs != nil {
 		tmpContainer := make([]*TransactionResult_Part, len(rhs))
@@ -548,6 +549,9 @@ func (this *StepResult) EqualVT(that *StepResult) bool {
 		return false
 	}
 	if this.Combines != that.Combines {
+		return false
+	}
+	if this.InLock != that.InLock {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1113,6 +1117,16 @@ func (m *StepResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InLock {
+		i--
+		if m.InLock {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Combines {
 		i--
 		if m.Combines {
@@ -1554,6 +1568,9 @@ func (m *StepResult) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Item))
 	}
 	if m.Combines {
+		n += 2
+	}
+	if m.InLock {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2705,6 +2722,26 @@ func (m *StepResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Combines = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InLock", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InLock = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4314,6 +4351,26 @@ func (m *StepResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Combines = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InLock", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InLock = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
