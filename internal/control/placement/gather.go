@@ -29,8 +29,11 @@ func (p *partition) strays(other *partition) (strays []*node) {
 func (c *Cluster) Gather(id, with ID, now time.Duration) (steps []Step, arrived bool) {
 	const reason = "it is to merge with a neighbour"
 	p, host := c.partitions[id], c.partitions[with]
+	if c.awaitsSeparation(p, now) || c.awaitsSeparation(host, now) {
+		return nil, false
+	}
 	p.restUntil, host.restUntil = max(p.restUntil, now+gatherRest), max(host.restUntil, now+gatherRest)
-	p.home, p.mergingUntil, host.mergingUntil, p.stayUntil = host.cell(), now+gatherRest, now+gatherRest, now+gatherRest
+	p.home, p.mergingUntil, host.mergingUntil, p.gatheredUntil = host.cell(), now+gatherRest, now+gatherRest, now+gatherRest
 	if !p.steerable() || !host.steerable() || p.degraded() || slices.ContainsFunc(host.seats, func(n *node) bool { return n.condition != Up }) {
 		return nil, false
 	}
@@ -39,7 +42,7 @@ func (c *Cluster) Gather(id, with ID, now time.Duration) (steps []Step, arrived 
 		pl.take(Transfer, p, p.leader, host.leader, reason)
 	} else if from, to := p.nextMove(host); from == nil {
 		return nil, true
-	} else if to.hasRoom(p, balanceTraffic) && p.leader.hasRoom(p, balanceTraffic) && c.moves < maxMoves/2 {
+	} else if !to.congestion.slow && to.hasRoom(p, balanceTraffic) && p.leader.hasRoom(p, balanceTraffic) && c.moves < maxMoves/2 {
 		pl.take(Move, p, from, to, reason)
 	}
 	return pl.steps, false

@@ -26,6 +26,8 @@ type Exchange struct {
 
 	Status int
 	Out    []byte // the response's body; empty at first, but with room
+	// Heavy says that the request was part of a flood or a crowd. Its connection's next one is read after those of others.
+	Heavy bool
 
 	conn     *conn
 	in       *bufio.Reader
@@ -109,6 +111,12 @@ func (x *Exchange) Finish() {
 	} else {
 		c.reply()
 	}
+}
+
+// FinishAfter lets go of the request's body, and calls Finish after so long.
+func (x *Exchange) FinishAfter(pause time.Duration) {
+	x.conn.releaseBody()
+	time.AfterFunc(pause, x.Finish)
 }
 
 // ServePage fills in the response with a handler's answer to Page.
