@@ -25,7 +25,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	c.shards(e)
 
 	e.gauge("gap_seconds", "Time left between small batches; above zero, the node is congested or its network is late.", n.gap().Seconds())
-	e.gauge("queueing_seconds", "Median wait of cold requests to be taken up, while there are a great many.", n.congestion.Queueing(n.now()).Seconds())
+	e.gauge("queueing_seconds", "Median wait of cold requests to be taken up, while there are a great many or it is long.", n.congestion.Queueing(n.now()).Seconds())
 
 	e.gauge("lateness_seconds", "How much longer than usual round trips to most peers take.", n.mesh.lateness().Seconds())
 	e.gauge("slow", "1 while the node leaves leading to others, because it is much later than they are.", oneIf(n.currentConditions().Slow))

@@ -16,9 +16,10 @@ import (
 const (
 	// congestionPeriod is how often the verdict is renewed. One that isn't lapses after two.
 	congestionPeriod = 100 * time.Millisecond
-	// A node that takes fewer cold requests in a period is never congested. If they are slow,
-	// it isn't for the number of its packets, nor would another leader help.
-	leastRequests = 500
+	// If fewer cold requests in a period are slow, that is more likely for a disk or a distant zone, which neither cure helps.
+	manyRequests = 500
+	// But a slow machine is full with fewer, and they then wait this long in its inbox.
+	leastRequests, longWait = 100, 10 * time.Millisecond
 	// usualDelay is a round trip between zones and a sync, with room to spare.
 	usualDelay = 4 * time.Millisecond
 	// maxGap is all that was found to help a node whose network is on time.
@@ -79,14 +80,15 @@ func (c *Congestion) served(now time.Duration, t timing) {
 }
 
 func (c *Congestion) judge(now time.Duration) *verdict {
-	if time.Duration(c.requests)*congestionPeriod < leastRequests*(now-c.began) {
+	requests, wait := int(time.Duration(c.requests)*congestionPeriod/(now-c.began)), median(c.waits)
+	if requests < leastRequests || requests < manyRequests && wait < longWait {
 		return nil
 	}
 	// The gap itself adds about one gap to the delay, half on the way to a follower and half on the
 	// way back. Since it is only half of the excess, it dies away once nothing else is causing any.
 	gap := (median(c.delays) - usualDelay) / 2
 	queueing := c.at(now).queueing
-	queueing += (median(c.waits) - queueing) / queueingMemory
+	queueing += (wait - queueing) / queueingMemory
 	return &verdict{min(max(gap, 0), maxGap), queueing, now + 2*congestionPeriod}
 }
 
@@ -100,7 +102,7 @@ func (c *Congestion) Gap(now, lateness time.Duration) time.Duration {
 	return max(c.at(now).gap, liveness.Pace(lateness))
 }
 
-// Queueing returns the median wait of cold requests to be taken up, while there are a great many.
+// Queueing returns the median wait of cold requests to be taken up, while there are a great many or it is long.
 func (c *Congestion) Queueing(now time.Duration) time.Duration { return c.at(now).queueing }
 
 // A Sampler picks the requests of one shard that are timed, for Congestion and for the pace of background work.

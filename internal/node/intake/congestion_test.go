@@ -20,7 +20,7 @@ func queueOf(queue time.Duration) func(int, time.Duration) time.Duration {
 	return func(_ int, gap time.Duration) time.Duration { return queue + gap }
 }
 
-func TestOnlyManySlowRequestsAreCongestion(t *testing.T) {
+func TestOnlyManySlowRequestsOrALongQueueAreCongestion(t *testing.T) {
 	aFewAreStuck := func(turn int, _ time.Duration) time.Duration {
 		if turn%3 == 0 {
 			return 2 * time.Second
@@ -32,10 +32,12 @@ func TestOnlyManySlowRequestsAreCongestion(t *testing.T) {
 		delay        func(int, time.Duration) time.Duration
 		want         time.Duration
 	}{
-		"many and quick":  {50, queueOf(usualDelay), 0},
-		"few and slow":    {4, queueOf(time.Second), 0},
-		"a few are stuck": {50, aFewAreStuck, 0},
-		"many and slow":   {50, queueOf(time.Second), maxGap},
+		"many and quick":                  {50, queueOf(usualDelay), 0},
+		"few and slow":                    {4, queueOf(longWait), 0},
+		"few that wait long in the inbox": {2, queueOf(time.Second), maxGap},
+		"next to none":                    {0, queueOf(time.Second), 0},
+		"a few are stuck":                 {50, aFewAreStuck, 0},
+		"many and slow":                   {50, queueOf(time.Second), maxGap},
 	} {
 		var gauge Congestion
 		if v := gauge.at(serveFor(&gauge, 0, c.turnRequests, c.delay)); v.gap != c.want {

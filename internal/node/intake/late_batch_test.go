@@ -39,7 +39,7 @@ func TestAWriteWhoseTimeRunsOutInTheQueueReachesItsShardAsTimedOut(t *testing.T)
 		in.Offer(Request{Request: &wire.Request{Kind: wire.Request_WRITE, TimeoutMs: timeout}})
 	}
 	var got []uint32
-	in.Turn(func() time.Duration { return 5 * time.Second }, func(q Request, _ time.Duration) { got = append(got, q.TimeoutMs) }, nil)
+	in.Turn(func() time.Duration { return 5 * time.Second }, 0, func(q Request, _ time.Duration) { got = append(got, q.TimeoutMs) }, nil)
 	if want := []uint32{wire.TimedOut, 6000}; !slices.Equal(got, want) {
 		t.Errorf("the timeouts are %v, want %v", got, want)
 	}

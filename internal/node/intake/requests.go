@@ -67,12 +67,15 @@ func (in *Requests) Offer(q Request) (evicted []Request) {
 
 // Turn serves requests for up to turnTime, charges each table for what it really took, and reports whether any are left.
 // Only then are the stale ones refused, so a node that was merely held up refuses nothing that it can serve at once.
-func (in *Requests) Turn(clock func() time.Duration, serve func(q Request, now time.Duration), refuse func(Request)) (behind bool) {
+//
+// If the turn's events took longer, requests get as long as those did. A turn takes all its events, so on a node that
+// is short of CPU they would otherwise grow until its followers' work had crowded out its leaders', which nobody else can do.
+func (in *Requests) Turn(clock func() time.Duration, eventsTook time.Duration, serve func(q Request, now time.Duration), refuse func(Request)) (behind bool) {
 	// The time is read afresh for each: after a pause, an old reading would spend expired tokens.
 	began := clock()
 	now := began
 	in.mu.Lock()
-	for now-began < turnTime {
+	for now-began < max(turnTime, eventsTook) {
 		q, ok := in.queue.Pop()
 		if !ok {
 			break

@@ -11,7 +11,7 @@ import (
 // A desk works off an inbox in simulated time.
 type desk struct {
 	*Requests
-	now             time.Duration
+	now, eventsTook time.Duration
 	takes           map[uint64]time.Duration // for each request, by table
 	served, refused []*wire.Request
 }
@@ -30,7 +30,7 @@ func (d *desk) put(n int, req *wire.Request) {
 }
 
 func (d *desk) work() bool {
-	return d.Turn(func() time.Duration { return d.now },
+	return d.Turn(func() time.Duration { return d.now }, d.eventsTook,
 		func(q Request, _ time.Duration) {
 			d.served, d.now = append(d.served, q.Request), d.now+d.takes[q.Request.Table]
 		},
@@ -52,6 +52,19 @@ func TestAFloodOfColdRequestsDoesNotStarveAHotOne(t *testing.T) {
 	d.put(1, hot)
 	if d.work(); !slices.Contains(d.served, hot) {
 		t.Error("the hot request is still waiting")
+	}
+}
+
+// Peers' messages have made each turn 40 ms long, and the node's own requests need a tenth of its time.
+func TestPeersMessagesDoNotCrowdOutRequests(t *testing.T) {
+	d := newDesk()
+	d.takes[0], d.eventsTook = 40*time.Microsecond, 6*time.Millisecond
+	for range 100 {
+		d.put(100, &wire.Request{})
+		d.now += 40 * time.Millisecond
+		if d.work() {
+			t.Fatalf("only %d requests had their turn", len(d.served))
+		}
 	}
 }
 
