@@ -97,6 +97,7 @@ wrong answers don't suffer from that. Latencies do.
 - [event-loops](event-loops.md): streams, shards' turns and quick jobs on the thread that a packet woke
 - [congestion](congestion.md): larger batches and fewer leaders for a node that is behind
 - [scale](scale.md)
+- [cheaper-nodes](cheaper-nodes.md): threads that nap in the kernel, what else was tried, and a slow machine that starved its own requests
 - [one cell on separate machines](one-cell.md): what runs out first, and why a node keeps 24 peers
 - [promises-checked-after-the-fixes](promises-checked-after-the-fixes.md): 83 runs on real processes, and what each broke
 - [promises-checked-a-second-time](promises-checked-a-second-time.md): 88 more runs, after the second set of fixes

@@ -104,6 +104,10 @@ A status, or a scrape of control's metrics, also looked at every partition under
 **Planning is still under the lock**, though we had meant to take it out. A call for maps waits for a commit, which follows a rest of up to 20 ms, so a plan now adds about what the call waits anyway, and only twice a second.
 Taking it out needs more than a second lock. A commit follows a flush, which uses placement, so maps would need a proof of the term of their own. That is a second path for the promise that a deleted table is never handed out, and was only reasoned.
 
+**It was taken out later, and that reasoning proved too gloomy.** A plan now begins in the same hold of the lock as a flush, and every call that could change anything waits for it. So there is nothing to flush meanwhile,
+and the one loop that commits goes on proving the term for calls for maps and for watches. A test holds a plan up and gets a map. We didn't time it at full size: by the table, it spares a call up to 30 ms, twice a second.
+A plan for each cell was not built. Cells already take turns at the costly parts, and a move between cells needs both.
+
 Under the lock, and still growing with the cluster: the look at every partition for a node that asks whether it is replicated or being refilled, and for the history while a node is down.
 
 ## A router's start

@@ -103,7 +103,7 @@ So the number is now 4. That was chosen on this one preset and seed, and no othe
 ## What was tried and left
 
 - **Sleeping in the kernel without telling Go** (`experiments/event-loops`). We expected this to be essential, since an ordinary blocking call makes Go's monitor thread poll every 20 µs. But a loop can also wait as any goroutine does, on an outer epoll that watches ours
-  only meanwhile. That costs about five system calls. The router took 78, 71 and 68 with the raw sleep and 73, 70 and 73 without; on nine cores nodes took 508, 595 and 562 with it, against the figures above. That gain of 2 to 11% wasn't worth relying on the runtime's signals to let the collector stop the world.
+  only meanwhile. That costs about five system calls. The router took 78, 71 and 68 with the raw sleep and 73, 70 and 73 without; on nine cores nodes took 508, 595 and 562 with it, against the figures above. That gain of 2 to 11% wasn't worth relying on the runtime's signals to let the collector stop the world. With the ring it gained more, and [was built after all](cheaper-nodes.md#naps).
 - **Longer limits for probation.** With 2 ms for turns and 1 ms for jobs, nodes took 404 and 391, against 435 and 383, and 414 and 418 with no jobs on the loops. These runs can't tell them apart, so the limits were chosen for isolation.
 - **Never sending work off the loops** is the most that any limits could gain: 380, 386 and 405 against 399, 405 and 418.
 - **Letting the syncer play the turn that follows its sync** gained nothing: 437 and 387 against 380 and 440.
