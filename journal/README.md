@@ -110,6 +110,7 @@ wrong answers don't suffer from that. Latencies do.
 - [ring-and-loops-checked](ring-and-loops-checked.md): the ring and the event loops under power cuts, damage and stalls (D81, H40, H41)
 - [global-indexes-checked](global-indexes-checked.md): global indexes through faults, restores and old catalogs, on real processes (D90)
 - [crowds-and-hang-ups-checked](crowds-and-hang-ups-checked.md): combined writes, shared queries and abandoned attempts, under faults on real processes (H50)
+- [transactions-checked](transactions-checked.md): transactions and logged denials, under faults on real processes (F44, F45)
 - [fixes-in-0.3](fixes-in-0.3.md): the long list behind the changelog
 - [what-the-features-cost](what-the-features-cost.md): the peak and three tournaments, before and after levels, inquiries, local indexes and separated values
 - [what-the-fixes-cost](what-the-fixes-cost.md): the peak and the tournament, before and after the fixes of the bugs below
@@ -263,7 +264,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [F10](bug-f10-hot-keys-wait.md) | hot keys hold their clients' connections for seconds before they are refused | **partly open** |
 | [F11](bug-f11-a-delay-that-fills-nothing.md) | a delay that fills nothing gets half to three quarters of all requests refused | **partly open** |
 | [F12](bug-f12-slow-recovery.md) | after an overload, service could take over 15 s to return for good | **partly open** |
-| [F13](bug-f13-slowed-neighbours.md) | a surge slows bystanders up to twice, and another table's batches 13 times | **open** |
+| [F13](bug-f13-slowed-neighbours.md) | floods slow the requests beside them | **open** |
 | [F14](bug-f14-full-size.md) | the store collapsed at production's size, and the cure has been run only on a tenth of it | **open** |
 | [F15](bug-f15-onset-of-a-plateau.md) | the onset of an overload of the network can cause elections, and leave writes in doubt | **partly open** |
 | [F16](bug-f16-leaders-flap.md) | leaders flapped on and off a node whose link stayed slow | fixed |

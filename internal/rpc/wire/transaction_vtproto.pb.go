@@ -115,6 +115,7 @@ func (m *Step) CloneVT() *Step {
 	r.Insists = m.Insists
 	r.Follows = m.Follows
 	r.TablePrice = m.TablePrice
+	r.Refunds = m.Refunds
 	r.Anchor = m.Anchor.CloneVT()
 	if rhs := m.Locked; rhs != nil {
 		tmpContainer := make([]*Party, len(rhs))
@@ -204,6 +205,7 @@ func (m *Lock) CloneVT() *Lock {
 	r.Attempt = m.Attempt
 	r.Epoch = m.Epoch
 	r.Anchor = m.Anchor.CloneVT()
+	r.Slow = m.Slow
 	if rhs := m.Write; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -469,6 +471,9 @@ func (this *Step) EqualVT(that *Step) bool {
 	if this.TablePrice != that.TablePrice {
 		return false
 	}
+	if this.Refunds != that.Refunds {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -571,6 +576,9 @@ func (this *Lock) EqualVT(that *Lock) bool {
 		return false
 	}
 	if string(this.Write) != string(that.Write) {
+		return false
+	}
+	if this.Slow != that.Slow {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -903,6 +911,16 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Refunds {
+		i--
+		if m.Refunds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.TablePrice != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TablePrice))
 		i--
@@ -1164,6 +1182,18 @@ func (m *Lock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Slow {
+		i--
+		if m.Slow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x17
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.Write) > 0 {
 		i -= len(m.Write)
@@ -1473,6 +1503,9 @@ func (m *Step) SizeVT() (n int) {
 	if m.TablePrice != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TablePrice))
 	}
+	if m.Refunds {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1546,6 +1579,9 @@ func (m *Lock) SizeVT() (n int) {
 	l = len(m.Write)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Slow {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2384,6 +2420,26 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Refunds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Refunds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2799,6 +2855,26 @@ func (m *Lock) UnmarshalVT(dAtA []byte) error {
 				m.Write = []byte{}
 			}
 			iNdEx = postIndex
+		case 370:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Slow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3949,6 +4025,26 @@ func (m *Step) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Refunds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Refunds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4365,6 +4461,26 @@ func (m *Lock) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Write = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 370:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Slow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
