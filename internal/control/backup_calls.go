@@ -41,3 +41,36 @@ func (s *service) RestoreBackup(ctx context.Context, request *wire.RestoreReques
 		return m.Restore(ctx, client.OriginOf(ctx), s.time.date(), request)
 	})
 }
+
+// manageSets is manage for calls about backup sets.
+func manageSets[T any](ctx context.Context, s *service, f func(*backups.Sets) (T, error)) (none T, _ error) {
+	l, err := s.elected(ctx)
+	if err != nil {
+		return none, err
+	}
+	answer, err := f(l.sets)
+	return answer, keepCaller(ctx, err)
+}
+
+func (s *service) CreateBackupSet(ctx context.Context, request *wire.BackupSetRequest) (*wire.BackupSet, error) {
+	return manageSets(ctx, s, func(sets *backups.Sets) (*wire.BackupSet, error) {
+		return sets.Create(ctx, client.OriginOf(ctx), s.time.date(), request.Name)
+	})
+}
+
+func (s *service) DescribeBackupSet(ctx context.Context, request *wire.BackupSetRequest) (*wire.BackupSetPage, error) {
+	return manageSets(ctx, s, func(sets *backups.Sets) (*wire.BackupSetPage, error) {
+		return sets.Describe(ctx, request.Id, request.From)
+	})
+}
+
+func (s *service) ListBackupSets(ctx context.Context, _ *wire.BackupSetRequest) (*wire.BackupSetList, error) {
+	sets, err := manageSets(ctx, s, func(sets *backups.Sets) ([]*wire.BackupSet, error) { return sets.List(ctx) })
+	return &wire.BackupSetList{Sets: sets}, err
+}
+
+func (s *service) DeleteBackupSet(ctx context.Context, request *wire.BackupSetRequest) (*wire.BackupSet, error) {
+	return manageSets(ctx, s, func(sets *backups.Sets) (*wire.BackupSet, error) {
+		return sets.Delete(ctx, client.OriginOf(ctx), request.Id)
+	})
+}

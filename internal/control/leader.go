@@ -33,6 +33,7 @@ type leader struct {
 	term    *catalog.Term
 	sender  *sender
 	backups *backups.Manager
+	sets    *backups.Sets
 	metrics *metrics
 	level   *level.Gate // the process's, which hears of a level only once that is committed
 	wake    chan struct{}

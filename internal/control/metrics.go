@@ -101,7 +101,7 @@ func (g clusterGauges) Collect(out chan<- prometheus.Metric) {
 	emit(unhealthyGauge, c.UnhealthyPartitions)
 	emit(leaderlessGauge, c.LeaderlessPartitions)
 	emit(movesGauge, c.Moves)
-	emit(heldUpGauge, uint32(len(l.backups.HeldUp())))
+	emit(heldUpGauge, uint32(len(l.sets.HeldUp())))
 	states := map[string]uint32{"up": 0, "down": 0, "draining": 0, "slow": 0, "disk_full": 0}
 	for _, n := range c.Nodes {
 		states[nodeState(n)]++

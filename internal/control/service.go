@@ -81,8 +81,10 @@ func (s *service) serveTerm(ctx context.Context, term *catalog.Term) {
 	l.sender = newSender(ctx, s.secrets.TLS(secrets.Node), l.answer)
 	l.sender.level = s.level.Gate
 	l.backups = backups.NewManager(s.backups, l.decide, l.sender.backupAgent)
+	l.sets = backups.NewSets(l.backups)
 	var managing sync.WaitGroup
 	managing.Go(func() { l.backups.Run(ctx) })
+	managing.Go(func() { l.sets.Run(ctx) })
 	s.leader.Store(l)
 	slog.Info("elected", "loaded_in", time.Since(began))
 	err = l.run(term.Commit)
@@ -413,7 +415,7 @@ func (s *service) DescribeCluster(ctx context.Context, _ *wire.Empty) (*wire.Clu
 	census := l.census()
 	return decide(ctx, l, func(_ *controller.Controller, now time.Duration) (*wire.ClusterStatus, error) {
 		cluster := census.Status(now)
-		cluster.Elected, cluster.Controls, cluster.BackupsHeldUp = s.cfg.Advertise, s.cfg.Control, l.backups.HeldUp()
+		cluster.Elected, cluster.Controls, cluster.BackupsHeldUp = s.cfg.Advertise, s.cfg.Control, l.sets.HeldUp()
 		return cluster, nil
 	})
 }

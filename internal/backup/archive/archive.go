@@ -2,6 +2,7 @@
 //
 //	tables/TABLE/ID   the summary: a SHA-256, and then the wire.Backup that it is of
 //	data/ID/NAME      the manifest, and the files of items and of request IDs that it lists
+//	sets/ID           the summary of a wire.BackupSet, whose list is under data/ID
 //	deleted/ID        empty: the backup has been deleted, whatever a late writer does
 //	USED              empty: a backup has been published here
 //
@@ -161,13 +162,17 @@ func (a *Archive) Publish(ctx context.Context, backup *wire.Backup) error {
 // Delete removes a backup, or whatever there is of one. A control process that was deposed while it published
 // the backup may yet write its summary, so a tombstone stays. That comes last, since a full store has no room for it before.
 func (a *Archive) Delete(ctx context.Context, name *wire.BackupName) error {
-	if err := a.bucket.Delete(ctx, summaryName(name)); err != nil {
+	return a.remove(ctx, summaryName(name), name.Id)
+}
+
+func (a *Archive) remove(ctx context.Context, summary, id string) error {
+	if err := a.bucket.Delete(ctx, summary); err != nil {
 		return err
 	}
-	if err := a.deleteData(ctx, name.Id, nil); err != nil {
+	if err := a.deleteData(ctx, id, nil); err != nil {
 		return err
 	}
-	return a.bucket.Put(ctx, tombstoneName(name.Id), nil)
+	return a.bucket.Put(ctx, tombstoneName(id), nil)
 }
 
 func (a *Archive) deleteData(ctx context.Context, id string, keep map[string]bool) error {
@@ -209,13 +214,18 @@ func (a *Archive) Summary(ctx context.Context, name *wire.BackupName) (*wire.Bac
 	case !errors.Is(err, fs.ErrNotExist):
 		return nil, err
 	}
-	sum, summary := data[:min(len(data), sha256.Size)], data[min(len(data), sha256.Size):]
+	summary, intact := splitSummary(data)
 	backup := new(wire.Backup)
-	if !bytes.Equal(sum, checksum(summary)) || backup.UnmarshalVT(summary) != nil || !backup.FullName().EqualVT(name) {
+	if !intact || backup.UnmarshalVT(summary) != nil || !backup.FullName().EqualVT(name) {
 		problem := damaged("%s is not as it was written", summaryName(name)).Error()
 		return &wire.Backup{Id: name.Id, Table: &wire.Table{Name: name.Table}, Status: wire.Backup_DAMAGED, Problem: problem}, nil
 	}
 	return backup, nil
+}
+
+func splitSummary(data []byte) (summary []byte, intact bool) {
+	n := min(len(data), sha256.Size)
+	return data[n:], bytes.Equal(data[:n], checksum(data[n:]))
 }
 
 // deleteIfOrphaned spares a summary whose files are there. That is a mirror's, which gets tombstones and no deletions, and may be the last copy.

@@ -23,6 +23,7 @@ type backupSummary struct {
 type restoreSummary struct {
 	SourceBackupArn   string
 	RestoreInProgress bool
+	WithSettings      bool   `json:",omitempty"`
 	Problem           string `json:",omitempty"`
 }
 

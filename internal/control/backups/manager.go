@@ -1,5 +1,6 @@
 // Package backups is control's part in backups. It answers the calls about them (calls.go), and works
 // through the jobs that the catalog holds (jobs.go) by having partitions' leaders do the copying (cover.go).
+// A backup of all tables is a set of such jobs, started a few at a time (sets.go, set_calls.go).
 //
 // The catalog holds a job's progress too. After an election the new manager copies again only the segments that
 // were in hand, which is safe because files never change and loading an item twice is loading it once.
@@ -49,6 +50,7 @@ type Manager struct {
 	decide Decide
 	dial   func(address string) (wire.BackupAgentClient, error)
 	wake   chan struct{} // the jobs may have changed
+	ended  chan struct{} // a job has left room for another
 
 	mu      sync.Mutex
 	running map[uint64]*run // by job
@@ -73,7 +75,7 @@ func (r *run) heldUpBy() string { return cmp.Or(r.problem, r.startedOver) }
 
 // NewManager returns a manager. Without a store it only says that there is none.
 func NewManager(store *Store, decide Decide, dial func(address string) (wire.BackupAgentClient, error)) *Manager {
-	return &Manager{store: store, decide: decide, dial: dial, wake: make(chan struct{}, 1), running: map[uint64]*run{}, starting: map[backupKey]int{}}
+	return &Manager{store: store, decide: decide, dial: dial, wake: make(chan struct{}, 1), ended: make(chan struct{}, 1), running: map[uint64]*run{}, starting: map[backupKey]int{}}
 }
 
 // Run keeps one goroutine on each job, until the term ends.
@@ -151,6 +153,7 @@ func (m *Manager) persist(ctx context.Context, job *wire.BackupJob) {
 	m.running[job.Id].ended = true
 	m.mu.Unlock()
 	wait.Wake(m.wake)
+	wait.Wake(m.ended)
 }
 
 // note records what holds the job up, which is nothing if the error is nil.
@@ -190,4 +193,12 @@ func (m *Manager) HeldUp() (jobs []string) {
 	}
 	slices.Sort(jobs)
 	return jobs
+}
+
+// isStalled reports whether a job has failed since it last advanced.
+func (m *Manager) isStalled(job uint64) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	r := m.running[job]
+	return r != nil && r.problem != ""
 }

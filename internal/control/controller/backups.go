@@ -152,6 +152,9 @@ func (b *Backups) Create(call uint64, by, table string, backup *wire.Backup) (*w
 		return nil, status.Errorf(codes.FailedPrecondition, "table %s is %s", table, backup.Table.Status)
 	}
 	backup.HasRequestIds = true
+	if restore := backup.Table.Restore; restore != nil {
+		restore.AllSettings = false // which has done its work, and would make the previous release refuse the backup
+	}
 	backup.Table.GlobalIndexes = slices.DeleteFunc(backup.Table.GlobalIndexes, func(g *wire.GlobalIndex) bool { return g.Stage == wire.GlobalIndex_DROPPING })
 	b.save(&wire.BackupJob{Id: call, Backup: backup, By: by})
 	return backup, nil
@@ -190,9 +193,14 @@ func (b *Backups) mayRestore(by string, backup *wire.Backup) error {
 
 // restoredTable keeps what DynamoDB would: the keys and the billing, but neither time to live
 // nor deletion protection. Of the tags it keeps Heatsink's own, which say how the table is to be served.
+// A request for all settings gets the other tags here, and the rest from Finish.
 func restoredTable(request *wire.RestoreRequest, backup *wire.Backup, dateMs int64) *wire.Table {
 	old := backup.Table
-	restore := &wire.Restore{Backup: backup.FullName(), BackupMs: backup.CreatedMs, BarsSet: true, Source: backup}
+	restore := &wire.Restore{Backup: backup.FullName(), BackupMs: backup.CreatedMs, BarsSet: true, Source: backup, AllSettings: request.AllSettings}
+	tags := ownTags(old)
+	if request.AllSettings {
+		tags = old.Tags
+	}
 	if request.Table == old.Name {
 		restore.UnrecordedMs = lastUnrecordedWrite(backup, dateMs)
 	}
@@ -201,7 +209,7 @@ func restoredTable(request *wire.RestoreRequest, backup *wire.Backup, dateMs int
 	})
 	return &wire.Table{
 		Name: request.Table, PartitionKey: old.PartitionKey, SortKey: old.SortKey, Billing: cmp.Or(request.Billing, old.Billing),
-		CreatedBy: request.By, Tags: ownTags(old), Seed: old.Seed, Bytes: old.Bytes, Restore: restore, Indexes: indexes, GlobalIndexes: request.GlobalIndexes,
+		CreatedBy: request.By, Tags: tags, Seed: old.Seed, Bytes: old.Bytes, Restore: restore, Indexes: indexes, GlobalIndexes: request.GlobalIndexes,
 	}
 }
 
@@ -264,6 +272,10 @@ func (b *Backups) Finish(done *wire.BackupJob) {
 	b.end(done)
 	if t := b.tables.byID[done.Id]; done.Stage == wire.BackupJob_RESTORING && t != nil && t.Table.Status != wire.Table_DELETING {
 		meta := t.Table.CloneVT()
+		if meta.Restore.AllSettings { // no sooner: nothing may expire from a table that isn't whole, and deleting it is how a restore is given up
+			was := done.Backup.Table
+			meta.TtlAttribute, meta.DeletionProtection = was.TtlAttribute, meta.DeletionProtection || was.DeletionProtection
+		}
 		meta.Restore.Stage, meta.Restore.Source = wire.Restore_OPENING, nil
 		b.lifecycle.revise(t, meta)
 	}

@@ -45,10 +45,11 @@ type Config struct {
 // A Controller joins the parts that doc.go lists. It holds no state of theirs: it passes
 // each call to its owner, and tells one part what another has learned. Its time starts at zero.
 type Controller struct {
-	Keys    *Keyring
-	Backups *Backups
-	Limits  *Limits
-	Levels  *Levels
+	Keys       *Keyring
+	Backups    *Backups
+	BackupSets *BackupSets
+	Limits     *Limits
+	Levels     *Levels
 
 	cfg           Config
 	out           *outbox
@@ -120,6 +121,7 @@ func newController(cfg Config) *Controller {
 	}
 	s.confirmations = &confirmations{held: map[*table]map[claim]*wire.PartitionStatus{}, out: s.out, log: cfg.Log, accept: s.observeReported}
 	s.Backups = &Backups{jobs: map[uint64]*wire.BackupJob{}, progress: map[uint64][]*wire.BackupManifest{}, tables: s.tables, lifecycle: s.lifecycle, earlier: s.earlier, out: s.out, log: cfg.Log}
+	s.BackupSets = &BackupSets{record: new(wire.BackupSetRecord), backups: s.Backups, tables: s.tables, levels: s.Levels, newJobID: cfg.Rand.Uint64, out: s.out}
 	s.roll = &rollCall{founding: cfg.Founding, nodes: s.nodes}
 	s.Keys.Revocations = &Revocations{
 		held: map[*node]*wire.Revocations{}, sending: map[*node]bool{},

@@ -150,6 +150,8 @@ func decisionOf(origin *wire.Origin, answer any, err error) *wire.Decision {
 		decision.Table = made.Id
 	case *wire.Backup:
 		decision.Made = made.Id
+	case *wire.BackupSet:
+		decision.Made = made.Id
 	case Merge:
 		decision.Table, decision.Made = made.table, keyspace.Format(made.right)
 	case *wire.AccessKey:

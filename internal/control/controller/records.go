@@ -21,6 +21,7 @@ const (
 	levelKey             = "level"
 	lostKey              = "lost"
 	archiveKey           = "archive"
+	backupSetsKey        = "backup-sets"
 	forgottenKey         = "forgotten"
 	decisionsPrefix      = "decisions/"       // a batch's number
 	earlierWritesPrefix  = "earlier-writes/"  // a table's name
@@ -94,6 +95,8 @@ func (s *Controller) load(key string, value []byte) (err error) {
 	case key == archiveKey:
 		s.Backups.archive = new(wire.ArchiveRecord)
 		return s.Backups.archive.UnmarshalVT(value)
+	case key == backupSetsKey:
+		return s.BackupSets.record.UnmarshalVT(value)
 	case key == forgottenKey:
 		return s.decisions.forgotten.UnmarshalVT(value)
 	case prefix+"/" == earlierDatesPrefix:

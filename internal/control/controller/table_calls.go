@@ -100,6 +100,11 @@ func (s *Controller) RestoreTable(now time.Duration, call uint64, wallMs int64, 
 	if err := s.Backups.mayRestore(request.By, backup); err != nil {
 		return nil, err
 	}
+	if request.AllSettings {
+		if err := s.Levels.Require(now, level.BackupSets); err != nil {
+			return nil, err
+		}
+	}
 	restored := restoredTable(request, backup, s.date())
 	restored.Billing = s.cfg.noLower(backup.Table.Billing, restored.Billing)
 	table, err := s.CreateTable(now, call, wallMs, restored)

@@ -20,6 +20,8 @@ func (b backupCalls) addTo(s *Server) {
 	Handle(s, Operation{dynamoDB + "ListBackups", Anyone, false}, b.list)
 	Handle(s, Operation{dynamoDB + "DeleteBackup", Admin, true}, b.delete)
 	Handle(s, Operation{dynamoDB + "RestoreTableFromBackup", Admin, true}, b.restore)
+	Handle(s, Operation{heatsink + "RestoreTableWithSettings", Admin, true}, b.restoreWithSettings)
+	backupSetCalls(b).addTo(s)
 }
 
 // These calls have error types of their own, for what the others call ResourceNotFound and ResourceInUse.
@@ -79,14 +81,23 @@ func (b backupCalls) list(ctx context.Context, scope Scope, in *request.ListBack
 	return Object{"BackupSummaries": summaries}, nil
 }
 
-// restore takes admin rights on both tables. A key's patterns are the same for all
-// its rights, so it can read the copy only if it could read the original.
 func (b backupCalls) restore(ctx context.Context, scope Scope, in *request.RestoreTableFromBackup) (any, error) {
+	return b.startRestore(ctx, scope, in, new(wire.RestoreRequest))
+}
+
+// restoreWithSettings also restores what DynamoDB leaves out: tags, time to live and deletion protection.
+func (b backupCalls) restoreWithSettings(ctx context.Context, scope Scope, in *request.RestoreTableFromBackup) (any, error) {
+	return b.startRestore(ctx, scope, in, &wire.RestoreRequest{AllSettings: true})
+}
+
+// startRestore takes admin rights on both tables. A key's patterns are the same for all
+// its rights, so it can read the copy only if it could read the original.
+func (b backupCalls) startRestore(ctx context.Context, scope Scope, in *request.RestoreTableFromBackup, restore *wire.RestoreRequest) (any, error) {
 	if err := cmp.Or(in.Check(), authorize(scope.Caller, Admin, in.TargetTableName)); err != nil {
 		return nil, err
 	}
 	name, _ := in.Backup()
-	restore := &wire.RestoreRequest{Backup: name, Table: in.TargetTableName, By: scope.Caller.Id}
+	restore.Backup, restore.Table, restore.By = name, in.TargetTableName, scope.Caller.Id
 	backup, err := b.Control().DescribeBackup(ctx, name)
 	switch s := status.Convert(err); s.Code() {
 	case codes.OK:
@@ -169,6 +180,9 @@ func restoreSummary(table *wire.Table) Object {
 		"SourceTableArn":    request.ARNPrefix + restore.Backup.Table,
 		"RestoreDateTime":   epochSeconds(restore.BackupMs),
 		"RestoreInProgress": table.Restoring(),
+	}
+	if restore.AllSettings {
+		summary["WithSettings"] = true
 	}
 	if restore.Problem != "" {
 		summary["Problem"] = restore.Problem

@@ -2789,6 +2789,7 @@ type RestoreRequest struct {
 	Rejection     *Rejection             `protobuf:"bytes,4,opt,name=rejection,proto3" json:"rejection,omitempty"`                                // the router has found no such backup; as in TableUpdate
 	Indexes       *IndexChoice           `protobuf:"bytes,150,opt,name=indexes,proto3" json:"indexes,omitempty"`                                  // of the local ones; absent to keep them all
 	GlobalIndexes []*GlobalIndex         `protobuf:"bytes,250,rep,name=global_indexes,json=globalIndexes,proto3" json:"global_indexes,omitempty"` // all that it is to have
+	AllSettings   bool                   `protobuf:"varint,470,opt,name=all_settings,json=allSettings,proto3" json:"all_settings,omitempty"`      // as in Restore
 	By            string                 `protobuf:"bytes,80,opt,name=by,proto3" json:"by,omitempty"`                                             // an access key, whose limits apply
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2866,6 +2867,13 @@ func (x *RestoreRequest) GetGlobalIndexes() []*GlobalIndex {
 	return nil
 }
 
+func (x *RestoreRequest) GetAllSettings() bool {
+	if x != nil {
+		return x.AllSettings
+	}
+	return false
+}
+
 func (x *RestoreRequest) GetBy() string {
 	if x != nil {
 		return x.By
@@ -2882,6 +2890,7 @@ type Restore struct {
 	UnrecordedMs  int64                  `protobuf:"varint,5,opt,name=unrecorded_ms,json=unrecordedMs,proto3" json:"unrecorded_ms,omitempty"` // writes to its name that took effect by then may have been restored without their request IDs; zero if none
 	BarsSet       bool                   `protobuf:"varint,6,opt,name=bars_set,json=barsSet,proto3" json:"bars_set,omitempty"`                // on late copies of the writes that it restores. False if release 0.2 began it
 	Source        *Backup                `protobuf:"bytes,100,opt,name=source,proto3" json:"source,omitempty"`                                // while it is LOADING, so that a catalog which has missed the job can carry it on
+	AllSettings   bool                   `protobuf:"varint,470,opt,name=all_settings,json=allSettings,proto3" json:"all_settings,omitempty"`  // it has all of the backup's tags, and gets its time to live and deletion protection once it is loaded
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2963,6 +2972,13 @@ func (x *Restore) GetSource() *Backup {
 		return x.Source
 	}
 	return nil
+}
+
+func (x *Restore) GetAllSettings() bool {
+	if x != nil {
+		return x.AllSettings
+	}
+	return false
 }
 
 type AccessKey struct {
@@ -3930,7 +3946,7 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\fbackup.proto\x1a\vindex.proto\x1a\vlevel.proto\x1a\n" +
+	"\rcontrol.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\fbackup.proto\x1a\x10backup_set.proto\x1a\vindex.proto\x1a\vlevel.proto\x1a\n" +
 	"node.proto\x1a\rrequest.proto\x1a\rtraffic.proto\"\xa7\x01\n" +
 	"\x06Origin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
@@ -4199,15 +4215,16 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"BackupList\x12-\n" +
 	"\abackups\x18\x01 \x03(\v2\x13.heatsink.v1.BackupR\abackups\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\xc4\x02\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\xe8\x02\n" +
 	"\x0eRestoreRequest\x12/\n" +
 	"\x06backup\x18\x01 \x01(\v2\x17.heatsink.v1.BackupNameR\x06backup\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12.\n" +
 	"\abilling\x18\x03 \x01(\v2\x14.heatsink.v1.BillingR\abilling\x124\n" +
 	"\trejection\x18\x04 \x01(\v2\x16.heatsink.v1.RejectionR\trejection\x123\n" +
 	"\aindexes\x18\x96\x01 \x01(\v2\x18.heatsink.v1.IndexChoiceR\aindexes\x12@\n" +
-	"\x0eglobal_indexes\x18\xfa\x01 \x03(\v2\x18.heatsink.v1.GlobalIndexR\rglobalIndexes\x12\x0e\n" +
-	"\x02by\x18P \x01(\tR\x02by\"\xbd\x02\n" +
+	"\x0eglobal_indexes\x18\xfa\x01 \x03(\v2\x18.heatsink.v1.GlobalIndexR\rglobalIndexes\x12\"\n" +
+	"\fall_settings\x18\xd6\x03 \x01(\bR\vallSettings\x12\x0e\n" +
+	"\x02by\x18P \x01(\tR\x02by\"\xe1\x02\n" +
 	"\aRestore\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.heatsink.v1.Restore.StageR\x05stage\x12/\n" +
 	"\x06backup\x18\x02 \x01(\v2\x17.heatsink.v1.BackupNameR\x06backup\x12\x1b\n" +
@@ -4215,7 +4232,8 @@ const file_control_proto_rawDesc = "" +
 	"\aproblem\x18\x04 \x01(\tR\aproblem\x12#\n" +
 	"\runrecorded_ms\x18\x05 \x01(\x03R\funrecordedMs\x12\x19\n" +
 	"\bbars_set\x18\x06 \x01(\bR\abarsSet\x12+\n" +
-	"\x06source\x18d \x01(\v2\x13.heatsink.v1.BackupR\x06source\"+\n" +
+	"\x06source\x18d \x01(\v2\x13.heatsink.v1.BackupR\x06source\x12\"\n" +
+	"\fall_settings\x18\xd6\x03 \x01(\bR\vallSettings\"+\n" +
 	"\x05Stage\x12\v\n" +
 	"\aLOADING\x10\x00\x12\v\n" +
 	"\aOPENING\x10\x01\x12\b\n" +
@@ -4312,7 +4330,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\"+\n" +
 	"\rRelayedAnswer\x12\x1a\n" +
-	"\bresponse\x18\x01 \x01(\fR\bresponse2\xe1\r\n" +
+	"\bresponse\x18\x01 \x01(\fR\bresponse2\x92\x10\n" +
 	"\aControl\x12=\n" +
 	"\x06Report\x12\x17.heatsink.v1.NodeReport\x1a\x1a.heatsink.v1.NodeReportAck\x12D\n" +
 	"\fReportMember\x12\x19.heatsink.v1.MemberReport\x1a\x19.heatsink.v1.ClusterLevel\x125\n" +
@@ -4332,7 +4350,11 @@ const file_control_proto_rawDesc = "" +
 	"\x0eDescribeBackup\x12\x17.heatsink.v1.BackupName\x1a\x13.heatsink.v1.Backup\x12G\n" +
 	"\vListBackups\x12\x1f.heatsink.v1.ListBackupsRequest\x1a\x17.heatsink.v1.BackupList\x12@\n" +
 	"\fDeleteBackup\x12\x1b.heatsink.v1.BackupDeletion\x1a\x13.heatsink.v1.Backup\x12@\n" +
-	"\rRestoreBackup\x12\x1b.heatsink.v1.RestoreRequest\x1a\x12.heatsink.v1.Table\x12A\n" +
+	"\rRestoreBackup\x12\x1b.heatsink.v1.RestoreRequest\x1a\x12.heatsink.v1.Table\x12H\n" +
+	"\x0fCreateBackupSet\x12\x1d.heatsink.v1.BackupSetRequest\x1a\x16.heatsink.v1.BackupSet\x12N\n" +
+	"\x11DescribeBackupSet\x12\x1d.heatsink.v1.BackupSetRequest\x1a\x1a.heatsink.v1.BackupSetPage\x12K\n" +
+	"\x0eListBackupSets\x12\x1d.heatsink.v1.BackupSetRequest\x1a\x1a.heatsink.v1.BackupSetList\x12H\n" +
+	"\x0fDeleteBackupSet\x12\x1d.heatsink.v1.BackupSetRequest\x1a\x16.heatsink.v1.BackupSet\x12A\n" +
 	"\x0fDescribeCluster\x12\x12.heatsink.v1.Empty\x1a\x1a.heatsink.v1.ClusterStatus\x12D\n" +
 	"\x0fDescribeHistory\x12\x1b.heatsink.v1.HistoryRequest\x1a\x14.heatsink.v1.History\x12B\n" +
 	"\aUpgrade\x12\x1b.heatsink.v1.UpgradeRequest\x1a\x1a.heatsink.v1.UpgradeStatus\x12>\n" +
@@ -4430,12 +4452,16 @@ var file_control_proto_goTypes = []any{
 	(*NodeReport)(nil),         // 65: heatsink.v1.NodeReport
 	(*MemberReport)(nil),       // 66: heatsink.v1.MemberReport
 	(*Empty)(nil),              // 67: heatsink.v1.Empty
-	(*HistoryRequest)(nil),     // 68: heatsink.v1.HistoryRequest
-	(*UpgradeRequest)(nil),     // 69: heatsink.v1.UpgradeRequest
-	(*NodeReportAck)(nil),      // 70: heatsink.v1.NodeReportAck
-	(*ClusterLevel)(nil),       // 71: heatsink.v1.ClusterLevel
-	(*History)(nil),            // 72: heatsink.v1.History
-	(*UpgradeStatus)(nil),      // 73: heatsink.v1.UpgradeStatus
+	(*BackupSetRequest)(nil),   // 68: heatsink.v1.BackupSetRequest
+	(*HistoryRequest)(nil),     // 69: heatsink.v1.HistoryRequest
+	(*UpgradeRequest)(nil),     // 70: heatsink.v1.UpgradeRequest
+	(*NodeReportAck)(nil),      // 71: heatsink.v1.NodeReportAck
+	(*ClusterLevel)(nil),       // 72: heatsink.v1.ClusterLevel
+	(*BackupSet)(nil),          // 73: heatsink.v1.BackupSet
+	(*BackupSetPage)(nil),      // 74: heatsink.v1.BackupSetPage
+	(*BackupSetList)(nil),      // 75: heatsink.v1.BackupSetList
+	(*History)(nil),            // 76: heatsink.v1.History
+	(*UpgradeStatus)(nil),      // 77: heatsink.v1.UpgradeStatus
 }
 var file_control_proto_depIdxs = []int32{
 	51, // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
@@ -4522,46 +4548,54 @@ var file_control_proto_depIdxs = []int32{
 	33, // 81: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
 	31, // 82: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
 	35, // 83: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	67, // 84: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	68, // 85: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	69, // 86: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
-	43, // 87: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	44, // 88: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	45, // 89: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	17, // 90: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	45, // 91: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	46, // 92: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
-	47, // 93: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	70, // 94: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	71, // 95: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
-	7,  // 96: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	7,  // 97: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	7,  // 98: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	7,  // 99: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	20, // 100: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	22, // 101: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	25, // 102: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	27, // 103: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	37, // 104: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	40, // 105: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	67, // 106: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	32, // 107: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	32, // 108: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	34, // 109: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	32, // 110: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	7,  // 111: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	41, // 112: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	72, // 113: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	73, // 114: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
-	42, // 115: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	67, // 116: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	67, // 117: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	7,  // 118: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	67, // 119: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	67, // 120: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
-	48, // 121: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	94, // [94:122] is the sub-list for method output_type
-	66, // [66:94] is the sub-list for method input_type
+	68, // 84: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	68, // 85: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	68, // 86: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
+	68, // 87: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	67, // 88: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	69, // 89: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	70, // 90: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
+	43, // 91: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	44, // 92: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	45, // 93: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	17, // 94: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	45, // 95: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	46, // 96: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
+	47, // 97: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	71, // 98: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	72, // 99: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
+	7,  // 100: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	7,  // 101: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	7,  // 102: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	7,  // 103: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	20, // 104: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	22, // 105: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	25, // 106: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	27, // 107: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	37, // 108: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	40, // 109: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	67, // 110: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	32, // 111: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	32, // 112: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	34, // 113: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	32, // 114: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	7,  // 115: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	73, // 116: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
+	74, // 117: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
+	75, // 118: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
+	73, // 119: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
+	41, // 120: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	76, // 121: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	77, // 122: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
+	42, // 123: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	67, // 124: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	67, // 125: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	7,  // 126: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	67, // 127: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	67, // 128: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
+	48, // 129: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	98, // [98:130] is the sub-list for method output_type
+	66, // [66:98] is the sub-list for method input_type
 	66, // [66:66] is the sub-list for extension type_name
 	66, // [66:66] is the sub-list for extension extendee
 	0,  // [0:66] is the sub-list for field type_name
@@ -4574,6 +4608,7 @@ func file_control_proto_init() {
 	}
 	file_partition_proto_init()
 	file_backup_proto_init()
+	file_backup_set_proto_init()
 	file_index_proto_init()
 	file_level_proto_init()
 	file_node_proto_init()

@@ -49,6 +49,10 @@ const (
 	Control_ListBackups_FullMethodName        = "/heatsink.v1.Control/ListBackups"
 	Control_DeleteBackup_FullMethodName       = "/heatsink.v1.Control/DeleteBackup"
 	Control_RestoreBackup_FullMethodName      = "/heatsink.v1.Control/RestoreBackup"
+	Control_CreateBackupSet_FullMethodName    = "/heatsink.v1.Control/CreateBackupSet"
+	Control_DescribeBackupSet_FullMethodName  = "/heatsink.v1.Control/DescribeBackupSet"
+	Control_ListBackupSets_FullMethodName     = "/heatsink.v1.Control/ListBackupSets"
+	Control_DeleteBackupSet_FullMethodName    = "/heatsink.v1.Control/DeleteBackupSet"
 	Control_DescribeCluster_FullMethodName    = "/heatsink.v1.Control/DescribeCluster"
 	Control_DescribeHistory_FullMethodName    = "/heatsink.v1.Control/DescribeHistory"
 	Control_Upgrade_FullMethodName            = "/heatsink.v1.Control/Upgrade"
@@ -88,6 +92,10 @@ type ControlClient interface {
 	ListBackups(ctx context.Context, in *ListBackupsRequest, opts ...grpc.CallOption) (*BackupList, error)
 	DeleteBackup(ctx context.Context, in *BackupDeletion, opts ...grpc.CallOption) (*Backup, error)
 	RestoreBackup(ctx context.Context, in *RestoreRequest, opts ...grpc.CallOption) (*Table, error)
+	CreateBackupSet(ctx context.Context, in *BackupSetRequest, opts ...grpc.CallOption) (*BackupSet, error)
+	DescribeBackupSet(ctx context.Context, in *BackupSetRequest, opts ...grpc.CallOption) (*BackupSetPage, error)
+	ListBackupSets(ctx context.Context, in *BackupSetRequest, opts ...grpc.CallOption) (*BackupSetList, error)
+	DeleteBackupSet(ctx context.Context, in *BackupSetRequest, opts ...grpc.CallOption) (*BackupSet, error)
 	DescribeCluster(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ClusterStatus, error)
 	DescribeHistory(ctx context.Context, in *HistoryRequest, opts ...grpc.CallOption) (*History, error)
 	// Upgrade says who runs what, and raises the level if asked to.
@@ -293,6 +301,46 @@ func (c *controlClient) RestoreBackup(ctx context.Context, in *RestoreRequest, o
 	return out, nil
 }
 
+func (c *controlClient) CreateBackupSet(ctx context.Context, in *BackupSetRequest, opts ...grpc.CallOption) (*BackupSet, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BackupSet)
+	err := c.cc.Invoke(ctx, Control_CreateBackupSet_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) DescribeBackupSet(ctx context.Context, in *BackupSetRequest, opts ...grpc.CallOption) (*BackupSetPage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BackupSetPage)
+	err := c.cc.Invoke(ctx, Control_DescribeBackupSet_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) ListBackupSets(ctx context.Context, in *BackupSetRequest, opts ...grpc.CallOption) (*BackupSetList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BackupSetList)
+	err := c.cc.Invoke(ctx, Control_ListBackupSets_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) DeleteBackupSet(ctx context.Context, in *BackupSetRequest, opts ...grpc.CallOption) (*BackupSet, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BackupSet)
+	err := c.cc.Invoke(ctx, Control_DeleteBackupSet_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *controlClient) DescribeCluster(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ClusterStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ClusterStatus)
@@ -411,6 +459,10 @@ type ControlServer interface {
 	ListBackups(context.Context, *ListBackupsRequest) (*BackupList, error)
 	DeleteBackup(context.Context, *BackupDeletion) (*Backup, error)
 	RestoreBackup(context.Context, *RestoreRequest) (*Table, error)
+	CreateBackupSet(context.Context, *BackupSetRequest) (*BackupSet, error)
+	DescribeBackupSet(context.Context, *BackupSetRequest) (*BackupSetPage, error)
+	ListBackupSets(context.Context, *BackupSetRequest) (*BackupSetList, error)
+	DeleteBackupSet(context.Context, *BackupSetRequest) (*BackupSet, error)
 	DescribeCluster(context.Context, *Empty) (*ClusterStatus, error)
 	DescribeHistory(context.Context, *HistoryRequest) (*History, error)
 	// Upgrade says who runs what, and raises the level if asked to.
@@ -489,6 +541,18 @@ func (UnimplementedControlServer) DeleteBackup(context.Context, *BackupDeletion)
 }
 func (UnimplementedControlServer) RestoreBackup(context.Context, *RestoreRequest) (*Table, error) {
 	return nil, status.Error(codes.Unimplemented, "method RestoreBackup not implemented")
+}
+func (UnimplementedControlServer) CreateBackupSet(context.Context, *BackupSetRequest) (*BackupSet, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateBackupSet not implemented")
+}
+func (UnimplementedControlServer) DescribeBackupSet(context.Context, *BackupSetRequest) (*BackupSetPage, error) {
+	return nil, status.Error(codes.Unimplemented, "method DescribeBackupSet not implemented")
+}
+func (UnimplementedControlServer) ListBackupSets(context.Context, *BackupSetRequest) (*BackupSetList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListBackupSets not implemented")
+}
+func (UnimplementedControlServer) DeleteBackupSet(context.Context, *BackupSetRequest) (*BackupSet, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeleteBackupSet not implemented")
 }
 func (UnimplementedControlServer) DescribeCluster(context.Context, *Empty) (*ClusterStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method DescribeCluster not implemented")
@@ -862,6 +926,78 @@ func _Control_RestoreBackup_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Control_CreateBackupSet_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BackupSetRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).CreateBackupSet(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_CreateBackupSet_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).CreateBackupSet(ctx, req.(*BackupSetRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Control_DescribeBackupSet_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BackupSetRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).DescribeBackupSet(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_DescribeBackupSet_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).DescribeBackupSet(ctx, req.(*BackupSetRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Control_ListBackupSets_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BackupSetRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).ListBackupSets(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_ListBackupSets_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).ListBackupSets(ctx, req.(*BackupSetRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Control_DeleteBackupSet_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BackupSetRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).DeleteBackupSet(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_DeleteBackupSet_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).DeleteBackupSet(ctx, req.(*BackupSetRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Control_DescribeCluster_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Empty)
 	if err := dec(in); err != nil {
@@ -1102,6 +1238,22 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RestoreBackup",
 			Handler:    _Control_RestoreBackup_Handler,
+		},
+		{
+			MethodName: "CreateBackupSet",
+			Handler:    _Control_CreateBackupSet_Handler,
+		},
+		{
+			MethodName: "DescribeBackupSet",
+			Handler:    _Control_DescribeBackupSet_Handler,
+		},
+		{
+			MethodName: "ListBackupSets",
+			Handler:    _Control_ListBackupSets_Handler,
+		},
+		{
+			MethodName: "DeleteBackupSet",
+			Handler:    _Control_DeleteBackupSet_Handler,
 		},
 		{
 			MethodName: "DescribeCluster",

@@ -833,6 +833,7 @@ func (m *RestoreRequest) CloneVT() *RestoreRequest {
 	r.Billing = m.Billing.CloneVT()
 	r.Rejection = m.Rejection.CloneVT()
 	r.Indexes = m.Indexes.CloneVT()
+	r.AllSettings = m.AllSettings
 	r.By = m.By
 	if rhs := m.GlobalIndexes; rhs != nil {
 		tmpContainer := make([]*GlobalIndex, len(rhs))
@@ -864,6 +865,7 @@ func (m *Restore) CloneVT() *Restore {
 	r.UnrecordedMs = m.UnrecordedMs
 	r.BarsSet = m.BarsSet
 	r.Source = m.Source.CloneVT()
+	r.AllSettings = m.AllSettings
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2489,6 +2491,9 @@ func (this *RestoreRequest) EqualVT(that *RestoreRequest) bool {
 			}
 		}
 	}
+	if this.AllSettings != that.AllSettings {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2524,6 +2529,9 @@ func (this *Restore) EqualVT(that *Restore) bool {
 		return false
 	}
 	if !this.Source.EqualVT(that.Source) {
+		return false
+	}
+	if this.AllSettings != that.AllSettings {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5446,6 +5454,18 @@ func (m *RestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AllSettings {
+		i--
+		if m.AllSettings {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1d
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.GlobalIndexes) > 0 {
 		for iNdEx := len(m.GlobalIndexes) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.GlobalIndexes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5550,6 +5570,18 @@ func (m *Restore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AllSettings {
+		i--
+		if m.AllSettings {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1d
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Source != nil {
 		size, err := m.Source.MarshalToSizedBufferVT(dAtA[:i])
@@ -7510,6 +7542,9 @@ func (m *RestoreRequest) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.AllSettings {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7543,6 +7578,9 @@ func (m *Restore) SizeVT() (n int) {
 	if m.Source != nil {
 		l = m.Source.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AllSettings {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14388,6 +14426,26 @@ func (m *RestoreRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 470:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllSettings", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllSettings = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14620,6 +14678,26 @@ func (m *Restore) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 470:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllSettings", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllSettings = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

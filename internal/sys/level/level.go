@@ -40,6 +40,7 @@ const (
 	Revocations    Level = 3 // nodes remember which access keys were revoked
 	LoggedDenials  Level = 3 // a partition records the retries that were throttled
 	Transactions   Level = 3
+	BackupSets     Level = 3
 
 	latest Level = 3
 )
@@ -86,6 +87,9 @@ var introduced = map[Level][]string{
 
 		// Revoked keys.
 		"Keyring.revocations", "AccessKeyList.revocations", "AdminOp.keep_revocations", "NodeReport.revocations",
+
+		// Backups of all tables.
+		"BackupSetRecord.current", "RestoreRequest.all_settings", "Restore.all_settings",
 
 		// Admission.
 

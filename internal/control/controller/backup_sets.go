@@ -1,0 +1,130 @@
+package controller
+
+import (
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
+)
+
+// setsKey stands for an access key in the jobs of a set. So a set gets one key's share of the places, and of each node's turns.
+const setsKey = "backup sets"
+
+// BackupSets holds the backup set that is being made or deleted. There is one at a time. Its list of tables is in the
+// archive, and the catalog has only a place in that list, which moves in the same commit as starts the members' jobs.
+type BackupSets struct {
+	record *wire.BackupSetRecord // replaced, never altered
+
+	backups  *Backups
+	tables   *tableSet
+	levels   *Levels
+	newJobID func() uint64
+	out      *outbox
+}
+
+func (b *BackupSets) update(change func(*wire.BackupSetRecord)) {
+	b.record = b.record.CloneVT()
+	change(b.record)
+	b.out.put(backupSetsKey, b.record)
+}
+
+// Current returns a copy of the set that is being worked on, or nil.
+func (b *BackupSets) Current() *wire.BackupSet { return b.record.Current.CloneVT() }
+
+// IsCurrent reports whether the set is still being worked on, to the same end.
+func (b *BackupSets) IsCurrent(set *wire.BackupSet) bool {
+	return b.record.Current.GetId() == set.Id && b.record.Current.Status == set.Status
+}
+
+// Jobs returns those that sets have started.
+func (b *BackupSets) Jobs() (jobs []*wire.BackupJob) {
+	for _, job := range b.backups.jobs {
+		if job.By == setsKey {
+			jobs = append(jobs, job)
+		}
+	}
+	return jobs
+}
+
+// Begin starts to make or to delete a set, as its status says.
+func (b *BackupSets) Begin(now time.Duration, set *wire.BackupSet) error {
+	if err := b.levels.Require(now, level.BackupSets); err != nil {
+		return err
+	}
+	if other := b.record.Current; other != nil {
+		return status.Errorf(codes.FailedPrecondition, "backup set %s is %s, and control works on one at a time", other.Id, other.Status)
+	}
+	b.Save(set)
+	return nil
+}
+
+// Save records how far the current set has got. Nil ends the work on it.
+func (b *BackupSets) Save(set *wire.BackupSet) {
+	if !set.EqualVT(b.record.Current) {
+		b.update(func(r *wire.BackupSetRecord) { r.Current = set.CloneVT() })
+	}
+}
+
+// Delete starts to delete a set, or gives up the one that is being made.
+func (b *BackupSets) Delete(now time.Duration, set *wire.BackupSet) error {
+	date, _, _ := strings.Cut(set.Id, "-") // which its members' IDs share
+	for _, job := range b.backups.jobs {
+		if strings.HasPrefix(job.Backup.Id, date) && b.backups.isBeingRestored(job.Backup.Id) {
+			return status.Errorf(codes.FailedPrecondition, "table %s is being restored from this set", job.Backup.Table.Name)
+		}
+	}
+	current := b.Current()
+	switch {
+	case current.GetId() != set.Id:
+		set = set.CloneVT()
+		set.Status, set.Started, set.Done, set.Problem = wire.BackupSet_DELETING, 0, 0, ""
+		return b.Begin(now, set)
+	case current.Status == wire.BackupSet_CREATING:
+		for _, job := range b.Jobs() {
+			b.GiveUp(job)
+		}
+		current.Status, current.Tables, current.Started = wire.BackupSet_DELETING, current.Started, 0
+		b.Save(current)
+	}
+	return nil
+}
+
+// GiveUp deletes a member's backup, if it is still being written.
+func (b *BackupSets) GiveUp(job *wire.BackupJob) {
+	if job.Stage == wire.BackupJob_WRITING && b.backups.current(job) {
+		b.backups.save(&wire.BackupJob{Id: job.Id, Stage: wire.BackupJob_DELETING, Backup: job.Backup, By: job.By})
+	}
+}
+
+// Tables lists those that a new set is to hold: all that have ever taken requests, and aren't being deleted.
+// A record that may be out of date can't rule its table out.
+func (b *BackupSets) Tables() (members []*wire.BackupSetMember) {
+	for _, name := range b.tables.names {
+		if t := b.tables.byName[name]; !t.Table.Hidden() && (t.takesRequests() || !t.current()) {
+			members = append(members, &wire.BackupSetMember{Table: name, TableId: t.Table.Id})
+		}
+	}
+	return members
+}
+
+// Gone reports whether a member's table has been deleted since it was listed.
+func (b *BackupSets) Gone(member *wire.BackupSetMember) bool {
+	t := b.tables.byID[member.TableId]
+	return t == nil || t.Table.Status == wire.Table_DELETING
+}
+
+// Start gives a member of the set its job. It is RESOURCE_EXHAUSTED while the set has its share of jobs.
+func (b *BackupSets) Start(set *wire.BackupSet, member *wire.BackupSetMember) (err error) {
+	backup := &wire.Backup{Id: member.Backup, Name: set.Name, CreatedMs: set.CreatedMs, Table: &wire.Table{Name: member.Table}}
+	switch {
+	case set.Status == wire.BackupSet_DELETING:
+		err = b.backups.Delete(b.newJobID(), setsKey, backup)
+	case !b.Gone(member):
+		_, err = b.backups.Create(b.newJobID(), setsKey, member.Table, backup)
+	}
+	return err
+}
