@@ -20,5 +20,8 @@ The other options were only reasoned.
 **What we hadn't foreseen.** The fix can lock operators out: the old catalog's administrator was revoked, and the successor is lost with the newer catalog. Sparing the last administrator would spare exactly the stolen key.
 So `heatsink secrets new-key` replaces the first key in control's secrets, and a catalog that has no administrator takes it.
 
+That fallback opened a hole, which a review found. A first key that was revoked below level 3 was in no list, so it was taken back, even by a catalog that had itself revoked it.
+Now any revocation also lists the key in control's secrets, unless the catalog has that key. One that `new-key` made before it was needed is thus spent, and the command must be run again.
+
 **Limits.** While control hears no node that has the revocation, a router that starts is given the key. Control then makes no new key, unless its catalog is empty, which looks like a new cluster.
 The list has the latest 10,000 keys, and always the first. Keys that were revoked below level 3 aren't in it.

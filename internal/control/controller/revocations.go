@@ -39,11 +39,12 @@ func (r *Revocations) add(key *wire.AccessKey) {
 	if r.levels.current < level.Revocations {
 		return
 	}
-	date := r.date()
-	if key.Id == r.firstKey.Id {
-		date = math.MaxInt64
+	revoked := map[uint64]int64{key.Fingerprint(): r.date()}
+	isFirst := func(k *wire.AccessKey) bool { return k.Id == r.firstKey.Id }
+	if isFirst(key) || !slices.ContainsFunc(r.keys.record.Keys, isFirst) { // it may have been revoked before there was a list
+		revoked[r.firstKey.Fingerprint()] = math.MaxInt64
 	}
-	r.keys.record.Revocations, r.stale = r.list().With(&wire.Revocations{RevokedMs: map[uint64]int64{key.Fingerprint(): date}}), true
+	r.keys.record.Revocations, r.stale = r.list().With(&wire.Revocations{RevokedMs: revoked}), true
 }
 
 // hear takes the list in a full report.

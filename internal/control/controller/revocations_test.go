@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 func administrator(id string) *wire.AccessKey {
@@ -117,4 +118,21 @@ func TestControlMakesNoChangeForAKeyFromTheMomentThatItIsRevoked(t *testing.T) {
 	_, err := Once(w.Controller, w.clock, origin, func() (*wire.AccessKey, error) { return w.Keys.Create(origin.Call, administrator("the thief's")) }, nil)
 	wantCode(t, "making a key", err, codes.Unauthenticated)
 	w.wantRoutersToGet("second")
+}
+
+func TestACatalogWithNoAdministratorDoesNotTakeAFirstKeyThatAnEarlierReleaseRevoked(t *testing.T) {
+	w := newWorld(t, 3)
+	newest := w.Levels.current
+	w.Levels.current = level.Revocations - 1
+	if _, err := w.Keys.Create(w.call(), administrator("second")); err != nil {
+		t.Fatal(err)
+	}
+	if err := w.Keys.Revoke(w.call(), "first"); err != nil {
+		t.Fatal(err)
+	}
+	w.Levels.current = newest
+	w.round()
+	w.missing(func() { w.replaceKey("second", "third") })
+	w.run(2 * time.Second)
+	w.wantRoutersToGet()
 }
