@@ -70,7 +70,7 @@ no seal may be confirmed once a run in between has sent one of Raft's messages i
 - **The checks were wrong twice.** The probe of service was refused behind the clients' backlog, in a partition that was serving them, so here a client's strong read counts too. And a run that an operator had trusted was blamed for a poll, which promises nothing.
 
 Of 1,000 fresh seeds (from 42,000,030,001), in which 2,198 sealed copies were put back, none broke a promise of safety, and four missed service. In three, a running voter was being moved just as the node stopped, so the group was not steady.
-Allowing a holder that is on its way out would be safe, we think, but helps only until it logs its removal. It would be better for control to move no running voter beside a dead one. In the fourth, two narrow partitions had leaders, and refused the probe for the table's budget. That was not traced.
+Allowing a holder that is on its way out would be safe, we think, but helps only until it logs its removal. See [below](#a-move-beside-a-dead-voter). In the fourth, two narrow partitions had leaders, and refused the probe for the table's budget. That was not traced.
 
 | planted bug | runs of 75 that caught it | a story in `shard/seal_test.go` |
 |---|--:|---|
@@ -88,6 +88,18 @@ The last two rules are slack, as far as we can tell: in the cases that we could 
 
 On real processes, with 48 partitions on three nodes under load, and one node and control dead, a node stopped in 0.34 to 0.42 s, of which 0.3 s is its usual farewell. Every partition took a write 0.16 to 0.70 s after its start.
 (33 reboots, on two cores of a busy machine, so these are rough.) The line in the systemd unit has been checked only for its syntax.
+
+## A move beside a dead voter
+
+This is H44, which is open. We first blamed placement, but it plans no such move once it knows of the death. In seeds 42000030252 and 42000030719 at `3f899a14`, the newcomer had its snapshot 0.9 s after the death, and control needs 3 s.
+In 42000030827 the move had begun before the death. In all three the reboot began 0.3 s after the death, and the group stopped in its joint configuration.
+
+The options were only reasoned.
+
+| option | why not yet |
+|---|---|
+| The leader gives a newcomer no vote in place of a running voter, while it sees another voter down | It would cover the first two seeds. But a leader that is only cut off from one voter could then never finish a drain |
+| A node that stops waits longer than a second for its groups to be steady | It would cover all three, if the move can end while the node leads nothing. It lengthens stops that have no dead peer to fear |
 
 ## What is not covered
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/node/store/memory"
 	"heatsink/internal/rpc/wire"
 )
@@ -190,4 +191,19 @@ func TestAReplicaWithASplitInItsLogWritesNoSeal(t *testing.T) {
 	st.drop = nil
 	st.restart("b", sealed)
 	wantAsking(st)
+}
+
+// Control takes 3 s to learn of a death, and may order a move meanwhile.
+func TestASealedNodeCountsThoughARunningVoterWasOrderedToMoveBesideADeadOne(t *testing.T) {
+	if knownbug.Fails(t, "H44") {
+		return
+	}
+	st := sealStage(t, "a")
+	st.kill("c")
+	st.run(time.Second)
+	gatherSeal(st)
+	st.order(1, st.moveOp("a", "d"))
+	st.run(time.Second)
+	st.restart("b", haltSealed(st))
+	st.wantCount(1, 1)
 }
