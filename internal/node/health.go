@@ -161,30 +161,39 @@ func (n *node) awaitsRefills() bool { return n.refillsToBegin.Load() && n.now() 
 func (n *node) stats(ctx context.Context) (sum shard.Stats) {
 	for _, w := range n.workers {
 		s, _ := ask(ctx, w, func(time.Duration) shard.Stats { return w.shard.Stats() })
-		sum.Replicas += s.Replicas
-		sum.Leaders += s.Leaders
-		sum.Waiting += s.Waiting
-		sum.Leaderless += s.Leaderless
-		sum.Tombstones += s.Tombstones
-		sum.InFlight += s.InFlight
-		sum.Served += s.Served
-		sum.Misaddressed += s.Misaddressed
-		sum.Unknown += s.Unknown
-		sum.Shared.Reads += s.Shared.Reads
-		sum.Shared.Readers += s.Shared.Readers
-		sum.Combined.Entries += s.Combined.Entries
-		sum.Combined.Writes += s.Combined.Writes
-		sum.Elections += s.Elections
-		sum.Handovers += s.Handovers
-		sum.Splits += s.Splits
-		sum.Merges += s.Merges
-		sum.Snapshots += s.Snapshots
-		sum.Admission.Units += s.Admission.Units
-		sum.Admission.Waited += s.Admission.Waited
-		sum.Admission.Borrowed += s.Admission.Borrowed
-		for cause, count := range s.Refused {
-			sum.Refused[cause] += count
-		}
+		addStats(&sum, s)
 	}
 	return sum
+}
+
+func addStats(sum *shard.Stats, s shard.Stats) {
+	sum.Replicas += s.Replicas
+	sum.Leaders += s.Leaders
+	sum.Waiting += s.Waiting
+	sum.Leaderless += s.Leaderless
+	sum.Tombstones += s.Tombstones
+	sum.InFlight += s.InFlight
+	sum.Served += s.Served
+	sum.Misaddressed += s.Misaddressed
+	sum.Unknown += s.Unknown
+	sum.Shared.Reads += s.Shared.Reads
+	sum.Shared.Readers += s.Shared.Readers
+	sum.Combined.Entries += s.Combined.Entries
+	sum.Combined.Writes += s.Combined.Writes
+	sum.Elections += s.Elections
+	sum.Handovers += s.Handovers
+	sum.Splits += s.Splits
+	sum.Merges += s.Merges
+	sum.Snapshots += s.Snapshots
+	sum.Delegated += s.Delegated
+	sum.Yields += s.Yields
+	sum.LocksSettled += s.LocksSettled
+	sum.Admission.Admitted += s.Admission.Admitted
+	sum.Admission.Units += s.Admission.Units
+	sum.Admission.Waited += s.Admission.Waited
+	sum.Admission.Borrowed += s.Admission.Borrowed
+	for cause, count := range s.Refused {
+		sum.Refused[cause] += count
+		sum.Admission.Refused[cause] += s.Admission.Refused[cause]
+	}
 }

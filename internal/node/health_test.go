@@ -1,9 +1,11 @@
 package node
 
 import (
+	"reflect"
 	"testing"
 	"time"
 
+	"heatsink/internal/node/shard"
 	"heatsink/internal/sys/stall"
 	"heatsink/internal/sys/wait"
 )
@@ -52,4 +54,28 @@ func TestANodeWhoseShardGetsNoFurtherTurnLosesItsLeaders(t *testing.T) {
 		}
 	})
 	c.eventually("another leads", func() bool { return c.status(c.nodes[1]).GetLeading() || c.status(c.nodes[2]).GetLeading() })
+}
+
+// One that is left out makes a metric that is always zero.
+func TestEveryFigureOfAShardIsAddedUp(t *testing.T) {
+	var setToOne func(reflect.Value)
+	setToOne = func(v reflect.Value) {
+		switch v.Kind() {
+		case reflect.Struct:
+			for i := range v.NumField() {
+				setToOne(v.Field(i))
+			}
+		case reflect.Array:
+			for i := range v.Len() {
+				setToOne(v.Index(i))
+			}
+		default:
+			v.Set(reflect.ValueOf(1).Convert(v.Type()))
+		}
+	}
+	var ones, sum shard.Stats
+	setToOne(reflect.ValueOf(&ones).Elem())
+	if addStats(&sum, ones); sum != ones {
+		t.Errorf("the zeros are left out: %+v", sum)
+	}
 }
