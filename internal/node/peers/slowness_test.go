@@ -23,6 +23,7 @@ type member struct {
 
 	delay       time.Duration // of what it sends
 	busy, cores float64       // that its real work wants, and that it can get
+	sends       float64       // bytes a second
 	spinners    int
 	total       Effort
 }
@@ -74,6 +75,7 @@ func (c *trio) run(span time.Duration) (slow time.Duration) {
 
 func (m *member) step(now time.Duration) {
 	m.total.CPU += min(m.busy+float64(m.spinners), m.cores) * ms.Seconds()
+	m.total.Bytes += m.sends * ms.Seconds()
 	if now >= m.due {
 		m.Worked(now, m.total)
 		m.due = m.Tick(now)
@@ -139,6 +141,32 @@ func TestANodeIsSlowOnlyOnItsPeersFreshWord(t *testing.T) {
 		c.nodes[1].delay, c.nodes[2].delay = 0, 0
 		if c.run(20 * time.Second); !c.nodes[0].Slow() {
 			t.Errorf("it isn't slow, though it alone is %v late", delay)
+		}
+	}
+}
+
+// The others are a little late in each case, as they are while a follower keeps falling behind.
+func TestALateNodeIsSlowOnlyIfItIsFarLaterForTheWorkThatItDoes(t *testing.T) {
+	for when, late := range map[string]struct {
+		sends         float64 // as a part of what each peer does
+		delay, theirs time.Duration
+		slow          bool
+	}{
+		"it sends far less":         {0.2, 70 * ms, 22 * ms, true},
+		"it sends nearly as much":   {0.95, 70 * ms, 22 * ms, false},
+		"it is only a little later": {0.2, 35 * ms, 22 * ms, false},
+		"it is far later":           {0.95, 70 * ms, 5 * ms, true},
+		"it is overworked":          {2, 70 * ms, 5 * ms, false},
+	} {
+		c := newTrio()
+		for _, m := range c.nodes {
+			m.sends = 1e6
+		}
+		c.nodes[0].sends *= late.sends
+		c.run(10 * time.Second)
+		c.nodes[0].delay, c.nodes[1].delay, c.nodes[2].delay = late.delay, late.theirs, late.theirs
+		if slow := c.run(10*time.Second) > 0; slow != late.slow {
+			t.Errorf("%s: it is found slow: %v", when, slow)
 		}
 	}
 }
