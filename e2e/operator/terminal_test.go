@@ -157,6 +157,19 @@ func TestStatusSaysWhatIsKnownWithoutControl(t *testing.T) {
 	b.see("Control has no majority", "silent", nodes[1].Address)
 }
 
+func TestStatusSaysWhatAControlProcessWaitsFor(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Config{Controls: 3}, "players")
+	eventually(t, func() error { _, err := s.try("status", "--check"); return err })
+	dead, waiting := s.Members(cluster.Control)[0], s.Members(cluster.Control)[1]
+	dead.Kill()
+	check(t, waiting.Reboot())
+	eventually(t, func() error {
+		out, _ := s.try("status")
+		return lacks(strings.Join(strings.Fields(out), " "), "control has no majority", waiting.Address+" waiting", "waiting for "+dead.Address, "trust-disks")
+	})
+}
+
 func TestErrorsSayWhatToDo(t *testing.T) {
 	t.Parallel()
 	s := start(t, cluster.Config{})

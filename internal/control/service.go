@@ -130,6 +130,9 @@ func (s *service) elected(ctx context.Context) (*leader, error) {
 		return l, nil
 	}
 	hint(ctx, s.member.Elected())
+	if awaited := s.member.Awaited(); awaited != "" {
+		_ = grpc.SetTrailer(ctx, metadata.Pairs(client.AwaitedTrailer, awaited)) // it is only shown to operators
+	}
 	return nil, errDeposed
 }
 

@@ -12,7 +12,7 @@ import (
 // probeAfter is how long control may take before the router is asked what it knows itself.
 const probeAfter = 750 * time.Millisecond
 
-var errNoMajority = errors.New("most control processes don't answer the router. Its known tables are still served, but nothing can be changed or repaired")
+var errNoMajority = errors.New("most control processes are waiting, or don't answer the router. Its known tables are still served, but nothing can be changed or repaired")
 
 // describeOrProbe is describeCluster, unless control has no majority. Then it shows what the router and the nodes know, and fails.
 // It waits out an election, since that soon ends.
@@ -48,9 +48,9 @@ func showProbe(p *page, probe inspect.Probe) {
 	p.line("Health:      control has no majority. This is what one router and the nodes know")
 	p.line("Requests:    %.0f served, %.0f refused and %.0f unavailable a second, through this router", probe.Traffic.Served, probe.Traffic.Refused, probe.Traffic.Unavailable)
 	showTraffic(p, probe.Traffic, "/S")
-	p.line("\nCONTROL\tSTATE")
+	p.line("\nCONTROL\tSTATE\tNOTE")
 	for _, c := range probe.Controls {
-		p.row(c.Address, c.State)
+		p.row(c.Address, c.State, c.Waiting)
 	}
 	p.line("\nNODE\tSTATE\tREPLICAS\tLEADERS\tLEADERLESS\tNOTE")
 	for _, n := range probe.Nodes {

@@ -236,6 +236,14 @@ func (m *Member) Ready() error {
 	return nil
 }
 
+// Awaited says what keeps the member out of the catalog. It is empty if nothing does, or only an election.
+func (m *Member) Awaited() string {
+	if awaited := *m.awaited.Load(); awaited != noLeader && m.Elected() == "" {
+		return awaited
+	}
+	return ""
+}
+
 // Elected returns the address of the catalog's leader, or "" if none is known.
 func (m *Member) Elected() string {
 	if e := m.etcd.Load(); e != nil {

@@ -31,6 +31,8 @@ const (
 	CallHeader = "heatsink-call"
 	// ElectedTrailer comes with a refusal, and names the process to ask instead, or is Self.
 	ElectedTrailer = "heatsink-elected"
+	// AwaitedTrailer comes with the refusal of a process that can't join the catalog, and says why.
+	AwaitedTrailer = "heatsink-awaited-bin"
 	Self           = "self"
 	// SilentHeader names the processes that have stopped answering the caller. If one of them is elected, another relays the call.
 	SilentHeader = "heatsink-silent"

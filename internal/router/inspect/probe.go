@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"heatsink/internal/control/client"
 	"heatsink/internal/router/dynamo"
 	"heatsink/internal/rpc/wire"
 )
@@ -19,14 +20,14 @@ const probeTimeout = 1500 * time.Millisecond
 
 // A Prober is what a router can find out by itself.
 type Prober struct {
-	Controls func(context.Context) map[string]bool             // whether each answers
+	Controls func(context.Context) map[string]client.Finding
 	Nodes    func(context.Context) map[string]*wire.NodeHealth // nil for one that doesn't
 	Traffic  func() *wire.Traffic                              // its own, in requests a second
 }
 
 // A Probe is the answer to ProbeCluster.
 type Probe struct {
-	ControlHasMajority bool // that answers this router
+	ControlHasMajority bool // that answers this router, and isn't waiting
 	Controls           []ProbedControl
 	Nodes              []ProbedNode
 	Traffic            Traffic // through this router, in requests a second
@@ -35,7 +36,8 @@ type Probe struct {
 // A ProbedControl is a control process.
 type ProbedControl struct {
 	Address string
-	State   string // up or silent
+	State   string // up, waiting or silent
+	Waiting string // for what
 }
 
 // A ProbedNode is a storage node, in its own words.
@@ -65,14 +67,16 @@ func (p Prober) probe(ctx context.Context, scope dynamo.Scope, _ *struct{}) (any
 	return probe, nil
 }
 
-func showControls(answered map[string]bool) (controls []ProbedControl, majority bool) {
+func showControls(findings map[string]client.Finding) (controls []ProbedControl, majority bool) {
 	var up int
-	for _, address := range slices.Sorted(maps.Keys(answered)) {
-		state := "silent"
-		if answered[address] {
+	for _, address := range slices.Sorted(maps.Keys(findings)) {
+		found, state := findings[address], "silent"
+		if found.Awaited != "" {
+			state = "waiting"
+		} else if found.Answered {
 			state, up = "up", up+1
 		}
-		controls = append(controls, ProbedControl{address, state})
+		controls = append(controls, ProbedControl{address, state, found.Awaited})
 	}
 	return controls, 2*up > len(controls)
 }

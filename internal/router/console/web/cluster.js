@@ -40,7 +40,7 @@ const withoutControl = ({ Controls, Nodes, Traffic }) => [
   el("div.columns", null,
     el("div.stack", null,
       hurtingTables(Traffic, "requests a second", "This router is serving every request."),
-      card("Control", "", grid(Controls, "", ["Address", "mono", p => p.Address], ["State", "plain", memberState])),
+      card("Control", "", grid(Controls, "", ["Address", "mono", p => p.Address], ["State", "plain", memberState], ["Note", "prose", p => p.Waiting])),
       card("Nodes", "", grid(Nodes.toSorted((a, b) => rank(a) - rank(b)), "This router has not heard of any.",
         ["Address", "mono", node => node.Address],
         ["State", "plain", memberState],
