@@ -64,6 +64,12 @@ On real processes, with 400 requests a second, one node was slow for 70 s. These
 The onset varies much. In five more runs it cost 199 to 2,052 attempts, against 1,017 to 1,841 in three before (a fourth printed no figure, and its log was not kept). In the worst, the node was slow within 2 s, but its requests were refused for 6 s more. We guess that its handovers were stuck on its link.
 With all six nodes' links capped for 70 s, none was found slow. No machine whose host withholds its cores has been tried.
 
+## An outside check
+
+Four real nodes served 440 requests a second, on busy cores, one run each. One link was capped at 200 kbit/s for 30 s. Its node was slow within 4 s, was emptied, and was well 18 s after the cap was lifted. No request was refused, and none took over 300 ms during the probes.
+With the other three nodes at `6f839f66`, it passed a probe after 7 s, was given leaders, and was slow again 9 s later: with no peer's effort to go by, its share is its own work as a follower.
+A node that ran for 20 ms in every 140 or so took 11 s to be found slow. Meanwhile, up to a quarter of all requests took over 300 ms.
+
 ## Rejected by reasoning
 
 - **Mirroring real requests** to the slow node would be the truest probe. It loads routers, and a follower can't do a leader's part of a write.
