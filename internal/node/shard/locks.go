@@ -51,6 +51,8 @@ type heldLock struct {
 	key       []byte
 	readers   []*lockReader
 	question  question
+	payer     *call // that took it under this leader, if any
+	price     uint32
 	respite   time.Duration // by which its question has been put off
 	releasing bool          // on its anchor's word
 }
