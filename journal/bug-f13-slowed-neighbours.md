@@ -43,7 +43,7 @@ Now a connection whose last request was refused is read after the others, and 16
 | Both, with unread connections counting a sixteenth too | 3.7, 3.6; later 4.4, 3.9 | 4.1, 4.1 |
 | **Both, with those counting in full** | 3.8, 3.5, beside the later two | 4.0, 3.7 |
 
-These were tried on top of the third row, and left out:
+These were tried on top of the third row, and left out (`experiments/floods`):
 
 | | `retries` | why not |
 |---|---|---|
