@@ -70,7 +70,7 @@ func (a *Access) describeSet(ctx context.Context, id string) (set setContents, _
 
 // followSet reports a set's progress for as long as it has that status.
 func (a *Access) followSet(ctx context.Context, id, status string) (setContents, error) {
-	for progress := (rate.Sometimes{Interval: progressEvery}); ; {
+	for progress := (&rate.Sometimes{Interval: progressEvery}); ; {
 		set, err := a.describeSet(ctx, id)
 		if ctx.Err() != nil {
 			return set, fmt.Errorf(`interrupted. Control goes on with set %s, and "heatsink backup-sets" shows how it stands`, id)
@@ -129,7 +129,7 @@ func (c *BackupAll) Run(ctx context.Context) error {
 
 // begin waits its turn. It never joins a set that is under way, since that may lack writes which were made before this command.
 func (c *BackupAll) begin(ctx context.Context) (id string, _ error) {
-	for notice := (rate.Sometimes{Interval: time.Minute}); ; {
+	for notice := (&rate.Sometimes{Interval: time.Minute}); ; {
 		var made backupSet
 		err := c.client.Insist(ctx, client.Operator+"CreateBackupSet", object{"BackupName": c.Name}, &made)
 		if !client.IsType(err, "BackupInUseException") {
