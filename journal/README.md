@@ -66,6 +66,7 @@ wrong answers don't suffer from that. Latencies do.
 - [request-ids](request-ids.md): remembering every write for ten minutes
 - [copying-tables](copying-tables.md): importing from a running service, and verifying a table whose items expire
 - [backups](backups.md): accounts kept by hash, a catalog that picks the attempt, and restores through the log
+- [backup-sets](backup-sets.md): all tables with one command, a schedule, and what retention may delete
 - [items](items.md), [time-to-live](time-to-live.md)
 
 **Around it**

@@ -62,6 +62,11 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "A backup or restore keeps failing."}
 
+      - alert: HeatsinkBackupOverdue
+        expr: sum_over_time(max(heatsink_control_backup_overdue)[15m:1m]) >= 10
+        labels: {severity: ticket}
+        annotations: {summary: "The scheduled backup of all tables is overdue."}
+
       - alert: HeatsinkProcessDown
         expr: up{job="heatsink"} == 0
         for: 5m

@@ -307,3 +307,20 @@ tests:
     input_series:
       - {series: 'heatsink_control_backups_held_up{instance="a"}', values: 0x38 1 1}
     alert_rule_test: [{alertname: HeatsinkBackupHeldUp, eval_time: 40m}]
+
+  - name: HeatsinkBackupOverdue fires, through an election
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_control_backup_overdue{instance="a"}', values: 1x34 stale}
+      - {series: 'heatsink_control_backup_overdue{instance="b"}', values: _x36 1x6}
+    alert_rule_test:
+      - alertname: HeatsinkBackupOverdue
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "The scheduled backup of all tables is overdue."}
+  - name: but not for a backup that ends a little late
+    interval: 1m
+    input_series:
+      - {series: 'heatsink_control_backup_overdue{instance="a"}', values: 0x38 1 1}
+    alert_rule_test: [{alertname: HeatsinkBackupOverdue, eval_time: 40m}]

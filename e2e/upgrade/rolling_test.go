@@ -41,7 +41,7 @@ func TestAnUpgradeUnderLoadRefusesNothingAndCanBeTakenBack(t *testing.T) {
 	if older == "" {
 		older = olderBuild(t)
 	}
-	s := start(t, older, cluster.Config{Controls: 3, Nodes: 6}, 12)
+	s := start(t, older, cluster.Config{Controls: 3, Nodes: 6, Backups: "file://" + t.TempDir()}, 12)
 	splits := 0
 	roll := func(ctx context.Context, program string, zones ...int) error {
 		for _, n := range zones {
@@ -104,6 +104,8 @@ var features = map[string]Fields{
 
 	client.Dynamo + "TransactGetItems":   {"TransactItems": []Fields{{"Get": nobody}}},
 	client.Dynamo + "TransactWriteItems": {"TransactItems": []Fields{{"Delete": nobody}}},
+
+	client.Operator + "CreateBackupSet": {"BackupName": "all"},
 }
 
 var nobody = Fields{"TableName": Table, "Key": Fields{"pk": Fields{"S": "nobody"}}}

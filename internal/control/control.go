@@ -52,7 +52,8 @@ type Config struct {
 
 	TableMetrics int `default:"20" help:"How many of the busiest tables, and of those worst off, get metrics of their own. With 0, no metric names a table."`
 
-	Mark              mark.Config `embed:""`
+	Schedule          backups.Schedule `embed:"" prefix:"backup-"`
+	Mark              mark.Config      `embed:""`
 	controller.Policy `embed:""`
 	observe.Config    `embed:""`
 }
@@ -62,6 +63,9 @@ func Run(ctx context.Context, cfg Config) error {
 	cfg.Advertise = cmp.Or(cfg.Advertise, cfg.Listen)
 	if cfg.Ceiling == 0 || cfg.DefaultBudget == 0 || cfg.SplitBytes == 0 {
 		return errors.New("--ceiling, --default-budget and --split-bytes must be at least 1")
+	}
+	if err := cfg.Schedule.Check(cfg.Backups); err != nil {
+		return err
 	}
 	keys, err := secrets.Load(cfg.Secrets, secrets.Control)
 	if err != nil {

@@ -44,6 +44,7 @@ var (
 	leaderlessGauge = gauge("leaderless_partitions", "Partitions with no known leader.")
 	movesGauge      = gauge("moves", "Replicas being moved.")
 	heldUpGauge     = gauge("backups_held_up", "Backups, restores and deletions of backups that are failing, and being tried again.")
+	overdueGauge    = gauge("backup_overdue", "1 if the newest complete scheduled backup began more than twice --backup-every ago.")
 	processesGauge  = gauge("processes", "Routers and control processes, by state: up, waiting or down.", "role", "state")
 	hurtingGauge    = gauge("hurting_tables", "Tables that are unavailable, in whole or part, and others that have requests refused.", "how")
 
@@ -72,9 +73,10 @@ func (g clusterGauges) Collect(out chan<- prometheus.Metric) {
 	}
 	var c *wire.ClusterStatus
 	var tables []traffic.Table
+	var schedule *wire.BackupSchedule
 	census := l.census()
 	l.with(func(s *controller.Controller, now time.Duration) {
-		c = census.Status(now)
+		c, schedule = census.Status(now), s.BackupSets.Schedule()
 		if n := g.service.cfg.TableMetrics; n > 0 {
 			tables = s.NotableTables(now, n)
 		}
@@ -102,6 +104,11 @@ func (g clusterGauges) Collect(out chan<- prometheus.Metric) {
 	emit(leaderlessGauge, c.LeaderlessPartitions)
 	emit(movesGauge, c.Moves)
 	emit(heldUpGauge, uint32(len(l.sets.HeldUp())))
+	var overdue uint32
+	if g.service.cfg.Schedule.Overdue(schedule, g.service.time.date()) {
+		overdue = 1
+	}
+	emit(overdueGauge, overdue)
 	states := map[string]uint32{"up": 0, "down": 0, "draining": 0, "slow": 0, "disk_full": 0}
 	for _, n := range c.Nodes {
 		states[nodeState(n)]++

@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"slices"
@@ -88,5 +89,30 @@ func (a *Archive) SetIDs(ctx context.Context) (ids []string, _ error) {
 
 // DeleteSet removes a set's own files, and not its members'.
 func (a *Archive) DeleteSet(ctx context.Context, id string) error {
+	if err := a.bucket.Delete(ctx, restoringName(id)); err != nil {
+		return err
+	}
 	return a.remove(ctx, setName(id), id)
+}
+
+// DateOf returns the part of an ID that a set and its members share.
+func DateOf(id string) string {
+	date, _, _ := strings.Cut(id, "-")
+	return date
+}
+
+func restoringName(id string) string { return "restoring/" + DateOf(id) }
+
+// MarkRestoring changes the mark of the set that holds the backup.
+func (a *Archive) MarkRestoring(ctx context.Context, backup string) error {
+	return a.bucket.Put(ctx, restoringName(backup), []byte(rand.Text()))
+}
+
+// RestoringMark returns a set's mark, which is empty if nobody has restored from it.
+func (a *Archive) RestoringMark(ctx context.Context, set string) (string, error) {
+	mark, err := a.bucket.Get(ctx, restoringName(set))
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	}
+	return string(mark), err
 }

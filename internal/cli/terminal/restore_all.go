@@ -106,6 +106,8 @@ func (c *RestoreAll) restore(ctx context.Context, member setMember, tally *resto
 			wellAt = time.Now()
 		case time.Since(wellAt) > restorePatience:
 			return errors.New(restore.Problem)
+		case time.Since(wellAt) < progressEvery: // every restore waits a moment for its partitions
+			restore.Problem = ""
 		}
 		tally.note(member.TableName, restore.Problem)
 		if err := sleep(ctx, pause); err != nil {

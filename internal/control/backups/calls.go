@@ -273,6 +273,7 @@ func (m *Manager) restorable(ctx context.Context, request *wire.RestoreRequest) 
 	case backup.Status == wire.Backup_DAMAGED:
 		return nil, status.Error(codes.InvalidArgument, backup.Problem)
 	}
+	m.markRestore(ctx, backup)
 	if _, err = m.store.Manifest(ctx, backup); err == nil && !backup.HasRequestIds {
 		backup.EndedMs, err = m.store.Ended(ctx, backup)
 	}

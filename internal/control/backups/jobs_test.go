@@ -48,6 +48,7 @@ type cluster struct {
 	agents  wire.BackupAgentClient // what control reaches: agent, unless a test wraps it
 	catalog map[string][]byte
 	calls   uint64
+	waited  atomic.Int64 // the time that the controller is told has passed
 }
 
 func newCluster(t *testing.T) *cluster {
@@ -97,7 +98,7 @@ func (c *cluster) term(f func(*Manager)) {
 		c.hearNodes(s)
 		c.commit(s)
 		defer c.commit(s)
-		return f(s, time.Minute)
+		return f(s, time.Minute+time.Duration(c.waited.Load()))
 	}, func(string) (wire.BackupAgentClient, error) { return c.agents, nil })
 	var running sync.WaitGroup
 	running.Go(func() { m.Run(ctx) })

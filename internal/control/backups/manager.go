@@ -1,6 +1,6 @@
 // Package backups is control's part in backups. It answers the calls about them (calls.go), and works
 // through the jobs that the catalog holds (jobs.go) by having partitions' leaders do the copying (cover.go).
-// A backup of all tables is a set of such jobs, started a few at a time (sets.go, set_calls.go).
+// A backup of all tables is a set of such jobs, started a few at a time (sets.go, set_calls.go), by a call or on a schedule (schedule.go).
 //
 // The catalog holds a job's progress too. After an election the new manager copies again only the segments that
 // were in hand, which is safe because files never change and loading an item twice is loading it once.
@@ -56,6 +56,7 @@ type Manager struct {
 	running map[uint64]*run // by job
 	// The restores that are looking at a backup, and have no job yet to keep it from being deleted.
 	starting map[backupKey]int
+	marked   map[string]time.Time // when markRestore last wrote, by a set's date
 }
 
 type backupKey struct{ table, id string }
@@ -75,7 +76,10 @@ func (r *run) heldUpBy() string { return cmp.Or(r.problem, r.startedOver) }
 
 // NewManager returns a manager. Without a store it only says that there is none.
 func NewManager(store *Store, decide Decide, dial func(address string) (wire.BackupAgentClient, error)) *Manager {
-	return &Manager{store: store, decide: decide, dial: dial, wake: make(chan struct{}, 1), ended: make(chan struct{}, 1), running: map[uint64]*run{}, starting: map[backupKey]int{}}
+	return &Manager{
+		store: store, decide: decide, dial: dial, wake: make(chan struct{}, 1), ended: make(chan struct{}, 1),
+		running: map[uint64]*run{}, starting: map[backupKey]int{}, marked: map[string]time.Time{},
+	}
 }
 
 // Run keeps one goroutine on each job, until the term ends.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -32,7 +33,9 @@ type Sets struct {
 	m       *Manager
 	problem atomic.Pointer[string] // why the last step failed, if it did
 
-	inHand *setInHand // only Run uses it
+	// Only Run uses these.
+	inHand    *setInHand
+	scheduler *scheduler
 }
 
 // A setInHand is what need not outlast a term, of the work on the catalog's current set.
@@ -45,12 +48,17 @@ type setInHand struct {
 	heldUpSince  map[uint64]time.Duration // by job
 }
 
-// NewSets returns the sets of a manager's store.
-func NewSets(m *Manager) *Sets { return &Sets{m: m} }
+// NewSets returns the sets of a manager's store. The date is in milliseconds since 1970.
+func NewSets(m *Manager, schedule Schedule, date func() int64) *Sets {
+	s := &Sets{m: m}
+	s.scheduler = &scheduler{Schedule: schedule, m: m, list: s.List, date: date, marks: map[string]seenMark{}}
+	return s
+}
 
 // Run works until the term ends.
 func (s *Sets) Run(ctx context.Context) {
 	for s.m.store != nil && ctx.Err() == nil {
+		s.m.markRestores(ctx)
 		if err := s.step(ctx); err == nil {
 			s.problem.Store(nil)
 		} else if s.problem.Swap(new(status.Convert(err).Message())) == nil && ctx.Err() == nil {
@@ -76,9 +84,12 @@ func (s *Sets) HeldUp() []string {
 // step does what can be done at once for the current set.
 func (s *Sets) step(ctx context.Context) error {
 	set, _, err := s.current(ctx)
-	if err != nil || set == nil {
-		s.inHand = nil
+	if err != nil {
 		return err
+	}
+	if set == nil {
+		s.inHand = nil
+		return s.scheduler.step(ctx)
 	}
 	if h := s.inHand; h == nil || h.id != set.Id || h.status != set.Status {
 		if ended, err := s.endedBefore(ctx, set); err != nil {
@@ -193,7 +204,7 @@ func (s *Sets) startJobs(sets *controller.BackupSets, now time.Duration, set *wi
 		if s.m.isHeld(backupOf(member)) {
 			return nil
 		}
-		switch err := sets.Start(set, member); status.Code(err) {
+		switch err := sets.Start(rand.Uint64(), set, member); status.Code(err) {
 		case codes.OK:
 		case codes.ResourceExhausted:
 			return nil

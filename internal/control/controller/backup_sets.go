@@ -19,11 +19,10 @@ const setsKey = "backup sets"
 type BackupSets struct {
 	record *wire.BackupSetRecord // replaced, never altered
 
-	backups  *Backups
-	tables   *tableSet
-	levels   *Levels
-	newJobID func() uint64
-	out      *outbox
+	backups *Backups
+	tables  *tableSet
+	levels  *Levels
+	out     *outbox
 }
 
 func (b *BackupSets) update(change func(*wire.BackupSetRecord)) {
@@ -117,14 +116,39 @@ func (b *BackupSets) Gone(member *wire.BackupSetMember) bool {
 	return t == nil || t.Table.Status == wire.Table_DELETING
 }
 
-// Start gives a member of the set its job. It is RESOURCE_EXHAUSTED while the set has its share of jobs.
-func (b *BackupSets) Start(set *wire.BackupSet, member *wire.BackupSetMember) (err error) {
+// Start gives a member of the set a job with that ID. It is RESOURCE_EXHAUSTED while the set has its share of jobs.
+func (b *BackupSets) Start(job uint64, set *wire.BackupSet, member *wire.BackupSetMember) (err error) {
 	backup := &wire.Backup{Id: member.Backup, Name: set.Name, CreatedMs: set.CreatedMs, Table: &wire.Table{Name: member.Table}}
 	switch {
 	case set.Status == wire.BackupSet_DELETING:
-		err = b.backups.Delete(b.newJobID(), setsKey, backup)
+		err = b.backups.Delete(job, setsKey, backup)
 	case !b.Gone(member):
-		_, err = b.backups.Create(b.newJobID(), setsKey, member.Table, backup)
+		_, err = b.backups.Create(job, setsKey, member.Table, backup)
 	}
 	return err
+}
+
+// Schedule returns how the schedule stands, or nil if there has never been one.
+func (b *BackupSets) Schedule() *wire.BackupSchedule { return b.record.Schedule }
+
+// EnsureSchedule is Schedule, but starts one at that date if there is none. It returns nil until the cluster's level allows that.
+func (b *BackupSets) EnsureSchedule(now time.Duration, id uint64, dateMs int64) *wire.BackupSchedule {
+	if b.record.Schedule == nil && b.levels.Require(now, level.BackupSets) == nil {
+		b.update(func(r *wire.BackupSetRecord) { r.Schedule = &wire.BackupSchedule{Id: id, GoodMs: dateMs} })
+	}
+	return b.record.Schedule
+}
+
+// BeginScheduled starts the schedule's next set, unless another is being worked on.
+func (b *BackupSets) BeginScheduled(set *wire.BackupSet) {
+	if b.record.Current == nil {
+		b.update(func(r *wire.BackupSetRecord) { r.Current, r.Schedule.BegunMs = set, set.CreatedMs })
+	}
+}
+
+// NoteGood takes the schedule's newest complete set.
+func (b *BackupSets) NoteGood(set *wire.BackupSet) {
+	if set.CreatedMs != b.record.Schedule.GoodMs {
+		b.update(func(r *wire.BackupSetRecord) { r.Schedule.GoodMs = set.CreatedMs })
+	}
 }

@@ -121,7 +121,7 @@ func newController(cfg Config) *Controller {
 	}
 	s.confirmations = &confirmations{held: map[*table]map[claim]*wire.PartitionStatus{}, out: s.out, log: cfg.Log, accept: s.observeReported}
 	s.Backups = &Backups{jobs: map[uint64]*wire.BackupJob{}, progress: map[uint64][]*wire.BackupManifest{}, tables: s.tables, lifecycle: s.lifecycle, earlier: s.earlier, out: s.out, log: cfg.Log}
-	s.BackupSets = &BackupSets{record: new(wire.BackupSetRecord), backups: s.Backups, tables: s.tables, levels: s.Levels, newJobID: cfg.Rand.Uint64, out: s.out}
+	s.BackupSets = &BackupSets{record: new(wire.BackupSetRecord), backups: s.Backups, tables: s.tables, levels: s.Levels, out: s.out}
 	s.roll = &rollCall{founding: cfg.Founding, nodes: s.nodes}
 	s.Keys.Revocations = &Revocations{
 		held: map[*node]*wire.Revocations{}, sending: map[*node]bool{},

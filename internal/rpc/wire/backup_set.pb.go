@@ -141,6 +141,8 @@ type BackupSet struct {
 	Tables    uint32                 `protobuf:"varint,6,opt,name=tables,proto3" json:"tables,omitempty"`
 	Started   uint32                 `protobuf:"varint,7,opt,name=started,proto3" json:"started,omitempty"` // how many members have been given a job at this status, in the list's order
 	Missed    uint32                 `protobuf:"varint,8,opt,name=missed,proto3" json:"missed,omitempty"`
+	Schedule  uint64                 `protobuf:"fixed64,11,opt,name=schedule,proto3" json:"schedule,omitempty"` // the ID of the BackupSchedule that made it; zero if a person did
+	Number    uint64                 `protobuf:"varint,12,opt,name=number,proto3" json:"number,omitempty"`      // among that schedule's sets. Unlike dates, these rise whatever the clocks do
 	// Only in answers.
 	Done          uint32 `protobuf:"varint,9,opt,name=done,proto3" json:"done,omitempty"`
 	Problem       string `protobuf:"bytes,10,opt,name=problem,proto3" json:"problem,omitempty"`
@@ -230,6 +232,20 @@ func (x *BackupSet) GetStarted() uint32 {
 func (x *BackupSet) GetMissed() uint32 {
 	if x != nil {
 		return x.Missed
+	}
+	return 0
+}
+
+func (x *BackupSet) GetSchedule() uint64 {
+	if x != nil {
+		return x.Schedule
+	}
+	return 0
+}
+
+func (x *BackupSet) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
 	}
 	return 0
 }
@@ -363,7 +379,8 @@ func (x *BackupSetMembers) GetMembers() []*BackupSetMember {
 // BackupSetRecord is all that the catalog holds of sets.
 type BackupSetRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Current       *BackupSet             `protobuf:"bytes,1,opt,name=current,proto3" json:"current,omitempty"` // the one that is being made or deleted, if any
+	Current       *BackupSet             `protobuf:"bytes,1,opt,name=current,proto3" json:"current,omitempty"`   // the one that is being made or deleted, if any
+	Schedule      *BackupSchedule        `protobuf:"bytes,2,opt,name=schedule,proto3" json:"schedule,omitempty"` // absent until control has been given one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -405,6 +422,73 @@ func (x *BackupSetRecord) GetCurrent() *BackupSet {
 	return nil
 }
 
+func (x *BackupSetRecord) GetSchedule() *BackupSchedule {
+	if x != nil {
+		return x.Schedule
+	}
+	return nil
+}
+
+type BackupSchedule struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`                         // random, so that no other cluster's sets pass for this one's
+	BegunMs       int64                  `protobuf:"varint,2,opt,name=begun_ms,json=begunMs,proto3" json:"begun_ms,omitempty"` // when it last began a set
+	GoodMs        int64                  `protobuf:"varint,3,opt,name=good_ms,json=goodMs,proto3" json:"good_ms,omitempty"`    // when its newest complete set began, or else when it did itself
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupSchedule) Reset() {
+	*x = BackupSchedule{}
+	mi := &file_backup_set_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupSchedule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupSchedule) ProtoMessage() {}
+
+func (x *BackupSchedule) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_set_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupSchedule.ProtoReflect.Descriptor instead.
+func (*BackupSchedule) Descriptor() ([]byte, []int) {
+	return file_backup_set_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *BackupSchedule) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *BackupSchedule) GetBegunMs() int64 {
+	if x != nil {
+		return x.BegunMs
+	}
+	return 0
+}
+
+func (x *BackupSchedule) GetGoodMs() int64 {
+	if x != nil {
+		return x.GoodMs
+	}
+	return 0
+}
+
 type BackupSetRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -416,7 +500,7 @@ type BackupSetRequest struct {
 
 func (x *BackupSetRequest) Reset() {
 	*x = BackupSetRequest{}
-	mi := &file_backup_set_proto_msgTypes[4]
+	mi := &file_backup_set_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +512,7 @@ func (x *BackupSetRequest) String() string {
 func (*BackupSetRequest) ProtoMessage() {}
 
 func (x *BackupSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_set_proto_msgTypes[4]
+	mi := &file_backup_set_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +525,7 @@ func (x *BackupSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSetRequest.ProtoReflect.Descriptor instead.
 func (*BackupSetRequest) Descriptor() ([]byte, []int) {
-	return file_backup_set_proto_rawDescGZIP(), []int{4}
+	return file_backup_set_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BackupSetRequest) GetId() string {
@@ -474,7 +558,7 @@ type BackupSetList struct {
 
 func (x *BackupSetList) Reset() {
 	*x = BackupSetList{}
-	mi := &file_backup_set_proto_msgTypes[5]
+	mi := &file_backup_set_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +570,7 @@ func (x *BackupSetList) String() string {
 func (*BackupSetList) ProtoMessage() {}
 
 func (x *BackupSetList) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_set_proto_msgTypes[5]
+	mi := &file_backup_set_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +583,7 @@ func (x *BackupSetList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSetList.ProtoReflect.Descriptor instead.
 func (*BackupSetList) Descriptor() ([]byte, []int) {
-	return file_backup_set_proto_rawDescGZIP(), []int{5}
+	return file_backup_set_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BackupSetList) GetSets() []*BackupSet {
@@ -520,7 +604,7 @@ type BackupSetPage struct {
 
 func (x *BackupSetPage) Reset() {
 	*x = BackupSetPage{}
-	mi := &file_backup_set_proto_msgTypes[6]
+	mi := &file_backup_set_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +616,7 @@ func (x *BackupSetPage) String() string {
 func (*BackupSetPage) ProtoMessage() {}
 
 func (x *BackupSetPage) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_set_proto_msgTypes[6]
+	mi := &file_backup_set_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +629,7 @@ func (x *BackupSetPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSetPage.ProtoReflect.Descriptor instead.
 func (*BackupSetPage) Descriptor() ([]byte, []int) {
-	return file_backup_set_proto_rawDescGZIP(), []int{6}
+	return file_backup_set_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BackupSetPage) GetSet() *BackupSet {
@@ -573,7 +657,7 @@ var File_backup_set_proto protoreflect.FileDescriptor
 
 const file_backup_set_proto_rawDesc = "" +
 	"\n" +
-	"\x10backup_set.proto\x12\vheatsink.v1\x1a\fbackup.proto\"\xfc\x02\n" +
+	"\x10backup_set.proto\x12\vheatsink.v1\x1a\fbackup.proto\"\xb0\x03\n" +
 	"\tBackupSet\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x125\n" +
@@ -583,7 +667,9 @@ const file_backup_set_proto_rawDesc = "" +
 	"\x04list\x18\x05 \x01(\v2\x17.heatsink.v1.BackupFileR\x04list\x12\x16\n" +
 	"\x06tables\x18\x06 \x01(\rR\x06tables\x12\x18\n" +
 	"\astarted\x18\a \x01(\rR\astarted\x12\x16\n" +
-	"\x06missed\x18\b \x01(\rR\x06missed\x12\x12\n" +
+	"\x06missed\x18\b \x01(\rR\x06missed\x12\x1a\n" +
+	"\bschedule\x18\v \x01(\x06R\bschedule\x12\x16\n" +
+	"\x06number\x18\f \x01(\x04R\x06number\x12\x12\n" +
 	"\x04done\x18\t \x01(\rR\x04done\x12\x18\n" +
 	"\aproblem\x18\n" +
 	" \x01(\tR\aproblem\"P\n" +
@@ -606,9 +692,14 @@ const file_backup_set_proto_rawDesc = "" +
 	"\n" +
 	"\x06MISSED\x10\x03\"J\n" +
 	"\x10BackupSetMembers\x126\n" +
-	"\amembers\x18\x01 \x03(\v2\x1c.heatsink.v1.BackupSetMemberR\amembers\"C\n" +
+	"\amembers\x18\x01 \x03(\v2\x1c.heatsink.v1.BackupSetMemberR\amembers\"|\n" +
 	"\x0fBackupSetRecord\x120\n" +
-	"\acurrent\x18\x01 \x01(\v2\x16.heatsink.v1.BackupSetR\acurrent\"J\n" +
+	"\acurrent\x18\x01 \x01(\v2\x16.heatsink.v1.BackupSetR\acurrent\x127\n" +
+	"\bschedule\x18\x02 \x01(\v2\x1b.heatsink.v1.BackupScheduleR\bschedule\"T\n" +
+	"\x0eBackupSchedule\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
+	"\bbegun_ms\x18\x02 \x01(\x03R\abegunMs\x12\x17\n" +
+	"\agood_ms\x18\x03 \x01(\x03R\x06goodMs\"J\n" +
 	"\x10BackupSetRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -633,7 +724,7 @@ func file_backup_set_proto_rawDescGZIP() []byte {
 }
 
 var file_backup_set_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_backup_set_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_backup_set_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_backup_set_proto_goTypes = []any{
 	(BackupSet_Status)(0),        // 0: heatsink.v1.BackupSet.Status
 	(BackupSetMember_Outcome)(0), // 1: heatsink.v1.BackupSetMember.Outcome
@@ -641,25 +732,27 @@ var file_backup_set_proto_goTypes = []any{
 	(*BackupSetMember)(nil),      // 3: heatsink.v1.BackupSetMember
 	(*BackupSetMembers)(nil),     // 4: heatsink.v1.BackupSetMembers
 	(*BackupSetRecord)(nil),      // 5: heatsink.v1.BackupSetRecord
-	(*BackupSetRequest)(nil),     // 6: heatsink.v1.BackupSetRequest
-	(*BackupSetList)(nil),        // 7: heatsink.v1.BackupSetList
-	(*BackupSetPage)(nil),        // 8: heatsink.v1.BackupSetPage
-	(*BackupFile)(nil),           // 9: heatsink.v1.BackupFile
+	(*BackupSchedule)(nil),       // 6: heatsink.v1.BackupSchedule
+	(*BackupSetRequest)(nil),     // 7: heatsink.v1.BackupSetRequest
+	(*BackupSetList)(nil),        // 8: heatsink.v1.BackupSetList
+	(*BackupSetPage)(nil),        // 9: heatsink.v1.BackupSetPage
+	(*BackupFile)(nil),           // 10: heatsink.v1.BackupFile
 }
 var file_backup_set_proto_depIdxs = []int32{
-	0, // 0: heatsink.v1.BackupSet.status:type_name -> heatsink.v1.BackupSet.Status
-	9, // 1: heatsink.v1.BackupSet.list:type_name -> heatsink.v1.BackupFile
-	1, // 2: heatsink.v1.BackupSetMember.outcome:type_name -> heatsink.v1.BackupSetMember.Outcome
-	3, // 3: heatsink.v1.BackupSetMembers.members:type_name -> heatsink.v1.BackupSetMember
-	2, // 4: heatsink.v1.BackupSetRecord.current:type_name -> heatsink.v1.BackupSet
-	2, // 5: heatsink.v1.BackupSetList.sets:type_name -> heatsink.v1.BackupSet
-	2, // 6: heatsink.v1.BackupSetPage.set:type_name -> heatsink.v1.BackupSet
-	3, // 7: heatsink.v1.BackupSetPage.members:type_name -> heatsink.v1.BackupSetMember
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	0,  // 0: heatsink.v1.BackupSet.status:type_name -> heatsink.v1.BackupSet.Status
+	10, // 1: heatsink.v1.BackupSet.list:type_name -> heatsink.v1.BackupFile
+	1,  // 2: heatsink.v1.BackupSetMember.outcome:type_name -> heatsink.v1.BackupSetMember.Outcome
+	3,  // 3: heatsink.v1.BackupSetMembers.members:type_name -> heatsink.v1.BackupSetMember
+	2,  // 4: heatsink.v1.BackupSetRecord.current:type_name -> heatsink.v1.BackupSet
+	6,  // 5: heatsink.v1.BackupSetRecord.schedule:type_name -> heatsink.v1.BackupSchedule
+	2,  // 6: heatsink.v1.BackupSetList.sets:type_name -> heatsink.v1.BackupSet
+	2,  // 7: heatsink.v1.BackupSetPage.set:type_name -> heatsink.v1.BackupSet
+	3,  // 8: heatsink.v1.BackupSetPage.members:type_name -> heatsink.v1.BackupSetMember
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_backup_set_proto_init() }
@@ -674,7 +767,7 @@ func file_backup_set_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backup_set_proto_rawDesc), len(file_backup_set_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

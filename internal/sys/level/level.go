@@ -89,7 +89,7 @@ var introduced = map[Level][]string{
 		"Keyring.revocations", "AccessKeyList.revocations", "AdminOp.keep_revocations", "NodeReport.revocations",
 
 		// Backups of all tables.
-		"BackupSetRecord.current", "RestoreRequest.all_settings", "Restore.all_settings",
+		"BackupSetRecord.current", "BackupSetRecord.schedule", "RestoreRequest.all_settings", "Restore.all_settings",
 
 		// Admission.
 

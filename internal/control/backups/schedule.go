@@ -1,0 +1,240 @@
+package backups
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"heatsink/internal/backup/archive"
+	"heatsink/internal/control/controller"
+	"heatsink/internal/rpc/wire"
+)
+
+const (
+	// scheduledName is that of a schedule's sets and backups. A person may use it too, so it never decides what is deleted.
+	scheduledName = "scheduled"
+	// reviewEvery is how often expired sets are looked for, besides after each new one.
+	reviewEvery = 10 * time.Minute
+	// A restore changes its set's mark every markEvery, and the set is kept until that has stood for restoreGrace.
+	// The grace also covers the time until someone resumes an interrupted restore of all tables.
+	markEvery, restoreGrace = time.Minute, 24 * time.Hour
+)
+
+// A Schedule holds control's flags for backups that it makes by itself. It bounds what losing the cluster costs. It is off by default
+// because only the operator knows what the store may hold; turn it on wherever --backups is set. See journal/backup-sets.md.
+type Schedule struct {
+	Every time.Duration `placeholder:"DURATION" help:"Back up all tables this often, such as 24h (default: never)."`
+	Keep  time.Duration `placeholder:"DURATION" help:"Delete those backups once they are this old, and later ones have taken their place (default: keep them)."`
+}
+
+// Check finds what is wrong with the flags, given --backups.
+func (s Schedule) Check(store string) error {
+	switch {
+	case s == Schedule{}:
+		return nil
+	case s.Every < time.Second || s.Keep < 0:
+		return errors.New("a schedule needs a --backup-every of at least 1s, and a --backup-keep that isn't negative")
+	case store == "":
+		return errors.New("--backup-every needs --backups")
+	}
+	return nil
+}
+
+// Overdue reports whether a whole period has passed since a set was due, and none has been completed. The state is nil if the schedule can't start.
+func (s Schedule) Overdue(state *wire.BackupSchedule, dateMs int64) bool {
+	return s.Every > 0 && apart(dateMs, state.GetGoodMs())/2 > s.Every
+}
+
+// apart has no sign, or a date that a fast clock recorded would stop the schedule until the true one had caught up.
+func apart(aMs, bMs int64) time.Duration { return time.UnixMilli(aMs).Sub(time.UnixMilli(bMs)).Abs() }
+
+// ownSets returns those that the schedule made, in the order that it did.
+func ownSets(all []*wire.BackupSet, schedule uint64) []*wire.BackupSet {
+	own := slices.DeleteFunc(slices.Clone(all), func(set *wire.BackupSet) bool { return set.Schedule != schedule })
+	slices.SortStableFunc(own, func(a, b *wire.BackupSet) int { return cmp.Compare(a.Number, b.Number) })
+	return own
+}
+
+// expired returns which of a schedule's own sets may go, the oldest first, and the newest complete one. Age alone is not enough,
+// since clocks jump and backups fail: as many later sets must be complete as the schedule makes in the time that it keeps one.
+func (s Schedule) expired(own []*wire.BackupSet, dateMs int64) (expired []*wire.BackupSet, newest *wire.BackupSet) {
+	var covered time.Duration
+	for _, set := range slices.Backward(own) {
+		if s.Keep > 0 && covered >= s.Keep && dateMs-set.CreatedMs >= s.Keep.Milliseconds() {
+			expired = append(expired, set)
+		} else if set.Status == wire.BackupSet_AVAILABLE {
+			covered, newest = covered+s.Every, cmp.Or(newest, set)
+		}
+	}
+	slices.Reverse(expired)
+	return expired, newest
+}
+
+// A scheduler decides which set is to be made or deleted next. One goroutine uses it.
+type scheduler struct {
+	Schedule
+	m    *Manager
+	list func(context.Context) ([]*wire.BackupSet, error)
+	date func() int64
+
+	reviewed bool // since a set was last begun
+	reviewAt time.Time
+	marks    map[string]seenMark // of expired sets, by ID
+}
+
+// A seenMark is timed by this process's monotonic clock, so no machine's date matters. An election only makes the wait longer.
+type seenMark struct {
+	mark  string
+	since time.Time
+}
+
+// step is called while no set is being worked on. Making and deleting take turns, so that neither starves the other.
+func (s *scheduler) step(ctx context.Context) error {
+	if s.Every == 0 {
+		return nil
+	}
+	var state *wire.BackupSchedule
+	date := s.date()
+	err := s.m.decide(ctx, func(c *controller.Controller, now time.Duration) error {
+		state = c.BackupSets.EnsureSchedule(now, rand.Uint64()|1, date)
+		return nil
+	})
+	due := apart(date, state.GetBegunMs()) >= s.Every
+	if err != nil || state == nil || !due && time.Now().Before(s.reviewAt) {
+		return err
+	}
+	all, err := s.list(ctx)
+	if err != nil {
+		return err
+	}
+	own := ownSets(all, state.Id)
+	if !due || !s.reviewed {
+		s.reviewed, s.reviewAt = true, time.Now().Add(reviewEvery)
+		if err := s.review(ctx, own); err != nil && ctx.Err() == nil {
+			slog.Warn("expired backups are being kept", "err", err)
+		}
+		return nil
+	}
+	set := &wire.BackupSet{Id: archive.NewID(date, rand.Uint64()), Name: scheduledName, CreatedMs: date, Schedule: state.Id}
+	if len(own) > 0 { // the store knows, where an old copy of the catalog wouldn't
+		set.Number = own[len(own)-1].Number + 1
+	}
+	s.reviewed, s.reviewAt = false, time.Time{}
+	return s.m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
+		c.BackupSets.BeginScheduled(set)
+		return nil
+	})
+}
+
+// review notes the newest complete set, and starts to delete the oldest that may go.
+func (s *scheduler) review(ctx context.Context, own []*wire.BackupSet) error {
+	expired, newest := s.expired(own, s.date())
+	if newest == nil {
+		return nil
+	}
+	err := s.m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
+		c.BackupSets.NoteGood(newest)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for _, set := range expired {
+		if used, err := s.inUse(ctx, set); err != nil {
+			return err
+		} else if !used {
+			return s.retire(ctx, set, newest)
+		}
+	}
+	return nil
+}
+
+func (s *scheduler) retire(ctx context.Context, set, newest *wire.BackupSet) error {
+	if err := s.checkWhole(ctx, newest); err != nil {
+		return fmt.Errorf("the newest set, %s: %w", newest.Id, err)
+	}
+	if used, err := s.inUse(ctx, set); used || err != nil { // again, since that check can take minutes
+		return err
+	}
+	err := s.m.decide(ctx, func(c *controller.Controller, now time.Duration) error { return c.BackupSets.Delete(now, set) })
+	if err == nil {
+		s.reviewAt = time.Time{} // there may be more
+		delete(s.marks, set.Id)
+	}
+	return err
+}
+
+// inUse reports whether some cluster may be restoring from the set.
+func (s *scheduler) inUse(ctx context.Context, set *wire.BackupSet) (bool, error) {
+	mark, err := s.m.store.RestoringMark(ctx, set.Id)
+	if err != nil || mark == "" {
+		return false, err
+	}
+	if s.marks[set.Id].mark != mark {
+		s.marks[set.Id] = seenMark{mark, time.Now()}
+	}
+	return time.Since(s.marks[set.Id].since) < restoreGrace, nil
+}
+
+// checkWhole fails if one of a set's backups has been deleted or has lost a file, since an older one may then be its table's best.
+func (s *scheduler) checkWhole(ctx context.Context, set *wire.BackupSet) error {
+	jobs, err := s.m.unsettled(ctx)
+	if err != nil {
+		return err
+	}
+	members, err := s.m.store.Members(ctx, set)
+	if err != nil {
+		return err
+	}
+	return inParallel(ctx, members, func(ctx context.Context, _ int, member *wire.BackupSetMember) error {
+		if member.Outcome != wire.BackupSetMember_SAVED {
+			return nil
+		}
+		backup, err := s.m.find(ctx, backupOf(member), jobs[member.Backup])
+		if err == nil {
+			_, err = s.m.store.Manifest(ctx, backup)
+		}
+		if err != nil {
+			return fmt.Errorf("table %s: %w", member.Table, err)
+		}
+		return nil
+	})
+}
+
+// markRestores renews the marks of the restores that are under way.
+func (m *Manager) markRestores(ctx context.Context) {
+	m.mu.Lock()
+	runs := slices.Collect(maps.Values(m.running))
+	m.mu.Unlock()
+	for _, r := range runs {
+		if r.job.Stage == wire.BackupJob_RESTORING {
+			m.markRestore(ctx, r.job.Backup)
+		}
+	}
+}
+
+// markRestore tells whichever cluster's schedule made the backup to keep its set. A restore goes on without that, since the store may be read-only.
+func (m *Manager) markRestore(ctx context.Context, backup *wire.Backup) {
+	if backup.Name != scheduledName {
+		return
+	}
+	m.mu.Lock()
+	maps.DeleteFunc(m.marked, func(_ string, at time.Time) bool { return time.Since(at) >= markEvery })
+	_, fresh := m.marked[archive.DateOf(backup.Id)]
+	if !fresh {
+		m.marked[archive.DateOf(backup.Id)] = time.Now()
+	}
+	m.mu.Unlock()
+	if fresh {
+		return
+	}
+	if err := m.store.MarkRestoring(ctx, backup.Id); err != nil {
+		slog.Warn("can't mark a backup as being restored, so the cluster that made it may delete it when it expires", "backup", backup.Id, "err", err)
+	}
+}
