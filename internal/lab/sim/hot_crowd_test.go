@@ -85,16 +85,31 @@ func TestACrowdOfHotKeysIsServedOnANetworkThatIsOnlyLate(t *testing.T) {
 }
 
 // The bystanders are a thousand players, so that some come back quickly by chance, and look like the surge's keys for a moment.
-func TestPlayersWhoReturnAreServedBesideACrowdOfHotKeysThatFillsTheLinks(t *testing.T) {
-	t.Parallel()
-	r := Play(t, Scenario{
+func playPlayersWhoReturn(t *testing.T, seed uint64, excuse Excuse) *Record {
+	return Play(t, Scenario{
+		Seed:       seed,
 		Cluster:    Cluster{Nodes: 3, Routers: 3, Ceiling: 500, NodeLink: Link{Packets: 1e6, Bytes: 90_000}},
 		ReadBudget: 2000, WriteBudget: 2000, Partitions: 16, Reshape: true,
 		Traffic: Traffic{
 			Duration: 20 * time.Second, Writes: 0.4, Cold: 300, Players: 1000, BurstShare: 0.2, BurstSize: 5,
 			SurgeAt: 6 * time.Second, Ramp: 2 * time.Second, Hot: 1400, HotKeys: 300,
 		},
-	}, OpenBug("F1", NotKeptWaiting, history.NotRefused)) // about one seed in four has a refusal
+	}, excuse)
+}
+
+func TestNoPlayerWhoReturnsIsRefusedBesideACrowdOfHotKeysThatFillsTheLinks(t *testing.T) {
+	if knownbug.Fails(t, "F1") {
+		return
+	}
+	t.Parallel()
+	for seed := uint64(0); seed < 100 && !t.Failed(); seed++ { // most have no refusal
+		playPlayersWhoReturn(t, seed, OpenBug("F1", NotKeptWaiting))
+	}
+}
+
+func TestPlayersWhoReturnAreServedBesideACrowdOfHotKeysThatFillsTheLinks(t *testing.T) {
+	t.Parallel()
+	r := playPlayersWhoReturn(t, 0, OpenBug("F1", NotKeptWaiting, history.NotRefused))
 	for _, class := range []Class{Cold, Burst} {
 		if asked, refused := crowdTally(r, class); refused*200 > asked {
 			t.Errorf("%d of %d were refused", refused, asked)
