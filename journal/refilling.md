@@ -86,6 +86,8 @@ How late a request may be before a repair gives way, as a multiple of the calm p
 
 We chose 2. Those clients' p99 includes the router and the load generator, which a refill hardly slows. In the budget's model, which has only the node's own time, 2 already raises the p99 1.9 to 2.4 times.
 
+At the default size, 5.4 GB a node, our one run reached its time limit on a busy host before it had reported on the refill. So that size is unmeasured.
+
 ## Tests
 
 Three simulated nodes in four now have a limit on snapshots, so that many are delegated in every family of seeds: about 1,200 in `TestSeeds` alone, and 1,100 among constant splits and merges.
