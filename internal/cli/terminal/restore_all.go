@@ -10,14 +10,18 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"heatsink/internal/cli/client"
 )
 
 const (
-	// restoresAtOnce is within one access key's share of control's jobs.
-	restoresAtOnce = 48
+	// restoresAtOnce is far above an access key's share of control's jobs, since a small table needs its job for only a
+	// moment. It then waits for seconds, until no late copy of a write to the old table can pass for a new one.
+	restoresAtOnce = 512
+	// startsAtOnce is how many of those ask for a job. Control remembers each refusal.
+	startsAtOnce = 8
 	// restorePatience is how long the command waits for a table that is held up. Control goes on trying after that.
 	restorePatience = 10 * time.Minute
 )
@@ -27,6 +31,8 @@ const (
 type RestoreAll struct {
 	Set    string `arg:"" help:"The set's ID, which \"heatsink backup-sets\" shows."`
 	Access `embed:""`
+
+	starting *semaphore.Weighted
 }
 
 var errTaken = errors.New("a table of this name exists, and was not restored from this set by this command. It has been left as it is")
@@ -47,6 +53,7 @@ func (c *RestoreAll) Run(ctx context.Context) error {
 	for _, table := range set.missed {
 		tally.end(table, errors.New("it could not be backed up when this set was made. Restore it from another"))
 	}
+	c.starting = semaphore.NewWeighted(startsAtOnce)
 	var restores errgroup.Group
 	restores.SetLimit(restoresAtOnce)
 	for _, member := range set.saved {
@@ -77,7 +84,7 @@ type indexStatus struct{ IndexStatus string }
 // restore starts to restore a table unless that has been done, and waits until it and its indexes can be used.
 func (c *RestoreAll) restore(ctx context.Context, member setMember, tally *restoreTally) error {
 	seen, wellAt := false, time.Now()
-	for pause := 10 * time.Millisecond; ; pause = min(pause*3/2, progressEvery) {
+	for pause := setPoll; ; pause = min(pause*3/2, progressEvery) {
 		var found struct{ Table restoredTable }
 		err := c.client.Insist(ctx, client.Dynamo+"DescribeTable", object{"TableName": member.TableName}, &found)
 		table, restore, absent := found.Table, found.Table.RestoreSummary, client.IsType(err, "ResourceNotFoundException")
@@ -85,8 +92,8 @@ func (c *RestoreAll) restore(ctx context.Context, member setMember, tally *resto
 		case absent && seen:
 			return errors.New("it was deleted while it was being restored")
 		case absent:
-			err = c.client.Insist(ctx, client.Operator+"RestoreTableWithSettings", object{"BackupArn": member.BackupArn, "TargetTableName": member.TableName}, nil)
-			if seen = err == nil; client.IsType(err, "LimitExceededException") || client.IsType(err, "TableAlreadyExistsException") {
+			err = c.start(ctx, member, tally)
+			if seen = err == nil; client.IsType(err, "TableAlreadyExistsException") {
 				restore.Problem, err = err.Error(), nil // the next look tells whose the table is
 			}
 		case err != nil:
@@ -113,6 +120,21 @@ func (c *RestoreAll) restore(ctx context.Context, member setMember, tally *resto
 		if err := sleep(ctx, pause); err != nil {
 			return err
 		}
+	}
+}
+
+// start waits for as long as other restores take up the access key's share.
+func (c *RestoreAll) start(ctx context.Context, member setMember, tally *restoreTally) error {
+	if err := c.starting.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer c.starting.Release(1)
+	for pause := setPoll; ; pause = min(pause*3/2, progressEvery) {
+		err := c.client.Insist(ctx, client.Operator+"RestoreTableWithSettings", object{"BackupArn": member.BackupArn, "TargetTableName": member.TableName}, nil)
+		if !client.IsType(err, "LimitExceededException") || sleep(ctx, pause) != nil {
+			return err
+		}
+		tally.note(member.TableName, "")
 	}
 }
 
