@@ -48,14 +48,14 @@ func TestMapsDoNotWaitForAPlanButStillProveTheTerm(t *testing.T) {
 		var changed atomic.Bool
 		go l.with(func(*controller.Controller, time.Duration) { changed.Store(true) })
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
+		context.AfterFunc(ctx, func() { close(plan) })
 		if _, err := s.GetRoutes(ctx, &wire.TableNames{Names: []string{"players"}}); err != nil || commits.Load() == before {
 			t.Errorf("a call for maps ended with %v, after %d commits", err, commits.Load()-before)
 		}
 		if synctest.Wait(); changed.Load() {
 			t.Error("the controller was changed while a plan was being made")
 		}
-		close(plan)
+		cancel()
 		if synctest.Wait(); !changed.Load() {
 			t.Error("a change still waits after the plan")
 		}
