@@ -14,7 +14,7 @@ COPY README.md CHANGELOG.md ./
 RUN deploy/release "$VERSION" "$TARGETARCH" && mv dist/heatsink-*-linux-"$TARGETARCH" /heatsink
 
 # A node's or control's restart mark is in /dev/shm, which a container loses when it is restarted.
-# Mount the host's there: docs/operations.md, "When a process waits", says why.
+# Mount the host's there: docs/runbooks/power-cut.md says why.
 FROM scratch
 # The authorities are for backups to S3.
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/

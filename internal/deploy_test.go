@@ -21,6 +21,22 @@ func TestTheSystemdUnitsCanWriteTheDocumentedBackupFolder(t *testing.T) {
 	}
 }
 
+func TestEveryAlertLinksToItsRunbook(t *testing.T) {
+	const file = "deploy/prometheus/alerts.yml"
+	pages, rules := read(t, ".md"), strings.Split(read(t, file)[file], "- alert: ")[1:]
+	if len(rules) == 0 {
+		t.Fatalf("%s has no alerts", file)
+	}
+	for _, rule := range rules {
+		alert, _, _ := strings.Cut(rule, "\n")
+		link := strings.Join(matches(`runbook: (\S+)`, rule), " ")
+		page, anchor, _ := strings.Cut(link, "#")
+		if anchor != strings.ToLower(alert) || !slices.Contains(anchors(pages[page]), anchor) {
+			t.Errorf("the runbook of %s is %q, which isn't a section of that name", alert, link)
+		}
+	}
+}
+
 func TestTheExamplesAreFitForProduction(t *testing.T) {
 	var systemd string
 	for _, file := range read(t, ".env") {

@@ -88,6 +88,8 @@ wrong answers don't suffer from that. Latencies do.
 
 **Speed and size**
 
+- [operating-rules](operating-rules.md): the thresholds and reasons that the runbooks leave out
+- [request-limits](request-limits.md): every limit on a request, and what is not bounded yet
 - [measuring](measuring.md): how not to flatter
 - [intervals](intervals.md): how many openings it takes to tell 1.1 from 1.2, and what the instrument first showed
 - [game-servers](game-servers.md): shared pools and the SDKs' retries, imitated and checked

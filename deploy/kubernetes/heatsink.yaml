@@ -1,6 +1,6 @@
 # Five control processes, six nodes and two routers. This has not been run on a cluster.
 # Build the image from this source, with deploy/Dockerfile.
-# docs/operations.md, "Releases, containers and Kubernetes", has the commands that come before it.
+# docs/operations.md, "Containers and Kubernetes", has the commands that come before it.
 apiVersion: v1
 kind: ConfigMap
 metadata: {name: heatsink}

@@ -1,4 +1,4 @@
-# docs/operations.md says what to do about each alert.
+# Each alert's runbook is a path in the source tree and in a release's archive. Have your notifications put the address of your copy before it.
 #
 # Refusals of hot keys raise none, however many there are: that is the store doing its job.
 groups:
@@ -10,37 +10,49 @@ groups:
           / sum(rate(heatsink_requests_total{outcome!~"hot-key|rejected"}[2m])) > 0.01
         for: 3m
         labels: {severity: page}
-        annotations: {summary: "Over 1% of requests are unreachable, busy or unknown."}
+        annotations:
+          summary: "Over 1% of requests are unreachable, busy or unknown."
+          runbook: docs/runbooks/alerts.md#heatsinkrequestsfailing
 
       - alert: HeatsinkPartitionsLeaderless
         expr: max(heatsink_control_leaderless_partitions) > 0
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "Some partitions have no leader, so their keys are refused."}
+        annotations:
+          summary: "Some partitions have no leader, so their keys are refused."
+          runbook: docs/runbooks/alerts.md#heatsinkpartitionsleaderless
 
       - alert: HeatsinkControlDown
         expr: absent(heatsink_control_elected == 1)
         for: 2m
         labels: {severity: page}
-        annotations: {summary: "No control process is elected, so nothing is repaired."}
+        annotations:
+          summary: "No control process is elected, so nothing is repaired."
+          runbook: docs/runbooks/alerts.md#heatsinkcontroldown
 
       - alert: HeatsinkDiskFull
         expr: heatsink_node_disk_full == 1
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "A node's disk is down to its reserve."}
+        annotations:
+          summary: "A node's disk is down to its reserve."
+          runbook: docs/runbooks/alerts.md#heatsinkdiskfull
 
       - alert: HeatsinkBystandersRefused
         expr: sum(rate(heatsink_requests_total{outcome="partition-ceiling"}[2m])) > 1
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "Keys that aren't hot are refused at a partition's ceiling."}
+        annotations:
+          summary: "Keys that aren't hot are refused at a partition's ceiling."
+          runbook: docs/runbooks/alerts.md#heatsinkbystandersrefused
 
       - alert: HeatsinkOverBudget
         expr: sum(rate(heatsink_requests_total{outcome="table-budget"}[2m])) > 1
         for: 15m
         labels: {severity: ticket}
-        annotations: {summary: "A table's ordinary traffic is over its budget."}
+        annotations:
+          summary: "A table's ordinary traffic is over its budget."
+          runbook: docs/runbooks/alerts.md#heatsinkoverbudget
 
       - alert: HeatsinkRequestsSlow
         expr: |
@@ -48,48 +60,64 @@ groups:
             rate(heatsink_request_seconds_bucket{call=~"(Get|Put|Update|Delete)Item"}[5m]))) > 0.1
         for: 10m
         labels: {severity: ticket}
-        annotations: {summary: "The p99 of single-item requests is over 100 ms."}
+        annotations:
+          summary: "The p99 of single-item requests is over 100 ms."
+          runbook: docs/runbooks/alerts.md#heatsinkrequestsslow
 
       - alert: HeatsinkPartitionsUnhealthy
         expr: max(heatsink_control_unhealthy_partitions) > 0
         for: 30m
         labels: {severity: ticket}
-        annotations: {summary: "Some partitions have long been short of a replica."}
+        annotations:
+          summary: "Some partitions have long been short of a replica."
+          runbook: docs/runbooks/alerts.md#heatsinkpartitionsunhealthy
 
       # Not "for": an election of control hides the problem until the job has failed again.
       - alert: HeatsinkBackupHeldUp
         expr: sum_over_time((max(heatsink_control_backups_held_up) > bool 0)[15m:1m]) >= 10
         labels: {severity: ticket}
-        annotations: {summary: "A backup or restore keeps failing."}
+        annotations:
+          summary: "A backup or restore keeps failing."
+          runbook: docs/runbooks/alerts.md#heatsinkbackupheldup
 
       - alert: HeatsinkProcessDown
         expr: up{job="heatsink"} == 0
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "A process doesn't answer Prometheus."}
+        annotations:
+          summary: "A process doesn't answer Prometheus."
+          runbook: docs/runbooks/alerts.md#heatsinkprocessdown
 
       - alert: HeatsinkProcessWaiting
         expr: heatsink_ready == 0
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "A process runs but can't do its job; its /readyz says why."}
+        annotations:
+          summary: "A process runs but can't do its job; its /readyz says why."
+          runbook: docs/runbooks/alerts.md#heatsinkprocesswaiting
 
       - alert: HeatsinkProcessRestarting
         expr: changes(process_start_time_seconds{job="heatsink"}[30m]) > 3
         labels: {severity: ticket}
-        annotations: {summary: "A process keeps restarting."}
+        annotations:
+          summary: "A process keeps restarting."
+          runbook: docs/runbooks/alerts.md#heatsinkprocessrestarting
 
       - alert: HeatsinkNodeCutOff
         expr: heatsink_node_peers_dead > 2 * heatsink_node_peers_alive
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "A node can't reach most of its peers."}
+        annotations:
+          summary: "A node can't reach most of its peers."
+          runbook: docs/runbooks/alerts.md#heatsinknodecutoff
 
       - alert: HeatsinkNodeSlow
         expr: heatsink_node_slow == 1
         for: 15m
         labels: {severity: ticket}
-        annotations: {summary: "A node is far slower than its peers."}
+        annotations:
+          summary: "A node is far slower than its peers."
+          runbook: docs/runbooks/alerts.md#heatsinknodeslow
 
       - alert: HeatsinkDiskSlow
         expr: |
@@ -97,21 +125,30 @@ groups:
           or heatsink_node_disk_stalled == 1
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "A node's disk takes over 50 ms to sync."}
+        annotations:
+          summary: "A node's disk takes over 50 ms to sync."
+          runbook: docs/runbooks/alerts.md#heatsinkdiskslow
 
       - alert: HeatsinkClockWrong
         expr: abs(heatsink_clock_skew_seconds) > 60
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "A machine's clock is over a minute from the time that most nodes agree on."}
+        annotations:
+          summary: "A machine's clock is over a minute from the time that most nodes agree on."
+          runbook: docs/runbooks/alerts.md#heatsinkclockwrong
+
       - alert: HeatsinkRouterFull
         expr: avg_over_time(heatsink_router_capacity_used_ratio[5m]) > 0.5
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "A router holds over half the requests that it can."}
+        annotations:
+          summary: "A router holds over half the requests that it can."
+          runbook: docs/runbooks/alerts.md#heatsinkrouterfull
 
       - alert: HeatsinkRouterOutOfTouch
         expr: heatsink_router_out_of_touch == 1 and on () heatsink_control_elected == 1
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "A router can't reach control, so it hears of no revoked key."}
+        annotations:
+          summary: "A router can't reach control, so it hears of no revoked key."
+          runbook: docs/runbooks/alerts.md#heatsinkrouteroutoftouch

@@ -15,7 +15,9 @@ tests:
         eval_time: 40m
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: "Over 1% of requests are unreachable, busy or unknown."}
+            exp_annotations:
+              summary: "Over 1% of requests are unreachable, busy or unknown."
+              runbook: docs/runbooks/alerts.md#heatsinkrequestsfailing
   - name: but not for one failover
     interval: 1m
     input_series:
@@ -32,7 +34,9 @@ tests:
         eval_time: 40m
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: "Some partitions have no leader, so their keys are refused."}
+            exp_annotations:
+              summary: "Some partitions have no leader, so their keys are refused."
+              runbook: docs/runbooks/alerts.md#heatsinkpartitionsleaderless
   - name: but not for an election
     interval: 1m
     input_series:
@@ -48,7 +52,9 @@ tests:
         eval_time: 40m
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: "No control process is elected, so nothing is repaired."}
+            exp_annotations:
+              summary: "No control process is elected, so nothing is repaired."
+              runbook: docs/runbooks/alerts.md#heatsinkcontroldown
   - name: but not for one of three elected
     interval: 1m
     input_series:
@@ -65,7 +71,9 @@ tests:
         eval_time: 40m
         exp_alerts:
           - exp_labels: {severity: page, instance: a}
-            exp_annotations: {summary: "A node's disk is down to its reserve."}
+            exp_annotations:
+              summary: "A node's disk is down to its reserve."
+              runbook: docs/runbooks/alerts.md#heatsinkdiskfull
   - name: but not for room again
     interval: 1m
     input_series:
@@ -81,7 +89,9 @@ tests:
         eval_time: 40m
         exp_alerts:
           - exp_labels: {severity: ticket}
-            exp_annotations: {summary: "Keys that aren't hot are refused at a partition's ceiling."}
+            exp_annotations:
+              summary: "Keys that aren't hot are refused at a partition's ceiling."
+              runbook: docs/runbooks/alerts.md#heatsinkbystandersrefused
   - name: but not for only hot keys refused
     interval: 1m
     input_series:
@@ -98,7 +108,9 @@ tests:
         eval_time: 40m
         exp_alerts:
           - exp_labels: {severity: ticket}
-            exp_annotations: {summary: "A table's ordinary traffic is over its budget."}
+            exp_annotations:
+              summary: "A table's ordinary traffic is over its budget."
+              runbook: docs/runbooks/alerts.md#heatsinkoverbudget
   - name: but not for five minutes over
     interval: 1m
     input_series:
@@ -116,7 +128,9 @@ tests:
         eval_time: 40m
         exp_alerts:
           - exp_labels: {severity: ticket}
-            exp_annotations: {summary: "The p99 of single-item requests is over 100 ms."}
+            exp_annotations:
+              summary: "The p99 of single-item requests is over 100 ms."
+              runbook: docs/runbooks/alerts.md#heatsinkrequestsslow
   - name: but not for slow scans
     interval: 1m
     input_series:
@@ -134,7 +148,9 @@ tests:
         eval_time: 40m
         exp_alerts:
           - exp_labels: {severity: ticket}
-            exp_annotations: {summary: "Some partitions have long been short of a replica."}
+            exp_annotations:
+              summary: "Some partitions have long been short of a replica."
+              runbook: docs/runbooks/alerts.md#heatsinkpartitionsunhealthy
   - name: but not for a repair that ends
     interval: 1m
     input_series:
@@ -150,7 +166,9 @@ tests:
         eval_time: 40m
         exp_alerts:
           - exp_labels: {severity: ticket, instance: a, job: heatsink}
-            exp_annotations: {summary: "A process doesn't answer Prometheus."}
+            exp_annotations:
+              summary: "A process doesn't answer Prometheus."
+              runbook: docs/runbooks/alerts.md#heatsinkprocessdown
   - name: but not for a restart
     interval: 1m
     input_series:
@@ -166,7 +184,9 @@ tests:
         eval_time: 40m
         exp_alerts:
           - exp_labels: {severity: ticket, instance: a}
-            exp_annotations: {summary: "A process runs but can't do its job; its /readyz says why."}
+            exp_annotations:
+              summary: "A process runs but can't do its job; its /readyz says why."
+              runbook: docs/runbooks/alerts.md#heatsinkprocesswaiting
   - name: but not for a start
     interval: 1m
     input_series:
@@ -182,7 +202,9 @@ tests:
         eval_time: 40m
         exp_alerts:
           - exp_labels: {severity: ticket, instance: a, job: heatsink}
-            exp_annotations: {summary: "A process keeps restarting."}
+            exp_annotations:
+              summary: "A process keeps restarting."
+              runbook: docs/runbooks/alerts.md#heatsinkprocessrestarting
   - name: but not for an upgrade
     interval: 1m
     input_series:
@@ -199,7 +221,9 @@ tests:
         eval_time: 40m
         exp_alerts:
           - exp_labels: {severity: ticket, instance: a}
-            exp_annotations: {summary: "A node can't reach most of its peers."}
+            exp_annotations:
+              summary: "A node can't reach most of its peers."
+              runbook: docs/runbooks/alerts.md#heatsinknodecutoff
   - name: but not for one zone of three down
     interval: 1m
     input_series:
@@ -216,7 +240,9 @@ tests:
         eval_time: 40m
         exp_alerts:
           - exp_labels: {severity: ticket, instance: a}
-            exp_annotations: {summary: "A node is far slower than its peers."}
+            exp_annotations:
+              summary: "A node is far slower than its peers."
+              runbook: docs/runbooks/alerts.md#heatsinknodeslow
   - name: but not for a few minutes of it
     interval: 1m
     input_series:
@@ -233,7 +259,9 @@ tests:
         eval_time: 40m
         exp_alerts:
           - exp_labels: {severity: ticket, instance: a}
-            exp_annotations: {summary: "A node's disk takes over 50 ms to sync."}
+            exp_annotations:
+              summary: "A node's disk takes over 50 ms to sync."
+              runbook: docs/runbooks/alerts.md#heatsinkdiskslow
   - name: but not for an idle node
     interval: 1m
     input_series:
@@ -250,7 +278,9 @@ tests:
         eval_time: 40m
         exp_alerts:
           - exp_labels: {severity: ticket, instance: a}
-            exp_annotations: {summary: "A router holds over half the requests that it can."}
+            exp_annotations:
+              summary: "A router holds over half the requests that it can."
+              runbook: docs/runbooks/alerts.md#heatsinkrouterfull
   - name: but not for a moment's backlog
     interval: 1m
     input_series:
@@ -266,7 +296,9 @@ tests:
         eval_time: 40m
         exp_alerts:
           - exp_labels: {severity: ticket, instance: a}
-            exp_annotations: {summary: "A machine's clock is over a minute from the time that most nodes agree on."}
+            exp_annotations:
+              summary: "A machine's clock is over a minute from the time that most nodes agree on."
+              runbook: docs/runbooks/alerts.md#heatsinkclockwrong
   - name: but not for a few seconds
     interval: 1m
     input_series:
@@ -283,7 +315,9 @@ tests:
         eval_time: 40m
         exp_alerts:
           - exp_labels: {severity: ticket, instance: a}
-            exp_annotations: {summary: "A router can't reach control, so it hears of no revoked key."}
+            exp_annotations:
+              summary: "A router can't reach control, so it hears of no revoked key."
+              runbook: docs/runbooks/alerts.md#heatsinkrouteroutoftouch
   - name: but not for control being down, which has its own alert
     interval: 1m
     input_series:
@@ -301,7 +335,9 @@ tests:
         eval_time: 40m
         exp_alerts:
           - exp_labels: {severity: ticket}
-            exp_annotations: {summary: "A backup or restore keeps failing."}
+            exp_annotations:
+              summary: "A backup or restore keeps failing."
+              runbook: docs/runbooks/alerts.md#heatsinkbackupheldup
   - name: but not for a failover during a backup
     interval: 1m
     input_series:

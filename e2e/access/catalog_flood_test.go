@@ -14,7 +14,7 @@ import (
 	. "heatsink/internal/lab/e2etest"
 )
 
-// A guest has the limited key of docs/operations.md. It gives each of its 20 tables the largest tags, which is 1.5 MB in all,
+// A guest has the limited key of docs/security.md. It gives each of its 20 tables the largest tags, which is 1.5 MB in all,
 // and then keeps removing a tag that isn't there. Each such call rewrites the table's record. If nothing paced them, and etcd kept
 // every version for five minutes, the catalog would soon have gigabytes. This test stops long before that.
 func TestAGuestCannotFillTheCatalogWithCallsThatChangeNothing(t *testing.T) {

@@ -76,7 +76,7 @@ func (s site) distribute() {
 	}
 }
 
-// rotate does as docs/operations.md says.
+// rotate does as docs/security.md says.
 func (s site) rotate(ctx context.Context, step string, revision int) error {
 	s.run("secrets", "rotate", step)
 	s.distribute()

@@ -39,7 +39,7 @@ func TestAPassingIOErrorOnTwoNodesLosesNoTable(t *testing.T) {
 	}
 }
 
-// These are the steps of "The way back from a store that was set aside" in docs/operations.md.
+// These are the steps of "Putting a damaged store back" in docs/runbooks/disks.md.
 func TestStoresThatWereSetAsideCanBePutBack(t *testing.T) {
 	t.Parallel()
 	rig := Start(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)

@@ -70,7 +70,7 @@ func TestTablesKeysAndCallersAddNoSeriesButTheTopTables(t *testing.T) {
 // promtool's own tests make up their series, so they would pass with a misspelt name.
 func TestAlertsAndTheDashboardUseRealSeries(t *testing.T) {
 	t.Parallel()
-	rules, guide := source(t, "deploy/prometheus/alerts.yml"), source(t, "docs/operations.md")
+	rules := source(t, "deploy/prometheus/alerts.yml")
 	s := start(t, cluster.Config{}, "players")
 	s.heat("players")
 	s.await("status", "HURTING")
@@ -91,11 +91,6 @@ func TestAlertsAndTheDashboardUseRealSeries(t *testing.T) {
 			if !slices.ContainsFunc(series, pattern.MatchString) {
 				t.Errorf("no member has a series like %s", pattern)
 			}
-		}
-	}
-	for _, alert := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(rules, -1) {
-		if !strings.Contains(guide, alert[1]) {
-			t.Errorf("docs/operations.md doesn't say what to do about %s", alert[1])
 		}
 	}
 }

@@ -92,7 +92,7 @@ func TestReshapingAndRetiringByHand(t *testing.T) {
 	}
 }
 
-// This follows docs/operations.md, under "When a process waits".
+// This follows docs/runbooks/power-cut.md.
 func TestAWaitingReplicaSaysForWhomAndCanBeReleased(t *testing.T) {
 	t.Parallel()
 	for name, release := range map[string]func(s site, dead, waiting *cluster.Member){

@@ -16,7 +16,7 @@ import (
 	"heatsink/internal/router/dynamo"
 )
 
-// This follows docs/operations.md, under "Adding, retiring and replacing machines": each node gets a new
+// This follows docs/runbooks/machines.md: each node gets a new
 // disk, "one zone at a time, and go on only when heatsink status --check succeeds".
 func TestReplacingDisksZoneByZoneLosesNothing(t *testing.T) {
 	if !clustertest.Long() {

@@ -120,7 +120,7 @@ func TestABitFlippedOutsideTheRecordsCausesNoCrashLoop(t *testing.T) {
 }
 
 // A damaged folder is kept whole when its process takes another's copy. Here it is later all that is
-// left, and the operator has mended it. This is the way back that docs/operations.md gives.
+// left, and the operator has mended it. This is the way back that docs/runbooks/old-catalog.md gives.
 func TestALogThatWasSetAsideCanBePutBack(t *testing.T) {
 	t.Parallel()
 	r := start(t, cluster.Config{Controls: 3})

@@ -108,7 +108,7 @@ func rotationWithACrash(e *episode) error {
 	return errors.Join(rotate(e, "finish", e.Members()), e.whole())
 }
 
-// rotate takes one step, and waits for the members to have it, as docs/operations.md says.
+// rotate takes one step, and waits for the members to have it, as docs/security.md says.
 func rotate(e *episode, step string, members []member) error {
 	const series = "heatsink_secrets_revision"
 	ctx, cancel := context.WithTimeout(e.ctx, recoveryLimit)

@@ -26,7 +26,7 @@ func (st *stage) wayBackTo(name string) func() {
 	}
 }
 
-// putBackInTurn puts two stores back, as docs/operations.md says, and wants the partition whole with no word from an operator.
+// putBackInTurn puts two stores back, as docs/runbooks/disks.md says, and wants the partition whole with no word from an operator.
 // The second is slow to hear the first one's answer, so that one and the leader, a, can commit whatever a has in its log meanwhile.
 func (st *stage) putBackInTurn(first, second func(), secondsName string) {
 	st.t.Helper()
