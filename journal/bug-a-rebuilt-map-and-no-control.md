@@ -7,4 +7,4 @@ Found by a tester.
 **Cause.** The router had been told that its map was out of date, and dropped it before it could fetch the new one.
 
 **Why it stays.** A map is rebuilt because it may be false: it may lead to a thief's node, and its routes would outrank the true ones. A router that went on with it could give wrong answers, so it waits. That is reasoned; no other way was tried.
-[The operator's steps](../docs/operations.md#rotating-certificates) say to keep control up afterwards.
+[The operator's steps](../docs/security.md#rotating-certificates) say to keep control up afterwards.

@@ -14,7 +14,7 @@ When that happened to two nodes within one refill, their partitions had no major
   to new tables under a new manifest, and syncs both, so no code was needed, only a test: it reopens the very same unsynced files, and then cuts the power.
 - *Pebble can report a failed read as corruption* (assumed, not traced). So no run in which a read has failed condemns the store. Real corruption is met again by the next.
 
-The [way back](../docs/operations.md#the-way-back-from-a-store-that-was-set-aside) from `damaged-*` is now documented and tested.
+The [way back](../docs/runbooks/disks.md#putting-a-damaged-store-back) from `damaged-*` is now documented and tested.
 
 **Cost.** A bad sector takes 10 s longer to be given up. A disk that fails every sync makes its node exit at every start, as it did before, but with its store kept.
 One file that is unreadable for over 10 s while the rest of its disk works still costs the store, which can be put back. The disks in these tests are simulated; no real bad sector was tried.

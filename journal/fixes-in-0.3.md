@@ -4,7 +4,7 @@ The [changelog](../CHANGELOG.md) says what a user gains and must do. This is the
 
 - Within a hot key, [the hottest items are refused first](../docs/fairness.md#the-items-of-a-hot-key). A flood on one item used to get the other items under its partition key refused as often.
 - Beside a surge, a bystander whose item cost more than a few percent of the table's budget could wait 3 s and be refused. Its tokens are now gathered ahead of the hot keys'.
-- **[Going back to an old catalog](../docs/operations.md#going-back-to-an-old-catalog) keeps later tables and changes**, even if control's folders are empty. It could lose writes, and bring back a time to live that had been turned off.
+- **[Going back to an old catalog](../docs/runbooks/old-catalog.md) keeps later tables and changes**, even if control's folders are empty. It could lose writes, and bring back a time to live that had been turned off.
   After control's machines have rebooted, no table can be created while two nodes or more are down, so `remove` the nodes that you have replaced.
 - A late copy of a call that met a limit has no effect, nor has one of a split of a table that didn't exist. A merge that has begun is never rejected.
 - A raised budget splits a partition into just as many as it needs, where 65 became 128. So an access key can no longer pass its limit on partitions with a well-timed raise.
@@ -108,9 +108,9 @@ The [changelog](../CHANGELOG.md) says what a user gains and must do. This is the
 - A backup folder that hangs, as an NFS mount can, no longer stops control, or keeps a node from stopping. A call on it is given up after 2 minutes.
 - A damaged `OPTIONS-*` file in a node's store, or a damaged `HEATSINK` file in any `--dir`, no longer stops every start.
 - A failed read or sync no longer costs a node its store: it exits, and carries on when restarted. Only corruption, a missing file, or a file that stays unreadable for 10 s on a working disk sets the store aside.
-  What is set aside is kept whole, and [can be put back](../docs/operations.md#the-way-back-from-a-store-that-was-set-aside). A start reads the store's log twice.
+  What is set aside is kept whole, and [can be put back](../docs/runbooks/disks.md#putting-a-damaged-store-back). A start reads the store's log twice.
   A leader that has no majority no longer gives a refilled store its vote, which could leave the partition waiting for `trust-disks` once the old stores were back.
-- `status --check` fails while a partition has two replicas in one zone of three or more. It passed, so [replacing disks a zone at a time](../docs/operations.md#adding-retiring-and-replacing-machines) could destroy data. Expect to wait longer between zones.
+- `status --check` fails while a partition has two replicas in one zone of three or more. It passed, so [replacing disks a zone at a time](../docs/runbooks/machines.md) could destroy data. Expect to wait longer between zones.
 - A node's new `/replicatedz` passes only once it has been refilled. **Change the readiness probe of nodes under Kubernetes to it**, as the example does.
 - A `dev` cluster that has stopped no longer loses its ports to another that the same user starts.
 - Connections that have yet to send a signed request, their TLS handshakes, and pages of the console take turns on a quarter of a router's cores. The console ignores `Range`.
@@ -159,10 +159,10 @@ The [changelog](../CHANGELOG.md) says what a user gains and must do. This is the
 - A node that is short of CPU no longer takes a slow read for a stalled disk, and falls silent.
 - A hot key that is alone in its partition returns as soon as any other after its leader pauses. It took 5 s.
 - As a surge on hundreds of keys fills the links, far fewer bystanders wait over a second. Routers now share a node by their backlogs.
-- A node or control process whose folder has lost a file, or has had an earlier copy unpacked over it, is [found damaged and refilled](../docs/operations.md#when-a-disk-fails). A node could pass for the latest, and lose acknowledged writes.
+- A node or control process whose folder has lost a file, or has had an earlier copy unpacked over it, is [found damaged and refilled](../docs/runbooks/disks.md). A node could pass for the latest, and lose acknowledged writes.
 - A `--mark-dir` inside `--dir`, or on the same disk, is refused. One that is missing is made.
 - Access keys [share the places for backups](../docs/backups.md), and take turns at each node. One key could take them all.
-- A node's report changes the catalog's map of a table only once the table's nodes confirm it. [`heatsink rebuild-map`](../docs/operations.md#rotating-certificates) mends a map that is false.
+- A node's report changes the catalog's map of a table only once the table's nodes confirm it. [`heatsink rebuild-map`](../docs/security.md#rotating-certificates) mends a map that is false.
 - A captured write can't be applied again by padding its signed ID, and Heatsink's own client signs its IDs.
 - A write that a paused router held [never applies twice](../docs/reference.md#request-ids), however late it comes. IDs are now kept for at least 26 minutes, which takes more disk.
 - A table that is made again with another key schema is served by every router as soon as it is `ACTIVE`.

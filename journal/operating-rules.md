@@ -9,11 +9,11 @@ It became [a short page](../docs/operations.md) and [runbooks](../docs/runbooks/
 |---|---|---|
 | is full | Below `--reserve` it hands its leaderships over, and after `--grace` its replicas are moved to nodes that have room, until it has some too. For an hour it then gets back no more than three quarters of what it held. A partition with two such nodes serves reads and refuses writes, saying that the disks are full. It recovers once a quarter more than that has been free for 2 s. | When a write fails it restarts itself, keeping its process ID, and resumes once about 200 MiB are free, more for a large catalog. |
 | stalls | Its busy partitions have new leaders in about a second, or two to four if a shard is stuck. It comes back if the disk does, and exits after 30 s if not. | If it is the elected one, another takes over once it next tries to write. It too exits after 30 s. |
-| fails a sync or a read, or has a corrupt file | It exits. After a failed sync or read it keeps its store, and carries on once the disk works. If a file is corrupt, or stays unreadable for 10 s at the next start on a disk that otherwise works, it sets the store aside, whole, as `damaged-*` in `--dir`, and is refilled. Delete that folder once the cluster is healthy, and [not before](../docs/operations.md#the-way-back-from-a-store-that-was-set-aside). If it takes more room than is free above `--reserve`, the node deletes it itself, once control sees that every partition has a majority without it. | It exits or leaves the catalog, rejoins with another's copy, and keeps its own as `damaged-*` in `--dir`. Delete that folder once the cluster is healthy. If it has the only copy, all wait for you. |
-| has lost a file, or has had an earlier copy unpacked over it | If writes are missing from the middle of its history, it sets the store aside as it starts, and is refilled. If only the latest are, it is [an old copy](../docs/operations.md#when-a-process-waits). If none are, it carries on. | It rejoins with another's copy, unless nothing is missing. If it has the only copy and that has a gap, it waits for you. |
+| fails a sync or a read, or has a corrupt file | It exits. After a failed sync or read it keeps its store, and carries on once the disk works. If a file is corrupt, or stays unreadable for 10 s at the next start on a disk that otherwise works, it sets the store aside, whole, as `damaged-*` in `--dir`, and is refilled. Delete that folder once the cluster is healthy, and [not before](../docs/runbooks/disks.md#putting-a-damaged-store-back). If it takes more room than is free above `--reserve`, the node deletes it itself, once control sees that every partition has a majority without it. | It exits or leaves the catalog, rejoins with another's copy, and keeps its own as `damaged-*` in `--dir`. Delete that folder once the cluster is healthy. If it has the only copy, all wait for you. |
+| has lost a file, or has had an earlier copy unpacked over it | If writes are missing from the middle of its history, it sets the store aside as it starts, and is refilled. If only the latest are, it is [an old copy](../docs/runbooks/power-cut.md). If none are, it carries on. | It rejoins with another's copy, unless nothing is missing. If it has the only copy and that has a gap, it waits for you. |
 
 A control process verifies a copy of the catalog before it takes it. If the elected one has sent a damaged copy, it checks its own file and leaves.
-One that finds that the others have gone on without it, as after `trust-disks`, keeps its own copy as `overruled-*`. Only its log says so. Delete that once you know that no access key is missing, or [go back to it](../docs/operations.md#going-back-to-an-old-catalog).
+One that finds that the others have gone on without it, as after `trust-disks`, keeps its own copy as `overruled-*`. Only its log says so. Delete that once you know that no access key is missing, or [go back to it](../docs/runbooks/old-catalog.md).
 
 ## Full disks
 
@@ -37,7 +37,7 @@ after 2 s, which is enough to delete a table, since it is at least half as large
 That takes a majority of all the nodes, so
 while half are down, a process that starts has only its own clock. If most of the nodes are wrong together, the dates of UUIDv7s follow them. If the routers are wrong with them, [signatures are rejected](bug-h25-all-restart-with-clocks-ahead.md).
 
-Time to live is more cautious: it deletes only by a date that most nodes and most routers have reached, not counting jumps. Processes hand that date on to those that restart, and each node leaves it beside [its mark](../docs/operations.md#when-a-process-waits). So while clocks are ahead, **don't reboot the whole cluster at once**.
+Time to live is more cautious: it deletes only by a date that most nodes and most routers have reached, not counting jumps. Processes hand that date on to those that restart, and each node leaves it beside [its mark](../docs/runbooks/power-cut.md). So while clocks are ahead, **don't reboot the whole cluster at once**.
 If all clocks started behind and were then stepped forward, or all machines slept, items expire late by as much, and the nodes log that. Once the clocks are right, stop every process, control included, delete the files `heatsink-*-date` in each node's `--mark-dir` (by default `/dev/shm`), and then start them again. A restart alone changes nothing, except of `dev`, which deletes them as it stops.
 A node that has restarted expires nothing until it has heard the date from control, which needs a router to be up.
 
@@ -54,7 +54,7 @@ peers, and the nodes that repair it, are in its own. Routers and control serve a
 - **Cells are a preference, as zones are.** A replica goes to another cell sooner than share a zone, or wait for repair. Nodes that are down still count, so losing a zone changes no cell. `remove` the nodes that are gone for good.
 - **A cluster that comes from 0.2, or has just passed 90 nodes, moves only its tables of more than 16 partitions.** That copies about three quarters of their replicas once, at the pace of ordinary balancing. Smaller tables stay where they are until they outgrow that, or until repair or balancing moves them. Nodes of such a cluster have about 40 peers, where others have 24.
 
-Each node keeps its cell's number on its disk, so [going back to an old catalog](../docs/operations.md#going-back-to-an-old-catalog) leaves the cells as they were.
+Each node keeps its cell's number on its disk, so [going back to an old catalog](../docs/runbooks/old-catalog.md) leaves the cells as they were.
 
 ## Memory and background work
 
@@ -63,7 +63,7 @@ Each node keeps its cell's number on its disk, so [going back to an old catalog]
 | `--ceiling` | The most that one key can be served, but for [shared reads](../docs/reference.md#shared-reads) and [combined writes](../docs/reference.md#combined-writes), and the most that one partition can take from its node. The default of 500 suits tests, and the examples in `deploy/` have 10,000. Set it to half of what one partition can write, or less: `heatsink bench peak --partitions 1 --reads 0 --item-size 1000` measures that. With three nodes and a router on six cores of a busy AMD EPYC, it gave 19,600 to 22,500 writes a second in three runs of 4 s. At 9,000 a second under a ceiling of 10,000, nothing was refused and the p99 was 12 to 17 ms. A table starts with enough partitions for each one's share of the budget to be at most half the ceiling, so a higher one also means fewer partitions. |
 | `--grace` | Longer than a reboot, or every reboot moves a node's whole data. The default of 20 s suits tests; `control.env` has 10 minutes. Failover doesn't wait for it: only rebuilding does. |
 | `--cache` | Up to half of a node's memory, once 2 GiB are set aside for writes and catching up. Under reads a released binary takes about 1.4 times its cache. An idle replica takes about 10 to 30 KiB besides. A catch-up takes [about 100 MiB of entries for each shard at most](bug-h9-memory.md#in-a-catch-up), and a leader may queue 128 MiB for each node that is catching up. |
-| `--reserve` | Enough to compact in, such as 10 GiB. Below it the node hands its leaderships over, and takes no writes but [deletes](../docs/operations.md#when-a-disk-fails). |
+| `--reserve` | Enough to compact in, such as 10 GiB. Below it the node hands its leaderships over, and takes no writes but [deletes](../docs/runbooks/disks.md). |
 | `--snapshot-rate` | Leave it unset, unless rebuilding must keep below some rate on the network. A partition's other replicas keep the log of its writes until the rebuild ends, so a lower rate needs more free disk. |
 | `--shards` | A table is admitted and replicated by one thread on each node, so more shards help only a node with several busy tables. |
 
