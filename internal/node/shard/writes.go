@@ -194,7 +194,7 @@ func (q *itemQueue) take(most int, combined bool) []*call {
 		} else {
 			q.w.l.s.route(c)
 		}
-		if c.req.Step.Is(wire.Step_COMMIT) { // only its evaluation tells which ID it records, and so whose retries must wait
+		if c.req.Step.Releases() { // only its evaluation tells which ID it records, and so whose retries must wait
 			break
 		}
 	}

@@ -16,6 +16,7 @@ var modelAnchors = [...]int{0, 2}
 
 type modelItem struct {
 	lock    int8 // one more than the attempt that has it
+	fails   bool // the lock holds a failure, and no write
 	effects int8
 	record  int8 // of the transaction's ID: 1 for a success, -1 for a failure
 }
@@ -23,6 +24,7 @@ type modelItem struct {
 type modelAttempt struct {
 	prepared, released uint8 // the items that have said so
 	decide, abort      bool  // its router has sent that
+	failing            bool  // some item has said that it does
 	void, commitment   bool  // at its anchor
 	saidYes, saidNo    bool  // the anchor has, to anyone
 	committed          bool  // ever
@@ -62,10 +64,14 @@ func (s modelState) successors(flaw string, yield func(modelState)) {
 				})
 				continue
 			}
-			on(fresh, i, fail)
+			on(fresh, i, func(_ *modelState, a *modelAttempt, it *modelItem) { it.lock, it.fails, a.failing = me, true, true })
+			on(it.lock == me && it.fails && (a.failing || a.saidYes), i, func(next *modelState, a *modelAttempt, it *modelItem) {
+				it.lock, it.fails = 0, false
+				fail(next, a, it)
+			})
 			on(fresh, i, func(_ *modelState, a *modelAttempt, it *modelItem) { it.lock, a.prepared = me, a.prepared|1<<i })
-			on(it.lock == me && (a.abort || a.saidNo), i, func(_ *modelState, _ *modelAttempt, it *modelItem) { it.lock = 0 })
-			on(it.lock == me && a.saidYes, i, func(_ *modelState, _ *modelAttempt, it *modelItem) {
+			on(it.lock == me && (a.abort || a.saidNo), i, func(_ *modelState, _ *modelAttempt, it *modelItem) { it.lock, it.fails = 0, false })
+			on(it.lock == me && !it.fails && (a.saidYes || a.failing && flaw == "a failure is recorded by a commit"), i, func(_ *modelState, _ *modelAttempt, it *modelItem) {
 				if it.lock, it.effects = 0, it.effects+1; flaw != "only the anchor records the ID" {
 					it.record = 1
 				}
@@ -127,7 +133,7 @@ func TestTheModelOfTheCommitProtocolIsSafe(t *testing.T) {
 func TestTheModelNeedsEachOfItsRules(t *testing.T) {
 	for _, flaw := range []string{
 		"failures aren't recorded", "a decision ignores locks", "a decision ignores the epoch",
-		"only the anchor records the ID", "a router aborts what is in doubt", "commitments expire",
+		"only the anchor records the ID", "a router aborts what is in doubt", "commitments expire", "a failure is recorded by a commit",
 	} {
 		states, wrong := exploreModel(flaw)
 		if t.Logf("if %s, after %d states: %s", flaw, states, wrong); wrong == "" {
