@@ -90,6 +90,10 @@ wrong answers don't suffer from that. Latencies do.
 
 - [operating-rules](operating-rules.md): the thresholds and reasons that the runbooks leave out
 - [request-limits](request-limits.md): every limit on a request, and what is not bounded yet
+- [request-rules](request-rules.md): the thresholds and rare cases behind the reference
+- [promises-and-their-tests](promises-and-their-tests.md): every promise, and what would catch its breach
+- [paths-through-the-code](paths-through-the-code.md): which file handles each kind of slowness and failure
+- [benchmark-methods](benchmark-methods.md): each benchmark's workload and targets
 - [measuring](measuring.md): how not to flatter
 - [intervals](intervals.md): how many openings it takes to tell 1.1 from 1.2, and what the instrument first showed
 - [game-servers](game-servers.md): shared pools and the SDKs' retries, imitated and checked

@@ -11,7 +11,7 @@ A call that has waited looks again whether its key has been revoked.
 
 Requests for tables that the router doesn't know take a lane in the same way, so one key's made-up names can't fill the router's queue of names. Control makes at most 32 surveys at a time.
 
-**What is left.** [The reference](../docs/reference.md#what-bounds-each-kind-of-request) lists it. Control has no total but for surveys, and these lanes bound how many calls a key has in hand, not how often it makes them.
+**What is left.** [The reference](request-limits.md#what-bounds-each-kind-of-request) lists it. Control has no total but for surveys, and these lanes bound how many calls a key has in hand, not how often it makes them.
 
 **Calls for items had the same hole.** Padded writes that waited for the cluster could hold all of a router's memory for bodies, for up to 4 s each. A body that is being served can't be evicted, so other keys' newcomers were.
 The same 32 MiB for each key would have refused an honest writer of large items. Dropping the body once it is compiled would have stopped only padding, and a call needs it again if its table has been replaced (both only reasoned).

@@ -1,7 +1,7 @@
 # Measuring overload on one machine
 
 The collapse that [full size](scale.md) showed needs only links that can fill. `heatsink bench overload` makes such links from network
-namespaces; [docs/benchmarks.md](../docs/benchmarks.md#overload) describes it. These choices decided what it can show. Figures are of one run unless a count is given.
+namespaces; [docs/benchmarks.md](benchmark-methods.md#overload) describes it. These choices decided what it can show. Figures are of one run unless a count is given.
 
 **Packets are small.** With 9,000-byte packets, a build that batches when it is late served 29,000 requests a second through links of 2,500 packets,
 and ran out of CPU first. Ten times that could not be offered. With 1,500 bytes and no segmentation offload it served 4,600, and `c80e2ca` 740. So the cap stays the limit, however well a build batches.

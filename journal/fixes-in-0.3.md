@@ -22,7 +22,7 @@ The [changelog](../CHANGELOG.md) says what a user gains and must do. This is the
 - **Large items no longer pass the 110% or the ceiling.** A request that costs over 10 s of its table's budget is now refused at once, with the least budget that would serve it: 40 for a write or delete of 400 KB, and 10 for a read.
   Raise the budgets of small tables that hold such items. The same goes for 1.45 s of `--ceiling`. Other large items [may wait for unused budget](../docs/reference.md#budgets), and no longer get bystanders refused. Logs have a new kind of entry for this, and nodes new messages.
 - A narrow partition, such as a hot key's own, now has a slice of the budget, and so serves while the rest of its table has no majority. One that 0.2 cut out has none until it has been merged.
-- One access key's large requests can no longer take all of a router's memory for bodies. Past [its share](../docs/reference.md#what-bounds-each-kind-of-request), about 450 writes of 400 KB at a time through one router, it is refused as `busy`.
+- One access key's large requests can no longer take all of a router's memory for bodies. Past [its share](request-limits.md#what-bounds-each-kind-of-request), about 450 writes of 400 KB at a time through one router, it is refused as `busy`.
 - Strangers' forged bodies no longer take a router to 3 GB. Bodies keep to their 512 MiB, and with connections and garbage such a flood takes [about 2 GB](bug-s10-forged-bodies-take-memory.md).
 - One address's flood of new connections no longer delays other addresses' new connections. Handshakes from hundreds of addresses still do, but a first request of ordinary size is no longer evicted for waiting behind them.
 - With control down, a router finds a table that it has used even if that has moved to nodes that it has never met.
@@ -71,7 +71,7 @@ The [changelog](../CHANGELOG.md) says what a user gains and must do. This is the
 - A table can be deleted though it lost two disks in the middle of a move. The tools retry a load balancer's 502, 503 and 504, and take a URL without a port.
 - A control process verifies a copy of the catalog before it takes it, so one corrupt copy no longer spreads. It keeps a damaged folder as `damaged-*` in `--dir`, and while that may be the only copy no process starts an empty catalog.
 - Damage to the catalog's file outside its records is found as a control process starts. It could cause a crash loop, or pass for an empty catalog.
-- One access key can no longer fill the catalog. [Each key's changes are paced](../docs/reference.md#limits-of-a-key) at 4 MiB of records a second, and the excess gets a `LimitExceededException`.
+- One access key can no longer fill the catalog. [Each key's changes are paced](../docs/security.md#limits-of-a-key) at 4 MiB of records a second, and the excess gets a `LimitExceededException`.
   The catalog has no quota, is compacted by the bytes written, and shrinks its file. One that had stopped at its quota serves again. Only the last 100,000 deleted tables are remembered.
 - Members that go by host names no longer [stay connected to the wrong process](bug-h27-a-name-led-to-another-process.md) after an IP address is reused. Partitions or control could stay down, and control could count one process as two and lose tables.
 - `trust-disks` no longer covers a control process that is started afterwards, whose old or empty disk could lose tables. Run it again if a majority wasn't up.
@@ -114,7 +114,7 @@ The [changelog](../CHANGELOG.md) says what a user gains and must do. This is the
 - A node's new `/replicatedz` passes only once it has been refilled. **Change the readiness probe of nodes under Kubernetes to it**, as the example does.
 - A `dev` cluster that has stopped no longer loses its ports to another that the same user starts.
 - Connections that have yet to send a signed request, their TLS handshakes, and pages of the console take turns on a quarter of a router's cores. The console ignores `Range`.
-- Each access key may have 64 calls of one kind that aren't for items in hand at a router (512 of `CreateTable` or `DeleteTable`; 8 of `DescribePartitions`, `LocateKeys` or `DescribeHeat`). More wait for up to 5 s, and are then refused as `busy`. [The reference](../docs/reference.md#what-bounds-each-kind-of-request) says what bounds every kind of request.
+- Each access key may have 64 calls of one kind that aren't for items in hand at a router (512 of `CreateTable` or `DeleteTable`; 8 of `DescribePartitions`, `LocateKeys` or `DescribeHeat`). More wait for up to 5 s, and are then refused as `busy`. [The reference](request-limits.md#what-bounds-each-kind-of-request) says what bounds every kind of request.
 - A page of `Query` or `Scan` ends at 4 MiB of JSON, or when the router is short of memory. A replay of a write costs the ceiling as much as reading its result, and a write whose large response gets no turn is unknown.
 - A large request to a router that has just started is answered within 5 s.
 - No expression takes much longer than its steps say: `contains` is linear, and constants are counted. So a condition or filter with about 20 `contains` of a long part on a 400 KB item is now rejected, and a page with large constants in its filter ends sooner.
@@ -170,4 +170,35 @@ The [changelog](../CHANGELOG.md) says what a user gains and must do. This is the
   These are now rejected: `attribute_type(a, b)`, `CONTAINS` or `NOT_CONTAINS` with anything but a string, number or binary, `list_append` inside `list_append`, a path into a key attribute,
   a name of 64 KB, an invalid tag or `ExclusiveStartTableName`, and a table name of under three letters.
 - The audit log shows a change as it was decoded, and whole. An invalid batch no longer tells a key whether another's table exists.
-- [Every port](../docs/reference.md#limits-of-the-other-ports) bounds its connections, and the memory and time of each. Without a key, one could fill a router's memory with headers, or stop any process through `--metrics`.
+- [Every port](request-limits.md#limits-of-the-other-ports) bounds its connections, and the memory and time of each. Without a key, one could fill a router's memory with headers, or stop any process through `--metrics`.
+
+## Every change that can break a program or a script
+
+| for programs | what to do |
+|---|---|
+| A router without TLS rejects writes that have no signed request ID, such as boto3's and the AWS CLI's. | Serve TLS, [have boto3 sign an ID](../docs/reference.md#request-ids), or start routers with `--private-network`. |
+| A request that costs over 10 s of its table's budget, or 1.45 s of `--ceiling`, is refused. | Raise small budgets: a write of 400 KB needs 40, and a read 10. |
+| `LastEvaluatedKey` is always an item's key. A page also ends at 4 MiB of JSON, and sooner on a budget under 64. | Start again any `Scan` whose saved position has `heatsink:resume` or `heatsink:rest`. |
+| `DescribeTable` has `OnDemandThroughput` only for a table's own limits. Changing to `PAY_PER_REQUEST`, or removing a limit, no longer lowers a budget. | Read the budgets from `WarmThroughput`. Set a limit to lower one. |
+| A write is dropped if its client closes the connection, or its sending half, before the router has sent it on. | Keep the connection open until the answer comes, as all SDKs do. |
+| A `TableId` is a UUID, and `DescribeTimeToLive` can say `DISABLING`. | Accept both. |
+| Of two simultaneous changes to a table, one gets `ResourceInUseException`. An access key's changes are [paced](../docs/security.md#limits-of-a-key), and its calls that aren't for items are [limited in number](journal/request-limits.md#what-bounds-each-kind-of-request). A deleted table counts against its limits until nodes have dropped it. | Retry with backoff. |
+| A table that reuses a busy one's name stays `CREATING` for 3 to 5 s. A table restored from a backup of 0.2 may [refuse writes or retries](../docs/backups.md#backups-of-release-02) for up to 25 minutes. | Wait, or use another name. |
+| A batch that is partly written is never rejected, but can get a 500. An item that it left unprocessed under your own ID is refused for the rest of that second. | Retry with backoff. |
+| Scans of items of 512 bytes or more run at about half the speed. A hot key's writes of 16 KiB or more are refused beyond [their share of the disk](../docs/operations.md#background-work). | Allow more time, and retry with backoff. |
+| Strings that aren't valid Unicode are rejected. | Items that were stored so have U+FFFD in place of the bad bytes. |
+| As in DynamoDB, these are rejected: `attribute_type(a, b)`; `CONTAINS` or `NOT_CONTAINS` with anything but a string, number or binary; nested `list_append`; a path into a key attribute; a name of 64 KB; an invalid tag or `ExclusiveStartTableName`; a table name of under three letters; both styles of projection in one `BatchGetItem`; `StreamViewType` without a stream; and an `UpdateItem` that comes within about 20 bytes an action of 400 KB. So are about 20 long `contains` on a 400 KB item. | Correct the request. |
+
+| for operators | what to do |
+|---|---|
+| [More reboots cause a wait](../docs/known-issues.md#waits-that-are-deliberate): after a power cut nodes serve only once control does, and an empty node at a dead one's address no longer counts as `declare-lost`. | Start control, or run `trust-disks`. |
+| `trust-disks` covers only running processes, and exits 1 if it may have missed a node. | Run it again once they are up. |
+| After control's machines have rebooted, no table can be created while two nodes or more are down. | Bring them back, or `remove` or `declare-lost` them. |
+| `status --check` also fails while a backup or restore is held up, or a partition has two replicas in one zone of three or more. | Expect to wait longer between zones. |
+| A flag that takes one value is rejected if it is given twice, and so is a `--mark-dir` inside or on the same disk as `--dir`. | Correct your scripts. |
+| The examples in `deploy/` use TLS, five control processes and a ceiling of 10,000. | Give routers a certificate. A running cluster keeps its number of control processes. |
+| `--snapshot-rate` and `--backup-rate` have no default limit. | Set them to 32 and 16 if your network needs the old ones. |
+| Large items take about a fifth more room. Request IDs are kept for 26 minutes and go into backups, and a node's ballast can be twice as large. Full disks refuse a failed `DeleteItem` that would return over 1 KB. | Leave more room on disks and for backups. |
+| A router loads all tables' maps before `/readyz` gives 200, which takes up to 5 s. | Allow it about 10 MiB for each thousand tables. |
+| Proxies must pass on `User-Agent`, or one in 64 writes of the SDK for Java is rejected. | Check your proxy. |
+| If every clock is stepped forward to correct it, items expire late. | [Reset the cluster's date](../docs/operations.md#clocks). |

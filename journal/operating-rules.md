@@ -69,7 +69,7 @@ Each node keeps its cell's number on its disk, so [going back to an old catalog]
 
 Nodes need three times the data, and half as much again to outlive one zone of three, before room for compaction. 45 TB on 600 nodes is 225 GB each,
 or 340 GB with a zone gone. They need disks that sync quickly, since every write waits for two syncs side by side.
-Add routers until they are half idle at the peak. Give each 3 GB if strangers can reach it: garbage can double what [its limits](../docs/reference.md#limits-of-the-client-port) let clients hold.
+Add routers until they are half idle at the peak. Give each 3 GB if strangers can reach it: garbage can double what [its limits](request-limits.md#limits-of-the-client-port) let clients hold.
 A flood of forged bodies took one to [about 2 GB](bug-s10-forged-bodies-take-memory.md), and unread responses would come on top.
 
 Give a control process 4 cores and a few GB. With 600 nodes, 30,000 tables and 100,000 partitions, the elected one had 921 MiB resident just after

@@ -62,7 +62,7 @@ An earlier count of 435 for the calm table didn't come back, and the cooled key 
 
 | bug | caught as | seeds |
 |---|---|--:|
-| The eight older ones | [as before](../docs/promises.md#does-the-check-catch-bugs) | 5 to 32 each |
+| The eight older ones | [as before](promises-and-their-tests.md#does-the-check-catch-bugs) | 5 to 32 each |
 | The pool ignores lateness | service doesn't return | 5 of 10 |
 | Probes without bound | 3.5 to 14 probes a second on each stream, against 0.5 | 2 of 10 |
 | Late peers stay dead | thousands of votes, against a few | 2 of 10 |

@@ -122,7 +122,7 @@ Its seeds from 34,000,000,000 move gold through every fault, while routers pause
 - A prepare that got no answer was reported as refused. But it may have recorded a false condition, which a later retry was then told of. The first fix covered only the plainest case, and a fresh seed found another. Now a transaction is never refused once any of its tries has had no answer.
 - A snapshot that narrowed a replica's range left the locks of the rest on the disk. It had always left the changes owed to global indexes there too.
 
-Eight bugs were then [planted](../docs/promises.md#does-the-check-catch-bugs), and the 20 default seeds caught each. A router that aborts what is in doubt is caught by only one, since the nodes have usually settled its locks by then.
+Eight bugs were then [planted](promises-and-their-tests.md#does-the-check-catch-bugs), and the 20 default seeds caught each. A router that aborts what is in doubt is caught by only one, since the nodes have usually settled its locks by then.
 
 Those seeds have five nodes, which all share partitions. A run on 90 showed that a node drops most kinds of message to one that it doesn't ping, and so a dead router's locks stayed for good.
 
