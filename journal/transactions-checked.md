@@ -36,6 +36,9 @@ At three times a budget of 200, reads of three small items got 22% of it in the 
 Having every transaction pay first cured the simulated case. But one within a partition then took 1.5 times as long as a write, where the target is 1.2.
 A payment also yields to every ordinary key, and covers only the least price, since a router doesn't know how large the items are. What is needed is one decision for the whole transaction, which its later steps can rely on.
 
+Writes wasted their budget too, and held other tables' items while they waited for tokens. [Refunds, and a new order of steps](transactions.md#wrong-guesses), mended most of that: small transactions went from 83% of the budget to all of it.
+But updates of items that cost more than their requests still got only 41 to 48%, up from 33%. And 7 of 3,600 reads of players' own items still waited a second, all as the overload began. No test in the repository shows these two.
+
 ## F45: shared reads are refused behind a dead router's lock
 
 An item has one shared read under way at a time. While that waits a second for a lock, all later readers gather in one group, and a group is granted at most a twentieth of a second of the budget.
