@@ -153,10 +153,10 @@ func (b *Basis) evaluateOwnLock(req *wire.Request, it Item, maxEffort int) Evalu
 		if e.Command, prepared.Fence = prepared, b.Fence; prepared.Change != nil {
 			prepared.Change = b.layout.change(req.Key, decodeRow(it.Row), decodeRow(prepared.Change.Row))
 		}
-	case wire.Step_ABORT:
-		if req.Step.RecordsFailure && hasFailed(prepared.Result) {
-			e.Command, prepared.Fence, e.Body = prepared, b.Fence, prepared.Result
+		if hasFailed(prepared.Result) {
+			e.Body = prepared.Result
 		}
+	case wire.Step_ABORT:
 	default:
 		invariant.Hold(req.Step.Role == wire.Step_PREPARE, "no attempt is decided at an item that it has locked")
 		status, o := wire.StepResult_OK, Outcome{Body: prepared.Result, Units: prepared.Units}

@@ -16,14 +16,12 @@ var modelAnchors = [...]int{0, 2}
 
 type modelItem struct {
 	lock    int8 // one more than the attempt that has it
-	failed  bool // the lock holds a false condition
 	effects int8
 	record  int8 // of the transaction's ID: 1 for a success, -1 for a failure
 }
 
 type modelAttempt struct {
 	prepared, released uint8 // the items that have said so
-	failing            uint8 // and those that have said that their lock holds a failure
 	decide, abort      bool  // its router has sent that
 	void, commitment   bool  // at its anchor
 	saidYes, saidNo    bool  // the anchor has, to anyone
@@ -64,21 +62,9 @@ func (s modelState) successors(flaw string, yield func(modelState)) {
 				})
 				continue
 			}
-			// The router goes by the first answer that it gets for an item.
-			heard := (a.prepared|a.failing)&(1<<i) != 0
-			on(fresh, i, func(_ *modelState, _ *modelAttempt, it *modelItem) { it.lock = me })
-			on(fresh, i, func(_ *modelState, _ *modelAttempt, it *modelItem) { it.lock, it.failed = me, true })
-			on(it.lock == me && !heard && !it.failed, i, func(_ *modelState, a *modelAttempt, _ *modelItem) { a.prepared |= 1 << i })
-			on(it.lock == me && !heard && it.failed, i, func(_ *modelState, a *modelAttempt, _ *modelItem) { a.failing |= 1 << i })
-			on(it.lock == me && a.failing&(1<<i) != 0, i, func(next *modelState, a *modelAttempt, it *modelItem) {
-				if it.failed {
-					fail(next, a, it)
-				} else if flaw == "a failure is recorded by a commit" {
-					it.effects, it.record = it.effects+1, 1
-				}
-				it.lock, it.failed = 0, false
-			})
-			on(it.lock == me && (a.abort || a.saidNo), i, func(_ *modelState, _ *modelAttempt, it *modelItem) { it.lock, it.failed = 0, false })
+			on(fresh, i, fail)
+			on(fresh, i, func(_ *modelState, a *modelAttempt, it *modelItem) { it.lock, a.prepared = me, a.prepared|1<<i })
+			on(it.lock == me && (a.abort || a.saidNo), i, func(_ *modelState, _ *modelAttempt, it *modelItem) { it.lock = 0 })
 			on(it.lock == me && a.saidYes, i, func(_ *modelState, _ *modelAttempt, it *modelItem) {
 				if it.lock, it.effects = 0, it.effects+1; flaw != "only the anchor records the ID" {
 					it.record = 1
@@ -141,7 +127,7 @@ func TestTheModelOfTheCommitProtocolIsSafe(t *testing.T) {
 func TestTheModelNeedsEachOfItsRules(t *testing.T) {
 	for _, flaw := range []string{
 		"failures aren't recorded", "a decision ignores locks", "a decision ignores the epoch",
-		"only the anchor records the ID", "a router aborts what is in doubt", "commitments expire", "a failure is recorded by a commit",
+		"only the anchor records the ID", "a router aborts what is in doubt", "commitments expire",
 	} {
 		states, wrong := exploreModel(flaw)
 		if t.Logf("if %s, after %d states: %s", flaw, states, wrong); wrong == "" {

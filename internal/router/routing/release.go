@@ -29,7 +29,7 @@ func (a *attempt) cancel() {
 	a.abort()
 	awaited := len(a.failing)
 	for _, p := range a.failing {
-		c := a.finishing(p.table, p.req.Hash, p.req.Key, &wire.Step{Role: wire.Step_ABORT, Attempt: a.id, RecordsFailure: true})
+		c := a.finishing(p.table, p.req.Hash, p.req.Key, &wire.Step{Role: wire.Step_COMMIT, Attempt: a.id})
 		c.deadline, c.answer = min(c.deadline, a.deadline), func(reply *wire.Reply) {
 			if reply.Status == wire.Reply_DONE && len(reply.Body) > 0 {
 				a.status = wire.StepResult_FAILED

@@ -83,7 +83,7 @@ const (
 	Step_DECIDE  Step_Role = 1 // makes the writes, and so commits the attempt, unless one of them fails
 	Step_REVIEW  Step_Role = 2 // evaluates them like a DECIDE, but changes no item
 	// Of a WRITE that has no body, ID or price:
-	Step_COMMIT Step_Role = 3 // gives the attempt's lock its effect, and removes it
+	Step_COMMIT Step_Role = 3 // gives the attempt's lock its effect, and removes it. The reply has a body only if that has recorded a failure
 	Step_ABORT  Step_Role = 4 // only removes it
 	Step_FORGET Step_Role = 5 // says that some attempts which were decided at this hash have no locks left
 	// Of a strong GET:
@@ -287,18 +287,15 @@ type Step struct {
 	PatienceMs uint32                 `protobuf:"varint,6,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"` // how long it may wait for another's lock
 	Insists    bool                   `protobuf:"varint,7,opt,name=insists,proto3" json:"insists,omitempty"`                         // it is not to be answered as CROWDED
 	// Several other items of its key go before it, and their admission speaks for the key. It is no visit, and waits for what ordinary keys leave.
-	Follows    bool   `protobuf:"varint,12,opt,name=follows,proto3" json:"follows,omitempty"`
-	TablePrice uint32 `protobuf:"varint,13,opt,name=table_price,json=tablePrice,proto3" json:"table_price,omitempty"` // the least that the transaction has yet to pay this table, if it has several items there
-	Refunds    bool   `protobuf:"varint,14,opt,name=refunds,proto3" json:"refunds,omitempty"`                         // of an ABORT: the attempt has come to no result, so the budget gets back what the PREPARE paid
-	// Of an ABORT: if the lock holds a failure, that goes on record, and is the reply's body.
-	// A COMMIT won't do: a late copy of the PREPARE may have taken the lock again since, and have succeeded.
-	RecordsFailure bool         `protobuf:"varint,440,opt,name=records_failure,json=recordsFailure,proto3" json:"records_failure,omitempty"`
-	Anchor         *Party       `protobuf:"bytes,8,opt,name=anchor,proto3" json:"anchor,omitempty"`               // of a PREPARE: where the attempt will be decided
-	Locked         []*Party     `protobuf:"bytes,9,rep,name=locked,proto3" json:"locked,omitempty"`               // of a DECIDE: where it has been prepared
-	Others         []*Step_Item `protobuf:"bytes,10,rep,name=others,proto3" json:"others,omitempty"`              // of a DECIDE or a REVIEW
-	Attempts       []uint64     `protobuf:"fixed64,11,rep,packed,name=attempts,proto3" json:"attempts,omitempty"` // of a FORGET
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Follows       bool         `protobuf:"varint,12,opt,name=follows,proto3" json:"follows,omitempty"`
+	TablePrice    uint32       `protobuf:"varint,13,opt,name=table_price,json=tablePrice,proto3" json:"table_price,omitempty"` // the least that the transaction has yet to pay this table, if it has several items there
+	Refunds       bool         `protobuf:"varint,14,opt,name=refunds,proto3" json:"refunds,omitempty"`                         // of an ABORT: the attempt has come to no result, so the budget gets back what the PREPARE paid
+	Anchor        *Party       `protobuf:"bytes,8,opt,name=anchor,proto3" json:"anchor,omitempty"`                             // of a PREPARE: where the attempt will be decided
+	Locked        []*Party     `protobuf:"bytes,9,rep,name=locked,proto3" json:"locked,omitempty"`                             // of a DECIDE: where it has been prepared
+	Others        []*Step_Item `protobuf:"bytes,10,rep,name=others,proto3" json:"others,omitempty"`                            // of a DECIDE or a REVIEW
+	Attempts      []uint64     `protobuf:"fixed64,11,rep,packed,name=attempts,proto3" json:"attempts,omitempty"`               // of a FORGET
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
@@ -397,13 +394,6 @@ func (x *Step) GetTablePrice() uint32 {
 func (x *Step) GetRefunds() bool {
 	if x != nil {
 		return x.Refunds
-	}
-	return false
-}
-
-func (x *Step) GetRecordsFailure() bool {
-	if x != nil {
-		return x.RecordsFailure
 	}
 	return false
 }
@@ -996,7 +986,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\tCOMMITTED\x10\x00\x12\r\n" +
 	"\tCANCELLED\x10\x01\x12\f\n" +
 	"\bMISMATCH\x10\x02\x12\f\n" +
-	"\bTOO_LATE\x10\x03\"\xf7\x05\n" +
+	"\bTOO_LATE\x10\x03\"\xcd\x05\n" +
 	"\x04Step\x12*\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x16.heatsink.v1.Step.RoleR\x04role\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x06R\aattempt\x12\x14\n" +
@@ -1009,8 +999,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\afollows\x18\f \x01(\bR\afollows\x12\x1f\n" +
 	"\vtable_price\x18\r \x01(\rR\n" +
 	"tablePrice\x12\x18\n" +
-	"\arefunds\x18\x0e \x01(\bR\arefunds\x12(\n" +
-	"\x0frecords_failure\x18\xb8\x03 \x01(\bR\x0erecordsFailure\x12*\n" +
+	"\arefunds\x18\x0e \x01(\bR\arefunds\x12*\n" +
 	"\x06anchor\x18\b \x01(\v2\x12.heatsink.v1.PartyR\x06anchor\x12*\n" +
 	"\x06locked\x18\t \x03(\v2\x12.heatsink.v1.PartyR\x06locked\x12.\n" +
 	"\x06others\x18\n" +

@@ -116,7 +116,6 @@ func (m *Step) CloneVT() *Step {
 	r.Follows = m.Follows
 	r.TablePrice = m.TablePrice
 	r.Refunds = m.Refunds
-	r.RecordsFailure = m.RecordsFailure
 	r.Anchor = m.Anchor.CloneVT()
 	if rhs := m.Locked; rhs != nil {
 		tmpContainer := make([]*Party, len(rhs))
@@ -474,9 +473,6 @@ func (this *Step) EqualVT(that *Step) bool {
 		return false
 	}
 	if this.Refunds != that.Refunds {
-		return false
-	}
-	if this.RecordsFailure != that.RecordsFailure {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -918,18 +914,6 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.RecordsFailure {
-		i--
-		if m.RecordsFailure {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1b
-		i--
-		dAtA[i] = 0xc0
 	}
 	if m.Refunds {
 		i--
@@ -1535,9 +1519,6 @@ func (m *Step) SizeVT() (n int) {
 	}
 	if m.Refunds {
 		n += 2
-	}
-	if m.RecordsFailure {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2476,26 +2457,6 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Refunds = bool(v != 0)
-		case 440:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecordsFailure", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.RecordsFailure = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4121,26 +4082,6 @@ func (m *Step) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Refunds = bool(v != 0)
-		case 440:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecordsFailure", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.RecordsFailure = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
