@@ -12,6 +12,7 @@ Every write appended its number to its items, and the orders that values and rea
 | Behind a proxy that hides hang-ups, 41 throttled transactions were stored in a minute | With a token, the router dropped the SDK's count of attempts, and SDKs always send a token |
 
 The first two were suspected from the code, and then shown. The third showed as soon as transactions were added to a load for [single writes](bug-d51-an-attempt-that-was-given-up.md#when-the-hang-up-is-hidden-fixed).
+A review of a later change found [a fourth](transactions.md#wrong-guesses), which only a unit test and the model have shown: the step that recorded a false condition could commit a write.
 
 ## What held
 
