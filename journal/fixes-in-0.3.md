@@ -182,7 +182,7 @@ The [changelog](../CHANGELOG.md) says what a user gains and must do. This is the
 | `DescribeTable` has `OnDemandThroughput` only for a table's own limits. Changing to `PAY_PER_REQUEST`, or removing a limit, no longer lowers a budget. | Read the budgets from `WarmThroughput`. Set a limit to lower one. |
 | A write is dropped if its client closes the connection, or its sending half, before the router has sent it on. | Keep the connection open until the answer comes, as all SDKs do. |
 | A `TableId` is a UUID, and `DescribeTimeToLive` can say `DISABLING`. | Accept both. |
-| Of two simultaneous changes to a table, one gets `ResourceInUseException`. An access key's changes are [paced](../docs/security.md#limits-of-a-key), and its calls that aren't for items are [limited in number](journal/request-limits.md#what-bounds-each-kind-of-request). A deleted table counts against its limits until nodes have dropped it. | Retry with backoff. |
+| Of two simultaneous changes to a table, one gets `ResourceInUseException`. An access key's changes are [paced](../docs/security.md#limits-of-a-key), and its calls that aren't for items are [limited in number](request-limits.md#what-bounds-each-kind-of-request). A deleted table counts against its limits until nodes have dropped it. | Retry with backoff. |
 | A table that reuses a busy one's name stays `CREATING` for 3 to 5 s. A table restored from a backup of 0.2 may [refuse writes or retries](../docs/backups.md#backups-of-release-02) for up to 25 minutes. | Wait, or use another name. |
 | A batch that is partly written is never rejected, but can get a 500. An item that it left unprocessed under your own ID is refused for the rest of that second. | Retry with backoff. |
 | Scans of items of 512 bytes or more run at about half the speed. A hot key's writes of 16 KiB or more are refused beyond [their share of the disk](../docs/operations.md#background-work). | Allow more time, and retry with backoff. |
