@@ -92,7 +92,7 @@ func TestReshapingAndRetiringByHand(t *testing.T) {
 	}
 }
 
-// This follows docs/operations.md, under "When a process waits".
+// This follows docs/runbooks/power-cut.md.
 func TestAWaitingReplicaSaysForWhomAndCanBeReleased(t *testing.T) {
 	t.Parallel()
 	for name, release := range map[string]func(s site, dead, waiting *cluster.Member){
@@ -155,6 +155,19 @@ func TestStatusSaysWhatIsKnownWithoutControl(t *testing.T) {
 			controls[0].Address+" silent", controls[2].Address+" up", nodes[0].Address+" silent", nodes[1].Address+" up")
 	})
 	b.see("Control has no majority", "silent", nodes[1].Address)
+}
+
+func TestStatusSaysWhatAControlProcessWaitsFor(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Config{Controls: 3}, "players")
+	eventually(t, func() error { _, err := s.try("status", "--check"); return err })
+	dead, waiting := s.Members(cluster.Control)[0], s.Members(cluster.Control)[1]
+	dead.Kill()
+	check(t, waiting.Reboot())
+	eventually(t, func() error {
+		out, _ := s.try("status")
+		return lacks(strings.Join(strings.Fields(out), " "), "control has no majority", waiting.Address+" waiting", "waiting for "+dead.Address, "trust-disks")
+	})
 }
 
 func TestErrorsSayWhatToDo(t *testing.T) {
