@@ -98,6 +98,20 @@ A write with an index is slower than one without for a like reason (reasoned): i
 A crowd's answers and connections now wait with the refusals. **No gain was shown:** `counter` had 3.1 ms before, and 3.0 and 3.3 after; `top-100` had 2.5, and then 2.8 and 2.5.
 We kept it since it is the same rule. What is left is probably the leader's one thread for the table, which admits and answers 10,000 writes a second.
 
+## With the other changes of the release
+
+On the seed that they were chosen on, the changes for retries gave ratios of 1.35 and 1.43. **That gain did not show on fresh seeds**, in a build that also [naps between packets](cheaper-nodes.md) and logs each answer to an inquiry.
+These are seeds 841 to 843, with the builds in turn:
+
+| `retries` | ratio | p99, ms | of the slowest 1%: socket | log |
+|---|---|---|---|---|
+| `1e091b4` | 2.37, 1.52, 1.52 | 7.6, 4.3, 4.0 | 3.5, 1.4, 1.3 | 2.0, 1.5, 1.4 |
+| `99f4aa9` | 1.89, 1.84, 1.81 | 4.9, 5.2, 4.9 | 0.7, 0.5, 1.5 | 2.7, 3.3, 2.1 |
+| With inquiries every 10 ms | 1.82, 1.84, 1.62 | 5.7, 4.9, 5.0 | 0.6, 0.8, 0.8 | 3.7, 2.8, 2.6 |
+| And without the rule that a loop works alone for its first 400 µs | 1.79, 1.63, 1.58 | 4.8, 4.4, 3.8 | 0.6, 0.9, 1.0 | 3.0, 2.1, 1.9 |
+
+So the wait has moved from the routers to the nodes, where a strong read is confirmed.
+
 ## Tests
 
 Each rule has a test of its order or its bound. `TestAnotherTablesBatchesDoNotSlowQuietTables` runs the benchmark on real processes, and is still marked as expected to fail.
