@@ -12,6 +12,7 @@ Every write appended its number to its items, and the orders that values and rea
 | Behind a proxy that hides hang-ups, 41 throttled transactions were stored in a minute | With a token, the router dropped the SDK's count of attempts, and SDKs always send a token |
 
 The first two were suspected from the code, and then shown. The third showed as soon as transactions were added to a load for [single writes](bug-d51-an-attempt-that-was-given-up.md#when-the-hang-up-is-hidden-fixed).
+A review of a later change found [a fourth](transactions.md#wrong-guesses), which only a unit test and the model have shown: the step that recorded a false condition could commit a write.
 
 ## What held
 
@@ -35,6 +36,9 @@ At three times a budget of 200, reads of three small items got 22% of it in the 
 
 Having every transaction pay first cured the simulated case. But one within a partition then took 1.5 times as long as a write, where the target is 1.2.
 A payment also yields to every ordinary key, and covers only the least price, since a router doesn't know how large the items are. What is needed is one decision for the whole transaction, which its later steps can rely on.
+
+Writes wasted their budget too, and held other tables' items while they waited for tokens. [Refunds, and a new order of steps](transactions.md#wrong-guesses), mended most of that: small transactions went from 83% of the budget to all of it.
+But updates of items that cost more than their requests still got only 41 to 48%, up from 33%. And 7 of 3,600 reads of players' own items still waited a second, all as the overload began. No test in the repository shows these two.
 
 ## F45: shared reads are refused behind a dead router's lock
 
