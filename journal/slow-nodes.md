@@ -67,7 +67,7 @@ With all six nodes' links capped for 70 s, none was found slow. No machine whose
 ## An outside check
 
 Four real nodes served 440 requests a second, on busy cores, one run each. One link was capped at 200 kbit/s for 30 s. Its node was slow within 4 s, was emptied, and was well 18 s after the cap was lifted. No request was refused, and none took over 300 ms during the probes.
-With the other three nodes at `6f839f66`, it passed a probe after 7 s, was given leaders, and was slow again 9 s later: with no peer's effort to go by, its share is its own work as a follower.
+With the other three nodes at `6f839f66`, it passed a probe after 7 s, was given leaders, and was slow again 9 s later: with no peer's effort to go by, its share is its own work as a follower. That is F48.
 A node that ran for 20 ms in every 140 or so took 11 s to be found slow. Meanwhile, up to a quarter of all requests took over 300 ms.
 
 ## Rejected by reasoning

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/node/replica"
 	"heatsink/internal/rpc/wire"
 )
@@ -26,6 +27,7 @@ type member struct {
 	sends       float64       // bytes a second
 	spinners    int
 	total       Effort
+	earlier     bool // it runs a release that tells of no effort
 }
 
 func newTrio() *trio {
@@ -51,6 +53,9 @@ func (c *trio) watch(on bool) {
 }
 
 func (m *member) Ping(address string, ping *wire.Ping) {
+	if m.earlier {
+		ping.Effort = nil
+	}
 	to := m.trio.nodes[address[0]-'a']
 	jitter := m.delay * (m.trio.now / Interval % 4) / 16 // or it would pass for a longer path
 	to.inbox = append(to.inbox, letter{m.trio.now + m.delay + jitter, m.id, ping})
@@ -168,5 +173,17 @@ func TestALateNodeIsSlowOnlyIfItIsFarLaterForTheWorkThatItDoes(t *testing.T) {
 		if slow := c.run(10*time.Second) > 0; slow != late.slow {
 			t.Errorf("%s: it is found slow: %v", when, slow)
 		}
+	}
+}
+
+func TestANodeThatLacksCoresStaysSlowBesideAnEarlierRelease(t *testing.T) {
+	if knownbug.Fails(t, "F48") {
+		return
+	}
+	c := newTrio()
+	c.nodes[1].earlier, c.nodes[2].earlier = true, true
+	c.withholdCores(t)
+	if slow := c.run(time.Minute); slow < time.Minute {
+		t.Errorf("it passed a probe after %v", slow)
 	}
 }
