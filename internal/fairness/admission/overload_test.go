@@ -201,7 +201,12 @@ func TestAKeyIsFoundHotWhileItsRequestsWaitAtRouters(t *testing.T) {
 	}
 	var cursor uint64
 	// It is ranked at the first review, just before it floods.
-	if hints := n.hints.Since(n.now, &cursor); len(hints) != 2 || hints[0].Hash != 1 || hints[0].Line != wire.Line_MILDLY_HOT || hints[1].Hash != 1 || hints[1].Heat == 0 {
-		t.Errorf("routers are told %v", hints)
+	hints, router := n.hints.Since(n.now, &cursor), heat.NewShedder(nil)
+	if len(hints) != 2 || hints[1].Hash != 1 || hints[1].Heat == 0 {
+		t.Fatalf("routers are told %v", hints)
+	}
+	router.Hear(n.now, hints[:1])
+	if rank := router.Stamp(n.now, &wire.Request{Table: hints[1].Table, Hash: 1}); rank.Line != wire.Line_MILDLY_HOT {
+		t.Errorf("it is first ranked %v", rank)
 	}
 }

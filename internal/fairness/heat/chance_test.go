@@ -72,7 +72,7 @@ func TestAHandfulOfRequestsAfterAnOutageRanksNoKeyAsMildlyHot(t *testing.T) {
 			s.now += 100 * time.Millisecond
 			s.offer(Offer{Hash: 7})
 		}
-		if hints := s.Rank(s.now, 1, func(uint64) bool { return true }); len(hints) != 1 || hints[0].Line != c.line {
+		if hints := s.Rank(s.now, 1, func(uint64) bool { return true }, false); len(hints) != 1 || hints[0].Line != c.line {
 			t.Errorf("%s: %v, want %v", c.name, hints, c.line)
 		}
 	}

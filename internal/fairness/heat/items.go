@@ -54,7 +54,8 @@ func (s *items) count(id uint64, kind Kind, requests, units float64) {
 	s.requests += requests
 	s.asked[kind] += requests * units
 	hot := s.add(id, requests) >= s.bar()
-	if s.latestCool = !hot && s.anyHot(); !hot {
+	// Among a key's first requests no item is hot yet. Those that are about to be must not use up the room of the cool ones.
+	if s.latestCool = !hot && s.anyHot(); s.latestCool || !hot && s.requests > itemSlots {
 		s.cool[kind] += requests * units
 	}
 }
@@ -93,9 +94,9 @@ func (s *items) anyHot() bool {
 	return false
 }
 
-// countItem follows a request. A key's items are told apart only once it has had more than half a burst, for items with a sort key.
+// countItem follows a request. A key's items are told apart only if it is announced or has had more than half a burst, and they have sort keys.
 func (k *Key) countItem(o Offer) {
-	if len(o.Key) == 0 || k.items == nil && k.requests <= burstRequests/2 {
+	if len(o.Key) == 0 || k.items == nil && !k.announced && k.requests <= burstRequests/2 {
 		return
 	}
 	id := itemOf(o.Key)

@@ -18,8 +18,7 @@ const (
 	shedFor     = 2500 * time.Millisecond
 	rememberFor = 6 * time.Second
 
-	// A router remembers at most stripes × stripeSize keys. Those beyond go to their leaders unshed.
-	// Keys that are only ranked leave half of the places to the hot ones.
+	// A router remembers at most stripes × stripeSize hot keys, and as many ranks. Keys beyond those count as ordinary.
 	stripes    = 1024
 	stripeSize = 64
 
@@ -34,16 +33,17 @@ const (
 
 // A Shedder refuses, at a router, the share of a hot key's requests that its leader
 // would refuse anyway. It never grants: what it lets through is still up to the leader.
-// It is safe for concurrent use. Most cold keys cost it one atomic load.
+// It is safe for concurrent use. Most cold keys cost it no lock.
 type Shedder struct {
 	random  func() float64
 	stripes [stripes]stripe
 }
 
 type stripe struct {
-	until atomic.Int64 // when its last hint is forgotten
+	until atomic.Int64 // when its last hint or rank is forgotten
 	mu    sync.RWMutex
 	hints map[tableKey]posted
+	ranks map[rankKey]heardRank
 }
 
 type tableKey struct{ table, hash uint64 }
@@ -54,7 +54,12 @@ func NewShedder(random func() float64) *Shedder { return &Shedder{random: random
 // Hear takes the hints that came with a batch of replies.
 func (s *Shedder) Hear(now time.Duration, hints []*wire.HeatHint) {
 	for _, h := range hints {
-		s.stripes[h.Hash%stripes].put(now, h)
+		if h.Line == wire.Line_ORDINARY && len(h.Ranks) == 0 {
+			s.stripes[h.Hash%stripes].put(now, h)
+		}
+		for key, rank := range ranksIn(now, h) {
+			s.stripes[key.hash%stripes].putRank(key, rank)
+		}
 	}
 }
 
@@ -69,29 +74,25 @@ func (s *Shedder) Shed(now time.Duration, table, hash uint64, key item.Key, writ
 // were shed for this one, so the leader knows the whole demand with no report.
 // It returns the key's rank.
 func (s *Shedder) Stamp(now time.Duration, req *wire.Request) Rank {
-	p, ok := s.stripes[req.Hash%stripes].get(now, tableKey{req.Table, req.Hash})
 	var rank Rank
-	if ok && req.Kind != wire.Request_SCAN && req.PageStep == wire.PageStep_FIRST_READ {
-		share := p.share(now, req.Kind == wire.Request_WRITE)
-		if p.spares(req.Key) {
-			share = 0
-		}
-		req.Heat, req.Shed = p.hint.Heat, share/(1-share)
-		rank = Rank{min(max(p.hint.Line, wire.Line_ORDINARY), wire.Line_MILDLY_HOT), p.hint.Asked}
-		if now-p.at > rankRepeat+hintRepeat { // its leader has not said so again, so it may be a player's that has long gone quiet
-			rank.Line = min(rank.Line, wire.Line_SUSPECTS)
+	if stripe := &s.stripes[req.Hash%stripes]; req.Kind != wire.Request_SCAN && req.PageStep == wire.PageStep_FIRST_READ {
+		p, hinted := stripe.get(now, tableKey{req.Table, req.Hash})
+		r := stripe.getRank(now, rankKey{req.Table, uint32(req.Hash)})
+		// The later word holds. But a hot key may seem milder to its leader only because it is being refused here.
+		if !hinted || r.at > p.at && (p.hint.Heat == 0 || r.at-p.at >= shedFor) {
+			rank = r.Rank
+		} else {
+			share := p.share(now, req.Kind == wire.Request_WRITE)
+			if p.spares(req.Key) {
+				share = 0
+			}
+			req.Heat, req.Shed = p.hint.Heat, share/(1-share)
 		}
 	}
 	if req.Announced {
 		rank = Rank{max(rank.Line, wire.Line_SUSPECTS), max(1, rank.Asked)}
 	}
 	return rank
-}
-
-// A Rank says where a key's requests wait for a window, unless they are stamped as hot. The zero Rank is an ordinary key's.
-type Rank struct {
-	Line  wire.Line
-	Asked float32 // units, lately
 }
 
 // Refused takes the news that the router has refused a hot key's request by itself. While it does, the
@@ -131,13 +132,9 @@ func (s *stripe) put(now time.Duration, h *wire.HeatHint) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	key := tableKey{h.Table, h.Hash}
-	old, known := s.hints[key]
-	if known && h.Line != wire.Line_ORDINARY && old.hint.Heat > 0 && now-old.at < shedFor {
-		return // it seems milder to its leader because it is being refused here
-	}
-	if !known {
+	if _, known := s.hints[key]; !known {
 		maps.DeleteFunc(s.hints, func(_ tableKey, p posted) bool { return now-p.at >= rememberFor })
-		if len(s.hints) >= stripeSize || h.Line != wire.Line_ORDINARY && len(s.hints) >= stripeSize/2 {
+		if len(s.hints) >= stripeSize {
 			return
 		}
 	}
@@ -146,4 +143,35 @@ func (s *stripe) put(now time.Duration, h *wire.HeatHint) {
 	}
 	s.hints[key] = posted{now, h}
 	s.until.Store(int64(now + rememberFor))
+}
+
+// getRank returns an ordinary key's rank if the latest has lapsed, and the zero heardRank if there was none.
+func (s *stripe) getRank(now time.Duration, key rankKey) heardRank {
+	if int64(now) >= s.until.Load() {
+		return heardRank{}
+	}
+	s.mu.RLock()
+	r := s.ranks[key]
+	s.mu.RUnlock()
+	if now >= r.until {
+		r.Rank = Rank{}
+	}
+	return r
+}
+
+// putRank keeps a rank for as long as any hint that it may have outdated.
+func (s *stripe) putRank(key rankKey, r heardRank) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, known := s.ranks[key]; !known {
+		maps.DeleteFunc(s.ranks, func(_ rankKey, old heardRank) bool { return r.at-old.at >= rememberFor })
+		if len(s.ranks) >= stripeSize {
+			return
+		}
+	}
+	if s.ranks == nil {
+		s.ranks = map[rankKey]heardRank{}
+	}
+	s.ranks[key] = r
+	s.until.Store(int64(r.at + rememberFor))
 }

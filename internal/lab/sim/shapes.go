@@ -156,12 +156,15 @@ func largeItemShapes() []Opening {
 
 // linkShapes stay within their budgets, and fill the nodes' links.
 func linkShapes() []Opening {
+	players := func(_ *Scenario, t *Traffic) { t.Cold, t.Players, t.BurstShare, t.BurstSize = 300, 1000, 0.2, 5 }
 	return []Opening{
 		shapeOf("links20", wideSurge(0, 20), lasting(18*second)),
 		shapeOf("links300", wideSurge(0, 300), lasting(18*second)),
 		shapeOf("links-neighbours", wideSurge(0, 1000), lasting(18*second), func(s *Scenario, t *Traffic) {
 			t.Cold, t.Returning, s.Neighbours = 200, 0.5, Neighbours{Tables: 3, Partitions: 6, Rate: 200}
 		}),
+		shapeOf("links-players", wideSurge(0, 600), lasting(18*second), players),
+		shapeOf("links-routers", wideSurge(0, 600), lasting(14*second), players, func(s *Scenario, _ *Traffic) { s.Routers = 12 }),
 	}
 }
 

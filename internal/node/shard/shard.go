@@ -145,7 +145,10 @@ func Open(now time.Duration, cfg Config) *Shard {
 	s.early.peer = s.host.Peer
 	s.server = &server{clock: s.clock, host: s.host, runQueue: &s.runQueue, bulk: bulk{limit: maxBulk}}
 	keeper := gatekeeper{s.server}
-	s.server.gate = admission.New(admission.Config{Address: cfg.Self.Address, Boot: cfg.Self.Boot, Hints: cfg.Hints, Minted: cfg.Minted, Pledge: keeper.pledge}, keeper)
+	s.server.gate = admission.New(admission.Config{
+		Address: cfg.Self.Address, Boot: cfg.Self.Boot, Hints: cfg.Hints, Minted: cfg.Minted, Pledge: keeper.pledge,
+		PackedRanks: func() bool { return cfg.Level.Allows(level.PackedRanks) },
+	}, keeper)
 	s.tables = &tableSet{host: s.host, gate: s.server.gate, byID: map[uint64]*table{}}
 	s.server.tables, s.server.sharing.s = s.tables, s.server
 	mine := func(table uint64) bool { return Of(table, cfg.Count) == cfg.Index }

@@ -262,17 +262,11 @@ func (w *window) cuts(l wire.Line) bool {
 
 // grantTurn makes a call that yields an ordinary one, if the ordinary line is being cut for other tables' sake and its own table has few calls there.
 // Busy keys yield to their own table's ordinary ones, but behind another table's overload they would get next to nothing.
-//
-// A suspect's call also joins a short ordinary line once it has waited for standsAfter. A hot key would most likely have been found by then,
-// and ordinary calls that just fill the window can leave a player no room until its time is up.
 func (w *window) grantTurn(now time.Duration, c *call) {
 	l := &w.lines[wire.Line_ORDINARY]
 	if c.yields() && l.stands && now-l.refused < recovery {
 		own := l.calls.Queued(queue.Flow{ID: c.req.Table})
 		c.inTurn = c.inTurn || own < keptPlaces && 2*own < l.calls.Len()
-	}
-	if c.rank.Line == wire.Line_SUSPECTS && now-c.began-c.held > standsAfter && !l.stands && l.calls.Len() < keptPlaces {
-		c.inTurn = true
 	}
 	if c.inTurn {
 		c.rank = heat.Rank{}
@@ -326,7 +320,7 @@ func (w *window) pick(places func(*call) int) (picked []*call) {
 	return picked
 }
 
-// sweep removes the calls that pass the test or have waited too long, and those that the test has given another line.
+// sweep removes the calls that pass the test or have waited too long, and those that the test has given another line, or a later place.
 // A wait for a leader is no part of that.
 func (w *window) sweep(now, pace time.Duration, test func(*call) bool) (refused, moved []*call) {
 	w.relent(now)
@@ -338,7 +332,7 @@ func (w *window) sweep(now, pace time.Duration, test func(*call) bool) (refused,
 			switch {
 			case test(c) || late || c.rank.Line == wire.Line_MILDLY_HOT && waited > mildPatience:
 				refused, l.refused = append(refused, c), now
-			case c.rank.Line != wire.Line(i):
+			case c.rank.Line != wire.Line(i), c.place().Cost > c.queued.Cost:
 				moved = append(moved, c)
 				l.moved++
 			default:

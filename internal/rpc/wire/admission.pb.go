@@ -214,8 +214,10 @@ type HeatHint struct {
 	Heat float32 `protobuf:"fixed32,5,opt,name=heat,proto3" json:"heat,omitempty"`
 	// A hint may instead say only where the key's requests wait for a router's window,
 	// and how many units it has lately asked for, by which it ranks there.
-	Line          Line    `protobuf:"varint,7,opt,name=line,proto3,enum=heatsink.v1.Line" json:"line,omitempty"`
-	Asked         float32 `protobuf:"fixed32,8,opt,name=asked,proto3" json:"asked,omitempty"`
+	Line  Line    `protobuf:"varint,7,opt,name=line,proto3,enum=heatsink.v1.Line" json:"line,omitempty"`
+	Asked float32 `protobuf:"fixed32,8,opt,name=asked,proto3" json:"asked,omitempty"`
+	// Or it says that of many keys of the table, in five bytes each: see package heat.
+	Ranks         []byte `protobuf:"bytes,450,opt,name=ranks,proto3" json:"ranks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -304,6 +306,13 @@ func (x *HeatHint) GetAsked() float32 {
 		return x.Asked
 	}
 	return 0
+}
+
+func (x *HeatHint) GetRanks() []byte {
+	if x != nil {
+		return x.Ranks
+	}
+	return nil
 }
 
 // A Baseline is how often a steady key has come while no limit was near.
@@ -756,7 +765,7 @@ var File_admission_proto protoreflect.FileDescriptor
 
 const file_admission_proto_rawDesc = "" +
 	"\n" +
-	"\x0fadmission.proto\x12\vheatsink.v1\"\xe2\x01\n" +
+	"\x0fadmission.proto\x12\vheatsink.v1\"\xf9\x01\n" +
 	"\bHeatHint\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x1d\n" +
@@ -767,7 +776,8 @@ const file_admission_proto_rawDesc = "" +
 	"\x05items\x18\x8c\x01 \x03(\x06R\x05items\x12\x12\n" +
 	"\x04heat\x18\x05 \x01(\x02R\x04heat\x12%\n" +
 	"\x04line\x18\a \x01(\x0e2\x11.heatsink.v1.LineR\x04line\x12\x14\n" +
-	"\x05asked\x18\b \x01(\x02R\x05askedJ\x04\b\x06\x10\a\"P\n" +
+	"\x05asked\x18\b \x01(\x02R\x05asked\x12\x15\n" +
+	"\x05ranks\x18\xc2\x03 \x01(\fR\x05ranksJ\x04\b\x06\x10\a\"P\n" +
 	"\bBaseline\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x16\n" +
 	"\x06visits\x18\x02 \x01(\x02R\x06visits\x12\x18\n" +

@@ -38,6 +38,11 @@ func (m *HeatHint) CloneVT() *HeatHint {
 		copy(tmpContainer, rhs)
 		r.Items = tmpContainer
 	}
+	if rhs := m.Ranks; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Ranks = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -195,6 +200,9 @@ func (this *HeatHint) EqualVT(that *HeatHint) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if string(this.Ranks) != string(that.Ranks) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -444,6 +452,15 @@ func (m *HeatHint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Ranks) > 0 {
+		i -= len(m.Ranks)
+		copy(dAtA[i:], m.Ranks)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Ranks)))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0x92
 	}
 	if len(m.Items) > 0 {
 		for iNdEx := len(m.Items) - 1; iNdEx >= 0; iNdEx-- {
@@ -959,6 +976,10 @@ func (m *HeatHint) SizeVT() (n int) {
 	if len(m.Items) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Items)*8)) + len(m.Items)*8
 	}
+	l = len(m.Ranks)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1284,6 +1305,40 @@ func (m *HeatHint) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Items", wireType)
 			}
+		case 450:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ranks", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Ranks = append(m.Ranks[:0], dAtA[iNdEx:postIndex]...)
+			if m.Ranks == nil {
+				m.Ranks = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -40,6 +40,7 @@ const (
 	Revocations    Level = 3 // nodes remember which access keys were revoked
 	LoggedDenials  Level = 3 // a partition records the retries that were throttled
 	Transactions   Level = 3
+	PackedRanks    Level = 3 // a leader ranks many keys in one hint
 
 	latest Level = 3
 )
@@ -88,6 +89,7 @@ var introduced = map[Level][]string{
 		"Keyring.revocations", "AccessKeyList.revocations", "AdminOp.keep_revocations", "NodeReport.revocations",
 
 		// Admission.
+		"HeatHint.ranks",
 
 		// Transport and placement.
 	},
