@@ -25,7 +25,7 @@ func newScene() *scene {
 func (s *scene) offer(o Offer) Class {
 	o.Units = max(1, o.Units)
 	k := s.Observe(s.now, o)
-	class := s.Classify(s.now, k, o.Kind, o.Units)
+	class := s.Classify(s.now, k, o.Kind, o.Units, s.now)
 	if k != nil {
 		k.Admit(o.Kind, float64(o.Units))
 	}
@@ -128,7 +128,7 @@ func TestALargeItemYieldsFromItsFirstRequestButIsNotHot(t *testing.T) {
 
 func TestASuspectThatGoesQuietIsCleared(t *testing.T) {
 	s := newScene()
-	if !s.send(7, 3, 10).Suspect() || s.Classify(s.now+2*time.Second, s.Find(7), Read, 1).Suspect() {
+	if !s.send(7, 3, 10).Suspect() || s.Classify(s.now+2*time.Second, s.Find(7), Read, 1, s.now).Suspect() {
 		t.Error("want it suspect at its third visit, and ordinary two seconds later")
 	}
 }

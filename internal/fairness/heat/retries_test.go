@@ -10,7 +10,7 @@ func (s *scene) burst(requests int, refused bool) (demand int, hot bool) {
 	for range requests {
 		s.now += time.Millisecond
 		k := s.Observe(s.now, Offer{Hash: 7, Units: 1})
-		class := s.Classify(s.now, k, Read, 1)
+		class := s.Classify(s.now, k, Read, 1, s.now)
 		if hot = class.Hot; class.Unchecked(k) {
 			demand++
 		}

@@ -18,7 +18,7 @@ const (
 	acquittal = 3 * time.Second
 	// baselineError is about the part by which a baseline of a few seconds is wrong.
 	baselineError = 0.2
-	// burstSample is over how many requests it is judged whether most come in bursts.
+	// burstSample is over how many requests it is judged whether most come in bursts, or are for large items.
 	burstSample = 64
 )
 
@@ -84,5 +84,19 @@ func (b *burstiness) observe(follows bool) {
 	*b -= *b / burstSample
 	if follows {
 		*b += 1.0 / burstSample
+	}
+}
+
+// sizes are the units that the latest requests asked for.
+//
+// A large item is evidence against its key only as far as the demand is for such items. Beside a surge of small ones it is most likely a bystander's.
+type sizes struct{ all, large float64 }
+
+func (s sizes) largeShare() float64 { return s.large / max(1, s.all) }
+
+func (s *sizes) observe(o Offer) {
+	s.all, s.large = s.all-s.all/burstSample+float64(o.Units), s.large-s.large/burstSample
+	if largeness(o.Kind, o.Units) > 0 {
+		s.large += float64(o.Units)
 	}
 }
