@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// One key's requests queue as if they had come at least heat.SteadyGap apart. After a failover the retries of a few
-	// busy keys arrive together, at a leader that has no evidence against them, and other keys would wait behind them all.
-	// None is put back by more than maxSpread, so that its wait stays far below its patience.
+	// One key's requests queue as if they had come at least heat.SteadyGap apart, but none is put back by more than maxSpread.
+	// After a failover the retries of a few busy keys arrive together, at a leader that has no evidence against them.
+	// Those are put back that far at once, or the keys that come just after them would wait behind them all.
 	maxSpread = patience / 6
 	// maxWaiting bounds the queue of one table on one node.
 	maxWaiting = 4096
@@ -43,7 +43,9 @@ func (w *waiting) push(now time.Duration, tk *Ticket) (evicted *Ticket) {
 	switch latest, follows := w.latest[tk.flow()]; {
 	case tk.spared:
 		tk.place = 0
-	case follows: // a backlog is older than everything else, and only one request of each key gets the place that this earns
+	case follows && tk.piledUp(): // a backlog is older than everything else, and only one request of each key gets the place that this earns
+		tk.place = now + maxSpread
+	case follows:
 		tk.place = min(max(now, latest)+heat.SteadyGap, now+maxSpread)
 	}
 	w.note(tk)

@@ -143,11 +143,15 @@ func (w *window) size(now time.Duration, a aim, atLeast time.Duration) int {
 //
 // All routers' windows see the same delay, so each would keep what it has. One that had lost a packet would be left with half a window
 // for seconds, and its bystanders would wait while other routers served the surge. No claim is over one, since the link may overflow.
-// The rule ends once the surge's keys have been found, or it would starve them on a network that is only late.
+// The rule starves the surge's keys on a network that is only late. So it ends once most of them have been found, or all if the link loses packets.
 func (w *window) claim(now time.Duration, a aim) float64 {
 	ordinary := &w.lines[wire.Line_ORDINARY]
 	surging := ordinary.calls.Len() < w.waiting() || now < w.surgeUntil
-	if a.paced == 0 || ordinary.stands || !surging || w.onset.observe(now) >= surgeFoundIn {
+	lasts := standsAfter
+	if a.growth == overflowGrowth {
+		lasts = surgeFoundIn
+	}
+	if a.paced == 0 || ordinary.stands || !surging || w.onset.observe(now) >= lasts {
 		return 1
 	}
 	backlog := float64(ordinary.calls.Len()) / max(w.behind, standingRoom)
