@@ -351,3 +351,16 @@ func TestAShedderRemembersOnlySoManyKeys(t *testing.T) {
 		t.Errorf("%d in one stripe", n)
 	}
 }
+
+func TestALargeItemCountsForLittleBesideASurgeOfSmallOnes(t *testing.T) {
+	beside := func(units uint32) float64 {
+		s := newScene()
+		for hash := range uint64(500) {
+			s.offer(Offer{Hash: hash, Kind: Write, Units: units})
+		}
+		return s.offer(Offer{Hash: 1000, Kind: Write, Units: 20}).Budget
+	}
+	if small, large := beside(1), beside(20); 4*small >= large {
+		t.Errorf("its watermark is %.2f beside small items, and %.2f beside large ones", small, large)
+	}
+}

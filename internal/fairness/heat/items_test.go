@@ -63,3 +63,15 @@ func TestAFloodThatIsSpreadOverAKeysItemsIsShedWhole(t *testing.T) {
 		t.Error("a new item is spared")
 	}
 }
+
+// An announced key is hot from its first request, long before a limit could have come to refuse it otherwise.
+func TestAnAnnouncedKeysItemsAreToldApartFromItsFirstRequests(t *testing.T) {
+	s := newScene()
+	for range 5 {
+		s.offer(Offer{Hash: 7, Key: entry("meta"), Kind: Write, Announced: true})
+	}
+	class := s.offer(Offer{Hash: 7, Key: entry("entry#1"), Kind: Write, Announced: true})
+	if k := s.Find(7); !k.ForCoolItem() || s.ForCoolItem(class, k).Hot {
+		t.Error("its sixth request, for another item, ranks as hot")
+	}
+}

@@ -1,0 +1,90 @@
+package heat
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"heatsink/internal/rpc/wire"
+)
+
+// A ranking is a leader whose requests wait at a router, and that router.
+type ranking struct {
+	*scene
+	router *Shedder
+	bytes  int // of all hints
+}
+
+func newRanking() *ranking { return &ranking{scene: newScene(), router: NewShedder(nil)} }
+
+func (r *ranking) review(packed bool) {
+	batch := wire.ReplyBatch{Hints: r.Rank(r.now, 1, func(uint64) bool { return true }, packed)}
+	r.router.Hear(r.now, batch.Hints)
+	r.bytes += batch.SizeVT()
+}
+
+func (r *ranking) rankOf(table, hash uint64) Rank {
+	return r.router.Stamp(r.now, &wire.Request{Table: table, Hash: hash})
+}
+
+func TestAtARouterAPlayerMovesUpAndASurgesKeyFallsBack(t *testing.T) {
+	const player, surging = 7, 8
+	r := newRanking()
+	visit := func(after time.Duration, hashes ...uint64) {
+		r.now += after
+		for _, hash := range hashes {
+			r.offer(Offer{Hash: hash})
+		}
+		r.review(true)
+	}
+	visit(0, player, surging)
+	visit(200*time.Millisecond, player, surging)
+	first := r.rankOf(1, player)
+	if first.Line != wire.Line_SUSPECTS || first != r.rankOf(1, surging) {
+		t.Fatalf("after the same two visits they are %v and %v", first, r.rankOf(1, surging))
+	}
+	visit(800*time.Millisecond, surging)
+	visit(800*time.Millisecond, surging)
+	if rank := r.rankOf(1, player); rank != (Rank{}) {
+		t.Errorf("the player is still %v", rank)
+	}
+	if rank := r.rankOf(1, surging); rank.Line != wire.Line_SUSPECTS || rank.Asked < first.Asked+1 {
+		t.Errorf("the key that came again went from %v to %v", first, rank)
+	}
+}
+
+func TestOnePacketRanksHundredsOfKeys(t *testing.T) {
+	for packed, least := range map[bool]int{true: 250, false: 48} {
+		r, ranked := newRanking(), 0
+		for range 6 {
+			r.now += 100 * time.Millisecond
+			for hash := range uint64(1000) {
+				r.offer(Offer{Hash: hash<<40 | hash, Units: 3})
+			}
+		}
+		r.review(packed)
+		for hash := range uint64(1000) {
+			if rank := r.rankOf(1, hash<<40|hash); rank.Line == wire.Line_MILDLY_HOT && math.Abs(float64(rank.Asked)-17) < 2 {
+				ranked++
+			}
+			if rank := r.rankOf(2, hash<<40|hash); rank != (Rank{}) {
+				t.Fatalf("another table's key is %v", rank)
+			}
+		}
+		if ranked < least || r.bytes > 1450 {
+			t.Errorf("packed %v: %d bytes ranked %d keys", packed, r.bytes, ranked)
+		}
+	}
+}
+
+// While routers refuse a hot key, its leader sees little of it.
+func TestARankOutdatesAHotKeysHintOnlyOnceThatShedsNoMore(t *testing.T) {
+	for after, hot := range map[time.Duration]bool{shedFor / 2: true, shedFor: false} {
+		s, req := NewShedder(nil), &wire.Request{Table: 1, Hash: 7}
+		s.Hear(time.Second, []*wire.HeatHint{{Table: 1, Hash: 7, Heat: 50}})
+		s.Hear(time.Second+after, []*wire.HeatHint{{Table: 1, Ranks: Rank{wire.Line_SUSPECTS, 2}.pack(nil, 7)}})
+		if rank := s.Stamp(time.Second+after, req); req.Heat > 0 != hot || rank.Line == wire.Line_SUSPECTS == hot {
+			t.Errorf("ranked %v after its hint, it has heat %v and is %v", after, req.Heat, rank)
+		}
+	}
+}
