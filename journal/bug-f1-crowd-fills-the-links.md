@@ -206,3 +206,47 @@ The last row needs no message and looks best. But on a network that is only late
 The three refusals under *both* were the old rank's. With that mended too, there were none in 32 runs.
 
 **The cost** is 6% of what hot keys are served at full links. **What is left:** with fresh traffic, 4 runs of 32 still refuse a player who comes five to seven times in two or three seconds, as 3 of 24 did before. Returning players still wait over 2 s at the onset. All of this was only simulated.
+
+## The ranks were filling the links
+
+This section outdates the figures above.
+
+**How we knew.** In the [scorecard](scorecard.md)'s `links-neighbours`, nearly every refused bystander had come twice in half a second, and then waited in silence until its time was up.
+A leader would have served it, since a rank there falls while the key is quiet. A router heard of a suspect only once in 3 s, so it couldn't tell that player from a key that had come five more times.
+Telling it of each visit made things three times as bad. That was the clue: we then had the simulation charge only six bytes for a rank, in place of 27.
+
+| `links-neighbours`, seeds 1 to 4 | refused | took over 1 s |
+|---|--:|--:|
+| as it was | 92 | 1,052 |
+| each visit of a suspect is told, and its requests fall back | 289 | 5,440 |
+| ranks are small, and nothing else | 59 | 665 |
+| both, with four times as many ranks at a time | 42 | 1,048 |
+| and a suspect's rank lapses after 1.5 s | 11 | 1,028 |
+| **and keys are suspected sooner** | 10 | 736 |
+| the same, but visits aren't told | 1,099 | 4,434 |
+| the same as the chosen one, but it lapses after 0.7, 1 or 2 s | 81, 15, 19 | 3,556, 1,841, 604 |
+
+So two earlier attempts, withdrawing ranks and suspecting keys sooner, had probably lost only for their bytes.
+
+**Fix.** A hint now holds many ranks, in five bytes each: four of the hash, and one for the line and what the key has asked for. A suspect is ranked again at each visit, so silence is news, and nothing has to be withdrawn.
+The rule that let a suspect into a short ordinary line after 2 s is gone, and so are two thresholds of evidence. With that rule, 1,942 took over a second in the three shapes below, and without it 1,494 (seeds 1 to 3).
+
+Two shapes were added to the scorecard for this: 600 hot keys beside 1,000 returning players, with 3 routers and with 12. These are seeds 910001 to 910005, which nothing was tuned on, before and after:
+
+| shape | requests | refused | took over 1 s | hot share |
+|---|--:|--:|--:|--:|
+| `links300` | 24,214 | 0, 0 | 10, 0 | 20%, 21% |
+| `links-neighbours` | 23,816 | 116, 4 | 1,341, 495 | 23%, 24% |
+| `links-players` | 17,850 | 25, 6 | 830, 282 | 17%, 21% |
+| `links-routers` | 11,932 | 949, 115 | 5,975, 2,192 | 19%, 17% |
+
+**A network that is only late.** `TestACrowdOfHotKeysIsServedOnANetworkThatIsOnlyLate` then failed, with 15.7% refused where 15 may be. Over eight seeds the mean was 13.9% before and 14.0% after, so it had been passing by its seed.
+The cause is the window's smaller claim at an onset. Keys are found sooner now, so that ends after 2 s unless the link loses packets. The eight seeds then refused 4.5 to 8%, and the shapes above did no worse.
+With no smaller claim at all, they refused 101 where 46 had been.
+
+**What lost** (seeds 1 to 3, against those 46). Calling a key mildly hot at a surplus of 2 shortened the waits, but refused 65. Using the leader's own rank for suspects refused 96. Ranking every 50 ms, in place of 250, refused 42 and spared no waits.
+
+**Cost.** Until an upgrade is finished, leaders send ranks in the old form, which routers now keep for 4 s. That was not scored. A key that shares four bytes of its hash with a ranked one gives way too.
+In `links20`, a quarter more requests took over 100 ms, though the p99 fell. That was not traced.
+
+**What is left.** A hot key's first two visits can't be told from a player's, and those of 600 keys or more take the links seconds to carry. Most who are still refused came three times or more within a few seconds. All of this was only simulated.

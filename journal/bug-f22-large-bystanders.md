@@ -43,3 +43,20 @@ It also ended one of [F9](bug-f9-bystanders-that-wait.md)'s waits, and the waits
 **What it costs.** In an unannounced surge of large items, hot keys get 11 to 24 points less of their room from the fifth second on. Their first requests are now advanced tokens, which the next 10 s make up for (reasoned).
 
 **What is open.** Unannounced, an item of a fifth of a second of the budget can still wait 2 s, and a few in a thousand of those are refused. The known issues list that under F9.
+
+## Size counts only beside other large items
+
+A large item's first request is a suspect, so that a surge of such items can't empty a limit before any of its keys has come twice. Beside a surge of small items, that only delays bystanders.
+These are their p99 in ms, on seeds 1 to 3:
+
+| the evidence of size | `large-cold` | `large-alone` | `large-spread` | `large-thin` |
+|---|--:|--:|--:|--:|
+| counts in full, as it did | 483 | 1,054 | 232 | 243 |
+| counts while large items are most of the demand | 289 | 797 | 210 | 194 |
+| **is weighted by their share of the demand** | 356 | 827 | 48 | 103 |
+| doesn't count | 228 | 693 | 42 | 92 |
+
+The last is the simplest, and the scorecard's large shapes found nothing against it. But in the full-size `large-items, packed`, 11 of 2,611 small bystanders then waited, which `TestHardlyAnyBystanderWaitsInAnyPreset` doesn't allow. It is in [`experiments/ranking`](../experiments/ranking).
+
+On five fresh seeds the gain was smaller: 1,057 to 932, 1,977 to 1,525, 446 to 241, and 52 to 46. **The longest waits and the one refusal stayed**, so the bug is open.
+Such an item probably waits for tokens that the first visits of the surge's keys have taken, whatever its rank (not traced).

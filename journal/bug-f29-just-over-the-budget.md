@@ -20,3 +20,18 @@ Five requests a second too many, spread over several lines and nodes, make no li
 
 **Why it is open.** Both rules were tuned against bystanders being refused after an overload, and loosening either needs the whole scorecard.
 `TestSteadyKeysThatStayJustOverTheBudgetAreNotKeptWaiting` is marked as expected to fail.
+
+## Traced, and two attempts that failed
+
+We logged each wait of over 250 ms. The reasoned cause was only part of it.
+
+- At a tenth over the budget, the savings last for about 8 s, so the queue begins just as the test starts to count. It takes some seconds more to show that the excess lasts, and until then it looks like a chance run of a load that fits.
+- Once the busiest keys are being refused, the level settles at about their watermark. A key that ranks near there waits for its rank to fall, which a steady key's never does. Some waited over 2 s with only two requests in the queue.
+
+| | slower than 250 ms, of about 760, in the test's four runs | cost |
+|---|---|---|
+| as it is | 144, 97, 149, 48 | |
+| Demand counts as excessive from 90% of the limit | 46, 84, 78, 13 | 18 bystanders were refused in seven shapes of the scorecard, where none had been |
+| A busy key waits only 200 ms for a budget that has been short for 6 s | 30, 74, 56, 36 | None in those shapes. But it would refuse steady keys that use 95% of a budget, or that meet a hitch in a long surge (reasoned) |
+
+The test allows 7. Neither was kept, and the second is in [`experiments/ranking`](../experiments/ranking).

@@ -61,3 +61,14 @@ Players who come twice in a second still are refused there, and `TestAnOpeningOn
 
 A tester attacked the longer time that a queue may grow, on real processes. Overloads of cold keys, of bursts and of both still ended within 2 s, and left another table alone. They got bystanders of their own table refused, with the change and without.
 On a budget of 200, an opening of 500 writes a second refused no bystander if it fell on 120 keys, and about 600 if on 300, with the change or without. Its runs with players who join had saturated cores, and show nothing.
+
+## Dearer items passed for heat
+
+**Cause.** In the scorecard's `shifting`, we listed the refused requests of steady keys. All were of keys whose items cost 2 or 6 units. They came three times a second, a third as often as the surge's slowest keys, but mildness was judged by units.
+Everywhere else, an item of up to 8 KiB is no evidence against its key.
+
+**Fix.** In judging mildness, such a request counts for no more than the average request of the node's busy keys. The half of the service that mild keys may have is still counted in true units.
+Refusals in `shifting` fell from 43 to none on the four seeds that we traced, and from 44 to none on five fresh ones (`TestSteadyKeysWithDearerItemsAreNotRefusedAsASurgeShifts`).
+Counting only requests would have cost a steady key its place beside a surge whose items are the dearer ones (reasoned).
+
+**What is left.** Steady keys still wait up to about 0.2 s as such a surge shifts. In `no-past`, where they begin together with the surge, 9 of 8,039 requests were refused, and 8 before.

@@ -231,3 +231,25 @@ In 5000900026 that write had been ordinary when it came, and had a place by its 
 
 `TestHardlyAnyBystanderWaitsInAnyPreset` let 186 of `small-table`'s 4,653 bystanders wait, and failed after a change to routing. We played the same traffic under 16 seeds of the simulation.
 Before that change, 174 to 263 waited, and only the test's own seed kept to the bound. After it, 176 to 261 did. Three other draws of the traffic kept to it. The bound now has a marked test of its own, `TestHardlyAnyBystanderWaitsInASmallTable`. Why they wait has not been traced.
+
+## The order at a new leader
+
+The gaps in a key's writes remained after [one queue](ranking.md) had replaced the rules above. General seeds show one about once in a thousand, which is too seldom to compare fixes by.
+So we played only that case: one partition with a ceiling of 120, steady keys that send 100 requests a second, six more from new keys, and a pause of the leader. There were two causes.
+
+- **A steady key has a faint rank by chance**, such as 0.02. The queue goes strictly by rank, so it then waited for the whole backlog. Only keys that weren't busy were let off that behind a backlog.
+- **The rest of a key's backlog was put back by only 40 ms a request.** So all of it was still ahead of a key that came 0.2 s after the election.
+
+| gaps of over 1.5 s | in 120 failovers | in 360 others | the longest |
+|---|--:|--:|--:|
+| as it was | 3 | 7 | 1.80 s |
+| steady keys are let off too | 1 | not run | 1.70 s |
+| the rest of a backlog is put back by half a second | 1 | 4 | 1.80 s |
+| **both** | 0 | 1 | 1.60 s |
+| both, but only busy keys are put back | not run | 2 | 1.60 s |
+
+A new leader doesn't yet know which keys are busy, which is probably why the last row gains less. The tests are in [`takeover_test.go`](../internal/fairness/admission/takeover_test.go).
+
+**Cost.** A player's second request in a backlog waits longer. In the scorecard's `crowd-failover` the p99 rose from 415 to 549 ms. Of 80 seeds with a backlog, two failed before and two after.
+
+**What is left.** A new leader's ceiling begins empty. It can't be given savings, since a predecessor that is cut off may still be spending its own (reasoned).

@@ -32,3 +32,11 @@ A cool item still ranks as a hot key's. Most of the 237 came in the surge's firs
 A key whose flood is spread evenly over more than 16 items has no hot item, and is treated as before.
 
 Cool items have [since](ranking.md) been ranked as mild keys, which may wait. That ended nearly all of those refusals.
+
+## An announced key's first requests
+
+Announced, `entries-budget` still refused 8 of 9,943 entries on seeds 11 to 30, all in the surge's first 0.4 s. An announced key is hot at once, but its items were told apart only from its ninth request.
+Counting them from the first left 5. The flooded item's first three requests, made before it was known to be hot, had been counted as the cool items' and used up their room. Leaving those out left none.
+
+An entry can still be refused before any item of its key has had four requests. To spare it, the first requests of every announced key would have to be served ahead of returning players (reasoned).
+Unannounced, counting from the third request refused 8 of 7,922 where 6 had been, so that was left.
