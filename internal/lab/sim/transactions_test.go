@@ -343,6 +343,65 @@ func TestTransactionsOfAHundredItems(t *testing.T) {
 	})
 }
 
+// Three times the budget is offered, so most transactions are refused at one of their steps.
+func TestATableOverItsBudgetSpendsItOnWholeTransactions(t *testing.T) {
+	playMarket(t, 600, func(m market) {
+		const length, fit = 10 * time.Second, 10 * 600 / 8
+		b := m.over(length, 3*fit, func(b *tab, r *router, i int) {
+			m.pay(b, r, player("a", i), player("b", i), player("c", i), player("d", i))
+		})
+		m.w.runFor(length + requestTimeout)
+		if t.Log(fit, b); b.outcomes["DONE"] < fit*8/10 {
+			t.Errorf("want most of the %d done that fit", fit)
+		}
+	})
+}
+
+func TestCancelledTransactionsStayWithinTheBudget(t *testing.T) {
+	playMarket(t, 600, func(m market) {
+		const length, fit = 20 * time.Second, 20 * 600 / 10
+		b := m.over(length, 3*fit, func(b *tab, r *router, i int) {
+			var parts []history.Part
+			for _, name := range []string{"a", "b", "c", "d", "e"} {
+				parts = append(parts, player(name, i).part(history.Append, 0))
+			}
+			parts[0].IfLast = 1
+			tables, requests := m.w.clients.compile(m.w.clients.newTransaction(parts...))
+			caller{router: r}.transact(tables, requests, b.answer(m.w))
+		})
+		m.w.runFor(length)
+		if t.Log(fit, b); b.outcomes["CANCELLED"] > fit*11/10 || b.outcomes["CANCELLED"] < fit/2 {
+			t.Errorf("want about the %d cancelled that fit", fit)
+		}
+	})
+}
+
+func TestATableOverItsBudgetKeepsNoOtherTablesItemsLocked(t *testing.T) {
+	for rich, poor := range map[string]string{"pools": "players", "players": "pools"} {
+		t.Run(poor, func(t *testing.T) {
+			playMarket(t, 300, func(m market) {
+				const length, purchases = 4 * time.Second, 100
+				m.over(2*length, 8*330, func(b *tab, r *router, i int) { m.pay(b, r, holding{poor, fmt.Sprint("other", i)}) })
+				m.w.runFor(length / 2)
+				own := new(tab)
+				m.over(length/2, purchases, func(b *tab, r *router, i int) {
+					m.pay(b, r, holding{rich, fmt.Sprint("o", i)}, holding{poor, fmt.Sprint("o", i)})
+				})
+				m.w.runFor(length / 2)
+				bought := m.over(length, purchases, func(b *tab, r *router, i int) {
+					m.pay(b, r, holding{rich, fmt.Sprint(i)}, holding{poor, fmt.Sprint(i)})
+					m.w.after(10*ms, func() { m.pay(own, r, holding{rich, fmt.Sprint(i)}) })
+				})
+				m.w.runFor(length + requestTimeout)
+				m.wantAllDone("players' own writes", own, purchases)
+				if t.Log(bought); own.quantile(0.95) > 50*ms {
+					t.Error("they were held up")
+				}
+			})
+		})
+	}
+}
+
 func TestATransactionMayCostSecondsOfItsBudget(t *testing.T) {
 	for _, c := range []struct {
 		budget, items int

@@ -58,12 +58,13 @@ type part struct {
 	req    *wire.Request // as it was given
 	result *wire.TransactionResult_Part
 
-	tablePrice uint32 // see wire.Step
-	prepaid    bool   // that has been paid
-	follows    bool   // see wire.Step
-	visited    bool   // its leader has had a step for it. The next are the router's doing, and don't make the key hotter
-	contended  bool   // an attempt has found it locked, or changing
-	sentBack   bool   // its leader has called it crowded, and won't be listened to again
+	tablePrice  uint32 // see wire.Step
+	prepaid     bool   // that has been paid
+	follows     bool   // see wire.Step
+	visited     bool   // its leader has had a step for it. The next are the router's doing, and don't make the key hotter
+	conditional *bool  // nil until its body has been looked into
+	contended   bool   // an attempt has found it locked, or changing
+	sentBack    bool   // its leader has called it crowded, and won't be listened to again
 }
 
 // Run takes a transaction: requests for different items, each in the table of the same index. They are either all GETs,
@@ -156,7 +157,7 @@ func (t *transaction) request(p *part, kind wire.Request_Kind, step *wire.Step) 
 			req.PageStep, req.PageAgeNs = wire.PageStep_LATER_READ, int64(t.r.now-t.arrived) // it pays only the ceiling
 		}
 	}
-	if kind == wire.Request_WRITE || step.Is(wire.Step_READ_ONCE) {
+	if kind == wire.Request_WRITE || step.Is(wire.Step_READ) {
 		req.Body, req.Units = given.Body, p.leastPrice()
 	}
 	return req
@@ -169,6 +170,9 @@ func (t *transaction) send(p *part, req *wire.Request, deadline time.Duration, t
 	c := newCall(t.r, p.table, req, deadline, t.gone, nil)
 	c.weight, c.step, c.answer = 0, true, func(reply *wire.Reply) {
 		t.doubted = t.doubted || t.writes && c.outcome.inDoubt()
+		if reply.ShortOfTokens || reply.Refusal == wire.Refusal_TABLE_BUDGET {
+			p.table.shortUntil = t.r.now + crowdLife
+		}
 		then(reply)
 	}
 	t.r.route(c)
