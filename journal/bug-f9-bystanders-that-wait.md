@@ -234,21 +234,23 @@ Before that change, 174 to 263 waited, and only the test's own seed kept to the 
 
 ## The order at a new leader
 
-The gaps in a key's writes remained after [one queue](ranking.md) had replaced the rules above. General seeds show one about once in a thousand, which is too seldom to compare fixes by.
+The gaps in a key's writes remained after [one queue](ranking.md) had replaced the rules above. General seeds show one too seldom to compare fixes by: none of 200 did.
 So we played only that case: one partition with a ceiling of 120, steady keys that send 100 requests a second, six more from new keys, and a pause of the leader. There were two causes.
 
-- **A steady key has a faint rank by chance**, such as 0.02. The queue goes strictly by rank, so it then waited for the whole backlog. Only keys that weren't busy were let off that behind a backlog.
+- **A steady key can have some rank**, by chance or because its baseline is short. The queue goes strictly by rank, so it then waits for the whole backlog. Only keys that aren't busy are let off that.
 - **The rest of a key's backlog was put back by only 40 ms a request.** So all of it was still ahead of a key that came 0.2 s after the election.
 
 | gaps of over 1.5 s | in 120 failovers | in 360 others | the longest |
 |---|--:|--:|--:|
 | as it was | 3 | 7 | 1.80 s |
 | steady keys are let off too | 1 | not run | 1.70 s |
-| the rest of a backlog is put back by half a second | 1 | 4 | 1.80 s |
-| **both** | 0 | 1 | 1.60 s |
+| **the rest of a backlog is put back by half a second** | 1 | 4 | 1.80 s |
+| both | 0 | 1 | 1.60 s |
+| both, but only a steady key's first waiting request is let off | not run | 7 | 1.70 s |
 | both, but only busy keys are put back | not run | 2 | 1.60 s |
 
-A new leader doesn't yet know which keys are busy, which is probably why the last row gains less. The tests are in [`takeover_test.go`](../internal/fairness/admission/takeover_test.go).
+**We chose both at first, and that was wrong.** The scorecard found nothing against it, but seed 20000000049 did. Six mild keys asked a new leader for more than its budget had, and no excess had been seen yet. Being let off, they kept a bystander waiting for 1.5 s.
+So only the second cause is mended (`TestAKeyThatComesJustAfterAFailoverPassesOtherKeysBacklogs`, where the wait fell from 642 ms to under 20). In all four gaps that remain, the key had begun under 3 s before the fault.
 
 **Cost.** A player's second request in a backlog waits longer. In the scorecard's `crowd-failover` the p99 rose from 415 to 549 ms. Of 80 seeds with a backlog, two failed before and two after.
 
