@@ -41,6 +41,7 @@ const (
 	LoggedDenials  Level = 3 // a partition records the retries that were throttled
 	Transactions   Level = 3
 	PackedRanks    Level = 3 // a leader ranks many keys in one hint
+	BackupSets     Level = 3
 
 	latest Level = 3
 )
@@ -87,6 +88,9 @@ var introduced = map[Level][]string{
 
 		// Revoked keys.
 		"Keyring.revocations", "AccessKeyList.revocations", "AdminOp.keep_revocations", "NodeReport.revocations",
+
+		// Backups of all tables.
+		"BackupSetRecord.current", "RestoreRequest.all_settings", "Restore.all_settings",
 
 		// Admission.
 		"HeatHint.ranks",
