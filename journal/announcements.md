@@ -49,7 +49,15 @@ Once announced keys are being refused, not being announced does. Dropping that t
 
 ## Results
 
-The [figures](../docs/performance.md#announced-surges) are from seeds 7001 to 7005, which nothing was tuned on. Announced, no bystander was refused in 39 shapes, against 2,026 unannounced.
+| what is announced | requests of other keys | refused | took over 1 s |
+|---|--:|--:|--:|
+| nothing | 684,513 | 198 | 2,451 |
+| the hot keys, by a prefix | 684,510 | **0** | 669 |
+| the hot keys, as a list | 684,508 | **0** | 671 |
+| only half of them | 684,475 | 24 | 953 |
+| the hot keys, and three in four of the bystanders too | 182,854 | 0 | 117 |
+
+These figures are from `ca6b1b4f`, and those below from an earlier build. All are from seeds 7001 to 7005, which nothing was tuned on. Announced, no bystander was refused in 39 shapes, against 2,026 unannounced.
 The longest that a hot key waited for a refusal fell from 4.0 s to 1.0.
 
 **A wrong announcement.** With half of the hot keys missed, 783 were refused. Two shapes refused more than unannounced: `ticks3` 37 against 32, and `ticks10` 42 against 29. On seeds 301 to 304 the same two had refused fewer, 23 against 31 and 29 against 56, so we take that for chance.
