@@ -40,6 +40,7 @@ const (
 	Revocations    Level = 3 // nodes remember which access keys were revoked
 	LoggedDenials  Level = 3 // a partition records the retries that were throttled
 	Transactions   Level = 3
+	PackedRanks    Level = 3 // a leader ranks many keys in one hint
 	BackupSets     Level = 3
 
 	latest Level = 3
@@ -92,6 +93,7 @@ var introduced = map[Level][]string{
 		"BackupSetRecord.current", "BackupSetRecord.schedule", "RestoreRequest.all_settings", "Restore.all_settings",
 
 		// Admission.
+		"HeatHint.ranks",
 
 		// Transport and placement.
 	},
