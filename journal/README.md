@@ -32,6 +32,7 @@ wrong answers don't suffer from that. Latencies do.
 - [slow-nodes](slow-nodes.md): a node that stays slow is probed with ballast, and then emptied
 - [zones-first](zones-first.md): spreading over zones is a repair, and new nodes soon lead
 - [lateness](lateness.md): one account of it, a pace and a window, in place of three loops that kept the cluster down
+- [overload-rules](overload-rules.md): every threshold of the pace, the window and slow nodes
 - [recovery](recovery.md): why it was slow after retries, a slow machine or a full core
 - [plateau](plateau.md): why overload brought handovers, elections and unknown writes, and why hot keys didn't pay for all of it
 - [baseline](baseline.md): the first version that did the job, and its figures
