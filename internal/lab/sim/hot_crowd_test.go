@@ -109,7 +109,7 @@ func TestNoPlayerWhoReturnsIsRefusedBesideACrowdOfHotKeysThatFillsTheLinks(t *te
 
 func TestPlayersWhoReturnAreServedBesideACrowdOfHotKeysThatFillsTheLinks(t *testing.T) {
 	t.Parallel()
-	r := playPlayersWhoReturn(t, 0, OpenBug("F1", NotKeptWaiting, history.NotRefused))
+	r := playPlayersWhoReturn(t, 0, OpenBug("F1", NotKeptWaiting))
 	for _, class := range []Class{Cold, Burst} {
 		if asked, refused := crowdTally(r, class); refused*200 > asked {
 			t.Errorf("%d of %d were refused", refused, asked)
