@@ -38,7 +38,7 @@ Having every transaction pay first cured the simulated case. But one within a pa
 A payment also yields to every ordinary key, and covers only the least price, since a router doesn't know how large the items are. What is needed is one decision for the whole transaction, which its later steps can rely on.
 
 Writes wasted their budget too, and held other tables' items while they waited for tokens. [Refunds, and a new order of steps](transactions.md#wrong-guesses), mended most of that: small transactions went from 83% of the budget to all of it.
-But updates of items that cost more than their requests still got only 41 to 48%, up from 33%. And 7 of 3,600 reads of players' own items still waited a second, all as the overload began. No test in the repository shows these two.
+But updates of items that cost more than their requests still got only 36 to 48% in three runs, against 33 to 53% before. Reads of two small items fell from 65% to 46%, and those of 60 got 5 to 10%. And 7 of 3,600 reads of players' own items still waited a second, all as the overload began. No test in the repository shows these two.
 
 ## F45: shared reads are refused behind a dead router's lock
 
