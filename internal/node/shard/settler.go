@@ -118,7 +118,7 @@ func (z *settler) review() time.Duration {
 	if z.due == 0 || now < z.due {
 		return z.due
 	}
-	locks, r := z.l.locks.current(), round{settler: z, questions: questionsPerRound}
+	locks, r := z.l.locks.current(), round{settler: z}
 	z.due = 0
 	for _, place := range slices.Sorted(maps.Keys(locks)) {
 		lock := locks[place]
@@ -134,6 +134,7 @@ func (z *settler) review() time.Duration {
 			forgotten.Hashes, forgotten.Attempts = append(forgotten.Hashes, at.hash), append(forgotten.Attempts, at.attempt)
 		}
 	}
+	r.askOldest()
 	if len(forgotten.Hashes) > 0 && !z.l.g.replica.State().Settings.Deleted {
 		z.log(forgotten, func(took bool) {
 			if !took {
@@ -148,11 +149,18 @@ func (z *settler) review() time.Duration {
 	return z.due
 }
 
-// A round is what a settler may still ask at one time.
+// A round has the questions that are due at one time.
 type round struct {
 	*settler
-	questions int
+	questions []dueQuestion
 	strangers []string
+}
+
+type dueQuestion struct {
+	*question
+	kind  wire.Settlement_Kind
+	at    attemptAt
+	epoch uint64
 }
 
 // someNodes returns the same few for all of a round's questions, so that a search opens few connections at a time.
@@ -166,26 +174,45 @@ func (r *round) someNodes() []string {
 	return r.strangers
 }
 
-// consider asks a question if it is due.
+// consider adds a question if it is due.
 func (r *round) consider(q *question, kind wire.Settlement_Kind, at attemptAt, epoch uint64) {
-	s := r.l.s
-	if q.due <= s.now && r.questions > 0 {
-		r.questions--
-		hosts := q.hosts
-		if len(hosts) == 0 || q.quiet > 1 {
-			hosts = slices.Concat(hosts, r.someNodes())
-		}
-		asking := &wire.Settlement{
-			Kind: kind, Attempt: at.attempt, Epoch: epoch,
-			Asker: &wire.Party{Table: r.l.g.name.Table, Hash: at.hash}, Asked: &wire.Party{Table: q.of.Table, Hash: q.of.Hash},
-		}
-		for _, address := range hosts {
-			sendSettlement(s, address, q.of.Table, asking)
-		}
-		q.tries, q.quiet = q.tries+1, q.quiet+1
-		q.due = s.now + min(time.Duration(q.tries)*settleGap, longestQuestionGap) + s.host.Delay()
+	if q.due <= r.l.s.now {
+		r.questions = append(r.questions, dueQuestion{q, kind, at, epoch})
+	} else {
+		r.plan(q)
 	}
-	r.due = earliest(r.due, max(q.due, s.now+settleGap))
+}
+
+// plan sees that a later round comes for a question.
+func (r *round) plan(q *question) { r.due = earliest(r.due, max(q.due, r.l.s.now+settleGap)) }
+
+// askOldest prefers those that have been due longest, or many that get no answer would keep the rest from ever being asked.
+func (r *round) askOldest() {
+	if len(r.questions) > questionsPerRound {
+		slices.SortStableFunc(r.questions, func(a, b dueQuestion) int { return cmp.Compare(a.due, b.due) })
+	}
+	for i, q := range r.questions {
+		if i < questionsPerRound {
+			r.ask(q)
+		}
+		r.plan(q.question)
+	}
+}
+
+func (r *round) ask(q dueQuestion) {
+	s, hosts := r.l.s, q.hosts
+	if len(hosts) == 0 || q.quiet > 1 {
+		hosts = slices.Concat(hosts, r.someNodes())
+	}
+	asking := &wire.Settlement{
+		Kind: q.kind, Attempt: q.at.attempt, Epoch: q.epoch,
+		Asker: &wire.Party{Table: r.l.g.name.Table, Hash: q.at.hash}, Asked: &wire.Party{Table: q.of.Table, Hash: q.of.Hash},
+	}
+	for _, address := range hosts {
+		sendSettlement(s, address, q.of.Table, asking)
+	}
+	q.tries, q.quiet = q.tries+1, q.quiet+1
+	q.due = s.now + min(time.Duration(q.tries)*settleGap, longestQuestionGap) + s.host.Delay()
 }
 
 // hear takes an answer.
