@@ -25,8 +25,6 @@ const (
 	// behind is how many pieces of work must be waiting, for each loop, before another is started. A piece takes 10 µs or more, and waking a thread about 50.
 	// A larger number saves CPU, but bystanders then wait longer in a surge.
 	behind = 4
-	// One packet often leads to that many, which its loop has done before another could wake. So one that has only just woken works alone.
-	largestBurst, longestBurst = 24, int64(400 * time.Microsecond)
 )
 
 // A Backlog is work that several loops can do at once.
@@ -52,8 +50,7 @@ type Loops struct {
 	sleepsTill atomic.Int64 // zero while none is asleep
 	lastSleep  int64        // how long it was; for the one that sleeps
 	events     rhythm       // that ended sleeps; likewise
-	woke       atomic.Int64 // from the last
-	spawned    atomic.Bool  // a task has stepped aside since, and may be waiting for this very thread
+	spawned    atomic.Bool  // a task has stepped aside since the last, and may be waiting for this very thread
 	users      atomic.Int64 // tasks, sockets and the caller of Start. At zero the loops end, for good
 	mu         sync.Mutex   // for a change of backlogs
 }
@@ -186,7 +183,6 @@ func (l *Loops) sleep(events *[EventsPerRound]event) []event {
 		ready = l.poller.sleep(events, alarm)
 	}
 	woke := now()
-	l.woke.Store(woke)
 	if l.lastSleep = woke - began; len(ready) > 0 {
 		l.events.beat(woke)
 	}
@@ -218,7 +214,6 @@ func (l *Loops) round(ready []event) bool {
 func (l *Loops) shareOut(inHand int) {
 	switch work := inHand + l.waiting(); {
 	case work < behind*int(l.awake.Load()) && inHand < EventsPerRound:
-	case work < largestBurst && now()-l.woke.Load() < longestBurst:
 	case l.sleepsTill.Load() != 0:
 		l.poller.interrupt()
 	default:
