@@ -46,9 +46,15 @@ An item has one shared read under way at a time. While that waits a second for a
 With 100 reads a second of the item and a budget of 600, 56 to 84 were refused as `hot-key`. With ten times the grant, 12 to 29 still were, and we didn't trace those.
 A backlog would have to be served as several groups in turn (reasoned).
 
+## Locks that kept others from being settled
+
+A review of the code found this, and a unit test showed it. A leader asks 256 questions in a round, has ten rounds a second, and repeats an unanswered question each second.
+It took them in the order of items. So 3,072 locks whose anchor was down filled every round, and a dead router's lock behind them was still there after a minute, though its own anchor was up.
+A round now takes the questions that have been due longest. So many locks in one partition should need a ceiling well above the default (reasoned).
+
 ## Are the changed tests as strict?
 
 - **The hint for undecided deletes** lets one act only after it began, and only once. So it passes no history that was illegal before.
 - **The two tests of inquiries** keep their loads and their limits on messages. While the followers' disks are stuck, an unknown write is now "unrecorded" and not "unseen", which the test still tells from "seen".
 - **`TestKeyringKnowsASecondTry`** changed only in how it builds its keyring.
-- **[S11's test](bug-s11-a-revoked-key-made-another.md)** still failed 5 times of 5 without control's check, but only by beating the news to the router. It now keeps the news from that router.
+- **[S11's test](bug-s11-a-revoked-key-made-another.md)** still failed 5 times of 5 without control's check, but only by beating the news to the router. It now keeps the news from that router, and also checks that no key was made. Without control's check it too fails 5 times of 5.
