@@ -32,14 +32,20 @@ These are `heatsink bench peak --runs 1 --parts rate --keys 20000 --duration 4s 
 | No second loop in the first 400 µs awake, alone | 461, 480, 480 | 99, 108, 108 | 1.88, **8.22** |
 | 3 ms of slow turns are forgiven, alone | 435, 489, 469 | 143, 136, 116 | 1.52, 3.45 |
 | A shard's alarm can move later, alone | 506, 493, 490 | 130, 127, 126 | 1.78, 4.69 |
-| **All five** | 408, 435, 364 | 103, 106, 94 | 1.38, 3.20 |
-| All but the 400 µs | 360, 418, 378 | 101, 121, 108 | 1.44, 3.27 |
+| All five | 408, 435, 364 | 103, 106, 94 | 1.38, 3.20 |
+| **All but the 400 µs** | 360, 418, 378 | 101, 121, 108 | 1.44, 3.27 |
 | All, and the third replica waits 3 ms | 388, 393, 389 | 102, 102, 102 | 1.74, 4.67 |
 | All, and syncs 1 ms apart | 401, 404, 376 | 111, 106, 101 | 1.61, 4.11 |
 | All, and huge pages | 376, 377, 363 | 96, 97, 95 | 1.37, 3.38 |
 
 Either nap gains about as much as the other, and both little more, probably because either keeps the monitor thread from polling. The 400 µs gain only on the router.
 The alarm saves half a wake-up in six, and no CPU that shows. Forgiveness is for full machines: on ours, a node with it took 358 µs beside one without that took 383.
+
+**The 400 µs were taken out again.** We had reasoned that a loop in a surge never sleeps, so that the rule wouldn't apply there, and had run no tournament. Under `retries`, bystanders' p99 was 5.7, 4.9 and 5.0 ms with it, and 4.8, 4.4 and 3.8 without.
+All our runs on separate machines had the rule.
+
+At the peak, in the same three rounds, `1e091b4b` served 79,322, 50,441 and 73,575 a second, and the build with all five 81,752, 58,844 and 81,409. Nodes took 48, 71 and 54 µs against 44, 61 and 46.
+**That is far from twice etcd's peak, and the CPU at 5,000 is far from 0.4 of its.** A last comparison with etcd measured nothing, since the host was so starved that the calm's p99 was up to 170 ms.
 
 ## What was tried and left
 
