@@ -8,6 +8,7 @@ func Rest(now time.Duration, t *Table, tk *Ticket) bool {
 	if t == nil || !tk.inFlight {
 		return false
 	}
+	tk.rested = true
 	if tk.fly(-1); t.live != nil && t.live.waiting.crowded {
 		t.retry(now)
 	}

@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -28,9 +30,6 @@ func TestTransactionalReadsOverTheBudgetStillGetMostOfIt(t *testing.T) {
 }
 
 func TestSharedReadsWithinTheBudgetAreNotRefusedForADeadRoutersLock(t *testing.T) {
-	if knownbug.Fails(t, "F45") {
-		return
-	}
 	const budget, perSecond, seconds = 600, 200, 4
 	playMarket(t, budget, func(m market) {
 		w, pools := m.w, m.w.control.named("pools")
@@ -53,5 +52,39 @@ func TestSharedReadsWithinTheBudgetAreNotRefusedForADeadRoutersLock(t *testing.T
 		killRouter(w, 0)
 		w.runFor(requestTimeout)
 		m.wantAllDone("reads", reads, seconds*perSecond)
+	})
+}
+
+// The reads begin with the lock, when the budget has its savings, and a second's worth are answered at once when it goes.
+func TestReadsThatALockHasHeldUpStayWithinTheBudget(t *testing.T) {
+	const budget, seconds = 600, 14
+	playMarket(t, budget, func(m market) {
+		w, pools := m.w, m.w.control.named("pools")
+		var plates []holding
+		for i := range 8 {
+			plates = append(plates, holding{"pools", fmt.Sprint("plate", i)})
+		}
+		key := slices.MinFunc(plates, func(a, b holding) int { return cmp.Compare(hashOf(pools, a.key), hashOf(pools, b.key)) }).key
+		m.pay(new(tab), w.routers[0], plates...)
+		m.until(func() bool { return m.has('l') != 0 })
+		killRouter(w, 0)
+		w.runFor(5 * ms)
+		began, answered := w.now, []time.Duration(nil)
+		m.over(seconds*time.Second, 2*seconds*budget, func(*tab, *router, int) {
+			caller{router: w.routers[1]}.send(pools, &wire.Request{Key: encoded(key), Hash: hashOf(pools, key), Strong: true, Units: 1}, func(reply *wire.Reply) {
+				if reply.Status == wire.Reply_DONE {
+					answered = append(answered, w.now)
+				}
+			})
+		})
+		w.runFor(seconds * time.Second)
+		most := 0
+		for i, at := range answered {
+			end, _ := slices.BinarySearch(answered, at+10*time.Second)
+			most = max(most, end-i)
+		}
+		if t.Log(most, "in 10 s"); most > 11*budget || answered[0]-began < 900*ms {
+			t.Errorf("the first was answered after %v. Want a wait for the lock, and at most 110%% of the budget", answered[0]-began)
+		}
 	})
 }

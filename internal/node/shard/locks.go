@@ -51,6 +51,7 @@ type heldLock struct {
 	key       []byte
 	readers   []*lockReader
 	question  question
+	since     time.Duration
 	payer     *call // that took it under this leader, if any
 	price     uint32
 	respite   time.Duration // by which its question has been put off
@@ -112,7 +113,7 @@ func (t *locks) note(cmd *wire.WriteCommand) {
 		if t.byPlace == nil {
 			t.byPlace = map[string]*heldLock{}
 		}
-		place, held := t.place(cmd), &heldLock{Lock: cmd.Lock, hash: cmd.Hash, key: cmd.Key, question: t.l.settler.newQuestion(cmd.Lock.Anchor, staleLock)}
+		place, held := t.place(cmd), &heldLock{Lock: cmd.Lock, since: t.l.s.now, hash: cmd.Hash, key: cmd.Key, question: t.l.settler.newQuestion(cmd.Lock.Anchor, staleLock)}
 		if held.Slow && len(t.writers[place]) == 0 {
 			held.respite = slowRespite
 			held.question.due += slowRespite
@@ -241,6 +242,24 @@ func (t *locks) await(place []byte, hashes keyspace.Range, until time.Duration, 
 
 func (r *lockReader) ended() bool { return r.done == nil }
 
+// warns reports whether it has sent back a new call whose item has been locked for unusually long. Its router sends it again at once,
+// and then knows not to take its wait for a sign that the node is overloaded, which would get other calls refused.
+func (t *locks) warns(c *call) bool {
+	req := c.req
+	waits := req.Kind == wire.Request_WRITE || req.Kind == wire.Request_GET && req.Strong
+	if !waits || req.Step != nil || req.ExpectsLock || !t.l.open() || len(t.current()) == 0 {
+		return false
+	}
+	held := t.current()[string(partition.Place(req.Table, req.Hash, req.Key))]
+	if held == nil || t.l.s.now-held.since < queue.HotPatience {
+		return false
+	}
+	reply := askAgain()
+	reply.Locked = true
+	t.l.s.reply(c, reply, 0)
+	return true
+}
+
 // delays reports whether it has taken a read that must wait.
 func (t *locks) delays(c *call, place []byte) bool {
 	if len(t.current()) == 0 {
@@ -267,6 +286,9 @@ func (t *locks) delays(c *call, place []byte) bool {
 	})
 	if waits {
 		c.rest(s)
+		if shared, ok := c.client.(*sharedRead); ok {
+			shared.letPass(shared.gap(t.l.g, 0))
+		}
 	}
 	return waits
 }

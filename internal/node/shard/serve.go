@@ -166,6 +166,9 @@ func (s *server) begin(c *call) {
 	}
 	if g != nil {
 		s.host.peers.noteRequest(s.now, g)
+		if g.leads() && g.replica.State().Transactions != nil && g.lead.locks.warns(c) {
+			return
+		}
 		event := g.replica.State().GetSettings().GetPreparation()
 		req.Announced = event != nil && event.Names(s.host.localWallClock(), req)
 		if s.sharing.gathers(g, c) {

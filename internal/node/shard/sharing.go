@@ -91,6 +91,21 @@ type sharedRead struct {
 	*sharing
 	members *share.Group[*call]
 	call    *call
+	passed  bool // the item's next read may begin
+}
+
+// gap returns how long after this read began the item's next one may.
+func (r *sharedRead) gap(g *group, units uint32) time.Duration {
+	return g.lead.pace.Gap(float64(max(1, units, r.call.ticket.Units)), g.replica.State().Settings.Ceiling)
+}
+
+// letPass comes when the read ends, or as soon as it has to wait for a lock. Later readers then pay as they come, and wait for the lock too.
+// Behind this read they would gather into one group, of more than admission ever grants.
+func (r *sharedRead) letPass(gap time.Duration) {
+	if !r.passed {
+		r.passed = true
+		r.groups.End(r.members, gap)
+	}
 }
 
 func (r *sharedRead) Reply(reply *wire.Reply, flow queue.Flow) {
@@ -99,13 +114,13 @@ func (r *sharedRead) Reply(reply *wire.Reply, flow queue.Flow) {
 		if reply.Status == wire.Reply_DONE && reply.Units != r.call.paced { // a Query's price is known only now
 			r.offered(g, r.call.req, float64(reply.Units)-float64(r.call.paced))
 		}
-		gap = g.lead.pace.Gap(float64(max(1, reply.Units, r.call.ticket.Units)), g.replica.State().Settings.Ceiling)
+		gap = r.gap(g, reply.Units)
 		if reply.Readers > 1 {
 			g.table.shared.add(reply.Readers)
 			r.s.stats.Shared.add(reply.Readers)
 		}
 	}
-	r.groups.End(r.members, gap)
+	r.letPass(gap)
 
 	body := reply.Body
 	reply.Body = nil // so that the members' replies share it

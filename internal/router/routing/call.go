@@ -148,6 +148,9 @@ func (r *Router) answered(c *call, reply *wire.Reply) {
 	}
 	if reply.SendAgain && r.now < c.deadline-lastTry { // it keeps its place in the window
 		c.req = c.req.CloneVT() // a stream may still be marshalling the last
+		if c.req.ExpectsLock = c.req.ExpectsLock || reply.Locked; reply.Locked && c.flight != nil {
+			c.flight.progress = r.now // its leader hasn't stalled, and admits no more than it would have served
+		}
 		r.transmit(c.to.leader, c)
 		return
 	}
@@ -178,7 +181,7 @@ func (r *Router) conclude(c *call, reply *wire.Reply) {
 	r.stats.Retries++
 	c.held = r.now - c.began
 	c.req = c.req.CloneVT() // a stream may still be marshalling the last
-	if c.outcome.inDoubt() {
+	if c.req.ExpectsLock = false; c.outcome.inDoubt() {
 		c.req.Retry, c.req.Shed = true, 0 // those shed for it are demand only once
 	}
 	if pause == 0 {

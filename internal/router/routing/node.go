@@ -293,7 +293,7 @@ func (r *Router) transmit(n *node, c *call) {
 	}
 	s.lastID++
 	c.req.Id, c.req.Generation = s.lastID, c.to.route.Desc.Generation
-	c.at, c.sent, c.parked, c.overdue = r.now, false, false, false
+	c.at, c.sent, c.parked, c.overdue = r.now, false, c.req.ExpectsLock, false
 	s.tries[s.lastID] = c
 	c.table.flights.enter(r.now, c)
 	s.count(c, +1)
@@ -419,7 +419,7 @@ func (r *Router) Receive(now time.Duration, s *Stream, batch *wire.ReplyBatch) {
 			continue
 		}
 		if !c.probe() {
-			if reply.Status == wire.Reply_DONE && (c.outcome.write || c.req.Strong) {
+			if reply.Status == wire.Reply_DONE && (c.outcome.write || c.req.Strong) || reply.Locked { // older tries may be waiting for that lock
 				s.servedTo = max(s.servedTo, c.at)
 			}
 			took := max(0, now-c.at-time.Duration(reply.OwnNs))

@@ -507,19 +507,20 @@ type Request struct {
 	SignedMs  int64                  `protobuf:"varint,45,opt,name=signed_ms,json=signedMs,proto3" json:"signed_ms,omitempty"`  // likewise: the date of the client's signature, in Unix milliseconds; zero if there is none
 	RandomId  bool                   `protobuf:"varint,47,opt,name=random_id,json=randomId,proto3" json:"random_id,omitempty"`  // likewise: the ID has no date, even if it looks like a UUIDv7
 	// For a probe with an ID: if that has no result, log that its attempts signed up to signed_ms are to get this refusal.
-	Bar        Refusal  `protobuf:"varint,46,opt,name=bar,proto3,enum=heatsink.v1.Refusal" json:"bar,omitempty"`
-	BarAnyDate bool     `protobuf:"varint,48,opt,name=bar_any_date,json=barAnyDate,proto3" json:"bar_any_date,omitempty"` // and so are all later ones
-	Digest     uint64   `protobuf:"fixed64,52,opt,name=digest,proto3" json:"digest,omitempty"`                            // with a bar: the WriteDigest of the write to bar. If the ID's result is that write's success, the answer is WRITTEN
-	Step       *Step    `protobuf:"bytes,340,opt,name=step,proto3" json:"step,omitempty"`                                 // if it is a part of a transaction
-	Strong     bool     `protobuf:"varint,8,opt,name=strong,proto3" json:"strong,omitempty"`                              // reads only
-	Units      uint32   `protobuf:"varint,9,opt,name=units,proto3" json:"units,omitempty"`                                // the least that it can cost
-	Generation uint64   `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`                     // of the router's descriptor; if it is old, the reply corrects it
-	TimeoutMs  uint32   `protobuf:"varint,11,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`      // how long the router will still wait
-	WaitedMs   uint32   `protobuf:"varint,15,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`         // how long ago it arose, if a failover, a pause or an earlier try has held it up
-	QueuedMs   uint32   `protobuf:"varint,280,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`        // the rest of its age, which it has spent in queues and sockets
-	UnreadMs   uint32   `protobuf:"varint,330,opt,name=unread_ms,json=unreadMs,proto3" json:"unread_ms,omitempty"`        // of a write: how long it lay in its router's socket, by the kernel's count, if that was long
-	Attempt    uint32   `protobuf:"varint,331,opt,name=attempt,proto3" json:"attempt,omitempty"`                          // of a write under an SDK's ID: the SDK's count, from 1. Otherwise zero
-	Attempts   []uint64 `protobuf:"varint,332,rep,packed,name=attempts,proto3" json:"attempts,omitempty"`                 // of an inquiry: the Attempt of each write in its body
+	Bar         Refusal  `protobuf:"varint,46,opt,name=bar,proto3,enum=heatsink.v1.Refusal" json:"bar,omitempty"`
+	BarAnyDate  bool     `protobuf:"varint,48,opt,name=bar_any_date,json=barAnyDate,proto3" json:"bar_any_date,omitempty"`   // and so are all later ones
+	Digest      uint64   `protobuf:"fixed64,52,opt,name=digest,proto3" json:"digest,omitempty"`                              // with a bar: the WriteDigest of the write to bar. If the ID's result is that write's success, the answer is WRITTEN
+	ExpectsLock bool     `protobuf:"varint,341,opt,name=expects_lock,json=expectsLock,proto3" json:"expects_lock,omitempty"` // its router has been told that it will wait for one, and has left it out of the node's window
+	Step        *Step    `protobuf:"bytes,340,opt,name=step,proto3" json:"step,omitempty"`                                   // if it is a part of a transaction
+	Strong      bool     `protobuf:"varint,8,opt,name=strong,proto3" json:"strong,omitempty"`                                // reads only
+	Units       uint32   `protobuf:"varint,9,opt,name=units,proto3" json:"units,omitempty"`                                  // the least that it can cost
+	Generation  uint64   `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`                       // of the router's descriptor; if it is old, the reply corrects it
+	TimeoutMs   uint32   `protobuf:"varint,11,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`        // how long the router will still wait
+	WaitedMs    uint32   `protobuf:"varint,15,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`           // how long ago it arose, if a failover, a pause or an earlier try has held it up
+	QueuedMs    uint32   `protobuf:"varint,280,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`          // the rest of its age, which it has spent in queues and sockets
+	UnreadMs    uint32   `protobuf:"varint,330,opt,name=unread_ms,json=unreadMs,proto3" json:"unread_ms,omitempty"`          // of a write: how long it lay in its router's socket, by the kernel's count, if that was long
+	Attempt     uint32   `protobuf:"varint,331,opt,name=attempt,proto3" json:"attempt,omitempty"`                            // of a write under an SDK's ID: the SDK's count, from 1. Otherwise zero
+	Attempts    []uint64 `protobuf:"varint,332,rep,packed,name=attempts,proto3" json:"attempts,omitempty"`                   // of an inquiry: the Attempt of each write in its body
 	// Of a write. Its leader fills these in, if it may not remember every denial that concerns it: see DenialsCommand.
 	CheckDenials       bool     `protobuf:"varint,333,opt,name=check_denials,json=checkDenials,proto3" json:"check_denials,omitempty"`
 	PredatesMemory     bool     `protobuf:"varint,334,opt,name=predates_memory,json=predatesMemory,proto3" json:"predates_memory,omitempty"`            // it reached its router before the leader's memory begins
@@ -654,6 +655,13 @@ func (x *Request) GetDigest() uint64 {
 		return x.Digest
 	}
 	return 0
+}
+
+func (x *Request) GetExpectsLock() bool {
+	if x != nil {
+		return x.ExpectsLock
+	}
+	return false
 }
 
 func (x *Request) GetStep() *Step {
@@ -859,6 +867,7 @@ type Reply struct {
 	Part          uint32                 `protobuf:"varint,340,opt,name=part,proto3" json:"part,omitempty"`                                          // of a transaction that is REFUSED or has NO_TABLE: which of its requests met that; or of a step, which of its items
 	PayFirst      bool                   `protobuf:"varint,342,opt,name=pay_first,json=payFirst,proto3" json:"pay_first,omitempty"`                  // with a step's refusal: its table_price must be paid at once
 	ShortOfTokens bool                   `protobuf:"varint,343,opt,name=short_of_tokens,json=shortOfTokens,proto3" json:"short_of_tokens,omitempty"` // a step has waited long for them
+	Locked        bool                   `protobuf:"varint,344,opt,name=locked,proto3" json:"locked,omitempty"`                                      // with send_again: its item has long been locked, so the next try is to say expects_lock
 	Stamp         []byte                 `protobuf:"bytes,341,opt,name=stamp,proto3" json:"stamp,omitempty"`                                         // for a step that reads. Two are equal only if the item was neither locked nor changed between them. Empty if it is locked
 	DiskFull      bool                   `protobuf:"varint,15,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`                   // is why it was refused as BUSY
 	Index         string                 `protobuf:"bytes,240,opt,name=index,proto3" json:"index,omitempty"`                                         // the name of the global index for whose sake a write was refused
@@ -983,6 +992,13 @@ func (x *Reply) GetPayFirst() bool {
 func (x *Reply) GetShortOfTokens() bool {
 	if x != nil {
 		return x.ShortOfTokens
+	}
+	return false
+}
+
+func (x *Reply) GetLocked() bool {
+	if x != nil {
+		return x.Locked
 	}
 	return false
 }
@@ -1230,7 +1246,8 @@ const file_request_proto_rawDesc = "" +
 	"\vlateness_ns\x18\x06 \x01(\x03R\n" +
 	"latenessNs\x12\x17\n" +
 	"\x06losing\x18\x98\x02 \x01(\bR\x06losing\x12\x15\n" +
-	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xea\t\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\x8e\n" +
+	"\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -1245,7 +1262,8 @@ const file_request_proto_rawDesc = "" +
 	"\x03bar\x18. \x01(\x0e2\x14.heatsink.v1.RefusalR\x03bar\x12 \n" +
 	"\fbar_any_date\x180 \x01(\bR\n" +
 	"barAnyDate\x12\x16\n" +
-	"\x06digest\x184 \x01(\x06R\x06digest\x12&\n" +
+	"\x06digest\x184 \x01(\x06R\x06digest\x12\"\n" +
+	"\fexpects_lock\x18\xd5\x02 \x01(\bR\vexpectsLock\x12&\n" +
 	"\x04step\x18\xd4\x02 \x01(\v2\x11.heatsink.v1.StepR\x04step\x12\x16\n" +
 	"\x06strong\x18\b \x01(\bR\x06strong\x12\x14\n" +
 	"\x05units\x18\t \x01(\rR\x05units\x12\x1e\n" +
@@ -1284,7 +1302,7 @@ const file_request_proto_rawDesc = "" +
 	"\x05QUERY\x10\x02\x12\b\n" +
 	"\x04SCAN\x10\x03\x12\t\n" +
 	"\x05PROBE\x10\x04\x12\v\n" +
-	"\aINQUIRY\x10\x05J\x04\b\x14\x10\x15\"\xe1\x05\n" +
+	"\aINQUIRY\x10\x05J\x04\b\x14\x10\x15\"\xfa\x05\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x19.heatsink.v1.Reply.StatusR\x06status\x12\x12\n" +
@@ -1298,7 +1316,8 @@ const file_request_proto_rawDesc = "" +
 	"send_again\x18\x98\x02 \x01(\bR\tsendAgain\x12\x13\n" +
 	"\x04part\x18\xd4\x02 \x01(\rR\x04part\x12\x1c\n" +
 	"\tpay_first\x18\xd6\x02 \x01(\bR\bpayFirst\x12'\n" +
-	"\x0fshort_of_tokens\x18\xd7\x02 \x01(\bR\rshortOfTokens\x12\x15\n" +
+	"\x0fshort_of_tokens\x18\xd7\x02 \x01(\bR\rshortOfTokens\x12\x17\n" +
+	"\x06locked\x18\xd8\x02 \x01(\bR\x06locked\x12\x15\n" +
 	"\x05stamp\x18\xd5\x02 \x01(\fR\x05stamp\x12\x1b\n" +
 	"\tdisk_full\x18\x0f \x01(\bR\bdiskFull\x12\x15\n" +
 	"\x05index\x18\xf0\x01 \x01(\tR\x05index\x12%\n" +

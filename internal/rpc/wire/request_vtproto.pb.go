@@ -131,6 +131,7 @@ func (m *Request) CloneVT() *Request {
 	r.Bar = m.Bar
 	r.BarAnyDate = m.BarAnyDate
 	r.Digest = m.Digest
+	r.ExpectsLock = m.ExpectsLock
 	r.Step = m.Step.CloneVT()
 	r.Strong = m.Strong
 	r.Units = m.Units
@@ -203,6 +204,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Part = m.Part
 	r.PayFirst = m.PayFirst
 	r.ShortOfTokens = m.ShortOfTokens
+	r.Locked = m.Locked
 	r.DiskFull = m.DiskFull
 	r.Index = m.Index
 	r.TagWouldHelp = m.TagWouldHelp
@@ -585,6 +587,9 @@ func (this *Request) EqualVT(that *Request) bool {
 	if !this.Step.EqualVT(that.Step) {
 		return false
 	}
+	if this.ExpectsLock != that.ExpectsLock {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -676,6 +681,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.ShortOfTokens != that.ShortOfTokens {
+		return false
+	}
+	if this.Locked != that.Locked {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1065,6 +1073,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpectsLock {
+		i--
+		if m.ExpectsLock {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Step != nil {
 		size, err := m.Step.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1436,6 +1456,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Locked {
+		i--
+		if m.Locked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.ShortOfTokens {
 		i--
@@ -1974,6 +2006,9 @@ func (m *Request) SizeVT() (n int) {
 		l = m.Step.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ExpectsLock {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2052,6 +2087,9 @@ func (m *Reply) SizeVT() (n int) {
 		n += 3
 	}
 	if m.ShortOfTokens {
+		n += 3
+	}
+	if m.Locked {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3621,6 +3659,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 341:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectsLock", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExpectsLock = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4142,6 +4200,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ShortOfTokens = bool(v != 0)
+		case 344:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Locked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Locked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -80,7 +80,8 @@ var introduced = map[Level][]string{
 		"Reply.tag_would_help", "BusyKey.sharing_would_help", "BusyKey.combining_would_help",
 
 		// Transactions.
-		"Write.CHECK", "Request.step", "Reply.part", "Reply.stamp", "Reply.pay_first", "Reply.short_of_tokens", "PeerMessage.settlement", "PartitionState.transactions",
+		"Write.CHECK", "Request.step", "Reply.part", "Reply.stamp", "Reply.pay_first", "Reply.short_of_tokens",
+		"Request.expects_lock", "Reply.locked", "PeerMessage.settlement", "PartitionState.transactions",
 		"Command.transactions", "WriteCommand.lock", "WriteCommand.unlock", "WriteCommand.commitments",
 
 		// Inquiries.
