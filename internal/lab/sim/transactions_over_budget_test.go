@@ -45,13 +45,14 @@ func TestSharedReadsWithinTheBudgetAreNotRefusedForADeadRoutersLock(t *testing.T
 			key := pair[i%2].key
 			caller{router: w.routers[1]}.send(pools, &wire.Request{Key: encoded(key), Hash: hashOf(pools, key), Strong: true, Units: 1}, b.answer(w))
 		})
-		m.over(seconds*time.Second, seconds*perSecond/2, func(b *tab, _ *router, i int) { m.pay(b, w.routers[2], pair[i%2]) })
+		writes := m.over(seconds*time.Second, seconds*perSecond/2, func(b *tab, _ *router, i int) { m.pay(b, w.routers[2], pair[i%2]) })
 		w.runFor(2 * time.Second)
 		m.pay(new(tab), w.routers[0], pair...)
 		m.until(func() bool { return m.has('l') != 0 })
 		killRouter(w, 0)
 		w.runFor(requestTimeout)
 		m.wantAllDone("reads", reads, seconds*perSecond)
+		m.wantAllDone("writes", writes, seconds*perSecond/2)
 	})
 }
 

@@ -66,7 +66,7 @@ func (t *transaction) try() {
 
 // stalled reports whether the router would now refuse a write of a hot part by itself. Preparing the others would then be work for nothing.
 func stalled(now time.Duration, p *part) bool {
-	write := call{req: p.req, outcome: outcome{write: true}}
+	write := call{req: p.req, step: true, outcome: outcome{write: true}}
 	return write.hot() && (p.table.flights.full(now, &write) || p.table.routes.at(p.req.Hash).leader.silent(now, true))
 }
 

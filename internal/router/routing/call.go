@@ -149,7 +149,7 @@ func (r *Router) answered(c *call, reply *wire.Reply) {
 	if reply.SendAgain && r.now < c.deadline-lastTry { // it keeps its place in the window
 		c.req = c.req.CloneVT() // a stream may still be marshalling the last
 		if c.req.ExpectsLock = c.req.ExpectsLock || reply.Locked; reply.Locked && c.flight != nil {
-			c.flight.progress = r.now // its leader hasn't stalled, and admits no more than it would have served
+			c.flight.locked = true
 		}
 		r.transmit(c.to.leader, c)
 		return

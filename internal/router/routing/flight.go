@@ -19,16 +19,17 @@ type flights map[uint64]*flight
 // A flight is the writes of one hot key that have been sent and not yet answered.
 type flight struct {
 	writes   int
+	locked   bool          // they wait for a transaction. Their leader hasn't stalled, and admits no more than it would have served
 	progress time.Duration // when the first was sent, or the latest answered. If they are combined, when the next entry is due
 }
 
 // full reports whether the call is a hot key's write that must not be sent.
 func (f flights) full(now time.Duration, c *call) bool {
-	if !c.hot() || !c.outcome.write || c.flight != nil {
+	if !c.hot() || !c.outcome.write || c.flight != nil || len(c.req.Step.GetLocked()) > 0 { // a transaction is asked about before it takes locks
 		return false
 	}
 	key := f[c.req.Hash]
-	return key != nil && key.writes >= maxStalled && now-key.progress > queue.HotPatience
+	return key != nil && (!key.locked || c.step) && key.writes >= maxStalled && now-key.progress > queue.HotPatience
 }
 
 // enter takes a call that is being sent.
@@ -49,7 +50,7 @@ func (f flights) leave(now time.Duration, c *call, reply *wire.Reply) {
 		return
 	}
 	if reply.Status == wire.Reply_DONE {
-		c.flight.progress = now + time.Duration(reply.GatherNs)
+		c.flight.progress, c.flight.locked = now+time.Duration(reply.GatherNs), false
 	}
 	if c.flight.writes--; c.flight.writes == 0 {
 		delete(f, c.req.Hash)
