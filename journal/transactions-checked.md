@@ -51,9 +51,15 @@ It is fixed, and had three causes.
 - Reads that had outlived their tokens were charged again all at once, which took the budget's level below the key's watermark. They are now charged over 10 s. That left up to 29.
 - The router took the waiting reads for a slow node, and closed its window. A leader now sends a call back if its item's lock is over 30 ms old, and the router sends it again outside the window.
 
+## Locks that kept others from being settled
+
+A review of the code found this, and a unit test showed it. A leader asks 256 questions in a round, has ten rounds a second, and repeats an unanswered question each second.
+It took them in the order of items. So 3,072 locks whose anchor was down filled every round, and a dead router's lock behind them was still there after a minute, though its own anchor was up.
+A round now takes the questions that have been due longest. So many locks in one partition should need a ceiling well above the default (reasoned).
+
 ## Are the changed tests as strict?
 
 - **The hint for undecided deletes** lets one act only after it began, and only once. So it passes no history that was illegal before.
 - **The two tests of inquiries** keep their loads and their limits on messages. While the followers' disks are stuck, an unknown write is now "unrecorded" and not "unseen", which the test still tells from "seen".
 - **`TestKeyringKnowsASecondTry`** changed only in how it builds its keyring.
-- **[S11's test](bug-s11-a-revoked-key-made-another.md)** still failed 5 times of 5 without control's check, but only by beating the news to the router. It now keeps the news from that router.
+- **[S11's test](bug-s11-a-revoked-key-made-another.md)** still failed 5 times of 5 without control's check, but only by beating the news to the router. It now keeps the news from that router, and also checks that no key was made. Without control's check it too fails 5 times of 5.
