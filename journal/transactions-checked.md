@@ -45,11 +45,14 @@ But updates of items that cost more than their requests still got only 36 to 48%
 An item has one shared read under way at a time. While that waits a second for a lock, all later readers gather in one group, and a group is granted at most a twentieth of a second of the budget.
 With 100 reads a second of the item and a budget of 600, 56 to 84 were refused as `hot-key`. With ten times the grant, 12 to 29 still were, and we didn't trace those.
 
-It is fixed, and had three causes.
+It is mostly fixed, and had three causes.
 
 - A read that waits for a lock now lets the next group begin, so readers pay as they come. That left up to 71 refused, on 16 seeds.
 - Reads that had outlived their tokens were charged again all at once, which took the budget's level below the key's watermark. They are now charged over 10 s. That left up to 29.
 - The router took the waiting reads for a slow node, and closed its window. A leader now sends a call back if its item's lock is over 30 ms old, and the router sends it again outside the window.
+
+The same word keeps a router from taking a hot key's waiting writes for stalled, which had got some refused on every seed.
+On 5 seeds of 100, such as `-first 23`, 2 to 7 of 1,200 calls are still refused. In the two that we traced, the window did that, perhaps for the calls of the lock's first 30 ms. Leaving those out of it too left 2 seeds, and was not kept.
 
 ## Locks that kept others from being settled
 
