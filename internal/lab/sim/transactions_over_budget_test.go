@@ -30,8 +30,21 @@ func TestTransactionalReadsOverTheBudgetStillGetMostOfIt(t *testing.T) {
 }
 
 func TestSharedReadsWithinTheBudgetAreNotRefusedForADeadRoutersLock(t *testing.T) {
+	callsBehindADeadRoutersLock(t, *first)
+}
+
+func TestNoRouterTakesTheWaitForALockForOverload(t *testing.T) {
+	if knownbug.Fails(t, "F45") {
+		return
+	}
+	for seed := range uint64(100) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { callsBehindADeadRoutersLock(t, seed) })
+	}
+}
+
+func callsBehindADeadRoutersLock(t *testing.T, seed uint64) {
 	const budget, perSecond, seconds = 600, 200, 4
-	playMarket(t, budget, func(m market) {
+	playMarketSeed(t, seed, 6, budget, func(m market) {
 		w, pools := m.w, m.w.control.named("pools")
 		partitionOf := func(h holding) uint64 {
 			route, _ := pools.routes.Get(hashOf(pools, h.key))

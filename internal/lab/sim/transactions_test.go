@@ -47,8 +47,12 @@ func (b *tab) String() string {
 func playMarket(t *testing.T, budget float64, play func(market)) { playMarketOn(t, 6, budget, play) }
 
 func playMarketOn(t *testing.T, nodes int, budget float64, play func(market)) {
+	playMarketSeed(t, *first, nodes, budget, play)
+}
+
+func playMarketSeed(t *testing.T, seed uint64, nodes int, budget float64, play func(market)) {
 	t.Parallel()
-	w := newWorld(*first, nil)
+	w := newWorld(seed, nil)
 	if w.workLimit, w.bank = 1<<40, (&bank{w: w}); *trace {
 		w.trace = os.Stdout
 	}
