@@ -89,6 +89,7 @@ We also gave threads that do costly work a longer time slice, so that the kernel
 ## Indexes
 
 A flooded index key was either open or shut for 50 ms at a time, so its writers came in pulses at the flood's full rate. It now gets a ration. In the unit test, the largest pulse fell from eight times what drains to under twice.
+**No gain was shown on real processes:** on a quiet host the ratio was 3.8 in one run before, and 7.3 in one after, with another seed and other changes. An earlier set of three had 7.6.
 
 That does nothing for the flood's first half second, in which all 25,000 writes a second are within the table's budget, and are served. They wait for the same thread, log and syncs as the table's other writers.
 A write with an index is slower than one without for a like reason (reasoned): it causes up to two more log entries, which share the nodes' syncs.
@@ -110,7 +111,9 @@ These are seeds 841 to 843, with the builds in turn:
 | With inquiries every 10 ms | 1.82, 1.84, 1.62 | 5.7, 4.9, 5.0 | 0.6, 0.8, 0.8 | 3.7, 2.8, 2.6 |
 | And without the rule that a loop works alone for its first 400 µs | 1.79, 1.63, 1.58 | 4.8, 4.4, 3.8 | 0.6, 0.9, 1.0 | 3.0, 2.1, 1.9 |
 
-So the wait has moved from the routers to the nodes, where a strong read is confirmed.
+So the wait has moved from the routers to the nodes, where a strong read is confirmed. The 400 µs rule was taken out. The logged answers are the likely rest, but were not timed apart.
+
+The runs that were to confirm this, at `f0104e1`, had a starved host: `retries` gave 14.9, 3.1 and 3.5, and without naps 4.3, 3.3 and 7.7. They decide nothing. In the most starved of them some of a crowd's `counter` also failed. No bystander was refused in any.
 
 ## Tests
 
