@@ -15,6 +15,7 @@ wrong answers don't suffer from that. Latencies do.
 - [habits](habits.md): steady keys, against hot ones that were warm before or heat up slowly
 - [starvation](starvation.md): a backlog must shut out no key, even a hot one
 - [admission](admission.md): leaders spend the budget, against routers that lease it
+- [admission-rules](admission-rules.md): how admission treats large items, pages and outages, and every queue on the way
 - [scheduler](scheduler.md): one classifier, one queue and one rule for waiting, in place of much of the above
 - [scorecard](scorecard.md): 35 shapes of surge in place of a test for each case, and how each fared at first
 - [announcements](announcements.md): an owner names a surge's keys, in place of a better classifier
@@ -92,6 +93,7 @@ wrong answers don't suffer from that. Latencies do.
 
 - [operating-rules](operating-rules.md): the thresholds and reasons that the runbooks leave out
 - [request-limits](request-limits.md): every limit on a request, and what is not bounded yet
+- [open-bugs-in-0.3](open-bugs-in-0.3.md): every symptom and test of the known issues
 - [request-rules](request-rules.md): the thresholds and rare cases behind the reference
 - [promises-and-their-tests](promises-and-their-tests.md): every promise, and what would catch its breach
 - [paths-through-the-code](paths-through-the-code.md): which file handles each kind of slowness and failure

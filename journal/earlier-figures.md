@@ -177,3 +177,69 @@ Three runs each, in turn on nine quiet cores. `bb0afcb` still had reads that pee
 
 At `f6d0e98` the peak was 82,043, 98,712 and 82,960 a second, against etcd's 56,015, 68,286 and 62,760. At 5,000 a second a request took 981, 899 and 940 µs, against 940, 920 and 881.
 [The baseline](baseline.md), run in turn with those, served 55,957, 73,835 and 50,816. At `a6e4dc9` the peak was 90,014, 94,678 and 97,117, against 82,119, 87,864 and 89,511 at `d4b09e7`.
+
+## Other runs from before admission and execution were redesigned
+
+Where no commit is given it is `f6d0e98`.
+
+### Budgets
+
+`heatsink bench budget --preset NAME`. One run each, at earlier commits and on a busy machine, but for the first row.
+
+| | target, in every 10 s | result |
+|---|---|---|
+| 100,000 writes a second behind 200 routers, offered three times that, [on separate machines](scale.md#200-routers-against-one-budget) | 95 to 110% | 99.9 to 107.9% |
+| 50 a second behind 200 routers (`tiny`) | 95 to 110% | 99.6 to 105.8% |
+| Even traffic at 80% of it (`even`) | nothing refused | nothing refused |
+| After idleness (`idle`) | 110% | 107.8% |
+| The pool's node is killed, or paused (`crash`, `pause`) | 110% | 105.8% |
+| Tiny updates to large items (`large-items`) | 110% | 99.5 to 106.5% |
+
+One item that costs more than a table can gather may [pass the bound](admission.md#items-larger-than-the-bucket): in a model, 400-unit items on a budget of 50 reached **160%**.
+
+### go-ycsb
+
+Its DynamoDB binding, unmodified (upstream commit `d383d2b`), against `heatsink dev --nodes 3 --routers 1 --ceiling 10000000`. One run each, at an earlier commit, on a 32-core Xeon
+virtual machine with some other load: 16 cores for the cluster and 16 for the client. Keys were uniform, and there were no errors.
+
+| workload | operations a second | reads' p99, ms | writes' p99, ms |
+|---|--:|--:|--:|
+| load | 19,214 | | 16.9 |
+| A | 20,962 | 10.1 | 15.6 |
+| B | 29,387 | 12.6 | 15.6 |
+| C | 28,519 | 14.1 | |
+
+Set `dynamodb.endpoint` to the router, and `dynamodb.region=local`, `dynamodb.rc.units=1000000`, `dynamodb.wc.units=1000000`,
+`dynamodb.consistent.reads=true`, `recordcount=100000`, `operationcount=300000` and `threadcount=128`.
+
+### A long run
+
+```sh
+heatsink bench peak --runs 1 --parts rate --duration 36m --keys 3000000 --skew 0.5 --rate 3000 --procs 2 --generator-cores 2 --node-flag=--cache=64
+```
+
+One run, at commit `9d8137e`, on 8 cores of that Xeon while other work kept 13 more busy. Each node held about 900 MB, which is 14 times its cache.
+None of 6.5 million requests was refused or wrong.
+
+- A node's resident memory went from 204 to 211 MiB in the first four minutes, and then to 215.
+- Its disk rose from 907 to 1,079 MB while request IDs gathered. After that it stayed between 975 and 1,052 MB (sampled every four minutes).
+- The median of each second's p99, in steps of four minutes, was 4.0, 3.8, 3.7, 3.8, 3.2, 3.1, 3.7, 4.1 and 4.5 ms. So it ended 12% above where it began, within a band
+  of a fifth either way. The last three steps rise; a longer run would be needed to tell that from the machine's other load.
+
+### Scale
+
+From [earlier runs](scale.md#earlier-results), which have the commands; [scale](../docs/scale.md) has one cell at full load. Mostly one run each. The 600 nodes shared one disk, and served about 5,000 requests a second.
+
+| | target | result |
+|---|---|---|
+| From 3 to 24 storage machines | 85% of linear | **74%**: 174,000 to 1,038,000 a second |
+| Control's CPU at 600 nodes | 1 core | 0.40 idle, 0.85 to **1.04** under traffic, 0.87 in a rebuild |
+| A tournament among 30,000 tables | none refused, 1.1 times | none refused; 1.06 for reads, **1.40** for bursts |
+| A tournament across three zones | none refused, 1.1 times, 100 ms | none refused; at most **1.11**, but **1.6 to 2.0** with retries; one wait of **191 ms** |
+| Failover across three zones | 300 ms, 1.5 s, none refused, 1.2 times | 57 to 99 ms; 1.16 to 1.36 s; none refused; up to **1.8** times |
+| Work follows traffic | | Idle tables add nothing. One slow key causes 41 pool messages a second |
+| Tables created a second | 500 | 660 to 803, but **452** on a host that was short of CPU |
+| Memory for an idle replica | 20 KiB | 19.4 KiB in one run; **26 to 28** with more threads or fewer nodes |
+| A node with 10,000 idle replicas | 5% of a core, back in 10 s | 0.9% and 1.9 s at worst |
+| 200 routers restart, or 30 nodes are lost | no stampede | see [scale](scale.md#work-follows-traffic) |
+| Rebuilding | to be measured | 28 MB a second for each node |

@@ -12,7 +12,7 @@ In calm it is zero, and nothing on this page has any effect. As it grows, these 
 | lateness | what happens |
 |---|---|
 | any | Every wait for an answer is longer by eight times its recent peak, up to 5 s. Nobody is given up for being as late as everybody else. While a quarter of the links are silent, one late round trip on the others is enough for that. |
-| up to 10 ms | The node's [level](../docs/admission.md#other-limits) falls, and keys that come over 25 times a second are refused as `hot-key`, whatever their budgets allow. Routers then shed them. Followers that are catching up are slowed. |
+| up to 10 ms | The node's [level](admission-rules.md#other-limits) falls, and keys that come over 25 times a second are refused as `hot-key`, whatever their budgets allow. Routers then shed them. Followers that are catching up are slowed. |
 | from 10 ms | Both ends of a link leave a gap between batches, the **pace**: the lateness less 10 ms, up to 125 ms. A stream carries as much as before, in fewer packets. Snapshots slow down, and a node takes part in one move at a time. |
 | from 30 ms | Control gives the node's busiest leaders to nodes that have since reported that they are on time, or are less late and lead under half as much. A node that is far later than its peers, though it works no harder, is [slow](#a-slow-node). |
 | from 150 ms | A router has leaders moved off a link that alone is that late. |
@@ -57,8 +57,8 @@ It lets answers take 60% longer, up to a second. It keeps to that for as long as
 - A write in doubt, which can no longer be refused, passes the window.
 - A write that has waited until only 1.5 s are left is refused if the link is congested. Lost packets could make it end unknown.
 - Others wait, which rides out a burst. The router tells the leader which keys wait, and the leader then *ranks* the busy ones for all routers, however few requests each makes. A rank takes five bytes ([`ranks.go`](../internal/fairness/heat/ranks.go)), and a leader sends up to about 1,000 a second for a table.
-- They wait in three lines, which are served in order: ordinary keys, suspects (from a second quick visit, or a third within some seconds), and mildly hot keys (from about the fifth; in an [outage's wake](../docs/admission.md#outages), only once they are hot). The second that has any gets a sixteenth whatever happens. A suspect's requests fall back each time that its key comes again, and join the ordinary line once it has been quiet for 1.5 s. A mildly hot key's request waits for at most 400 ms.
-  In the first, tables take turns in a [fair queue](../docs/admission.md#the-other-queues). In the others keys do, and those that have lately asked for the most units come last.
+- They wait in three lines, which are served in order: ordinary keys, suspects (from a second quick visit, or a third within some seconds), and mildly hot keys (from about the fifth; in an [outage's wake](admission-rules.md#outages), only once they are hot). The second that has any gets a sixteenth whatever happens. A suspect's requests fall back each time that its key comes again, and join the ordinary line once it has been quiet for 1.5 s. A mildly hot key's request waits for at most 400 ms.
+  In the first, tables take turns in a [fair queue](admission-rules.md#the-other-queues). In the others keys do, and those that have lately asked for the most units come last.
 - What was caught in an outage of over 2 s gets a sixteenth of a turn in the ordinary line, and is the first to be cut. It counts as having stood already only if the line is longer than 1,024.
 - Ranked keys may fill five sixths of the window, or 40% just after the link has stalled, as it does when it drops packets. Their requests under way don't count against an ordinary key's.
 - If a line has stood for 2 s, and the node is slow, its link congested or the line longer than 1,024, it is cut short, and the end of it is refused. A quiet table keeps its turn, for its ranked keys too,

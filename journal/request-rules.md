@@ -257,3 +257,18 @@ If it is stopped, run the same command again in the same folder. It goes on from
 Once it has finished, the same command writes nothing until that file is deleted. Another export starts afresh, but is refused if the last import didn't finish.
 The file keeps each table of that name apart, so another cluster's starts afresh, as does one that was made again. A table that was restored from a backup is refused an export that the file lists as finished.
 Don't delete that file to start again within 15 minutes of a run that was stopped: a batch that a router still holds could then overwrite later writes.
+
+## Backups of release 0.2
+
+These have no request IDs, so a retry of a write that one holds could apply again. That matters only if it is restored under its table's own name, soon after its end,
+and the IDs are not known otherwise. They are known if this release deleted the table, in this cluster, and it [could list its writes](../docs/reference.md#request-ids).
+
+If they aren't, the table becomes `ACTIVE` as usual and serves reads. But until ten minutes after the backup's end it refuses, with a 503, every write that may be a retry:
+an SDK's second or later attempt, and any with `X-Heatsink-Request-Id`. `heatsink backups TABLE` says until when. To avoid it, restore under another name.
+If the table took writes after the backup, the ten minutes count from the last of those, but end at most 25 minutes after the backup: 0.2 didn't note which came from fast clocks.
+
+**If the table was another cluster's, or 0.2 deleted it, every write is refused for 15 minutes after the backup's end, and retries for 25.** Nothing then says how fast its writers' clocks were,
+so any write may be a copy of one that the backup holds. If 0.2 began the restore and this release finishes it, those times count from the start of the restore, and its loading starts over.
+
+The backup's end is the date of the file `tables/TABLE/ID`, so keep the files' dates if you copy them (`cp -p`), and the store's clock right.
+Under its own name the table also rejects, for good, a UUIDv7 that is dated before that end, and one of up to 5 minutes after if it can't rule that out.
