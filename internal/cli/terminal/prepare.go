@@ -20,7 +20,7 @@ type Prepare struct {
 	Prefix   []string      `help:"The event's partition keys begin with this. Repeat it for up to 100." sep:"none" env:"-"`
 	Key      []string      `help:"One of its partition keys. Repeat it for up to 1,000. Listed keys are also given partitions of their own." sep:"none" env:"-"`
 	KeysFile *os.File      `help:"A file of such keys, one to a line, or - for standard input." placeholder:"FILE" env:"-"`
-	From     time.Time     `help:"When it begins, such as 2030-05-17T18:00:00Z (default: now)." placeholder:"TIME" env:"-"`
+	From     time.Time     `help:"When it begins, as YYYY-MM-DDThh:mm:ssZ (default: now)." placeholder:"TIME" env:"-"`
 	Until    time.Time     `help:"When it ends." xor:"end" placeholder:"TIME" env:"-"`
 	For      time.Duration `help:"How long it lasts, such as 2h30m." xor:"end" placeholder:"DURATION" env:"-"`
 	Cancel   bool          `help:"Withdraw the table's announcement." env:"-"`

@@ -49,8 +49,6 @@ type Loops struct {
 	awake      atomic.Int32 // each of these will look for work again before it sleeps or ends
 	sleepsTill atomic.Int64 // zero while none is asleep
 	lastSleep  int64        // how long it was; for the one that sleeps
-	events     rhythm       // that ended sleeps; likewise
-	spawned    atomic.Bool  // a task has stepped aside since the last, and may be waiting for this very thread
 	users      atomic.Int64 // tasks, sockets and the caller of Start. At zero the loops end, for good
 	mu         sync.Mutex   // for a change of backlogs
 }
@@ -175,17 +173,8 @@ func (l *Loops) sleep(events *[EventsPerRound]event) []event {
 	if l.lastSleep > heldAtLeast {
 		l.guard.rest()
 	}
-	var ready []event
-	if !l.spawned.Swap(false) && l.events.lively(began) && beginNap() {
-		ready = l.poller.nap(events, min(time.Duration(alarm-began), longestNap))
-		endNap()
-	} else {
-		ready = l.poller.sleep(events, alarm)
-	}
-	woke := now()
-	if l.lastSleep = woke - began; len(ready) > 0 {
-		l.events.beat(woke)
-	}
+	ready := l.poller.sleep(events, alarm)
+	l.lastSleep = now() - began
 	return ready
 }
 
@@ -212,8 +201,8 @@ func (l *Loops) round(ready []event) bool {
 
 // shareOut calls for help if too much waits, counting so much that this loop has in hand.
 func (l *Loops) shareOut(inHand int) {
-	switch work := inHand + l.waiting(); {
-	case work < behind*int(l.awake.Load()) && inHand < EventsPerRound:
+	switch {
+	case inHand+l.waiting() < behind*int(l.awake.Load()) && inHand < EventsPerRound:
 	case l.sleepsTill.Load() != 0:
 		l.poller.interrupt()
 	default:
