@@ -6,7 +6,7 @@
 
 At production's rates, waking a thread costs more than the work that it is woken for. So routers and nodes have *event loops* ([`evloop`](../internal/sys/evloop)).
 The thread that a packet wakes reads it, does the short work that follows, and writes the resulting packets. On a node that includes the shard's turn and any quick jobs.
-Only one loop sleeps, and more are started while work piles up. While work comes every few milliseconds, that loop and the thread that syncs the disk wait in the kernel without telling Go's scheduler, which would wake a second thread each time ([`nap.go`](../internal/sys/evloop/nap.go)). Without Linux's epoll, the same code runs on goroutines.
+Only one loop sleeps, and more are started while work piles up. Without Linux's epoll, the same code runs on goroutines.
 
 Nothing may wait on a loop. A sender moves to a goroutine when its peer is behind or its message is large ([`link`](../internal/rpc/link/loops.go)).
 A turn or a job can't know that it will wait for the disk, so they are timed ([`probation.go`](../internal/sys/evloop/probation.go)). A turn should take 0.5 ms at most, and a job 0.2 ms. Once they have lately been 3 ms too slow in all, that kind of work

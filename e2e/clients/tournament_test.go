@@ -14,6 +14,9 @@ func TestTheTournamentExampleLetsEveryoneIn(t *testing.T) {
 	t.Parallel()
 	m := clustertest.Start(t, cluster.Config{Ceiling: 200}).Manifest()
 	example := exec.CommandContext(t.Context(), "go", "run", "../../examples/tournament", "-players=1000")
+	if clustertest.Raced() { // such a cluster has too little CPU for 450 transactions a second
+		example.Args = append(example.Args, "-within=8s")
+	}
 	example.Env = append(os.Environ(), "AWS_ENDPOINT_URL=http://"+m.Endpoints()[0], "AWS_ACCESS_KEY_ID="+m.AccessKey, "AWS_SECRET_ACCESS_KEY="+m.SecretKey)
 	example.Stderr = t.Output()
 	out, err := example.Output()
