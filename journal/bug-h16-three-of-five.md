@@ -19,3 +19,7 @@ Accepting Raft's messages by POST from members that have no stream: those leave 
 **The cost.** None with one or three processes. With five, a founding has two more changes of members. If one of the first three dies before the fourth has joined, the others wait for it or for `trust-disks`.
 
 **The tests.** `TestOneCommandEndsTheWaitOfThreeOfFive`, `TestThreeOfFiveServeThoughOneMissedTheOthersReboots`.
+
+**The first test once ran into that cost.** This is read from the logs of one run, and was not reproduced. The test paused one of the three while another had been promoted but had yet to finish joining.
+A joiner that loses its leader gives up its member, so the catalog was founded again, and this time the fourth process got in first. The test took its readiness for everyone's, and rebooted the founder while two others were still joining.
+No majority then had proof or an operator's word, so all four waited for the fifth and advised `trust-disks`. The test now waits until all four are ready before the reboot. The wait after a reboot during a founding remains.

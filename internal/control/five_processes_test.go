@@ -45,6 +45,7 @@ func TestOneCommandEndsTheWaitOfThreeOfFive(t *testing.T) {
 	for _, m := range r.controls[:2] {
 		r.must(m.Start())
 		r.awaitReady(m)
+		r.awaitReady(up...) // a rebooted process rejoins only if three others vote, and m may have joined ahead of them
 		r.must(up[1].Reboot())
 		r.awaitReady(up[1])
 		r.create()
