@@ -65,6 +65,7 @@ type conn struct {
 	sparedUntil atomic.Int64 // when, as a stranger, it may first be evicted to make room
 	evicted     atomic.Pointer[error]
 	hurried     atomic.Bool // its writes have a deadline
+	dismissed   atomic.Bool // no request was arriving when the server, which is stopping, chose to close it
 }
 
 func (c *conn) enter(phase int32) {
@@ -143,7 +144,7 @@ func (c *conn) serve() bool {
 		} else if networks || x.Err == io.EOF {
 			return false
 		}
-		if c.phase.Load() == idle && x.Err != ErrCrowded {
+		if c.phase.Load() == idle && x.Err != ErrCrowded || c.dismissed.Load() {
 			return false // clients expect an idle connection to be closed
 		}
 		c.releaseBody()

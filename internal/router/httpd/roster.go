@@ -20,6 +20,8 @@ const (
 	evictedShare = 16
 	// patrols are made in the time allowed for a transfer. They stand in for a timer on every read and write.
 	patrols = 30
+	// arrivalGrace is how long a server that is stopping waits for the rest of a request. It is part of Limits.Drain.
+	arrivalGrace = 500 * time.Millisecond
 )
 
 // A roster knows every connection, and what each holds.
@@ -164,10 +166,15 @@ func (r *roster) watch(ctx context.Context) {
 
 // drain closes every connection, once it has been answered.
 func (r *roster) drain() {
-	for c := range r.all {
+	timeout := time.After(r.limits.Drain)
+	arriving := slices.DeleteFunc(slices.Collect(r.all), r.dismiss)
+	for began := time.Now(); len(arriving) > 0 && time.Since(began) < arrivalGrace; {
+		time.Sleep(time.Millisecond)
+		arriving = slices.DeleteFunc(arriving, r.dismiss)
+	}
+	for _, c := range arriving {
 		c.evict(ErrStopping)
 	}
-	timeout := time.After(r.limits.Drain)
 	for open := len(r.slots); open > 0; open-- {
 		select {
 		case <-r.free:
@@ -176,6 +183,19 @@ func (r *roster) drain() {
 			return
 		}
 	}
+}
+
+// dismiss has a connection closed between requests. It returns false if one is arriving: SDKs write the head and the body apart.
+func (r *roster) dismiss(c *conn) bool {
+	if r.slots[c.slot].Load() != c {
+		return true // it has closed already
+	}
+	if c.phase.Load() == reading {
+		return false
+	}
+	c.dismissed.Store(true)
+	c.evict(ErrStopping)
+	return true
 }
 
 // A budget bounds the memory of large bodies, or of large responses.

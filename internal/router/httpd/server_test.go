@@ -445,6 +445,26 @@ func TestARequestInHandIsAnsweredBeforeTheServerStops(t *testing.T) {
 	})
 }
 
+// An SDK writes the head and the body apart, so the stop may come between them.
+func TestARequestThatIsArrivingIsServedBeforeTheServerStops(t *testing.T) {
+	everyWayAlone(t, roomy, echo, func(t *testing.T, s *site) {
+		head := strings.TrimSuffix(post("body"), "body")
+		idler, prompt, stalled := s.trusted(), s.trusted().send(head), s.trusted().send(head)
+		for begun := 0; begun < 2; time.Sleep(time.Millisecond) {
+			begun = 0
+			for c := range s.roster.all {
+				if c.phase.Load() == reading {
+					begun++
+				}
+			}
+		}
+		go s.stop()
+		idler.expectEnd()
+		prompt.send("body").expect(200, "body").expectEnd()
+		stalled.expect(503, ErrStopping.Error()).expectEnd()
+	})
+}
+
 // Whatever is called plain, net/http must read the same way or not at all.
 func FuzzParse(f *testing.F) {
 	for _, seed := range []string{post("abc"), post("", "X-A:  b \t", "x-a: c"), post("a", "Content-Length: 1"), post("a", "X-A: b", " folded"), post("a", "Transfer-Encoding: chunked")} {
