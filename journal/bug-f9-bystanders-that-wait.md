@@ -255,3 +255,12 @@ So only the second cause is mended (`TestAKeyThatComesJustAfterAFailoverPassesOt
 **Cost.** A player's second request in a backlog waits longer. In the scorecard's `crowd-failover` the p99 rose from 415 to 549 ms. Of 80 seeds with a backlog, two failed before and two after.
 
 **What is left.** A new leader's ceiling begins empty. It can't be given savings, since a predecessor that is cut off may still be spending its own (reasoned).
+
+## Beside another partition's backlog
+
+At `6a4ecded`, the full-size `TestTorture` failed on seed 1. Two earlier runs of that seed, on builds that also had transactions, had passed. One router refused three bystanders as `busy` after 35 to 81 ms, though their partitions had a majority. Nothing else was wrong in 1.1 million operations.
+
+All three came within 15 ms of each other, as `kill-majority` ended and other partitions' backlog of 4 s was released. For about a second the median request took 130 to 270 ms, where it usually takes 10.
+
+The likely cause is only reasoned. A backlog of over `longQueue` makes a window's ordinary line stand at once. The line is then cut to a few places, which new calls for that node's other partitions share with the backlog.
+If so, the cure is to cut only the backlog until the line has stood for its own sake. That has not been tried. The test keeps 5.5 of its 8 cores busy, so more cores might hide this, and it was left as it is.
