@@ -11,6 +11,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"heatsink/internal/cli/flags"
+	"heatsink/internal/lab/calls"
 	"heatsink/internal/lab/scorecard"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/sys/observe"
@@ -24,6 +25,7 @@ type cli struct {
 
 	Torture   tortureCmd   `cmd:"" help:"Break a cluster under load, and check what its clients saw against every promise."`
 	Scorecard scorecardCmd `cmd:"" help:"Play many shapes of surge in the simulation, and show what each does to bystanders."`
+	Calls     callsCmd     `cmd:"" help:"Time each call through the AWS SDK, with small and large items, beside its floor."`
 }
 
 type tortureCmd struct {
@@ -37,6 +39,12 @@ type scorecardCmd struct {
 }
 
 func (c *scorecardCmd) Run(ctx context.Context) error { return scorecard.Run(ctx, c.Config, os.Stdout) }
+
+type callsCmd struct {
+	calls.Config `embed:""`
+}
+
+func (c *callsCmd) Run(ctx context.Context) error { return calls.Run(ctx, c.Config, os.Stdout) }
 
 func main() {
 	var commands cli
