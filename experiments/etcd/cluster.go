@@ -18,13 +18,10 @@ import (
 	"google.golang.org/grpc"
 
 	"heatsink/internal/cli/client"
-	"heatsink/internal/cli/cluster"
-	"heatsink/internal/cli/process"
 	"heatsink/internal/lab/bench"
 	"heatsink/internal/lab/load"
+	"heatsink/internal/lab/peer"
 )
-
-const members = 3
 
 // member is the command that runs one etcd server.
 type member struct{ Name, Dir, Client, Peer, Cluster string }
@@ -46,22 +43,16 @@ func (m *member) Run(ctx context.Context) error {
 	return err
 }
 
-// A localCluster is the members' processes and ports.
-type localCluster struct {
-	ports     []*cluster.Ports
-	processes []*process.Process
-}
-
 func start(ctx context.Context, site bench.Site) (*bench.System, error) {
 	system := &bench.System{
-		Description: fmt.Sprintf("etcd %s with %d members, and no TLS", version.Version, members),
+		Description: fmt.Sprintf("etcd %s with %d members, and no TLS", version.Version, peer.Members),
 		Target:      load.Target{Endpoints: site.Endpoints},
 	}
-	local := new(localCluster)
-	system.Stop = local.stop
+	local := new(peer.Cluster)
+	system.Stop = local.Stop
 	if len(site.Endpoints) == 0 {
-		if err := local.start(site, system); err != nil {
-			return nil, errors.Join(err, local.stop())
+		if err := startMembers(local, site, system); err != nil {
+			return nil, errors.Join(err, local.Stop())
 		}
 	}
 	s, err := dial(system.Target)
@@ -69,59 +60,40 @@ func start(ctx context.Context, site bench.Site) (*bench.System, error) {
 		_, err = s.members[i].Range(ctx, &etcdserverpb.RangeRequest{Key: []byte("ready")}, grpc.WaitForReady(true))
 	}
 	if err != nil {
-		return nil, errors.Join(err, local.stop())
+		return nil, errors.Join(err, local.Stop())
 	}
-	system.Catalog = catalog{s.members[0]}
+	system.Catalog = catalog{kv: s.members[0]}
 	return system, nil
 }
 
-func (c *localCluster) start(site bench.Site, system *bench.System) error {
+func startMembers(c *peer.Cluster, site bench.Site, system *bench.System) error {
 	self, err := os.Executable()
 	if err != nil {
 		return err
 	}
-	var peers []string
-	for i := range members {
-		ports, err := cluster.ClaimPorts()
-		if err != nil {
-			return err
+	system.Processes, err = c.Start(site.CPUs, func(i int) *exec.Cmd {
+		var peers []string
+		for j, address := range c.Addresses(1) {
+			peers = append(peers, fmt.Sprintf("%d=http://%s", j, address))
 		}
-		c.ports, peers = append(c.ports, ports), append(peers, fmt.Sprintf("%d=http://%s", i, ports.Address(1)))
-	}
-	for i, ports := range c.ports {
 		name := strconv.Itoa(i)
 		cmd := exec.Command(self, "member", "--name", name, "--dir", filepath.Join(site.Dir, name),
-			"--client", ports.Address(0), "--peer", ports.Address(1), "--cluster", strings.Join(peers, ","))
+			"--client", c.Addresses(0)[i], "--peer", c.Addresses(1)[i], "--cluster", strings.Join(peers, ","))
 		cmd.Stderr = os.Stderr
 		if site.Procs > 0 {
 			cmd.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(site.Procs))
 		}
-		started, err := process.Start(cmd, site.CPUs)
-		if err != nil {
-			return err
-		}
-		c.processes = append(c.processes, started)
-		system.Processes = append(system.Processes, cluster.Process{Role: cluster.Node, Pid: started.Pid()})
-		system.Target.Endpoints = append(system.Target.Endpoints, ports.Address(0))
-	}
-	return nil
-}
-
-func (c *localCluster) stop() (err error) {
-	for _, p := range c.processes {
-		if !p.Running() {
-			err = errors.Join(err, fmt.Errorf("a member had exited: %v", p.Wait()))
-		}
-		p.Kill()
-	}
-	for _, ports := range c.ports {
-		ports.Release()
-	}
+		return cmd
+	})
+	system.Target.Endpoints = c.Addresses(0)
 	return err
 }
 
-// catalog makes a table of a prefix. All of etcd is one partition, so every key is a bystander.
-type catalog struct{ kv etcdserverpb.KVClient }
+// catalog makes a table of a prefix.
+type catalog struct {
+	peer.OnePartition
+	kv etcdserverpb.KVClient
+}
 
 func (catalog) CreateTable(context.Context, client.Table) error { return nil }
 
@@ -140,12 +112,4 @@ func (c catalog) DeleteTable(ctx context.Context, table string) error {
 		return nil
 	}
 	return err
-}
-
-func (catalog) Partitions(context.Context, string) ([]client.Partition, error) {
-	return []client.Partition{{ID: "etcd", LastHash: ^client.Hash(0), Healthy: true}}, nil
-}
-
-func (catalog) Hashes(_ context.Context, _ string, keys []string) ([]client.Hash, error) {
-	return make([]client.Hash, len(keys)), nil
 }

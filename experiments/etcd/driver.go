@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -12,10 +11,8 @@ import (
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/lab/load"
+	"heatsink/internal/lab/peer"
 )
-
-// timeout is the same as Heatsink's driver has.
-const timeout = 7 * time.Second
 
 // A store has one connection to each member. It calls the service directly,
 // because etcd's own client retries, and the generator must see every attempt.
@@ -59,7 +56,7 @@ func (s *store) Caller() load.Caller {
 }
 
 func (s *store) call(r *load.Request) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	ctx, cancel := context.WithTimeout(context.Background(), peer.Timeout)
 	defer cancel()
 	kv, key := s.members[r.Endpoint%len(s.members)], append([]byte(r.Table+"/"), r.Key...)
 	if r.Kind != load.Read {

@@ -10,14 +10,8 @@
 package main
 
 import (
-	"context"
-	"os"
-	"os/signal"
-	"syscall"
-
-	"github.com/alecthomas/kong"
-
 	"heatsink/internal/lab/bench"
+	"heatsink/internal/lab/peer"
 )
 
 func main() {
@@ -25,13 +19,5 @@ func main() {
 		bench.Commands `embed:""`
 		Member         member `cmd:"" hidden:""`
 	}
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	command := kong.Parse(&commands,
-		kong.Description("Heatsink's peak and tournament benchmarks, against etcd."),
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
-		kong.Bind(bench.Subject{Start: start, Driver: drive}),
-		kong.BindTo(ctx, (*context.Context)(nil)),
-	)
-	command.FatalIfErrorf(command.Run())
+	peer.Main("etcd", &commands, bench.Subject{Start: start, Driver: drive})
 }
