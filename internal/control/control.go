@@ -36,7 +36,7 @@ import (
 
 // Config holds the flags of `heatsink control`.
 type Config struct {
-	Secrets   string   `required:"" placeholder:"DIR" help:"The folder that \"heatsink init\" wrote."`
+	Secrets   string   `required:"" placeholder:"DIR" help:"The folder that \"heatsink init\" wrote, or control's part of it."`
 	Listen    string   `required:"" placeholder:"HOST:PORT" help:"Listen here, and on the next port."`
 	Advertise string   `placeholder:"HOST:PORT" help:"Where others reach this process (default: --listen)."`
 	Dir       string   `required:"" placeholder:"DIR" help:"Keep the catalog here."`
@@ -90,7 +90,7 @@ func Run(ctx context.Context, cfg Config) error {
 	server := link.NewServer(link.AsOneOf(cfg.Control, cfg.Advertise, keys.TLS(secrets.Roles...)), grpc.UnaryInterceptor(relay.intercept))
 	member, err := catalog.New(catalog.Config{
 		Dir: cfg.Dir, Listen: cfg.Listen, Advertise: cfg.Advertise, Controls: cfg.Control, Secrets: keys, TrustDisk: cfg.TrustDisk,
-		Mark: cfg.Mark.Path(keys.ClusterID, cfg.Advertise), Remedy: func() string { return link.Remedy(cfg.Secrets, cfg.Advertise) }, OutOfRoom: outOfRoom,
+		Mark: cfg.Mark.Path(keys.ClusterID, cfg.Advertise), Remedy: func() string { return link.Remedy(secrets.OperatorFolder(cfg.Secrets), cfg.Advertise) }, OutOfRoom: outOfRoom,
 	}, server)
 	if err != nil {
 		return err

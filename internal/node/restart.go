@@ -108,7 +108,7 @@ func (n *node) TrustDisk(ctx context.Context, _ *wire.Empty) (*wire.DiskTrusted,
 }
 
 // remedy follows the reason why a replica waits.
-func (n *node) remedy() string { return link.Remedy(n.cfg.Secrets, n.self.Address) }
+func (n *node) remedy() string { return link.Remedy(n.operatorFolder, n.self.Address) }
 
 // tellOfWait logs a recovery that takes too long to be the usual one, since control may be down and show nothing.
 func (n *node) tellOfWait() {

@@ -26,7 +26,7 @@ import (
 
 // Config is a router's command line.
 type Config struct {
-	Secrets   string   `required:"" help:"The folder that \"heatsink init\" wrote." placeholder:"DIR"`
+	Secrets   string   `required:"" help:"The folder that \"heatsink init\" wrote, or the routers' part of it." placeholder:"DIR"`
 	Listen    string   `required:"" help:"Serve DynamoDB's protocol here." placeholder:"HOST:PORT"`
 	Advertise string   `help:"The address that clients use, if it isn't --listen." placeholder:"HOST:PORT"`
 	Control   []string `required:"" help:"The advertised addresses of all control processes." placeholder:"HOST:PORT"`

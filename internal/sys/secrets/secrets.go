@@ -66,6 +66,14 @@ func Load(dir string, role Role) (*Secrets, error) {
 	return s, nil
 }
 
+// OperatorFolder returns what advice should name as an operator's --secrets. That is dir, unless it holds only another role's part.
+func OperatorFolder(dir string) string {
+	if _, err := os.Stat(filepath.Join(dir, Operator.file())); err != nil {
+		return "FOLDER_THAT_INIT_WROTE"
+	}
+	return dir
+}
+
 func load(dir string, role Role) (*Secrets, error) {
 	id, err := readIdentity(dir)
 	if err != nil {

@@ -133,6 +133,24 @@ func TestMembersOneStepApartAcceptEachOther(t *testing.T) {
 	}
 }
 
+func TestAdviceNamesOnlyAFolderThatAnOperatorCanUse(t *testing.T) {
+	whole := newSecrets(t).dir
+	folders := []string{whole}
+	for _, role := range []Role{Control, Node, Operator} {
+		part := filepath.Join(t.TempDir(), string(role))
+		if err := Export(whole, role, part); err != nil {
+			t.Fatal(err)
+		}
+		folders = append(folders, part)
+	}
+	for _, dir := range folders {
+		_, err := Load(dir, Operator)
+		if named := OperatorFolder(dir); (named == dir) != (err == nil) {
+			t.Errorf("advice names %s for %s, where loading the operator's secrets gives: %v", named, dir, err)
+		}
+	}
+}
+
 func TestInitNeverOverwrites(t *testing.T) {
 	dir := t.TempDir()
 	if _, err := Load(dir, Control); !errors.Is(err, fs.ErrNotExist) {
