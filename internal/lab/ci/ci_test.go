@@ -159,6 +159,15 @@ func TestAFailureIsShownOnceAndStopsNothing(t *testing.T) {
 	}
 }
 
+func TestTheSummaryNamesWhatFailedOrHung(t *testing.T) {
+	output := "=== RUN   TestA\n    a_test.go:3: seed 1\n        BROKEN, 2 times: a promise\n--- FAIL: TestA (1.00s)\n" +
+		"panic: test timed out after 20m0s\n\trunning tests:\n\t\tTestB/case (18m2s)\n\ngoroutine 7 [select]:\n"
+	want := "\n    BROKEN, 2 times: a promise\n    --- FAIL: TestA (1.00s)\n    panic: test timed out after 20m0s\n    TestB/case (18m2s)"
+	if got := gist([]byte(output)); got != want {
+		t.Errorf("the gist is %q", got)
+	}
+}
+
 // Only measured jobs count, so that a new test can't fail this before anyone knows what it takes.
 func TestTheMeasuredJobsFitTwentyMinutesOn32Cores(t *testing.T) {
 	const building = time.Minute // from nothing
