@@ -47,7 +47,7 @@ func layerOf(pkg string) int {
 	return slices.IndexFunc(pure, func(layer []string) bool { return slices.Contains(layer, pkg) })
 }
 
-// eachFile visits the source files that people wrote, tests aside.
+// eachFile visits the source files that aren't generated, tests aside.
 func eachFile(t *testing.T, visit func(pkg, path string, file *ast.File)) {
 	err := filepath.WalkDir(".", func(path string, _ fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {

@@ -53,7 +53,7 @@ The harder part is what control hasn't heard of yet:
 
 - A raised budget makes leaders split by themselves. So a table counts the partitions that its settings will lead to, not those that it has.
 - Raise one table, lower it at once, raise another: the first one's splits may still be on their way. So a table that is `UPDATING` counts the most that it has taken.
-- A split by hand goes from the router to the leader, so that it works with control down. For a key with a limit, the router first reserves the hash in the catalog, for a minute.
+- An operator's split goes from the router to the leader, so that it works with control down. For a key with a limit, the router first reserves the hash in the catalog, for a minute.
 
 Splits for heat are left alone. Refusing one would make bystanders pay for an account's limit, and their own credit bounds them.
 

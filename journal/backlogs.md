@@ -85,7 +85,7 @@ A second reader has [judged them since](#the-check-at-d18c450).
 
 ## The check at d18c450
 
-Someone who wrote none of the code made 21 runs of the torture, each once, with 7.07 million operations. **None had a violation**, nor used more than 104.7% of a budget.
+A model that wrote none of the code made 21 runs of the torture, each once, with 7.07 million operations. **None had a violation**, nor used more than 104.7% of a budget.
 They included the three that had failed: the outage of 26 minutes (2403), outages of 20 s (8103), and restarts on a late network (8104). The simulation caught all 17 planted bugs.
 Bystanders' latency, most of the smaller promises and separate machines were not checked.
 

@@ -11,7 +11,7 @@ The store's own label matters because the file `HEATSINK` can be lost; a control
 **Cost.** There is no going back to 0.2 but by a backup.
 
 **Tests.** `TestAStoreOfRelease02IsOpenedAndThenClosedToIt` opens a store that 0.2 wrote, and `TestAFolderOfRelease02IsTakenAndThenClosedToIt` its claim. They check the numbers that 0.2 compares.
-By hand, with 0.2 built from the history: a cluster was upgraded after `kill -9`; 0.2 then refused a node's and a control process's folder, and the node's without `HEATSINK` too; and this release served every item afterwards.
+In a one-off trial, with 0.2 built from the history: a cluster was upgraded after `kill -9`; 0.2 then refused a node's and a control process's folder, and the node's without `HEATSINK` too; and this release served every item afterwards.
 
 **Attacked since.** A cluster of 0.2 with four nodes was killed under writes, while splits, merges and a backup were under way, with over 150 partitions and time to live. It was done twice, with the marks kept and with them lost.
 This release had every acknowledged write once, answered the old request IDs with their first results, expired the items that were due, finished the backup that was cut short, and restored an earlier one.

@@ -22,7 +22,7 @@ so among its logs a majority with proof now chooses from its own (`TestAnUpgrade
 A control process that is upgraded alone isn't ready until a majority are, so a rolling update stops there, and the old ones go on serving.
 
 **Tests.** `TestAnUpgradeLeavesTheClusterThatRelease02Ran` and `TestNoBuildWithTheOldFormatsIsUnderstood`; and `TestTwoOfThreeServeAfterAnUpgradeAndTheThirdJoinsLater`, which shows that the proof is kept.
-By hand, on real processes, with `8412c88` and with a build of wire version 2: in 7 runs of 7 the missed process never had a leader, and when it was upgraded it joined, with no table missing. Six ordinary upgrades, four of them under load, lost nothing.
+In a one-off trial, on real processes, with `8412c88` and with a build of wire version 2: in 7 runs of 7 the missed process never had a leader, and when it was upgraded it joined, with no table missing. Six ordinary upgrades, four of them under load, lost nothing.
 
 **Wrong guesses.** The founding alone was tried first. `8412c88` then asked to join the new cluster, was let in, and did the same harm in 4 runs of 4.
 A version in the peer port's handshake would close only one direction: etcd's own client makes the calls, and can be given neither a header nor a protocol's name.
@@ -46,7 +46,7 @@ No process then had two voters in 72 foundings. Those numbers alone prove little
 **Cost.** A promotion waits while another process asks to join, or while the leader verifies its database.
 
 **Tests.** `TestAStandInNamesItsProcessAndDoesNotLeadToIt` and `TestNobodyIsPromotedWhileAnotherIsBeingLetIn`.
-By hand, five real processes of `8412c88` were upgraded but for the one with the lowest address, which a joiner asks first. Before the fix another wasn't ready within 20 s, in 3 runs of 3.
+In a one-off trial, five real processes of `8412c88` were upgraded but for the one with the lowest address, which a joiner asks first. Before the fix another wasn't ready within 20 s, in 3 runs of 3.
 After it all four were ready in 28 runs of 28, one of them rejoined after a reboot, and the missed one joined when it was upgraded. Two others were then killed, and the remaining three served in 26 runs.
 In the other two the script's client lacked the last process's address. The same error showed later, just when that process was the elected one.
 

@@ -47,7 +47,7 @@ But if the messages about tokens alone are late, so that nodes don't know it, al
 
 `TestNodesWhoseLoansAreSlowDoNotLendEachOtherWhatTheyWaitFor` showed that. So the rule now holds only for a lender that mints over half of the budget: there can be only one such. Two that each mint less can still starve a third (reasoned).
 
-Somebody who didn't write the rule tried to make it pass the 110%, and couldn't. It only moves tokens that exist, with their expiry, and the instalments of a surcharge are taken before each loan.
+A model that didn't write the rule tried to make it pass the 110%, and couldn't. It only moves tokens that exist, with their expiry, and the instalments of a surcharge are taken before each loan.
 `TestLendingTheReserveKeepsToTheBudget` overloads a table that one node mostly leads, amid slow disks, stalls, cuts, crashes and late loans. In 150 seeds the rule answered about 30,000 calls, and the most in 10 s was 107.4%.
 
 ## Reserves that held all there was

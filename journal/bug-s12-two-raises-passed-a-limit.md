@@ -16,7 +16,7 @@ Counting those splits in was considered, but control would forget them as soon a
 
 ## What that left open
 
-A third check passed a limit in two more ways, neither of them new. The map is just as far behind after a split by hand, or during a merge, and control waits for neither.
+A third check passed a limit in two more ways, neither of them new. The map is just as far behind after an operator's split, or during a merge, and control waits for neither.
 A raise straight after a split gave 191 partitions for a limit of 130 (`TestAKeyCannotPassItsLimitByARaiseJustAfterASplitByHand`, expected to fail). One 50 to 100 ms into a merge gave 128 for 70, and has no test.
 
 No fix was tried. The count could cut the map's partitions at the splits that are reserved, and a change could wait for a merge that has been ordered.
@@ -25,7 +25,7 @@ No fix was tried. The count could cut the map's partitions at the splits that ar
 
 We had blamed the late map. But one split makes at most 64 equal pieces, so a partition that needed 65 became 64 and then 128. That gives the check's figures exactly: 128 and 63 make 191, and a merged partition that needs 70 makes 128.
 
-**Fix.** The first round now cuts at multiples of the final width, so the rounds together make just the number that is needed. A split by hand then adds at most the one partition that it has reserved, and a merge adds none.
+**Fix.** The first round now cuts at multiples of the final width, so the rounds together make just the number that is needed. An operator's split then adds at most the one partition that it has reserved, and a merge adds none.
 The wait between two raises stays, since the second would still halve the first one's pieces. Neither of the waits that we had thought of is needed.
 
 **Tests.** `TestAKeyCannotPassItsLimitByARaiseJustAfterASplitByHand` expected a refusal, though the raise is within the limit. It now counts what the nodes' own plans would make, for 64 pairs of a split and a budget. `TestAKeyCannotPassItsLimitByARaiseDuringAMerge` is new.

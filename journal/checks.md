@@ -98,7 +98,7 @@ with `--faults pause-leader-and-router,last-copy-crashes,forgetful-majority --du
 The 26 kinds are seven of kills, a rolling restart, two of pauses, six of cuts, a storm in which those overlap, seven of old or empty
 disks on nodes, and two on control. In the first torture 8,172 writes were replayed, and 191 were left undecided.
 
-Upgrades from 1091ebf and from a707217, and back, refused nothing. All 62 checks by hand passed.
+Upgrades from 1091ebf and from a707217, and back, refused nothing. All 62 one-off checks passed.
 
 The simulation (`go test ./internal/lab/sim -run Seeds -seeds 10000 -timeout 40m -v`) made 76 million attempts, under 206,762 faults of 18 kinds and over 9,000 of each,
 with 59,350 splits and 46,572 moves. The most that it used of a budget was 105.6%. Its authors had used these seeds to find bugs, so they are not a fresh sample. They then ran 500,001 to 520,000, which passed too, at 106.0%.
@@ -124,7 +124,7 @@ No process exited by itself, and each run ended with every partition healthy. Th
 - In the third, the longest that a table took no write was 3.5 s, when everything lost power.
 - For large snapshots, the second and fourth had one more table, in partitions of about 5 MB with items of up to 150 KB. Each key had one client, which knew the only right answer to every read, condition and replay,
   and to a last scan. All 216,733 were right, while 235 replicas of over 256 KB moved. With a bug planted that drops items from large snapshots, that client found 61 wrong.
-  It is a script that isn't in this repository, and nor are the checks by hand.
+  It is a script that isn't in this repository, and nor are the one-off checks.
 
 ### Planted bugs, then
 

@@ -26,7 +26,7 @@ things to happen in order, and torture inflicts about twelve faults a minute. It
 | **A node filled its disk to the last byte, and never recovered.** | One failure of `TestDeletingMakesRoomOnFullDisks`, and then floods and bursts written to repeat it. | A compaction waited for room that it held itself, and writes under way could exceed the reserve. Both are fixed ([full-disks.md](full-disks.md)). |
 | A control process exits when its disk is full. | Filling real disks. Nodes wait for room instead. | It now waits too ([bad-disks.md](bad-disks.md#control)). |
 | **Control served a table under a wrong name**, after one flipped bit in one of its three databases. | A test that damaged control's files, as others had damaged only nodes'. | The records have a digest ([bad-disks.md](bad-disks.md#control)). |
-| **A lone write of 400 KB was refused on an idle table**, for up to 25 s. | One of 62 raw requests by hand failed, which had passed half an hour before. On 25 new tables, 6 refused it. | [Mended](#one-large-write-to-an-idle-table-was-refused) in 1091ebf. Torture's largest write costs 3 units, so it could not have told. |
+| **A lone write of 400 KB was refused on an idle table**, for up to 25 s. | One of 62 one-off raw requests failed, which had passed half an hour before. On 25 new tables, 6 refused it. | [Mended](#one-large-write-to-an-idle-table-was-refused) in 1091ebf. Torture's largest write costs 3 units, so it could not have told. |
 
 ## In the check itself
 
@@ -46,7 +46,7 @@ things to happen in order, and torture inflicts about twelve faults a minute. It
 
 ## One large write to an idle table was refused
 
-A hand-made request, not a fault, found this: a single put of 400 KB to a new table with a budget of 1,000 was refused after 2.5 s, on 6 tables of 25. Bisecting led to the change that
+A one-off request, not a fault, found this: a single put of 400 KB to a new table with a budget of 1,000 was refused after 2.5 s, on 6 tables of 25. Bisecting led to the change that
 shortened a pool's rounds. The pool's next call now came right behind its loan, and a lender keeps nothing for its own backlog. So the borrower gave the tokens back before
 its queue had been tried, again and again.
 

@@ -38,7 +38,7 @@ Part of the gain is the pinning, which one process can't have. The rise that is 
 
 ## Every attempt is kept
 
-The design suggested HDR histograms. We keep a 48-byte record of every attempt instead, and sum nothing until the run is over (reasoned; only this was built).
+We first thought of HDR histograms. We keep a 48-byte record of every attempt instead, and sum nothing until the run is over (reasoned; only this was built).
 Who is a bystander is known only afterwards, when the keys have been located. So is who led a partition when its node died, and
 whether a read was stale. With records, each of those is a filter, percentiles are exact, and recordings from several machines merge by
 concatenation. The price is memory: a million attempts take 48 MB, and judging them a few times that.

@@ -106,7 +106,7 @@ The rest are in no history. They have their authors' own tests.
 | A key has only its rights, a revoked one stops working for good, and the last administrator's can't be revoked. A signature lasts 15 minutes. | `internal/router/dynamo`, `internal/rpc/sigv4`, `TestAccessKeys`, `TestARevokedKeyDoesNotComeBackWithAnOldCatalog` |
 | A member's certificate opens only its role's calls and ports, so a stolen node can't read or make access keys. | `TestEachRoleGetsOnlyThroughItsOwnDoors`, `TestNoRoleCanPoseAsAnother`, `TestANodeIsGivenNothingButItsOwn` |
 | Rotating the authority, members' certificates and a router's TLS certificate fails no request, and shuts out the old certificates, even on open connections. | `TestEveryCertificateIsRotatedWithoutAFailedRequest` |
-| A key's limits hold against concurrent calls, updates, restores, splits by hand, elections, and a table that is made and deleted in a loop. | `TestLimitsHoldAgainstARushAndAnElection`, `TestAGuestKeysLimitOnPartitionsHoldsOnTheNodes`, `internal/control/controller` |
+| A key's limits hold against concurrent calls, updates, restores, operators' splits, elections, and a table that is made and deleted in a loop. | `TestLimitsHoldAgainstARushAndAnElection`, `TestAGuestKeysLimitOnPartitionsHoldsOnTheNodes`, `internal/control/controller` |
 | Changes are logged with their keys, and failures to authenticate at a bounded rate. | `TestTheLogSaysWhoDidWhat`, `internal/router/audit` |
 | An `ACTIVE` table is served by every router, and one that takes a deleted table's name starts empty. | `internal/router` |
 | With control down, other calls end after 15 s, as refused or unknown. After a power cut control waits for all its members, unless an operator vouches for the disks. | `internal/control`, `internal/router/dynamo` |

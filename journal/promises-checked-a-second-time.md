@@ -1,6 +1,6 @@
 # The promises, checked from outside a second time
 
-Someone who wrote none of the code repeated [the last check](promises-checked-after-the-fixes.md) after the second set of fixes, with its 43 scenarios and 11 new ones.
+A model that wrote none of the code repeated [the last check](promises-checked-after-the-fixes.md) after the second set of fixes, with its 43 scenarios and 11 new ones.
 Each starts 9 or 12 real processes on one machine, breaks them under load, records what clients send and get back, and checks that record against the 56 promises that Heatsink made at 8412c88. The commit under test was 0baf4e7.
 
 **No run of 0baf4e7 lost or doubled a write, or gave a wrong answer. No process hung, or exited but for a failing disk.** Every request to a sound router was answered, the slowest in 4.00 s.

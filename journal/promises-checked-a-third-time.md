@@ -1,6 +1,6 @@
 # The promises, checked from outside a third time
 
-Two testers who wrote none of the code repeated [the check](promises-checked-a-second-time.md): one at bee05a1, before the third set of fixes, and one at fd2b740, after nearly all of them.
+Two models that wrote none of the code repeated [the check](promises-checked-a-second-time.md): one at bee05a1, before the third set of fixes, and one at fd2b740, after nearly all of them.
 They ran the 29 scenarios of an earlier tester's program, not all 54 of last time, and new ones with lost power, damaged disks, long pauses and requests that are delivered twice.
 Each breaks real processes under load, and checks what clients sent and got back against the 56 promises.
 

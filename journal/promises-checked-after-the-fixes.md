@@ -1,6 +1,6 @@
 # The promises, checked from outside after the fixes
 
-Someone who wrote none of the code ran clusters of 9 or 12 real processes on one machine, broke them under load, recorded what clients sent and got back, and checked that record against
+A model that wrote none of the code ran clusters of 9 or 12 real processes on one machine, broke them under load, recorded what clients sent and got back, and checked that record against
 the 56 promises that Heatsink made at 8412c88, before the fixes. The commit under test was b1f29c4. Two earlier commits, with most of the fixes, were tried first.
 
 **No run lost or doubled a write, or gave a wrong answer. No process hung, or exited but for a failing disk.** Every request to a sound router was answered, the slowest at b1f29c4 in 4.03 s.

@@ -90,7 +90,7 @@ The simulation's seed 66 then refused a bystander on one bad path between two pr
 ## On 16 machines
 
 The slow return after a plateau is compaction. Its debt grew from 3 to 13 GB in the minute, and took 40 s to halve, while nodes used 29 to 31 cores for a load that had taken 27. No other design was tried: the cure is to write less.
-The count of elections there was spoiled by a node whose shards missed a reading, and was worked out by hand: 9 changes of leader, of which 7 were handovers.
+The count of elections there was spoiled by a node whose shards missed a reading, and was worked out separately: 9 changes of leader, of which 7 were handovers.
 
 ## Not traced
 

@@ -23,7 +23,7 @@ A call of that key which would add to a count and leave it over its limit gets a
 |---|---|---|
 | `Tables` | each from its creation until it is gone | `CreateTable`, `RestoreTableFromBackup` |
 | `Budget` | their read and write budgets, added up. A lowered one counts in full until its table is `ACTIVE` again | those, and `UpdateTable` |
-| `Partitions` | those that they have, and those that their budgets are about to split them into. A split by hand counts for at least a minute from its call | those, turning `heatsink:reshape` on, and `SplitPartition`, which for such a key needs control |
+| `Partitions` | those that they have, and those that their budgets are about to split them into. An operator's split counts for at least a minute from its call | those, turning `heatsink:reshape` on, and `SplitPartition`, which for such a key needs control |
 
 For a key with a limit on partitions, a change of budgets or of `heatsink:reshape` may wait a second or two until the table has split for the last one. It gets a 500 after 15 s, as when a partition has no leader.
 **Splits for heat or size are never refused for a key's limit**, since that would cost bystanders. They count against the key's next call.

@@ -1,7 +1,7 @@
 # An adversarial review
 
 The replicated core, admission, the router's outcomes and control were read against the seven promises by
-someone who had written none of them. By then thousands of simulated seeds and several torture runs had found no
+a model that had written none of them. By then thousands of simulated seeds and several torture runs had found no
 wrong answer. Every defect below was first shown by a test that failed. Most need three or four things to happen in
 order, which is why chance had missed them.
 
@@ -75,7 +75,7 @@ gives way. The earlier story is back beside it, and passes. The battering test i
 
 ## A second reading
 
-Later, someone else read every hand-written file from the store up to control, again against the promises. That
+Later, another model read every file that isn't generated, from the store up to control, again against the promises. That
 found no way to lose a write or give a wrong answer. It found six other defects, each shown before it was fixed.
 
 - **Two leaders minted one slice**, without end, after a handover whose old leader missed the result ([liveness.md](liveness.md#support-outlived-the-leader)).
@@ -108,7 +108,7 @@ and split would cost the requests in flight another hop. *Unknown* is a true ans
 
 ## A third reading
 
-The changes made after the second reading were read by someone else again, with their tests and the documents.
+The changes made after the second reading were read by yet another model, with their tests and the documents.
 
 - **The first two nodes to report set the cluster's time** ([clocks.md](clocks.md#whose-time)). That was the one defect found in the store.
 - **`go test` reused the results of `e2e` after the store had changed.** The tests build the program in a child process, which the cache can't see into. They now
@@ -121,7 +121,7 @@ faults differ. `t.Parallel` would have let one cluster's load into another's tim
 
 ## A fourth reading
 
-Somebody who wrote none of them read the changes to minting, elections, snapshots, full disks and overload as they landed. Nothing was found that loses a write or gives a wrong answer.
+A model that wrote none of them read the changes to minting, elections, snapshots, full disks and overload as they landed. Nothing was found that loses a write or gives a wrong answer.
 
 - **Rounds broke rolling upgrades** ([minting.md](minting.md#what-went-wrong-on-the-way)). Every test ran one build, so none could see it.
 - **A throttled partition held up other tables' large writes.** An update of a large item is logged once to learn its price. It then kept its part of the shard's
@@ -132,7 +132,7 @@ Somebody who wrote none of them read the changes to minting, elections, snapshot
 
 ## A fifth reading
 
-Somebody who wrote none of them read merges, tombstones, evaluation at the leader, ingestion and the proof of the latest disk. Nothing was found that loses a write or gives a wrong answer.
+A model that wrote none of them read merges, tombstones, evaluation at the leader, ingestion and the proof of the latest disk. Nothing was found that loses a write or gives a wrong answer.
 Three smaller defects were each shown by a test before they were fixed. The first two came from the simulation, where each left a removed learner behind.
 
 - **A follower could miss its leader's resignation** (seed 329025). It compared the sender with the leader as of its last turn. If it had accepted that leader in the same turn, it ignored the news,
@@ -156,7 +156,7 @@ These were left. All are reasoned, and none was run.
 
 ## A reading of the budget, the HTTP server, backups and access
 
-Somebody who wrote none of them read the new code for the budget, shared reads, the catalog's proof, backups, the router's server and dispatch, certificates, rights and limits.
+A model that wrote none of them read the new code for the budget, shared reads, the catalog's proof, backups, the router's server and dispatch, certificates, rights and limits.
 Nothing was found that loses a write or gives a wrong answer. Each of these has a test that failed before its fix.
 
 - **A stall broke the 110%, counted by answers:** 113.9% after 0.79 s, and 121.1% after 2 s on forty partitions ([minting.md](minting.md#counted-by-when-answers-leave)).

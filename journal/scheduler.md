@@ -17,9 +17,9 @@ Reading the old code beside those runs gave four causes.
 3. **Hot keys could take the buckets down to 45%** of a third of a second, which left a small table's nodes a dozen tokens each.
 4. **Hot keys waited**, for up to a second for tokens and four for a leader, and each held a connection.
 
-## The design notes' proposal, and where we left it
+## The first design, and where we left it
 
-The notes proposed deficit round robin, classes fixed on arrival, and limits that rank nothing. All reasoned, not built:
+The first design had deficit round robin, classes fixed on arrival, and limits that rank nothing. All reasoned, not built:
 
 - **Self-clocked fair queueing instead of round robin.** It needs no quantum, a small request passes a large one at once, and "who loses when it is full" is simply the last in order. One push and pop cost 187 ns.
 - **Watermarks stay.** A queue orders only those who are in it, and the aim is that bystanders never are. Only a reserve that others can't take gives them that.

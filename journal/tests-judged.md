@@ -51,7 +51,7 @@ The counts are over 337 default seeds of five families.
 
 ## A second reading
 
-Someone else then read this release's changes to tests, and listed what each excuse hides. All but these are as strict as before, or stricter.
+Another model then read this release's changes to tests, and listed what each excuse hides. All but these are as strict as before, or stricter.
 
 | what was changed | judgement | now |
 |---|---|---|

@@ -46,6 +46,6 @@ and starts again if the piece splits meanwhile.
 ## How we know
 
 Property tests split at random, even in mid-walk, and give each piece a new disk that holds only its own spans.
-To test the tests we put eight faults into the state machine by hand. Three went unnoticed at first: a write to
+To test the tests we put eight faults into the state machine. Three went unnoticed at first: a write to
 the very item that a census would count next; an entry filed behind a pass, which the census after a split had been
 quietly repairing; and a volume of request IDs left behind by a move. Tests now catch each of them.
