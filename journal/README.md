@@ -4,7 +4,7 @@ One page for each decision that shaped Heatsink: what the problem was, what was 
 guesses. Pages say what was only reasoned and not run. They are a record, so they aren't rewritten when the code
 moves on; [docs/](../docs) says how things are now. Designs that lost are kept in [experiments/](../experiments).
 
-Heatsink is written and tested by language models. An *independent check*, or on older pages a *tester*, is a model that wrote none of the code in question.
+Heatsink is written and tested by language models. An *independent check*, or on older pages a *tester*, is a model that wrote none of the code in question. Labels such as P30 are such a check's own numbers for the promises.
 
 Many figures were taken on a machine that was busy with other work, and are marked as rough. Counts of refusals and
 wrong answers don't suffer from that. Latencies do.
@@ -69,6 +69,7 @@ wrong answers don't suffer from that. Latencies do.
 - [copying-tables](copying-tables.md): importing from a running service, and verifying a table whose items expire
 - [backups](backups.md): accounts kept by hash, a catalog that picks the attempt, and restores through the log
 - [backup-sets](backup-sets.md): all tables with one command, a schedule, and what retention may delete
+- [deletion-protection](deletion-protection.md): one check at control, and the ways in which the setting could be lost
 - [items](items.md), [time-to-live](time-to-live.md)
 
 **Around it**
@@ -85,6 +86,9 @@ wrong answers don't suffer from that. Latencies do.
 - [access](access.md): a certificate for each role, rotation without an authority's key, and limits with no counter
 - [false-reports](false-reports.md): control calls back before a report changes the catalog
 - [console](console.md)
+- [a-first-reading](a-first-reading.md): where a newcomer stumbled over the manual, and what was checked against the code
+- [words](words.md): what the code and the journal call things
+- [changes-in-0.2](changes-in-0.2.md)
 - [causes of refusals, and a status without control](causes-and-probes.md)
 - [trouble](trouble.md): routers count what clients were told, and the catalog remembers it for a day
 - [tree](tree.md): the controller in parts, a second binary, and tests side by side

@@ -62,3 +62,17 @@ Any other request waits up to 4 s for a leader. So does an announced key's, unti
 A router's event loops send ordinary requests on first, and write refusals with the time that is left.
 If a write that it would shed may be a retry, the router first [asks the leader about its ID](../docs/reference.md#retries). It sends each node one such request every 4 ms at most, with all the IDs that have gathered.
 A table that is over its budget with no hot key has its batches and large requests refused at the router too, once the leaders have refused enough of them ([`waste.go`](../internal/router/dynamo/waste.go)).
+
+## Mild keys, the reserve, and queues that don't drain
+
+Mild keys are mostly those that turned steady too late for a baseline. They come at most 25 times a second, with items of up to 8 KiB, and together get at most half of what a node serves busy keys.
+
+Within a hot key, the items that get a sixteenth or more of a key's requests pay first.
+The others are mild, as long as they together ask for under four fifths of the key's share. All of a key's `Query`s count as one item.
+
+To prevent starvation, a sixteenth of each limit is reserved for busy keys with small items, longest unserved first. The reserve is off when a node has more than 24 of them.
+
+Two signs end [the waiting](../docs/fairness.md#3-who-may-wait) early:
+
+- **The queue of ordinary requests has grown for half a second**, or hasn't drained in 3 s. No key is to blame, so the limit serves what it can and refuses the rest.
+- **The queue neither grows nor drains, and nobody is being refused.** The clients' pools of connections are then full, which hides the excess.

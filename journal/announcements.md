@@ -77,3 +77,7 @@ On real processes under `laptop,quick,crammed`, neither way refused anyone. The 
 Other programs kept over 20 cores busy, so that needs a quiet machine. If it is real, shared reads that set off together are the first thing to look at.
 
 Writes to announced keys are not combined, since nothing can combine writes yet.
+
+## The bound on spreading
+
+Spreading adds at most 16 partitions for each ceiling's worth of the two budgets, and that bound is always between 128 and 500.

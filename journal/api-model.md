@@ -63,3 +63,18 @@ Only the first two were reported. The rest come from what we know of such stores
 
 At bf21d82 it had 12 requests that we accepted and DynamoDB rejects. Nine came from one rule: `UpdateItem` also limits what it writes, which is the touched top-level attributes, plus 3 bytes, 19 for each `SET`, 1 for each list index and 2 for each `REMOVE`.
 The suite measured no `ADD` or `DELETE`, and we count them as a `SET`. The sum is taken only for an item within that many bytes of the limit. Of the 926 tests that we run, 726 passed before and 739 after.
+
+### The run for 0.3
+
+Start `heatsink dev`, and set `DYNAMODB_ENDPOINT`, `AWS_ACCESS_KEY_ID` and `AWS_SECRET_ACCESS_KEY`. **Without the endpoint, the suite aims at AWS.**
+In `src/helpers.ts`, raise the budgets from 5 to 1,000. Then run `npx vitest run tests/tier1 tests/tier3 tests/tier2/{tags,ttl,backups,updateTable,transactions}`.
+
+Of those 1,002 tests, 947 passed in the last run, 17 failed, and 38 skipped themselves. Of the 115 that `--tags-filter=transactions` selects, 110 pass, one of them only about two times in three.
+Most that fail need a feature that is [not supported](../docs/compatibility.md#not-supported), or meet a [deliberate difference](../docs/compatibility.md#deliberate-differences). The others are:
+
+| tests | why they fail |
+|---|---|
+| A key of the wrong type in `BatchWriteItem`; two bad enumerations in one `UpdateItem` | The request is rejected with the same type of error, in other words. |
+| `UpdateItem`'s size limit through a nested path | It writes 400 KB to one key again and again, sometimes faster than the default ceiling allows. |
+| Five transactions that store 400 KB in one item, and at times one that writes 3.5 MB | They need [a higher ceiling](../docs/transactions.md#cost) than the default. One also meets [a difference of a few bytes](../docs/transactions.md#differences-from-dynamodb). |
+| At times, a `Scan` of a global index | It expects three entries, but waits for only two of them to appear. |

@@ -106,3 +106,19 @@ those had ended by the time that it had. Control now keeps at most four calls of
 The AWS SDK for Go, which the tests already use, finds credentials wherever operators keep them. `gocloud.dev` would have brought folders too, but we need their files and
 directories synced, which takes a hundred lines of our own.
 Tests run against `gofakes3`, which checks no signature. Nothing has been run against Amazon's own service.
+
+## The exact rules
+
+These details were moved out of [the manual](../docs/backups.md), as they stood in 0.3.
+
+- If a folder hangs, each call on it is given up after 2 minutes and tried again. Only backups and restores wait.
+- When a store turns a key down, a process looks for credentials again. Every upload has a `Content-MD5`, which a bucket with a retention period requires.
+- Against `--backup-rate`, a request ID counts for about 170 bytes, and a small item for 128 bytes extra. Six nodes backed up and restored about 80 MB a second.
+- Splits, merges, moves, failovers and elections of control cost a backup or a restore only the pieces in hand, of about 64 MiB each.
+- Access keys share 100 places for that work. A key may start more while it has fewer than are free, so one key gets 50 and the next 25. A key that has none under way may always start one. At each node the keys take turns, so one key's many backups slow another's no more than a single large one would.
+- Under its old name, a restored table knows the request IDs of the backup's last 26 to 52 minutes, and refuses late copies of other writes to the deleted table.
+- Control works on one set at a time, and on up to 50 of its tables. A second `backup-all` waits for the first.
+- A cluster that restores from a set says so by writing to `restoring/` in the store.
+- A deleted backup leaves an empty file, `deleted/ID`, so that a control process that was paused while it published the backup can't bring it back. To bring one back on purpose from a copy that still has its files, remove that file there.
+- The cause of a hold-up is in the elected control process's log, and in a field `Problem` of `DescribeBackup`'s `BackupDetails` and `DescribeTable`'s `RestoreSummary`. SDKs drop fields that they don't know, which is why `heatsink backups` exists.
+  The metric `heatsink_control_backups_held_up` counts such jobs.
