@@ -19,7 +19,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
 	"golang.org/x/sync/errgroup"
 
-	"heatsink/internal/cli/cluster"
 	"heatsink/internal/sys/wait"
 )
 
@@ -239,8 +238,9 @@ func (r *rig) importExport(ctx context.Context, t *table) error {
 		return err
 	}
 	err := r.timeOnce("import", t, replicas*t.bytes(), func() error {
-		cmd := exec.CommandContext(ctx, r.Binary, "import", name, dir, "--cluster", filepath.Join(r.cluster.Dir(), cluster.ManifestName))
-		cmd.Dir, cmd.Env = dir, []string{} // an operator's shell may name another cluster
+		m := r.cluster.Manifest()
+		cmd := exec.CommandContext(ctx, r.Binary, "import", name, dir, "--endpoints", m.Endpoints()[0], "--access-key", m.AccessKey)
+		cmd.Dir, cmd.Env = dir, []string{"HEATSINK_SECRET_KEY=" + m.SecretKey} // and no more, since an operator's shell may name another cluster
 		if out, err := cmd.CombinedOutput(); err != nil {
 			return fmt.Errorf("%w: %s", err, out)
 		}
