@@ -1,4 +1,4 @@
-// Command heatsink-lab holds the tools that break a Heatsink cluster on purpose. A production machine needs none of them.
+// Command heatsink-lab holds the tools that break a Heatsink cluster on purpose, or time its calls. A production machine needs none of them.
 package main
 
 import (
@@ -50,7 +50,7 @@ func main() {
 	var commands cli
 	command := kong.Parse(&commands,
 		kong.Name("heatsink-lab"),
-		kong.Description("Tools that break a Heatsink cluster on purpose."),
+		kong.Description("Tools that break a Heatsink cluster on purpose, or time its calls."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, FlagsLast: true}),
 		kong.ShortUsageOnError(),
 	)

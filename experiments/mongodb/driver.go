@@ -54,6 +54,7 @@ func (s store) Caller() load.Caller {
 type document struct {
 	ID   string `bson:"_id"`
 	Data []byte `bson:"data,omitempty"`
+	Team string `bson:"team,omitempty"`
 }
 
 func get(ctx context.Context, table *mongo.Collection, key string) ([]byte, error) {

@@ -125,7 +125,7 @@ func (r *rig) timeCall(ctx context.Context, size int, c call) error {
 	line := fmt.Sprintf("%-22s %7d", c.name, size)
 	var all []float64
 	for _, via := range []route{r.plain, r.secure} {
-		times, err := repeat(ctx, via.store, r.Each, c.next)
+		times, err := Repeat(r.Each, func() (float64, error) { return c.next().time(ctx, via.store) })
 		if err != nil {
 			return err
 		}
@@ -134,7 +134,7 @@ func (r *rig) timeCall(ctx context.Context, size int, c call) error {
 			return err
 		}
 		r.floor.toSync.Store(int64(last.written))
-		floors, err := repeat(ctx, via.floor, r.Each/4, func() attempt { return last })
+		floors, err := Repeat(r.Each/4, func() (float64, error) { return last.time(ctx, via.floor) })
 		if err != nil {
 			return err
 		}
@@ -144,10 +144,10 @@ func (r *rig) timeCall(ctx context.Context, size int, c call) error {
 	return err
 }
 
-// repeat makes at least five attempts, and returns their times in milliseconds, sorted.
-func repeat(ctx context.Context, db sdk, period time.Duration, next func() attempt) (times []float64, _ error) {
+// Repeat times something for so long, but at least five times, and returns the times sorted.
+func Repeat(period time.Duration, once func() (float64, error)) (times []float64, _ error) {
 	for start := time.Now(); len(times) < 5 || time.Since(start) < period; {
-		took, err := next().time(ctx, db)
+		took, err := once()
 		if err != nil {
 			return nil, err
 		}

@@ -69,9 +69,8 @@ func (t *table) get(strong bool) attempt {
 	return attempt{want: []item{t.item(i)}, send: asking(sdk.GetItem, in, func(out *dynamodb.GetItemOutput) []item { return []item{out.Item} })}
 }
 
-func (t *table) put() attempt { return t.putting(t.changed(t.pickOne())) }
-
-func (t *table) putting(it item) attempt {
+func (t *table) put() attempt {
+	it := t.changed(t.pickOne())
 	return attempt{written: t.size, send: asking(sdk.PutItem, &dynamodb.PutItemInput{TableName: &t.name, Item: it}, nil)}
 }
 
