@@ -293,3 +293,4 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 |---|---|---|
 | [checker](bug-checker-drowned-in-reads-of-absence.md) | the check of linearizability ran out of time on a history that was right | fixed |
 | [ports](bug-dev-lost-its-ports.md) | a `dev` cluster that had stopped could lose its ports, and then not resume | fixed |
+| [clients](bug-clients-queued-for-a-lock.md) | on a busy machine the torture's clients queued for their own locks, and the routers were blamed | fixed |

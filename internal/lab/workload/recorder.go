@@ -9,10 +9,8 @@ import (
 	"bytes"
 	"crypto/rand"
 	"errors"
-	"io"
 	"net"
 	"net/http"
-	"net/http/httptrace"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,26 +22,19 @@ import (
 	"heatsink/internal/rpc/sigv4"
 )
 
-const (
-	// patience is well past the promised answer, so that a late one is seen to be late.
-	patience = 2 * history.AnswerLimit
-	// idleConnections is how many are kept for each router: enough for every request
-	// in flight, or an outage would use up the machine's ports.
-	idleConnections = 8192
-	// idleLimit closes a connection before a router would, since a request sent as
-	// the router hangs up can't be told from one that it dropped.
-	idleLimit = 4 * time.Second
-)
+// patience is well past the promised answer, so that a late one is seen to be late.
+const patience = 2 * history.AnswerLimit
 
 // A Recorder sends requests and keeps their history. It is safe for concurrent use.
 type Recorder struct {
 	routers []string
 	signer  *sigv4.Signer
 	sdk     *dynamodb.Client
-	http    *http.Client
+	pools   map[string]*pool // by router
 	began   time.Time
 	run     string // keeps this run's request IDs apart from any other's
 	lastOp  atomic.Uint64
+	unfiled stack[history.Attempt] // on their way to attempts
 
 	mu     sync.Mutex
 	faults []history.Fault
@@ -56,12 +47,12 @@ func New(routers []string, accessKey, secretKey string) *Recorder {
 	rec := &Recorder{
 		routers: routers,
 		signer:  sigv4.NewSigner(accessKey, secretKey),
-		http: &http.Client{
-			Timeout:   patience,
-			Transport: &http.Transport{MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: idleLimit},
-		},
-		began: time.Now(),
-		run:   rand.Text()[:8],
+		pools:   map[string]*pool{},
+		began:   time.Now(),
+		run:     rand.Text()[:8],
+	}
+	for _, router := range routers {
+		rec.pools[router] = new(pool)
 	}
 	rec.sdk = newSDK(rec, accessKey, secretKey)
 	return rec
@@ -92,6 +83,7 @@ func (rec *Recorder) Begin(f history.Fault) (over func()) {
 func (rec *Recorder) History() *history.History {
 	rec.mu.Lock()
 	defer rec.mu.Unlock()
+	rec.fileLocked()
 	return &history.History{
 		Faults:   slices.Clone(rec.faults),
 		Attempts: slices.Concat(rec.attempts...),
@@ -99,17 +91,16 @@ func (rec *Recorder) History() *history.History {
 }
 
 // Close drops the idle connections.
-func (rec *Recorder) Close() { rec.http.CloseIdleConnections() }
+func (rec *Recorder) Close() {
+	for _, p := range rec.pools {
+		p.close()
+	}
+}
 
 // exchange makes one attempt and records it. The response is nil if there was none.
 func (rec *Recorder) exchange(via string, r Request, req *http.Request) (history.Attempt, *http.Response) {
 	a := history.Attempt{Request: r.Request, Client: via, Router: req.URL.Host, Sent: rec.now()}
-	trace := &httptrace.ClientTrace{GotConn: func(c httptrace.GotConnInfo) {
-		if !c.WasIdle {
-			a.Connecting = rec.now() - a.Sent
-		}
-	}}
-	response, body, err := rec.roundTrip(req.WithContext(httptrace.WithClientTrace(req.Context(), trace)))
+	response, body, err := rec.roundTrip(&a, req)
 	a.Ended = rec.now()
 	var failure *net.OpError
 	switch {
@@ -127,31 +118,41 @@ func (rec *Recorder) exchange(via string, r Request, req *http.Request) (history
 	return a, response
 }
 
+// add never waits. If the record is in use, the attempt is filed by whoever comes next.
 func (rec *Recorder) add(a history.Attempt) {
-	rec.mu.Lock()
-	defer rec.mu.Unlock()
-	const chunk = 4096
-	if n := len(rec.attempts); n == 0 || len(rec.attempts[n-1]) == chunk {
-		rec.attempts = append(rec.attempts, make([]history.Attempt, 0, chunk))
+	if rec.unfiled.push(a); rec.mu.TryLock() {
+		defer rec.mu.Unlock()
+		rec.fileLocked()
 	}
-	last := &rec.attempts[len(rec.attempts)-1]
-	*last = append(*last, a)
 }
 
-func (rec *Recorder) roundTrip(req *http.Request) (*http.Response, []byte, error) {
-	// Without GetBody, net/http can't send a request again behind the record's back.
-	req.GetBody = nil
-	response, err := rec.http.Do(req)
-	if err != nil {
-		return nil, nil, err
+func (rec *Recorder) fileLocked() {
+	const chunk = 4096
+	for _, a := range rec.unfiled.drain() {
+		if n := len(rec.attempts); n == 0 || len(rec.attempts[n-1]) == chunk {
+			rec.attempts = append(rec.attempts, make([]history.Attempt, 0, chunk))
+		}
+		last := &rec.attempts[len(rec.attempts)-1]
+		*last = append(*last, a)
 	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if err != nil {
-		return nil, nil, err
+}
+
+// roundTrip sends the attempt's request, and notes how long it took to connect.
+func (rec *Recorder) roundTrip(a *history.Attempt, req *http.Request) (response *http.Response, body []byte, err error) {
+	pool, deadline := rec.pools[a.Router], rec.began.Add(a.Sent+patience)
+	c := pool.take()
+	if c == nil {
+		c, err = dial(a.Router, deadline)
+		if a.Connecting = rec.now() - a.Sent; err != nil {
+			return nil, nil, err
+		}
 	}
-	response.Body = io.NopCloser(bytes.NewReader(body))
-	return response, body, nil
+	if response, body, err = c.roundTrip(req, deadline); err != nil || response.Close {
+		c.Close()
+	} else {
+		pool.put(c)
+	}
+	return response, body, err
 }
 
 // signed returns a request to a router. It has no context: giving up on an attempt
