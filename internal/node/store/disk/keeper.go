@@ -44,10 +44,12 @@ func (k *keeper) treeChanged() {
 	wait.Wake(k.wake)
 }
 
+// flushEnded wakes the keeper last. If it still saw a flush under way, it would not ask for the next, and nothing might wake it again.
 func (k *keeper) flushEnded(info pebble.FlushInfo) {
 	k.engine.room.flushed(info.InputBytes)
-	k.treeChanged()
+	k.changed.Store(true)
 	k.flushing.Store(false)
+	wait.Wake(k.wake)
 	wait.Wake(k.engine.debt.changed)
 }
 
