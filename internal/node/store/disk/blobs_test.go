@@ -84,7 +84,7 @@ func TestValuesAreSeparatedOnlyOnceTheClusterCanNotGoBack(t *testing.T) {
 		t.Fatalf("before the upgrade it is in format %v, with %v", format, blobs)
 	}
 	e.check(gate.Raise(level.SeparatedValues))
-	until(func() bool { return e.db.FormatMajorVersion() == pebble.FormatValueSeparation })
+	await(t, "the new format", func() bool { return e.db.FormatMajorVersion() == pebble.FormatValueSeparation })
 	writeEvery(e, 2, items, 1)
 	compactItems(t, e)
 	if e.check(e.Close()); len(blobsOf(copyFolder(t, fs))) == 0 {
@@ -107,11 +107,11 @@ func TestAPowerCutAtAnyPointOfTheUpgradeOrOfARewriteLosesNothing(t *testing.T) {
 		writeEvery(e, 1, items, 0)
 		return func() {
 			e.check(gate.Raise(level.SeparatedValues))
-			until(func() bool { return e.db.FormatMajorVersion() == pebble.FormatValueSeparation })
+			await(t, "the new format", func() bool { return e.db.FormatMajorVersion() == pebble.FormatValueSeparation })
 			compactItems(t, e)
 			writeEvery(e, 2, items, 1)
 			compactItems(t, e)
-			until(func() bool { return e.Metrics().Compact.BlobFileRewriteCount > 0 })
+			await(t, "a rewrite", func() bool { return e.Metrics().Compact.BlobFileRewriteCount > 0 })
 		}
 	})
 	var overwritten bool
@@ -198,11 +198,12 @@ func TestARewriteThatRunsOutOfRoomGivesItBackAndIsTriedAgainLater(t *testing.T) 
 	defer e.Close()
 	noRoom.Store(true)
 	defer noRoom.Store(false)
+	began := time.Now()
 	writeEvery(e, 2, items, 1)
 	compactItems(t, e)
-	until(func() bool { return tries.Load() > 0 })
+	await(t, "a rewrite", func() bool { return tries.Load() > 0 })
 	time.Sleep(restFor / 2)
-	if _, spent := e.Fullness(); tries.Load() > 2 || spent {
+	if _, spent := e.Fullness(); tries.Load() > 2+int32(time.Since(began)/restFor) || spent {
 		t.Errorf("it was tried %d times at once, and holds up the store: %v", tries.Load(), spent)
 	}
 	noRoom.Store(false)
@@ -357,7 +358,7 @@ func TestARewriteThatRunsOutOfRoomAtItsLastWriteEnds(t *testing.T) {
 	defer e.Close()
 	writeEvery(e, 2, items, 1)
 	compactItems(t, e)
-	until(func() bool { return met.Load() && !rewritesAreBehind(e.Metrics()) })
+	await(t, "the rewrite to end", func() bool { return met.Load() && !rewritesAreBehind(e.Metrics()) })
 	if !holds(e, items, secondIfEven) {
 		t.Error("an item was lost or garbled")
 	}

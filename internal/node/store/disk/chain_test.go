@@ -84,7 +84,7 @@ func live(t *testing.T, fs *vfs.MemFS, rng *rand.Rand, ringFrom uint64) life {
 	l := life{id: e.ID()}
 	for i := range uint64(steps) {
 		if i == ringFrom {
-			raiseToRing(e)
+			raiseToRing(t, e)
 		}
 		key := store.Items.Key(i)
 		if rng.IntN(4) == 0 {
@@ -182,7 +182,7 @@ func TestALostFirstLogLeavesNoHoleAfterAMigration(t *testing.T) {
 	for i := range uint64(8) { // enough for a second log, and too little for a flush
 		e.put(store.Items.Key(i), make([]byte, 64<<10))
 	}
-	raiseToRing(e)
+	raiseToRing(t, e)
 	e.Close()
 	wantNewStore(t, options(copyFolder(t, fs).without("000002.log").disk(t)), e.ID())
 }

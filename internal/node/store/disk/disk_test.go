@@ -52,9 +52,9 @@ func optionsAt(gate *level.Gate, fs vfs.FS) Options {
 	return o
 }
 
-func raiseToRing(e *Engine) {
+func raiseToRing(t *testing.T, e *Engine) {
 	e.check(e.options.Level.Raise(level.Ring))
-	until(func() bool { return e.history.ring.Load() != nil })
+	await(t, "the migration", func() bool { return e.history.ring.Load() != nil })
 }
 
 func open(t testing.TB, o Options) *Engine {
@@ -264,10 +264,10 @@ func TestAHungSyncFreezesTheEngineOnlyOnceACommitWaitsForIt(t *testing.T) {
 		t.Error("frozen, though commits get through")
 	}
 	stuck.Go(func() { fill(e, store.Items, 2000, make([]byte, 1000)) }) // more than a memtable
-	for !e.Frozen(limit) {
-		time.Sleep(time.Millisecond)
-	}
-	hanging.Unlock()
+	func() {
+		defer hanging.Unlock()
+		await(t, "it to count as frozen", func() bool { return e.Frozen(limit) })
+	}()
 	if stuck.Wait(); e.Frozen(limit) {
 		t.Error("still frozen")
 	}
@@ -286,13 +286,12 @@ func TestAReadThatHangsIsAStall(t *testing.T) {
 	var stuck sync.WaitGroup
 	hanging.Lock()
 	stuck.Go(func() { e.Get(store.Items.Key(0)) })
-	for !stall.Look(true, e.Reads()) {
-		time.Sleep(time.Millisecond)
-	}
-	hanging.Unlock()
-	if stuck.Wait(); stall.Look(true, e.Reads()) {
-		t.Error("still stalled")
-	}
+	func() {
+		defer hanging.Unlock()
+		await(t, "the stall to be seen", func() bool { return stall.Look(true, e.Reads()) })
+	}()
+	stuck.Wait()
+	await(t, "the stall to end", func() bool { return !stall.Look(true, e.Reads()) }) // Pebble's own reads were held up too
 }
 
 type sizedFS struct {

@@ -417,7 +417,7 @@ func TestAFailedReadLeavesNoGapInALog(t *testing.T) {
 	e := open(t, optionsAt(gateFor(".log"), sound))
 	for i := range entries {
 		if i == entries/2 {
-			raiseToRing(e)
+			raiseToRing(t, e)
 		}
 		e.put(store.Log.Key(1, 1, uint64(i)), largeValue(i, 0))
 	}

@@ -207,11 +207,11 @@ func TestAPowerCutAtAnyCallLosesOnlyASuffixOfTheHistory(t *testing.T) {
 				if i == 6 {
 					e.check(gate.Raise(level.Ring)) // the migration races with the steps
 				} else if i == 12 {
-					raiseToRing(e)
+					raiseToRing(t, e)
 				}
 				s.step(t, e)
 			}
-			until(func() bool { _, err := fs.Stat(dataDir + "0000000000000000.ring"); return err != nil })
+			await(t, "the first file to be reused", func() bool { _, err := fs.Stat(dataDir + "0000000000000000.ring"); return err != nil })
 			_, moved := e.Ring()
 			e.check(e.Close())
 			if t.Logf("%d cuts", cuts.Load()); moved == 0 {
@@ -320,12 +320,13 @@ func TestAStoreHasARingOnlyOnceTheClusterCanNotGoBack(t *testing.T) {
 	if l, _ := e.readLabel(); l.Format != format || len(copyFolder(t, fs).only(isRing)) > 0 {
 		t.Errorf("before the upgrade it is in format %d, or has a ring", l.Format)
 	}
-	raiseToRing(e)
+	raiseToRing(t, e)
 	wantFormatOtherThan(t, e, format)
 	for range 8 { // Pebble keeps a few logs to reuse
 		e.put(store.Items.Key(1), nil)
 		e.check(e.db.Flush())
 	}
+	e.db.TestOnlyWaitForCleaning()
 	if logs := copyFolder(t, fs).only(func(name string) bool { return filepath.Ext(name) == ".log" }); len(logs) > 0 {
 		t.Errorf("Pebble still has %v", slices.Collect(maps.Keys(logs)))
 	}
@@ -349,7 +350,12 @@ func TestEntriesThatAreCutInTimeNeverReachTheTree(t *testing.T) {
 	if _, moved := e.Ring(); moved > 0 || e.Metrics().WAL.BytesIn > 1<<20 {
 		t.Errorf("%d bytes of entries were moved, and Pebble was given %d in all", moved, e.Metrics().WAL.BytesIn)
 	}
-	until(func() bool { size, _ := e.Ring(); return size <= ringSize*e.room.memTable })
+	// The ring outgrows its size while the keeper is behind, and sheds files only as it goes round.
+	await(t, "the ring to be within its size", func() bool {
+		churn(e, 1)
+		size, _ := e.Ring()
+		return size <= ringSize*e.room.memTable
+	})
 }
 
 func TestAnItemIsInTheRingOnceUnlessItsEntryIsAnother(t *testing.T) {
@@ -411,7 +417,7 @@ func TestTheRingGivesItsRoomBackToAFullDisk(t *testing.T) {
 func TestTheRingTakesVotesOnceTheLastByteIsGone(t *testing.T) {
 	e, fs := openSmall(t, 200, 64)
 	e.Fullness()
-	until(func() bool { size, _ := e.Ring(); return size > e.room.memTable })
+	await(t, "spare files", func() bool { size, _ := e.Ring(); return size > e.room.memTable })
 	e.room.dropBallast()
 	fs.shrink(0)
 	finish(t, fs, "voting", func() {

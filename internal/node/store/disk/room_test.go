@@ -142,7 +142,7 @@ func hoard(t *testing.T, e *Engine, items int) {
 	}
 	all := store.Under(store.Items.Key())
 	e.check(e.db.Compact(t.Context(), all.Start, all.End, false))
-	until(func() bool {
+	await(t, "compactions to end", func() bool {
 		m := e.Metrics()
 		return m.Compact.NumInProgress+m.Table.ZombieCount+m.Table.ObsoleteCount == 0
 	})
@@ -169,6 +169,18 @@ func finish(t *testing.T, fs *smallFS, what string, work func()) {
 	}
 }
 
+// await fails the test if the condition doesn't come to hold.
+func await(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	const patience = 3 * time.Minute // it only tells a hang from slow work, on a starved machine too
+	for began := time.Now(); !done(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > patience {
+			t.Fatalf("waited in vain for %s", what)
+		}
+	}
+}
+
+// until has no limit, so it is for work that finish or attempt runs.
 func until(done func() bool) {
 	for !done() {
 		time.Sleep(10 * time.Millisecond)
@@ -254,18 +266,18 @@ func TestAFullDiskCatchesUpOnSmallItems(t *testing.T) {
 	catchUp(t, 400)
 }
 
-// One flush is too few for Pebble to compact.
+// One flush is usually too few for Pebble to compact.
 func TestAFullDiskDropsOldVersionsUnasked(t *testing.T) {
 	const items = 12 * itemsPerMiB
 	e, fs := openSmall(t, 1000, 24)
 	hoard(t, e, items)
+	if fs.shrink(21 << 20); e.room.look() >= e.room.reserve { // while there are no old versions yet that could have gone
+		t.Fatal("not full")
+	}
 	for i := range items {
 		set(e, scattered(i), "small")
 	}
 	e.check(e.db.Flush())
-	if fs.shrink(21 << 20); !isFull(e) {
-		t.Fatal("not full")
-	}
 	finish(t, fs, "freeing", func() { until(func() bool { return !isFull(e) }) })
 }
 
@@ -500,6 +512,9 @@ func TestWritesAreRefusedBeforeCompactionsDebtStallsThem(t *testing.T) {
 		}
 		fill(e, store.Items, 2, nil)
 		e.check(e.db.Flush())
+		if layers := e.Metrics().Levels[0].Sublevels; layers >= layersFull { // these flushes are so quick that a hundred fit in one time slice
+			await(t, "the debt to be counted", func() bool { return e.debt.layers.Load() == layers })
+		}
 	}
 }
 

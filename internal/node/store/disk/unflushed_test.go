@@ -29,22 +29,27 @@ func TestARequestIDIsFoundAtEveryMomentOfAMigrationAndOfFlushes(t *testing.T) {
 			}
 		}
 	})
+	defer reading.Wait()
+	hasForgotten := func() bool {
+		e.put(stepKey, nil) // the keeper forgets at its second look after a flush, and may have missed all but the last
+		e.check(e.db.Flush())
+		forgotten := 0
+		for n := range uint64(ids) {
+			if !e.history.ids.mayHave(requestKey(n)) {
+				forgotten++
+			}
+		}
+		return forgotten >= ids/10
+	}
 	for n := uint64(1); n <= ids; n++ {
-		if n == ids/10 {
-			raiseToRing(e)
+		switch n {
+		case ids / 10:
+			raiseToRing(t, e)
+		case ids:
+			await(t, "the filter to forget a tenth of the IDs", hasForgotten)
 		}
 		e.put(requestKey(n), make([]byte, 4<<10))
 		written.Store(n)
-	}
-	reading.Wait()
-	forgotten := 0
-	for n := range uint64(ids) {
-		if !e.history.ids.mayHave(requestKey(n)) {
-			forgotten++
-		}
-	}
-	if forgotten < ids/10 {
-		t.Errorf("the filter has forgotten only %d of %d IDs", forgotten, ids)
 	}
 }
 
