@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"os"
 	"testing"
 	"time"
 
@@ -26,9 +25,7 @@ func atFullSize(t *testing.T) {
 }
 
 func whenExploring(t *testing.T) {
-	if os.Getenv(knownbug.Variable) == "" {
-		t.Skip("it takes minutes, so it runs only with the slow tests of open bugs")
-	}
+	knownbug.OnlyWhenExploring(t)
 	t.Parallel()
 }
 

@@ -112,15 +112,17 @@ func TestANewTestNeedsNoRegistration(t *testing.T) {
 			func (s site) load() { e2etest.Size(1, 2) }
 			func TestLight(t *testing.T) { file.Size() }
 			func TestSized(t *testing.T) { start().load() }
-			func TestOpen(t *testing.T) { knownbug.FailsSlowly(t, Long) }`),
+			func TestOpen(t *testing.T) { knownbug.FailsSlowly(t, Long) }
+			func TestSlow(t *testing.T) { knownbug.OnlyWhenExploring(t) }`),
 		sourceOf(t, "unit", `func TestLight(t *testing.T) {}; func TestOther(t *testing.T) {}`),
 		sourceOf(t, "story", `func TestStory(t *testing.T) { sim.Play(t) }`),
 	}, nil)
 	want := []string{
-		"check/units", "tests/e2e/TestLight", "tests/e2e/TestSized", "tests/e2e/TestOpen", "tests/unit/TestLight", "tests/story",
-		"race/e2e/TestLight", "race/e2e/TestSized", "race/e2e/TestOpen", "race/unit", "long/e2e/TestSized", "known/e2e/TestOpen", "race-sim/story",
+		"check/units", "tests/e2e/TestLight", "tests/e2e/TestSized", "tests/e2e/TestOpen", "tests/e2e/TestSlow", "tests/unit/TestLight", "tests/story",
+		"race/e2e/TestLight", "race/e2e/TestSized", "race/e2e/TestOpen", "race/e2e/TestSlow", "race/unit",
+		"long/e2e/TestSized", "known/e2e/TestOpen", "known/e2e/TestSlow", "race-sim/story",
 	}
-	if got := namesOf(jobs); !slices.Equal(got, want) || jobs[0].env[0] != "QUEUED=^(TestLight|TestSized|TestOpen|TestStory)$" {
+	if got := namesOf(jobs); !slices.Equal(got, want) || jobs[0].env[0] != "QUEUED=^(TestLight|TestSized|TestOpen|TestSlow|TestStory)$" {
 		t.Errorf("the jobs are %q, and the first has %q", got, jobs[0].env)
 	}
 	if picked, _ := pick(jobs, []string{"race/unit", "long/"}); len(picked) != 2 {

@@ -105,7 +105,7 @@ func runApart(s source, test string, apart []string) (parts []*part) {
 	if s.startsClusters() {
 		parts = append(parts, race)
 	}
-	if s.failsSlowly(test) {
+	if s.onlyExplores(test) {
 		parts = append(parts, known)
 	} else if s.startsClusters() && s.hasFullSize(test) {
 		parts = append(parts, long)

@@ -62,6 +62,14 @@ func FailsSlowly(t *testing.T, bug string) (ran bool) {
 	return true
 }
 
+// OnlyWhenExploring skips a test that must pass, but takes too long for .ci/run. It runs with the slow tests of open bugs.
+func OnlyWhenExploring(t *testing.T) {
+	t.Helper()
+	if os.Getenv(Variable) == "" {
+		t.Skipf("it takes minutes: run it with %s=%s", Variable, All)
+	}
+}
+
 // failsApart runs the test alone in another process, and reports whether it failed there.
 func failsApart(t *testing.T, bug string) bool {
 	t.Helper()
