@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"heatsink/internal/cli/cluster"
@@ -38,6 +39,7 @@ type rig struct {
 	cluster       *cluster.Cluster
 	floor         *floor
 	plain, secure route
+	retries       atomic.Int64
 }
 
 // Run starts a cluster of three nodes, and prints a line for each call and size.
@@ -66,6 +68,7 @@ func Run(ctx context.Context, cfg Config, out io.Writer) (err error) {
 			return errors.Join(fmt.Errorf("items of %d bytes: %w", size, err), r.cluster.Crashed())
 		}
 	}
+	fmt.Fprintf(out, "Every answer was right. Retries: %d\n", r.retries.Load())
 	return r.cluster.Crashed()
 }
 
@@ -88,8 +91,8 @@ func (r *rig) startCluster(ctx context.Context) (err error) {
 		return err
 	}
 	m := r.cluster.Manifest()
-	r.plain = r.floor.beside("http://"+m.Endpoints()[0], r.floor.plain, m)
-	r.secure = r.floor.beside("https://"+m.Endpoints()[1], r.floor.secure, m)
+	r.plain = r.routeTo("http://"+m.Endpoints()[0], r.floor.plain)
+	r.secure = r.routeTo("https://"+m.Endpoints()[1], r.floor.secure)
 	return nil
 }
 

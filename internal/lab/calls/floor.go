@@ -1,7 +1,6 @@
 package calls
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/pem"
@@ -14,16 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
-
-	"github.com/aws/aws-sdk-go-v2/aws"
-	"github.com/aws/aws-sdk-go-v2/credentials"
-	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
-	smithyhttp "github.com/aws/smithy-go/transport/http"
-
-	"heatsink/internal/cli/cluster"
 )
-
-type sdk = *dynamodb.Client
 
 // A floor is a server that does only what any store must. It hashes a request, as its signature requires,
 // syncs as many bytes as the request changes, and sends the answer that the store last gave. It replicates nothing.
@@ -32,12 +22,6 @@ type floor struct {
 	log           *os.File
 	answer        atomic.Pointer[[]byte]
 	toSync        atomic.Int64
-}
-
-// A route is a set of clients that all use TLS, or all don't. None of them retries.
-type route struct {
-	store, floor sdk
-	recorded     sdk // calls the store, and leaves its answer with the floor
 }
 
 func startFloor(dir string) (_ *floor, err error) {
@@ -88,27 +72,4 @@ func (f *floor) saveCertificate(path string) error {
 	}
 	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: f.secure.Certificate().Raw})
 	return os.WriteFile(path, append(certificate, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), 0o600)
-}
-
-func (f *floor) beside(router string, server *httptest.Server, m cluster.Manifest) route {
-	client := func(url string, through dynamodb.HTTPClient) sdk {
-		return dynamodb.New(dynamodb.Options{
-			BaseEndpoint: &url, Region: "local", HTTPClient: through, Retryer: aws.NopRetryer{},
-			Credentials: credentials.NewStaticCredentialsProvider(m.AccessKey, m.SecretKey, ""),
-		})
-	}
-	direct := server.Client()
-	direct.Transport.(*http.Transport).MaxIdleConnsPerHost = loaders
-	recording := smithyhttp.ClientDoFunc(func(r *http.Request) (*http.Response, error) {
-		response, err := direct.Do(r)
-		if err != nil {
-			return nil, err
-		}
-		defer response.Body.Close()
-		answer, err := io.ReadAll(response.Body)
-		f.answer.Store(&answer)
-		response.Body = io.NopCloser(bytes.NewReader(answer))
-		return response, err
-	})
-	return route{store: client(router, direct), floor: client(server.URL, direct), recorded: client(router, recording)}
 }

@@ -13,8 +13,6 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
-	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
 	"golang.org/x/sync/errgroup"
@@ -88,22 +86,16 @@ func (r *rig) create(ctx context.Context, name string, index indexKind) error {
 	return r.untilActive(ctx, name)
 }
 
-// fill alone retries, since it may outrun the disks or a global index.
 func (r *rig) fill(ctx context.Context, t *table) error {
 	if err := r.timeOnce("CreateTable/"+string(t.index), t, keyBytes, func() error { return r.create(ctx, t.name, t.index) }); err != nil {
 		return err
 	}
-	db := dynamodb.New(r.plain.store.Options(), func(o *dynamodb.Options) {
-		o.Retryer = retry.NewStandard(func(o *retry.StandardOptions) {
-			o.MaxAttempts, o.MaxBackoff, o.RateLimiter = 1000, 50*time.Millisecond, ratelimit.None
-		})
-	})
 	err := r.timeOnce("fill/"+string(t.index), t, replicas*t.bytes(), func() error {
 		group, ctx := errgroup.WithContext(ctx)
 		group.SetLimit(loaders)
 		for batch := range slices.Chunk(t.order, min(25, pageBytes/t.size)) {
 			group.Go(func() error {
-				_, err := t.batchWrite(batch).send(ctx, db)
+				_, err := t.batchWrite(batch).send(ctx, r.plain.store)
 				return err
 			})
 		}
