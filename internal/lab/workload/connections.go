@@ -6,13 +6,19 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
 
-// idleLimit closes a connection before a router would, since a request sent as
-// the router hangs up can't be told from one that it dropped.
-const idleLimit = 4 * time.Second
+const (
+	// idleLimit closes a connection before a router would, since a request sent as
+	// the router hangs up can't be told from one that it dropped.
+	idleLimit = 4 * time.Second
+	// From manyConnections on, a new one takes the place of an idle one. In an outage the clients go from router
+	// to router, and would leave one behind at each, until the process ran out of files.
+	manyConnections = 15_000
+)
 
 // A connection carries one attempt at a time, on that attempt's own goroutine. It never sends a request twice.
 type connection struct {
@@ -20,14 +26,6 @@ type connection struct {
 	in     *bufio.Reader
 	out    *bufio.Writer
 	expiry *time.Timer // closes it while it is idle
-}
-
-func dial(address string, deadline time.Time) (*connection, error) {
-	c, err := (&net.Dialer{Deadline: deadline}).Dial("tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	return &connection{TCPConn: c.(*net.TCPConn), in: bufio.NewReader(c), out: bufio.NewWriter(c)}, nil
 }
 
 // roundTrip returns the response with its whole body, which can also be read from it again.
@@ -64,27 +62,62 @@ func (c *connection) quiet() (quiet bool) {
 	return quiet
 }
 
-// A pool holds the idle connections to one router. An http.Transport would do, but for the locks that all its users share.
-type pool struct{ idle stack[*connection] }
+// A pool holds the idle connections. An http.Transport would do, but for the locks that all its users share.
+type pool struct {
+	idle map[string]*stack[*connection] // by router
+	open atomic.Int64                   // those in use too
+}
 
-func (p *pool) put(c *connection) {
-	c.expiry = time.AfterFunc(idleLimit, func() { c.Close() })
-	p.idle.push(c)
+func newPool(routers []string) *pool {
+	p := &pool{idle: map[string]*stack[*connection]{}}
+	for _, router := range routers {
+		p.idle[router] = new(stack[*connection])
+	}
+	return p
 }
 
 // take returns a connection that is still open, or nil.
-func (p *pool) take() *connection {
+func (p *pool) take(router string) *connection {
 	for {
-		c, found := p.idle.pop()
+		c, found := p.idle[router].pop()
 		if !found || c.expiry.Stop() && c.quiet() {
 			return c
 		}
-		c.Close()
+		p.drop(c)
 	}
 }
 
-func (p *pool) close() {
-	for c := p.take(); c != nil; c = p.take() {
-		c.Close()
+func (p *pool) dial(router string, deadline time.Time) (*connection, error) {
+	if p.open.Add(1) > manyConnections {
+		p.dropIdle()
 	}
+	c, err := (&net.Dialer{Deadline: deadline}).Dial("tcp", router)
+	if err != nil {
+		p.open.Add(-1)
+		return nil, err
+	}
+	return &connection{TCPConn: c.(*net.TCPConn), in: bufio.NewReader(c), out: bufio.NewWriter(c)}, nil
+}
+
+func (p *pool) put(router string, c *connection) {
+	c.expiry = time.AfterFunc(idleLimit, func() { p.drop(c) })
+	p.idle[router].push(c)
+}
+
+// drop may be called twice for a connection.
+func (p *pool) drop(c *connection) {
+	if c.Close() == nil {
+		p.open.Add(-1)
+	}
+}
+
+// dropIdle closes one idle connection, and reports whether there was any.
+func (p *pool) dropIdle() bool {
+	for router := range p.idle {
+		if c := p.take(router); c != nil {
+			p.drop(c)
+			return true
+		}
+	}
+	return false
 }

@@ -30,7 +30,7 @@ type Recorder struct {
 	routers []string
 	signer  *sigv4.Signer
 	sdk     *dynamodb.Client
-	pools   map[string]*pool // by router
+	pool    *pool
 	began   time.Time
 	run     string // keeps this run's request IDs apart from any other's
 	lastOp  atomic.Uint64
@@ -47,12 +47,9 @@ func New(routers []string, accessKey, secretKey string) *Recorder {
 	rec := &Recorder{
 		routers: routers,
 		signer:  sigv4.NewSigner(accessKey, secretKey),
-		pools:   map[string]*pool{},
+		pool:    newPool(routers),
 		began:   time.Now(),
 		run:     rand.Text()[:8],
-	}
-	for _, router := range routers {
-		rec.pools[router] = new(pool)
 	}
 	rec.sdk = newSDK(rec, accessKey, secretKey)
 	return rec
@@ -92,8 +89,7 @@ func (rec *Recorder) History() *history.History {
 
 // Close drops the idle connections.
 func (rec *Recorder) Close() {
-	for _, p := range rec.pools {
-		p.close()
+	for rec.pool.dropIdle() {
 	}
 }
 
@@ -139,18 +135,18 @@ func (rec *Recorder) fileLocked() {
 
 // roundTrip sends the attempt's request, and notes how long it took to connect.
 func (rec *Recorder) roundTrip(a *history.Attempt, req *http.Request) (response *http.Response, body []byte, err error) {
-	pool, deadline := rec.pools[a.Router], rec.began.Add(a.Sent+patience)
-	c := pool.take()
+	deadline := rec.began.Add(a.Sent + patience)
+	c := rec.pool.take(a.Router)
 	if c == nil {
-		c, err = dial(a.Router, deadline)
+		c, err = rec.pool.dial(a.Router, deadline)
 		if a.Connecting = rec.now() - a.Sent; err != nil {
 			return nil, nil, err
 		}
 	}
 	if response, body, err = c.roundTrip(req, deadline); err != nil || response.Close {
-		c.Close()
+		rec.pool.drop(c)
 	} else {
-		pool.put(c)
+		rec.pool.put(a.Router, c)
 	}
 	return response, body, err
 }

@@ -2,7 +2,6 @@ package workload
 
 import (
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -56,9 +55,23 @@ func TestAConnectionThatTheRouterClosedIsNotUsed(t *testing.T) {
 	rec, router := recordFake(t)
 	read(t, rec, history.Done)
 	router.CloseClientConnections()
-	var idle net.Conn = rec.pools[rec.routers[0]].idle.top.Load().value
+	idle := rec.pool.idle[rec.routers[0]].top.Load().value
 	_, _ = io.Copy(io.Discard, idle) // until the news has arrived
 	read(t, rec, history.Done)
+}
+
+func TestAmongManyConnectionsANewOneReplacesAnIdleOne(t *testing.T) {
+	first, _ := recordFake(t)
+	second, _ := recordFake(t)
+	rec := New(append(first.routers, second.routers...), "access", "secret")
+	defer rec.Close()
+	rec.pool.open.Store(manyConnections - 1)
+	for router := range rec.routers {
+		rec.Send(rec.NewRequest(history.StrongRead, "table", "key"), router)
+	}
+	if n := rec.pool.open.Load(); n > manyConnections {
+		t.Errorf("%d are open", n)
+	}
 }
 
 func TestClientsDoNotWaitForTheRecordAndItKeepsTheirOrder(t *testing.T) {
