@@ -29,7 +29,8 @@ The machine had 32 cores and a load average of 150 to 220, and the example ran a
 
 | flags | fees that failed |
 |---|--:|
-| none, in two runs | 3 and 2,273 of 4,500 |
+| none, in three runs | 3, 2,273 and 2,257 of 4,500 |
+| `-within 10s` | 8 of 4,500 |
 | `-within 20s` | 21 of 4,500 |
 | `-players 1000` | 0 of 900 |
 
@@ -39,7 +40,7 @@ In each, the pool held exactly the fees that had succeeded. Our first advice, to
 
 - A script looked for every flag and identifier of the manual in the source, and for every metric on a running cluster. It found no stale one.
 - The limits and timings were compared with the code's constants by reading. The limits on large items and large transactions were also tried, and held to the unit.
-- The commands for indexes and backup sets were run.
+- The commands for indexes and backup sets were run. So were the steps to rotate certificates, retire a node, replace a disk, reboot beside a dead node, and recover from an empty catalog. All worked, though `remove` first asked for a wait of 3 s.
 - The reference, the guides to operations and migration, and the list of differences were compared with those at `2ebfe65`.
 
 No number was found to be wrong. These statements were wrong or missing:
@@ -48,4 +49,4 @@ No number was found to be wrong. These statements were wrong or missing:
 - Transactions were said to need `upgrade --finish` after any upgrade, but a cluster that comes from 0.2 starts at the newest level.
 - Five facts had left the manual though users need them: only a missing `LastEvaluatedKey` ends a `Scan`, `status --check` takes a node without a zone for a zone, `--private-network` suits a load balancer that ends TLS, control's disk holds hot keys' names, and a stolen node reaches the backups.
 
-Not run were the systemd and Kubernetes files, S3, imports, certificate rotation, and the other runbooks. The measured figures weren't measured again.
+Not run were the systemd and Kubernetes files, S3, imports, and the runbooks for alerts and damaged disks. The measured figures weren't measured again.
