@@ -50,6 +50,7 @@ type Queue[T any] struct {
 	clock   int64 // the turn of the last item to be popped
 	pushed  uint64
 	cost    int64
+	hot     int
 }
 
 type entry[T any] struct {
@@ -88,6 +89,9 @@ func (q *Queue[T]) Len() int {
 	return q.entries.Len()
 }
 
+// Hot counts the items of hot flows.
+func (q *Queue[T]) Hot() int { return q.hot }
+
 // Cost is the sum of the items' costs.
 func (q *Queue[T]) Cost() int64 { return q.cost }
 
@@ -111,6 +115,9 @@ func (q *Queue[T]) Push(r Request, item T) (evicted []T) {
 	b.since = r.Since
 	q.flows[r.Flow], q.cost, q.pushed = b, q.cost+r.Cost, q.pushed+1
 	q.entries.ReplaceOrInsert(entry[T]{r, b.turn, q.pushed, item})
+	if r.Hot {
+		q.hot++
+	}
 	for q.overfull() {
 		last, _ := q.entries.DeleteMax()
 		q.Charge(last.Flow, -last.Cost) // a flow doesn't pay for what it wasn't given
@@ -172,6 +179,9 @@ func (q *Queue[T]) Drain() (items []T) {
 
 func (q *Queue[T]) forget(e entry[T]) T {
 	q.cost -= e.Cost
+	if e.Hot {
+		q.hot--
+	}
 	if b := q.flows[e.Flow]; b.len > 1 {
 		q.flows[e.Flow] = backlog{b.len - 1, b.turn, b.since}
 	} else {

@@ -382,6 +382,33 @@ func TestThoseWhoComeAfterABlackoutGoAheadOfWhatPiledUpInIt(t *testing.T) {
 	}
 }
 
+// One partition has had no leader, and then gets the node that leads another of its table. That node needs seconds for the backlog.
+func TestAnotherPartitionsBacklogRefusesNoBystander(t *testing.T) {
+	const half = 1 << 63
+	for _, outage := range []time.Duration{1900 * ms, 3500 * ms} {
+		b := newBench(1000)
+		lower, upper := keyspace.Range{Last: half - 1}, keyspace.Range{First: half, Last: keyspace.All.Last}
+		electing := route(2, upper, 1, "b", "c", "d")
+		electing.Leader = 0
+		table := b.NewTable(1, []*wire.Route{route(1, lower, 1, "a", "b", "c"), electing})
+		var backlog, bystanders tally
+		bursts := func() {
+			for i := 0; b.time%(100*ms) == 0 && i < 60; i++ {
+				b.send(table, b.lastHash, &bystanders)
+			}
+		}
+		b.run(outage, together(bursts, func() {
+			b.send(table, half+b.lastHash, &backlog)
+			b.send(table, half+b.lastHash, &backlog)
+		}))
+		b.run(50*ms, bursts)
+		table.Learn([]*wire.Route{route(2, upper, 2, "a", "b", "c")})
+		if b.run(6*time.Second, bursts); bystanders.refused != nil || bystanders.longest > 1500*ms || backlog.served == 0 {
+			t.Errorf("after an outage of %v, bystanders: %+v; the backlog: %+v", outage, bystanders, backlog)
+		}
+	}
+}
+
 func TestOnALateNetworkQuickAnswersDoNotHideTriesThatAreStuck(t *testing.T) {
 	b := newBench(10_000)
 	b.lateness, b.stuck = 150*ms, 1

@@ -88,6 +88,31 @@ type line struct {
 	refused        time.Duration // when it last did
 }
 
+// length leaves out an outage's backlog, which is no sign of overload: it doesn't grow, is in nobody's way, and ends with its deadlines.
+// To refuse it sooner would bring it back as retries, among those who came after it.
+func (l *line) length() int { return l.calls.Len() - l.calls.Hot() }
+
+// setBacklogAside makes what a failover has piled up wait as an outage's backlog does, if it is long and still there when any failover should be over.
+func (l *line) setBacklogAside(now time.Duration) {
+	if l.length() <= longQueue {
+		return
+	}
+	late := false
+	behind := l.calls.Sweep(func(c *call) bool {
+		if c.queued.Hot {
+			return false
+		}
+		if late = late || c.held > 0 && now-c.began > longestFailover; late {
+			l.calls.Charge(c.queued.Flow, -c.queued.Cost)
+		}
+		return late
+	})
+	for _, c := range behind { // those that weren't held move up
+		c.queued.Hot = c.held > 0
+		l.calls.Push(c.queued, c)
+	}
+}
+
 // waiting counts the calls in all lines.
 func (w *window) waiting() int { return w.waitingTo(wire.Line_MILDLY_HOT) }
 
@@ -213,15 +238,11 @@ func (w *window) loosened(now time.Duration, size int) int {
 func (w *window) wait(now time.Duration, c *call, size int, congested bool) (refused []*call) {
 	w.relent(now)
 	l := &w.lines[c.rank.Line]
-	length := l.calls.Len()
+	length := l.length()
 	if length <= l.longest/2 || l.moved > l.longest/2 { // while its keys are being told apart, it is worth the wait
 		l.since, l.longest, l.moved = now, 0, 0
 	}
 	l.longest = max(l.longest, length)
-	// So much of what an outage has piled up has stood already. Less is given time to drain: the window starts small, and its first answers are slow.
-	if length > longQueue {
-		l.since = min(l.since, c.began)
-	}
 	room := min(size, places)/2 + standingRoom
 	excessive := length > w.tolerated(now, c.rank.Line, room) && (w.overloaded || congested || length > longQueue)
 	l.stands = l.stands || now-l.since >= standsAfter && excessive
@@ -328,6 +349,7 @@ func (w *window) pick(places func(*call) int) (picked []*call) {
 // A wait for a leader is no part of that.
 func (w *window) sweep(now, pace time.Duration, test func(*call) bool) (refused, moved []*call) {
 	w.relent(now)
+	w.lines[wire.Line_ORDINARY].setBacklogAside(now)
 	for i := range w.lines {
 		l, cut, kept := &w.lines[i], map[queue.Flow]int{}, w.kept(wire.Line(i))
 		l.calls.Sweep(func(c *call) bool {
