@@ -144,7 +144,8 @@ func (n *Network) dialler(in net.Conn) string {
 	n.mu.Lock()
 	pids := map[string]func() int{}
 	for name, p := range n.processes {
-		pids[name] = p.pid
+		pids[name] = sync.OnceValue(p.pid)
+		go pids[name]() // all at once, since a Child has to ask its busy parent
 	}
 	n.mu.Unlock()
 	holds := farEnd(in)

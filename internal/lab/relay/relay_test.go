@@ -17,7 +17,8 @@ func TestACutHoldsOneDirectionUntilItHeals(t *testing.T) {
 	defer ports.Release()
 	listener := must(net.Listen("tcp", ports.Address(0)))
 	defer listener.Close()
-	var n Network
+	n := must(Start())
+	defer n.Stop()
 	n.Add("client", os.Getpid, nil)
 	n.Add("server", func() int { return 0 }, map[string]string{ports.Address(1): ports.Address(0)})
 	if err := n.Open("server"); err != nil {
@@ -46,6 +47,25 @@ func TestACutHoldsOneDirectionUntilItHeals(t *testing.T) {
 	n.Heal()
 	if !arrives(server, time.Minute) {
 		t.Error("the held byte never arrived")
+	}
+}
+
+func TestAChildListensOnlyWhileOpen(t *testing.T) {
+	ports := must(cluster.ClaimPorts())
+	defer ports.Release()
+	n := must(Start())
+	defer n.Stop()
+	n.Add("server", os.Getpid, map[string]string{ports.Address(1): ports.Address(0)})
+	for _, end := range []func(){func() { n.Close("server") }, n.Stop} {
+		if err := n.Open("server"); err != nil {
+			t.Fatal(err)
+		}
+		must(net.Dial("tcp", ports.Address(1))).Close()
+		end()
+		if conn, err := net.Dial("tcp", ports.Address(1)); err == nil {
+			conn.Close()
+			t.Error("it still takes connections")
+		}
 	}
 }
 

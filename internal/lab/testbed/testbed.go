@@ -26,7 +26,7 @@ type member = *cluster.Member
 // Machines is a local cluster whose nodes and control processes stand behind relays, so that its links can be cut.
 type Machines struct {
 	*cluster.Cluster
-	network relay.Network
+	network *relay.Child
 	relayed map[member]*cluster.Ports
 	crashes map[member]error // of members that have been started again since
 	outages outageLog
@@ -35,6 +35,9 @@ type Machines struct {
 // Start starts the cluster and its relays.
 func Start(ctx context.Context, cfg cluster.Config) (_ *Machines, err error) {
 	ms := &Machines{relayed: map[member]*cluster.Ports{}, crashes: map[member]error{}}
+	if ms.network, err = relay.Start(); err != nil {
+		return nil, err
+	}
 	started := make(chan struct{})
 	defer close(started)
 	customize := cfg.Customize
@@ -86,9 +89,8 @@ func (ms *Machines) Close() {
 }
 
 func (ms *Machines) closeRelays() {
-	ms.network.Heal()
-	for m, ports := range ms.relayed {
-		ms.network.Close(m.Name)
+	ms.network.Stop()
+	for _, ports := range ms.relayed {
 		ports.Release()
 	}
 }
