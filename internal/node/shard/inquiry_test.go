@@ -37,11 +37,14 @@ func TestAnInquiryFindsAWriteFromItsAdmissionOnAndAcrossAFailover(t *testing.T) 
 
 // A result that is given again takes no tokens, so it needs a bound of its own. That is not one of the table's limits.
 func TestFreeReplaysAreBounded(t *testing.T) {
+	const ceiling = maxRecalls / 8 // so that it is the ceiling that bounds them
 	st := newStage(t, "a", "b", "c")
+	settings := st.holder("a", 1).replica.State().Settings.CloneVT()
+	settings.Version, settings.Ceiling = 2, ceiling
+	st.admin(1, &wire.AdminOp{Kind: &wire.AdminOp_Configure{Configure: settings}})
 	write := st.increment(1)
 	st.do(write)
 	write.Retry = true
-	ceiling := int(st.holder("a", 1).replica.State().Settings.Ceiling)
 	var tickets []*ticket
 	for range 3 * ceiling {
 		tickets = append(tickets, st.send("a", write))
