@@ -88,3 +88,38 @@ func TestARankOutdatesAHotKeysHintOnlyOnceThatShedsNoMore(t *testing.T) {
 		}
 	}
 }
+
+func suspects(first, n uint64) []*wire.HeatHint {
+	hint := &wire.HeatHint{Table: 1}
+	for hash := range n {
+		hint.Ranks = Rank{wire.Line_SUSPECTS, 2}.pack(hint.Ranks, first+hash)
+	}
+	return []*wire.HeatHint{hint}
+}
+
+func TestARouterThatIsFullOfRanksHasRoomOnceTheyAreOld(t *testing.T) {
+	const room = stripes * stripeSize
+	s := NewShedder(nil)
+	s.Hear(0, suspects(0, room))
+	taken := func(at time.Duration) bool {
+		s.Hear(at, suspects(room, 1))
+		return s.Stamp(at, &wire.Request{Table: 1, Hash: room}).Line == wire.Line_SUSPECTS
+	}
+	at := time.Duration(0)
+	for at < time.Minute && !taken(at) {
+		at += 70 * time.Millisecond
+	}
+	if at < rememberFor || at > rememberFor+time.Second {
+		t.Errorf("it took another rank after %v", at)
+	}
+}
+
+// Every router hears the whole cluster's ranks. Here 50,000 keys are ranked each second.
+func BenchmarkHearingRanks(b *testing.B) {
+	const batch = 50
+	s := NewShedder(nil)
+	for i := uint64(0); b.Loop(); i++ {
+		s.Hear(time.Duration(i)*time.Millisecond, suspects(i*batch, batch))
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*batch), "ns/rank")
+}

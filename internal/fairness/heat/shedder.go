@@ -21,6 +21,8 @@ const (
 	// A router remembers at most stripes × stripeSize hot keys, and as many ranks. Keys beyond those count as ordinary.
 	stripes    = 1024
 	stripeSize = 64
+	// A stripe's old ranks are swept out only this often. Every router hears the whole cluster's ranks, so each must cost little.
+	sweepGap = time.Second
 
 	// Flood is more requests than a steady key sends in a second, or in the longest failover.
 	Flood = 2 * maxBaseline
@@ -44,6 +46,8 @@ type stripe struct {
 	mu    sync.RWMutex
 	hints map[tableKey]posted
 	ranks map[rankKey]heardRank
+
+	nextSweep time.Duration // of its ranks
 }
 
 type tableKey struct{ table, hash uint64 }
@@ -163,11 +167,12 @@ func (s *stripe) getRank(now time.Duration, key rankKey) heardRank {
 func (s *stripe) putRank(key rankKey, r heardRank) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, known := s.ranks[key]; !known {
+	if r.at >= s.nextSweep {
+		s.nextSweep = r.at + sweepGap
 		maps.DeleteFunc(s.ranks, func(_ rankKey, old heardRank) bool { return r.at-old.at >= rememberFor })
-		if len(s.ranks) >= stripeSize {
-			return
-		}
+	}
+	if _, known := s.ranks[key]; !known && len(s.ranks) >= stripeSize {
+		return
 	}
 	if s.ranks == nil {
 		s.ranks = map[rankKey]heardRank{}
