@@ -280,7 +280,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [F11](bug-f11-a-delay-that-fills-nothing.md) | a delay that fills nothing gets half to three quarters of all requests refused | **partly open** |
 | [F12](bug-f12-slow-recovery.md) | after an overload, service could take over 15 s to return for good | **partly open** |
 | [F13](bug-f13-slowed-neighbours.md) | floods slow the requests beside them | **open** |
-| [F14](bug-f14-full-size.md) | the store collapsed at production's size, and the cure has been run only on a tenth of it | **open** |
+| [F14](bug-f14-full-size.md) | the store collapsed at production's size, and now its routers fall behind there | **open** |
 | [F15](bug-f15-onset-of-a-plateau.md) | the onset of an overload of the network can cause elections, and leave writes in doubt | **partly open** |
 | [F16](bug-f16-leaders-flap.md) | leaders flapped on and off a node whose link stayed slow | fixed |
 | [F17](bug-f17-a-router-that-keeps-stalling.md) | beside a router that keeps stalling, a crowd keeps bystanders waiting for seconds; with no stall, it got them refused | **partly open** |

@@ -136,7 +136,7 @@ On one machine, with a node that shared its core with 12 or with 9 busy loops, t
 In the third row the slowest machines had given away up to half of their load. But they were other machines, so the rows don't prove by how much the fixes helped.
 
 **Without a zone, 5% of bystanders were refused, where the last set refused 0.3%.** The survivors are asked for 3,750 a second each, and the slowest served 2,000. The routers' machines were full too, since the lost zone's generators then send to them over the network.
-Of the routers that we sampled, those on full machines were up to 41 ms late and held ten times as many requests as one with room. We had no budget left to run the earlier build on the same machines, so **a regression is not ruled out**.
+Of the routers that we sampled, those on full machines were up to 41 ms late and held ten times as many requests as one with room. We had no budget left to run the earlier build on the same machines, so a regression was not ruled out. [A later look at each machine](full-size.md#the-cells-5-after-a-zones-loss) put the miss down to the full ones.
 
 **Eight peers** halved the median again, and did no better in any fault. We kept 24: repairs may take a node to 36 and balancing to 48, so the gain would last only while a cluster is new (reasoned), and rebuilding is slower.
 

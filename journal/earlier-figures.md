@@ -243,3 +243,15 @@ From [earlier runs](scale.md#earlier-results), which have the commands; [scale](
 | A node with 10,000 idle replicas | 5% of a core, back in 10 s | 0.9% and 1.9 s at worst |
 | 200 routers restart, or 30 nodes are lost | no stampede | see [scale](scale.md#work-follows-traffic) |
 | Rebuilding | to be measured | 28 MB a second for each node |
+
+## The soak behind the sums for disks
+
+The soak was one run at commit `27d1519`, on three nodes with a small cache and 768 MB of items. (There has been [a lighter one](earlier-figures.md#a-long-run) since.)
+
+```sh
+heatsink bench peak --runs 1 --parts rate --duration 36m --keys 3000000 --skew 0.5 --rate 5000 --procs 3 --node-flag=--cache=64
+```
+
+A node's memory stayed at 184 to 186 MiB. Its disk grew until the first request IDs expired, and then stayed between 1.11 and 1.19 GB; that is only one whole cycle of expiry.
+IDs were then kept for 11 to 22 minutes. They are now kept for 26 to 52, so allow 2.4 times as much for them: about 0.1 MB for each write a second, on each replica, beyond these figures.
+To follow the disk and the cache in a run of your own, read the nodes' [metrics](../docs/reference.md#metrics) `disk_bytes` and `cache_misses_total`.

@@ -4,11 +4,17 @@
 
 ## Large clusters
 
-### [F14](bug-f14-full-size.md): A cluster of 600 nodes collapsed
+### [F14](bug-f14-full-size.md): Routers fall behind in a cluster of 600 nodes
 
-Once its network was saturated, it [stopped serving and stayed down](scale.md#what-gave-way). [The protection against overload](../docs/overload.md) that was built afterwards has held on [one cell of 60 nodes](../docs/scale.md) with 200 routers, but the full size has not been run again. No test on one machine can show this bug.
+The cluster no longer collapses, but [served 1.38 million requests a second](full-size.md#the-routers-were-the-limit) of 1.5 million. Requests queued inside routers whose machines had a core idle, and in tournaments and faults 1.8 million answers took over 5 s. No test on one machine shows this bug.
 
-**What to do:** Run `heatsink bench fleet` on your own machines, and stay well below the rate at which the cluster gives way.
+**What to do:** Run `heatsink bench fleet` on your own machines, and add routers until latency stops falling.
+
+### [F60](full-size.md#restarted-routers-waited-for-maps): Routers that restart together refuse requests while they wait for maps
+
+With 30,000 tables, a restart of 197 routers in 30 s got 1.5 million requests refused as `unreachable`. It has no test.
+
+**What to do:** Restart at most one router a second.
 
 ## Hangs, crashes, and majorities that don't serve
 
