@@ -23,3 +23,24 @@ One still skips by chance: `TestAStoreThatIsSetAsideLeavesRoomForItsRefill`, if 
 The signal takes effect only once one of the process's threads gets a core. On busy cores some thread was still running right after it in 18 of 30 runs, for up to about 30 ms.
 The test now waits until all have stopped, and then passed 28 runs of 28 under that load. The failure itself was not reproduced, so this cause is inferred.
 A second reader accepted the change, and found the same race, by reading, in nine other places. So the wait is now in `Pause` itself, for at most 5 s (`TestAChildHasStoppedWhenPauseReturns`). Benchmarks start their clocks before they call it, and the one that throttles nodes by pausing them every 20 ms doesn't wait.
+
+## A wait for a ring that had stopped turning
+
+The store's tests once hung until CI's limit of 20 minutes, and only the numbers of a few goroutines survived. The tests start about as many goroutines
+in each run, so those numbers pointed to a handful of tests. With 16 copies on four cores, `TestEntriesThatAreCutInTimeNeverReachTheTree` hung in about one run of 25.
+
+We suspected a lost wake-up of the ring's keeper, but waking it changed nothing: the ring was always exactly one file too large. It outgrows its size while the keeper
+is behind, and sheds files only as it goes round. The test had stopped writing. It now writes while it waits, and passed 277 runs of 277.
+We did not make an idle ring shrink, because a full disk already trims it. The lost wake-up was real too, by our reading, and is mended. No test shows it.
+
+We then ran each test of the store, and of the other packages that use real time but start no cluster, by itself: three to seven copies to a core, with `GOMAXPROCS` from 2 to 8.
+Those outside the store were also paused at random for up to 0.4 s. Each test got the same share of time, so quick ones ran hundreds of times, and slow ones only a few.
+
+| test | what we found | what we did |
+|---|---|---|
+| `TestAReadThatHangsIsAStall` | It failed 2 runs of 306, probably because Pebble's own reads had been held up too. | It waits for the stall to end. |
+| `TestAFullDiskDropsOldVersionsUnasked` | It failed 1 run of 40. Pebble sometimes compacts by itself, and could do so before the disk was made full. | The disk is full first. In such a run the test still proves nothing: with the feature off, 4 starved runs of 10 passed. |
+| `TestAFlippedBitInAnEntryIsNeverAnAnswer`, under the race detector | At least 9 runs of 42 had a data race: the test read the buffer of a file that Pebble was writing. | It searches a copy of the folder, and flips the bit with an ordinary write. |
+| Four more in the store | By our reading, they assumed that some background work had had its turn. | They wait for it, or allow for the time that passed. |
+| `TestFreeReplaysAreBounded` | It sent three times the ceiling, which was 30 million requests. Five copies exhausted 125 GB of memory. At that ceiling its bound could hardly fail. | Its ceiling is 512. It takes 10 ms, and fails without the bound. |
+| `TestAStoppingNodeHandsOverAndComesBackAsTheSameStore` | It failed once, just as the machine had run out of memory. A node has 3 s to hand over. | Nothing. It then passed 592 starved runs. |

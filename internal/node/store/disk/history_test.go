@@ -3,6 +3,7 @@ package disk
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"flag"
 	"fmt"
 	"hash/crc32"
@@ -299,12 +300,14 @@ func TestAFlippedBitInAnEntryIsNeverAnAnswer(t *testing.T) {
 	fs, id := soundStore(t)
 	if attempt(fs, func(e *Engine) {
 		e.put(store.Log.Key(1, 1, 1), []byte("an entry"))
-		file, err := fs.UnsafeGetFileDataBuffer(dataDir + slices.Max(slices.Collect(maps.Keys(copyFolder(t, fs).only(func(name string) bool {
-			data, _ := fs.UnsafeGetFileDataBuffer(dataDir + name)
-			return isRing(name) && bytes.Contains(data, []byte("an entry"))
-		})))))
-		e.check(err)
-		file[bytes.Index(file, []byte("an entry"))] ^= 1
+		for name, data := range copyFolder(t, fs).only(isRing) {
+			if at := bytes.Index(data, []byte("an entry")); at >= 0 {
+				file, err := fs.OpenReadWrite(dataDir+name, vfs.WriteCategoryUnspecified)
+				e.check(err)
+				_, err = file.WriteAt([]byte{data[at] ^ 1}, int64(at))
+				e.check(errors.Join(err, file.Close()))
+			}
+		}
 		e.Get(store.Log.Key(1, 1, 1))
 	}) != nil {
 		t.Fatal("the read returned")
