@@ -41,7 +41,7 @@ func (w *waiting) Len() int { return len(w.tickets) }
 func (w *waiting) push(now time.Duration, tk *Ticket) (evicted *Ticket) {
 	tk.place = tk.arrived - tk.waited
 	switch latest, follows := w.latest[tk.flow()]; {
-	case tk.spared:
+	case tk.spared, tk.begun:
 		tk.place = 0
 	case follows && tk.piledUp(): // a backlog is older than everything else, and only one request of each key gets the place that this earns
 		tk.place = now + maxSpread

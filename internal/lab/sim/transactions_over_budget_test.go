@@ -4,17 +4,16 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"heatsink/internal/data/item"
 	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
 func TestTransactionalReadsOverTheBudgetStillGetMostOfIt(t *testing.T) {
-	if knownbug.Fails(t, "F44") {
-		return
-	}
 	const budget, seconds, price = 200, 20, 6
 	playMarket(t, budget, func(m market) {
 		const fit = budget * seconds / price
@@ -23,6 +22,58 @@ func TestTransactionalReadsOverTheBudgetStillGetMostOfIt(t *testing.T) {
 			caller{router: r}.transact(tables, requests, b.answer(m.w))
 		})
 		m.w.runFor(seconds*time.Second + requestTimeout)
+		if reads.outcomes["DONE"] < fit*8/10 {
+			t.Errorf("the budget has room for %d: %v", fit, reads)
+		}
+	})
+}
+
+// Each transaction has one new key, and four that keep coming back. Its later items keep their own ranks, whichever was admitted first.
+func TestTransactionalReadsThatHaveBegunDoNotDisplaceNewKeys(t *testing.T) {
+	const budget, seconds, perSecond, shops, visitors = 200, 15, 50, 50, 150
+	playMarket(t, budget, func(m market) {
+		read := func(b *tab, r *router, holdings ...holding) {
+			tables, requests := m.w.clients.compile(m.readOf(holdings))
+			caller{router: r}.transact(tables, requests, b.answer(m.w))
+		}
+		crowd := m.over(seconds*time.Second, seconds*perSecond, func(b *tab, r *router, i int) {
+			read(b, r, player("a", i), player("b", i%shops), player("c", i%shops), player("d", i%shops), player("e", i%shops))
+		})
+		bystanders := m.over(seconds*time.Second, visitors, func(b *tab, r *router, i int) { read(b, r, player("y", i), player("z", i)) })
+		m.w.runFor(seconds*time.Second + requestTimeout)
+		m.wantAllDone("bystanders", bystanders, visitors)
+		if t.Log(crowd); crowd.outcomes["DONE"] > seconds*perSecond/2 {
+			t.Error("the story needs the crowd to be far over the budget")
+		}
+	})
+}
+
+func TestTransactionsOfManyItemsOverTheBudgetStillGetMostOfIt(t *testing.T) {
+	if knownbug.Fails(t, "F44") {
+		return
+	}
+	const budget, seconds, stored, items, price = 200, 20, 600, 60, 4
+	playMarket(t, budget, func(m market) {
+		w, players := m.w, m.w.control.named("players")
+		puts := m.over(2*seconds*time.Second, stored, func(b *tab, r *router, i int) {
+			key := player("a", i).key
+			body, err := (&wire.Write{Kind: wire.Write_PUT, Item: with(with(nil, "pk", item.String(key)), "x", item.String(strings.Repeat("x", 5000)))}).MarshalVT()
+			must(err)
+			put := &wire.Request{Kind: wire.Request_WRITE, Key: encoded(key), Hash: hashOf(players, key), Body: body, Units: 5, RequestId: fmt.Append(nil, w.id()), SignedMs: w.wallMs()}
+			caller{router: r}.send(players, put, b.answer(w))
+		})
+		w.runFor(3 * seconds * time.Second)
+		m.wantAllDone("puts", puts, stored)
+		const fit = budget * seconds / (items * price)
+		reads := m.over(seconds*time.Second, 3*fit, func(b *tab, r *router, i int) {
+			var holdings []holding
+			for j := range items {
+				holdings = append(holdings, player("a", (i*items+j)%stored))
+			}
+			tables, requests := w.clients.compile(m.readOf(holdings))
+			caller{router: r}.transact(tables, requests, b.answer(w))
+		})
+		w.runFor(seconds*time.Second + requestTimeout)
 		if reads.outcomes["DONE"] < fit*8/10 {
 			t.Errorf("the budget has room for %d: %v", fit, reads)
 		}

@@ -8,9 +8,9 @@ import "heatsink/internal/rpc/wire"
 // addUpPrices tells each part the least that its table's items cost together, if there are several.
 func addUpPrices(parts []*part) {
 	for len(parts) > 0 {
-		n, total := 0, uint32(0)
-		for ; n < len(parts) && parts[n].table == parts[0].table; n++ {
-			total += parts[n].leastPrice()
+		n, total := inFirstTable(parts), uint32(0)
+		for _, p := range parts[:n] {
+			total += p.leastPrice()
 		}
 		for _, p := range parts[:n] {
 			if n > 1 {
@@ -19,6 +19,14 @@ func addUpPrices(parts []*part) {
 		}
 		parts = parts[n:]
 	}
+}
+
+// inFirstTable returns how many of some sorted parts share the first one's table.
+func inFirstTable(parts []*part) (n int) {
+	for n < len(parts) && parts[n].table == parts[0].table {
+		n++
+	}
+	return n
 }
 
 // prepay pays for all the items of a part's table, and begins the transaction again.

@@ -15,12 +15,12 @@ func readTwice(t *transaction) {
 	if anchor := t.anchor(); len(t.parts) == 1 || t.heat(anchor) > 0 {
 		twice, once = slices.DeleteFunc(slices.Clone(t.parts), func(p *part) bool { return p == anchor }), []*part{anchor}
 	}
-	readAll(t, twice, wire.Step_READ, func(before []*wire.Reply) {
+	readScoutsFirst(t, twice, func() {
 		readAll(t, once, wire.Step_READ, func([]*wire.Reply) {
 			readAll(t, twice, wire.Step_STAMP, func(after []*wire.Reply) {
 				var moved *part
 				for i, p := range twice {
-					if len(before[i].Stamp) == 0 || !bytes.Equal(before[i].Stamp, after[i].Stamp) {
+					if len(p.stamp) == 0 || !bytes.Equal(p.stamp, after[i].Stamp) {
 						moved, p.contended = p, true
 					}
 				}
@@ -34,6 +34,35 @@ func readTwice(t *transaction) {
 	})
 }
 
+// readScoutsFirst is the first round. As a rule it has no scouts, and takes one round trip.
+//
+// Over a budget, each item is refused by chance. A transaction that sent all its items at once would seldom get them all, and the budget
+// would go to reads that are thrown away. So a table that is short of tokens is first sent only one item, the scout, whose admission
+// decides for the others. Writes have refunds instead. See journal/bug-f44-wasted-budgets.md.
+func readScoutsFirst(t *transaction, parts []*part, then func()) {
+	scouts := pickScouts(t, parts)
+	readAll(t, scouts, wire.Step_READ, func([]*wire.Reply) {
+		for _, p := range t.parts {
+			p.begun = slices.ContainsFunc(scouts, func(scout *part) bool { return scout.table == p.table })
+		}
+		rest := slices.DeleteFunc(slices.Clone(parts), func(p *part) bool { return slices.Contains(scouts, p) })
+		readAll(t, rest, wire.Step_READ, func([]*wire.Reply) { then() })
+	})
+}
+
+// pickScouts returns one part for each table that is short of tokens and has several of them.
+// It picks at random, or the leaders of the lowest hashes would get all the scouts.
+func pickScouts(t *transaction, parts []*part) (scouts []*part) {
+	for len(parts) > 0 {
+		n := inFirstTable(parts)
+		if n > 1 && t.short(parts[0]) {
+			scouts = append(scouts, parts[t.r.random.IntN(n)])
+		}
+		parts = parts[n:]
+	}
+	return scouts
+}
+
 // readAll calls then unless one of the reads is refused, which ends the transaction.
 func readAll(t *transaction, parts []*part, role wire.Step_Role, then func([]*wire.Reply)) {
 	request := func(p *part) *wire.Request { return t.request(p, wire.Request_GET, &wire.Step{Role: role}) }
@@ -44,7 +73,7 @@ func readAll(t *transaction, parts []*part, role wire.Step_Role, then func([]*wi
 				return
 			}
 			if role == wire.Step_READ {
-				parts[i].result = &wire.TransactionResult_Part{Body: reply.Body, Units: reply.Units}
+				parts[i].result, parts[i].stamp = &wire.TransactionResult_Part{Body: reply.Body, Units: reply.Units}, reply.Stamp
 			}
 		}
 		then(replies)

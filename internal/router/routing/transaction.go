@@ -57,10 +57,12 @@ type part struct {
 	table  *Table
 	req    *wire.Request // as it was given
 	result *wire.TransactionResult_Part
+	stamp  []byte // that came with the result, if that was read without a lock
 
 	tablePrice uint32 // see wire.Step
 	prepaid    bool   // that has been paid
 	follows    bool   // see wire.Step
+	begun      bool   // see wire.Step
 	visited    bool   // its leader has had a step for it. The next are the router's doing, and don't make the key hotter
 	contended  bool   // an attempt has found it locked, or changing
 	sentBack   bool   // its leader has called it crowded, and won't be listened to again
@@ -152,7 +154,7 @@ func (t *transaction) request(p *part, kind wire.Request_Kind, step *wire.Step) 
 	}
 	if step != nil && step.Role != wire.Step_PAY {
 		req.Noticed, p.visited = p.visited, true
-		if step.Follows, step.TablePrice = p.follows, p.tablePrice; p.prepaid {
+		if step.Follows, step.Begun, step.TablePrice = p.follows, p.begun, p.tablePrice; p.prepaid {
 			req.PageStep, req.PageAgeNs = wire.PageStep_LATER_READ, int64(t.r.now-t.arrived) // it pays only the ceiling
 		}
 	}

@@ -114,6 +114,7 @@ func (m *Step) CloneVT() *Step {
 	r.PatienceMs = m.PatienceMs
 	r.Insists = m.Insists
 	r.Follows = m.Follows
+	r.Begun = m.Begun
 	r.TablePrice = m.TablePrice
 	r.Refunds = m.Refunds
 	r.RecordsFailure = m.RecordsFailure
@@ -477,6 +478,9 @@ func (this *Step) EqualVT(that *Step) bool {
 		return false
 	}
 	if this.RecordsFailure != that.RecordsFailure {
+		return false
+	}
+	if this.Begun != that.Begun {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -918,6 +922,18 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Begun {
+		i--
+		if m.Begun {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.RecordsFailure {
 		i--
@@ -1536,6 +1552,9 @@ func (m *Step) SizeVT() (n int) {
 	}
 	if m.RecordsFailure {
 		n += 2
+	}
+	if m.Begun {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2494,6 +2513,26 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RecordsFailure = bool(v != 0)
+		case 500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Begun", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Begun = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4139,6 +4178,26 @@ func (m *Step) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RecordsFailure = bool(v != 0)
+		case 500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Begun", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Begun = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
