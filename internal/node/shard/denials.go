@@ -10,6 +10,9 @@ import (
 // denialGap is longer than proofGap, because an entry goes to both followers and a round of heartbeats to one.
 const denialGap = proofGap * 3 / 2
 
+// hurriedGap is for a refusal that has already taken up to queue.HotPatience. With a whole denialGap on top, it would take over 50 ms.
+const hurriedGap = denialGap / 3
+
 // diskPatience is how long a denial waits for the disks, once the followers have shown that the network isn't what holds it up.
 const diskPatience = 2 * silenceLimit
 
@@ -20,12 +23,13 @@ const diskPatience = 2 * silenceLimit
 type denialLog struct {
 	next      *denialEntry   // nil if there are none to propose
 	logged    []*denialEntry // oldest first
-	nextAlone time.Duration
+	nextAlone time.Duration  // denialGap after the last
 }
 
 type denialEntry struct {
 	partition.DenialList
 	waiting []func(wire.Finding)
+	hurried bool // see wire.Request
 
 	due     time.Duration // when it is next looked at, or zero while the followers are being asked
 	asked   bool
@@ -41,13 +45,21 @@ func (e *denialEntry) end(finding wire.Finding) {
 }
 
 // join returns the list that the next entry is made of. Done is told Unseen once that has been applied, or else why not.
-func (d *denialLog) join(l *leadership, done func(wire.Finding)) *partition.DenialList {
+func (d *denialLog) join(l *leadership, hurried bool, done func(wire.Finding)) *partition.DenialList {
 	if d.next == nil {
 		d.next = new(denialEntry)
 	}
-	d.next.waiting = append(d.next.waiting, done)
+	d.next.waiting, d.next.hurried = append(d.next.waiting, done), d.next.hurried || hurried
 	l.s.runQueue.add(l.g)
 	return &d.next.DenialList
+}
+
+// aloneAt is when the next entry goes even without writes.
+func (d *denialLog) aloneAt() time.Duration {
+	if d.next.hurried {
+		return d.nextAlone - denialGap + hurriedGap
+	}
+	return d.nextAlone
 }
 
 // propose comes after the turn's writes, if it has any, have been proposed.
@@ -61,7 +73,7 @@ func (d *denialLog) propose(l *leadership, afterWrites bool) {
 		d.dismiss(wire.AskAgain)
 	case !l.g.replica.AsLeader().HasRoom(wire.Fullness_FULL):
 		d.dismiss(wire.Unrecorded)
-	case !afterWrites && l.s.now < d.nextAlone:
+	case !afterWrites && l.s.now < d.aloneAt():
 	case l.command(e.Command(), d.applied):
 		e.due, d.nextAlone = l.s.now+silenceLimit, l.s.now+denialGap
 		d.next, d.logged = nil, append(d.logged, e)
@@ -94,7 +106,7 @@ func unseenIf(proved bool) wire.Finding {
 // review returns when it must be called again, or zero. Those who wait are hot keys' clients, and so wait neither for silent followers nor for slow disks.
 func (d *denialLog) review(l *leadership) (due time.Duration) {
 	if d.next != nil {
-		due = max(d.nextAlone, l.s.now)
+		due = max(d.aloneAt(), l.s.now)
 	}
 	if len(d.logged) == 0 {
 		return due

@@ -130,7 +130,7 @@ func (j *inquiryJob) prove(w *witness) {
 		j.conclude()
 	}
 	if j.awaited++; j.s.host.Level().Allows(level.LoggedDenials) {
-		w.denials = w.lead.denials.join(w.lead, done)
+		w.denials = w.lead.denials.join(w.lead, j.call.req.Hurried, done)
 	} else {
 		w.lead.proofs.ask(w.lead, func(proved bool) { done(unseenIf(proved)) })
 	}

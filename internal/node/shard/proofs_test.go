@@ -46,3 +46,24 @@ func TestAStormOfInquiriesTakesFewMessages(t *testing.T) {
 		t.Errorf("%d inquiries took %d messages", len(asked), sent)
 	}
 }
+
+func TestHurriedInquiriesAreAnsweredSoonAndStillShareEntries(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.do(st.increment(1))
+	before, mostWaiting := st.sent, 0
+	var waiting []*ticket
+	for range time.Second / time.Millisecond {
+		inquiry := &wire.Request{Table: testTable, Hash: 1, Kind: wire.Request_INQUIRY, Hurried: true, Body: wire.AppendInquired(nil, st.increment(1))}
+		waiting = append(waiting, st.send("a", inquiry))
+		for st.run(time.Millisecond); len(waiting) > 0 && waiting[0].reply != nil; waiting = waiting[1:] {
+			if findings := waiting[0].reply.Body; len(findings) != 1 || findings[0] != wire.Unseen {
+				t.Fatalf("an inquiry got %v", waiting[0].reply)
+			}
+		}
+		mostWaiting = max(mostWaiting, len(waiting))
+	}
+	longest, sent := time.Duration(mostWaiting)*time.Millisecond, st.sent-before
+	if longest > hurriedGap+time.Millisecond || sent > 5*int(time.Second/hurriedGap) {
+		t.Errorf("they waited up to %v, and took %d messages", longest, sent)
+	}
+}

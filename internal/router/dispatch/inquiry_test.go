@@ -47,6 +47,29 @@ func TestARetryIsThrottledOnlyIfItsLeaderHasNotSeenIt(t *testing.T) {
 	}
 }
 
+func TestOnlyAHotKeysLateRefusalHurriesItsInquiry(t *testing.T) {
+	for _, c := range []struct {
+		cause   wire.Refusal
+		waited  time.Duration
+		hurried bool
+	}{{wire.Refusal_HOT_KEY, 30 * ms, true}, {wire.Refusal_HOT_KEY, ms, false}, {wire.Refusal_TABLE_BUDGET, 30 * ms, false}} {
+		inWorld(t, func(w *world) {
+			w.with(func() {
+				w.answer = func(req *wire.Request) *wire.Reply {
+					if req.Kind == wire.Request_WRITE {
+						return &wire.Reply{Status: refused, Refusal: c.cause, OwnNs: int64(c.waited)}
+					}
+					return throttling(wire.Unseen)(req)
+				}
+			})
+			w.expect(w.start(retryOf(1, "x")), refused, hotLimit)
+			if asked := w.requests(wire.Request_INQUIRY); len(asked) != 1 || asked[0].Hurried != c.hurried {
+				t.Errorf("%+v: the leader was asked %v", c, asked)
+			}
+		})
+	}
+}
+
 func TestARetryIsNotThrottledIfNoLeaderCanBeAsked(t *testing.T) {
 	for _, state := range []nodeState{paused, dead} {
 		inWorld(t, func(w *world) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"heatsink/internal/fairness/queue"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -64,6 +65,7 @@ func (q *inquiries) send(r *Router, n *node) {
 		for ; count < min(len(waiting), maxInquirers) && waiting[count].table == first.table; count++ {
 			req.Body, inquiry.deadline = wire.AppendInquired(req.Body, waiting[count].req), min(inquiry.deadline, waiting[count].deadline)
 			req.Attempts = append(req.Attempts, uint64(wire.AttemptOf(waiting[count].req)))
+			req.Hurried = req.Hurried || cameLate(waiting[count].outcome.withheld)
 		}
 		inquiry.inquirers, waiting = waiting[:count], waiting[count:]
 		switch {
@@ -75,6 +77,12 @@ func (q *inquiries) send(r *Router, n *node) {
 			r.transmit(n, inquiry)
 		}
 	}
+}
+
+// cameLate reports whether a hot key's write had waited at its leader, as for a new partition's first tokens, before it got this refusal.
+// Time on the network doesn't count, or an overloaded node would be asked for more log entries.
+func cameLate(refusal *wire.Reply) bool {
+	return refusal.Refusal == wire.Refusal_HOT_KEY && time.Duration(refusal.OwnNs) > queue.HotPatience/2
 }
 
 // inquired takes the end of an inquiry. It is never tried again as a whole, since its calls may by then have different leaders.

@@ -517,6 +517,7 @@ type Request struct {
 	Generation  uint64   `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`                       // of the router's descriptor; if it is old, the reply corrects it
 	TimeoutMs   uint32   `protobuf:"varint,11,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`        // how long the router will still wait
 	WaitedMs    uint32   `protobuf:"varint,15,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`           // how long ago it arose, if a failover, a pause or an earlier try has held it up
+	Hurried     bool     `protobuf:"varint,501,opt,name=hurried,proto3" json:"hurried,omitempty"`                            // of an INQUIRY: a hot key's client waits for it, and has already waited long for its refusal
 	QueuedMs    uint32   `protobuf:"varint,280,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`          // the rest of its age, which it has spent in queues and sockets
 	UnreadMs    uint32   `protobuf:"varint,330,opt,name=unread_ms,json=unreadMs,proto3" json:"unread_ms,omitempty"`          // of a write: how long it lay in its router's socket, by the kernel's count, if that was long
 	Attempt     uint32   `protobuf:"varint,331,opt,name=attempt,proto3" json:"attempt,omitempty"`                            // of a write under an SDK's ID: the SDK's count, from 1. Otherwise zero
@@ -704,6 +705,13 @@ func (x *Request) GetWaitedMs() uint32 {
 		return x.WaitedMs
 	}
 	return 0
+}
+
+func (x *Request) GetHurried() bool {
+	if x != nil {
+		return x.Hurried
+	}
+	return false
 }
 
 func (x *Request) GetQueuedMs() uint32 {
@@ -1246,7 +1254,7 @@ const file_request_proto_rawDesc = "" +
 	"\vlateness_ns\x18\x06 \x01(\x03R\n" +
 	"latenessNs\x12\x17\n" +
 	"\x06losing\x18\x98\x02 \x01(\bR\x06losing\x12\x15\n" +
-	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\x8e\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xa9\n" +
 	"\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -1273,7 +1281,8 @@ const file_request_proto_rawDesc = "" +
 	"generation\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\v \x01(\rR\ttimeoutMs\x12\x1b\n" +
-	"\twaited_ms\x18\x0f \x01(\rR\bwaitedMs\x12\x1c\n" +
+	"\twaited_ms\x18\x0f \x01(\rR\bwaitedMs\x12\x19\n" +
+	"\ahurried\x18\xf5\x03 \x01(\bR\ahurried\x12\x1c\n" +
 	"\tqueued_ms\x18\x98\x02 \x01(\rR\bqueuedMs\x12\x1c\n" +
 	"\tunread_ms\x18\xca\x02 \x01(\rR\bunreadMs\x12\x19\n" +
 	"\aattempt\x18\xcb\x02 \x01(\rR\aattempt\x12\x1b\n" +

@@ -138,6 +138,7 @@ func (m *Request) CloneVT() *Request {
 	r.Generation = m.Generation
 	r.TimeoutMs = m.TimeoutMs
 	r.WaitedMs = m.WaitedMs
+	r.Hurried = m.Hurried
 	r.QueuedMs = m.QueuedMs
 	r.UnreadMs = m.UnreadMs
 	r.Attempt = m.Attempt
@@ -588,6 +589,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.ExpectsLock != that.ExpectsLock {
+		return false
+	}
+	if this.Hurried != that.Hurried {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1072,6 +1076,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Hurried {
+		i--
+		if m.Hurried {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.ExpectsLock {
 		i--
@@ -2007,6 +2023,9 @@ func (m *Request) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ExpectsLock {
+		n += 3
+	}
+	if m.Hurried {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3679,6 +3698,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ExpectsLock = bool(v != 0)
+		case 501:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hurried", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Hurried = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
