@@ -112,15 +112,17 @@ func TestANewTestNeedsNoRegistration(t *testing.T) {
 			func (s site) load() { e2etest.Size(1, 2) }
 			func TestLight(t *testing.T) { file.Size() }
 			func TestSized(t *testing.T) { start().load() }
-			func TestOpen(t *testing.T) { knownbug.FailsSlowly(t, Long) }`),
+			func TestOpen(t *testing.T) { knownbug.FailsSlowly(t, Long) }
+			func TestSlow(t *testing.T) { knownbug.OnlyWhenExploring(t) }`),
 		sourceOf(t, "unit", `func TestLight(t *testing.T) {}; func TestOther(t *testing.T) {}`),
 		sourceOf(t, "story", `func TestStory(t *testing.T) { sim.Play(t) }`),
 	}, nil)
 	want := []string{
-		"check/units", "tests/e2e/TestLight", "tests/e2e/TestSized", "tests/e2e/TestOpen", "tests/unit/TestLight", "tests/story",
-		"race/e2e/TestLight", "race/e2e/TestSized", "race/e2e/TestOpen", "race/unit", "long/e2e/TestSized", "known/e2e/TestOpen", "race-sim/story",
+		"check/units", "tests/e2e/TestLight", "tests/e2e/TestSized", "tests/e2e/TestOpen", "tests/e2e/TestSlow", "tests/unit/TestLight", "tests/story",
+		"race/e2e/TestLight", "race/e2e/TestSized", "race/e2e/TestOpen", "race/e2e/TestSlow", "race/unit",
+		"long/e2e/TestSized", "known/e2e/TestOpen", "known/e2e/TestSlow", "race-sim/story",
 	}
-	if got := namesOf(jobs); !slices.Equal(got, want) || jobs[0].env[0] != "QUEUED=^(TestLight|TestSized|TestOpen|TestStory)$" {
+	if got := namesOf(jobs); !slices.Equal(got, want) || jobs[0].env[0] != "QUEUED=^(TestLight|TestSized|TestOpen|TestSlow|TestStory)$" {
 		t.Errorf("the jobs are %q, and the first has %q", got, jobs[0].env)
 	}
 	if picked, _ := pick(jobs, []string{"race/unit", "long/"}); len(picked) != 2 {
@@ -156,6 +158,15 @@ func TestAFailureIsShownOnceAndStopsNothing(t *testing.T) {
 	before, _, _ := strings.Cut(out.String(), "ok   race/pinned")
 	if len(r.passed) != 1 || len(r.failed) != 1 || strings.Count(before, "the reason") != 1 || !strings.Contains(before, ".ci/run race/failing") {
 		t.Errorf("it printed:\n%s", &out)
+	}
+}
+
+func TestTheSummaryNamesWhatFailedOrHung(t *testing.T) {
+	output := "=== RUN   TestA\n    a_test.go:3: seed 1\n        BROKEN, 2 times: a promise\n--- FAIL: TestA (1.00s)\n" +
+		"panic: test timed out after 20m0s\n\trunning tests:\n\t\tTestB/case (18m2s)\n\ngoroutine 7 [select]:\n"
+	want := "\n    BROKEN, 2 times: a promise\n    --- FAIL: TestA (1.00s)\n    panic: test timed out after 20m0s\n    TestB/case (18m2s)"
+	if got := gist([]byte(output)); got != want {
+		t.Errorf("the gist is %q", got)
 	}
 }
 
