@@ -290,6 +290,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [F24](bug-f24-pools-hide-an-overload.md) | a table over its budget served slowly, because its clients' pools hid the overload | fixed |
 | [F22](bug-f22-large-bystanders.md) | beside a surge, bystanders with items of middling size waited 3 s and were refused | **partly open** |
 | [F29](bug-f29-just-over-the-budget.md) | steady keys that stay just over a budget wait for seconds | **open** |
+| [F44](bug-f44-wasted-budgets.md) | transactions over the budget were served a small part of it | **partly open** |
 
 **Tools**
 

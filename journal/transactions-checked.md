@@ -31,6 +31,8 @@ The node took 12% more CPU, and a refusal 17 ms instead of 13. After the first s
 
 ## F44: reads over the budget waste it
 
+This has since been [mended for small items](bug-f44-wasted-budgets.md).
+
 Each item of a `TransactGetItems` is admitted by itself. Over the budget each is refused by chance, and one refusal throws away what the others have paid.
 At three times a budget of 200, reads of three small items got 22% of it in the simulation. On real processes, reads of three items of 20 KB got 23%, and of 60 items of 5 KB 10 to 16%.
 
