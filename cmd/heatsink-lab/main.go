@@ -1,4 +1,4 @@
-// Command heatsink-lab holds the tools that break a Heatsink cluster on purpose. A production machine needs none of them.
+// Command heatsink-lab holds the tools that break a Heatsink cluster on purpose, or time its calls. A production machine needs none of them.
 package main
 
 import (
@@ -11,6 +11,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"heatsink/internal/cli/flags"
+	"heatsink/internal/lab/calls"
 	"heatsink/internal/lab/scorecard"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/sys/observe"
@@ -24,6 +25,7 @@ type cli struct {
 
 	Torture   tortureCmd   `cmd:"" help:"Break a cluster under load, and check what its clients saw against every promise."`
 	Scorecard scorecardCmd `cmd:"" help:"Play many shapes of surge in the simulation, and show what each does to bystanders."`
+	Calls     callsCmd     `cmd:"" help:"Time each call through the AWS SDK, with small and large items, beside its floor."`
 }
 
 type tortureCmd struct {
@@ -38,11 +40,17 @@ type scorecardCmd struct {
 
 func (c *scorecardCmd) Run(ctx context.Context) error { return scorecard.Run(ctx, c.Config, os.Stdout) }
 
+type callsCmd struct {
+	calls.Config `embed:""`
+}
+
+func (c *callsCmd) Run(ctx context.Context) error { return calls.Run(ctx, c.Config, os.Stdout) }
+
 func main() {
 	var commands cli
 	command := kong.Parse(&commands,
 		kong.Name("heatsink-lab"),
-		kong.Description("Tools that break a Heatsink cluster on purpose."),
+		kong.Description("Tools that break a Heatsink cluster on purpose, or time its calls."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, FlagsLast: true}),
 		kong.ShortUsageOnError(),
 	)
