@@ -47,7 +47,7 @@ Each column adds to the one before it.
 - **Scouts for writes** gain much only for items of a few KB, since refunds already cover small ones. They cost single writes as much as reads do, and they change the order in which locks are taken. They are [a patch](../experiments/transactions/scouts-for-writes.patch).
 - **Scouts that yield to single calls** are in that patch too. They win back about half of the cost, but a table that single calls alone overload would serve no transaction (reasoned).
 - **A sixteenth of the watermark for begun items** gained 0 to 9 points where keys come back, and lost up to 7 on large items. It lets one new key carry any number of suspects ahead of returning players.
-- **Not holding a begun item's size against it** gained at most 3 points for transactions of three items.
+- **Not holding a begun item's size against it** gained, by itself, at most 3 points for transactions of three items.
 
 ## What is open
 

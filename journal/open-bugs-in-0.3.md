@@ -247,12 +247,12 @@ Test: `TestSteadyKeysThatStayJustOverTheBudgetAreNotKeptWaiting`
 
 ### [F44](transactions-checked.md#f44-reads-over-the-budget-waste-it): Transactions can waste most of a budget that they exceed
 
-A `TransactGetItems` is refused if any of its items is, and the others have still been paid for. When three times the read budget is offered, under half of it is served, and as little as a twentieth if the transactions have many large items.
-Transactions that update items much larger than their requests get 35 to 50% of the write budget. And in the moment that a table first runs out of tokens, a transaction that waits for them can keep another table's item locked for a second.
+Reads of small items [now get the whole budget](bug-f44-wasted-budgets.md). When three times a small read budget is offered in transactions of large items, about half of it is served, and as little as a twentieth if they have many.
+Transactions that update items much larger than their requests get 8 to 50% of the write budget. And in the moment that a table first runs out of tokens, a transaction that waits for them can keep another table's item locked for a second.
 
 **What to do:** Raise the budget, and retry with backoff.
 
-Test: `TestTransactionalReadsOverTheBudgetStillGetMostOfIt`
+Test: `TestTransactionsOfManyItemsOverTheBudgetStillGetMostOfIt`
 
 ### [F45](transactions-checked.md#f45-shared-reads-are-refused-behind-a-dead-routers-lock): A router's death can get a few calls for a hot item refused
 
