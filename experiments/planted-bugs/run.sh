@@ -20,7 +20,7 @@ cd "$work/copy"
 
 header() { sed -n "s/^$1: //p" "$here/$bug.patch"; }
 
-simulation() { go test ./internal/lab/sim -run Seeds -timeout 1h; }
+simulation() { go test ./internal/lab/sim -vet=off -run "^$(header Seeds)$" -timeout 1h; }
 
 torture() {
   rm -rf "$work/torture"
