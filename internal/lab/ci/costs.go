@@ -16,11 +16,12 @@ const costsHeading = `# What each job of .ci/run needs: its cores, its seconds, 
 # It leaves a line's cores alone, so change them by hand, or delete the line to have them measured again.
 `
 
-// On one core, a node has one shard and one thread, which is not how it ships. No role uses more than eight.
-const fewestCores, mostCores = 2, 8
+// On one core, a node has one shard and one thread, which is not how it ships. A test that floods would take any number.
+const fewestCores, mostCores = 2, 12
 
-// headroom is the cores that a test gets for each that it kept busy, since its load comes in bursts. With 1.25, some tests failed.
-const headroom = 1.6
+// headroom is the cores that a test gets for each that it kept busy. Its load comes in bursts, and a virtual core runs at
+// half its speed while its neighbours are busy. With 1.6, the tortures sometimes filled their cores and failed.
+const headroom = 2.4
 
 type cost struct {
 	cores int
