@@ -34,7 +34,9 @@ The machine had 32 cores and a load average of 150 to 220, and the example ran a
 | `-within 20s` | 21 of 4,500 |
 | `-players 1000` | 0 of 900 |
 
-In each, the pool held exactly the fees that had succeeded. Our first advice, to spread the rounds out, was wrong. The example derives its budget from its rate, so a backlog after a stall probably exceeds that all the same.
+A fourth run with no flags, on six shared cores, had 1,625 fees fail. **So this trial never saw the example pass at its default size.** The 45,000 in its documented output is calculated.
+
+In each run, the pool held exactly the fees that had succeeded. Our first advice, to spread the rounds out, was wrong. The example derives its budget from its rate, so a backlog after a stall probably exceeds that all the same.
 
 ## Is it still true?
 
@@ -43,7 +45,7 @@ In each, the pool held exactly the fees that had succeeded. Our first advice, to
 - The commands for indexes and backup sets were run. So were the steps to rotate certificates, retire a node, replace a disk, reboot beside a dead node, and recover from an empty catalog. All worked, though `remove` first asked for a wait of 3 s.
 - The reference, the guides to operations and migration, and the list of differences were compared with those at `2ebfe65`.
 
-No number was found to be wrong. These statements were wrong or missing:
+That found no wrong number, though [the check of the promises](promises-checked-a-sixth-time.md) then found two timings that were too good. These statements were wrong or missing:
 
 - The README said that no open bug loses data, and left out three documented limits: a throttled write behind a proxy, damage that leaves no trace, and a stolen certificate.
 - Transactions were said to need `upgrade --finish` after any upgrade, but a cluster that comes from 0.2 starts at the newest level.
