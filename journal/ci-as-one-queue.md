@@ -35,3 +35,23 @@ The figure for 32 cores was calculated by playing the queue with those times. Te
 
 **Wrong guesses.** We expected 15 minutes, from an estimate that raced tests mostly wait. Many keep two or three cores busy.
 `TestANodeThatIsStuckInItsDiskIsGivenUp` failed with only 1.4 of four cores busy, which looked like a bug. Its history showed 38 s of overload, in which 60 probes in a row outlasted the node's 30 s of patience, and then 90 s of idle waiting.
+
+## More cores to spare, for five more minutes
+
+Two runs in a row then failed on code that had passed before. In the second, both tortures failed and one package hung. The causes were
+[a lock in the tests' clients](bug-clients-queued-for-a-lock.md), [bugs of the store](bug-f9-bystanders-that-wait.md), and a test that waited for something that need not happen.
+But they showed only when cores were short, and the queue had let them become so:
+
+- **The costs were stale.** A line keeps its cores when it is recorded again. The full torture had grown from 3.3 busy cores of 8 to 5.6, and the raced one used 5.5 of 6 while under load.
+- **A virtual core has no fixed speed.** A fixed loop took from 34 to 79 ms of its own CPU time, with almost no steal. We believe that cores share their hardware with their neighbours.
+
+| option | calculated minutes on 32 cores | |
+|---|--:|---|
+| Record the costs again, at 1.6 cores for each busy one | 19.5 | It leaves no room for a core at half speed. |
+| 2 | 21.4 | It leaves none for bursts at that speed. |
+| **2.4** (chosen) | 23.7 | The tortures get 14 and 12 cores. Tests that flood a process or measure its memory keep theirs, since more cores would change what they test. |
+| 3 | 27.4 | |
+| Retry a failed job, or move the tortures to `.ci/explore` | under 20 | Rejected. Either would have hidden the store's bugs. |
+
+This gives up the aim of 20 minutes, and the test of the total now allows 30. A machine with fewer than 14 cores also leaves out more jobs, and says which.
+The end of the output now repeats the gist of each failure, because only that end had been kept of the run that failed.
