@@ -94,6 +94,33 @@ A flooded index key was either open or shut for 50 ms at a time, so its writers 
 That does nothing for the flood's first half second, in which all 25,000 writes a second are within the table's budget, and are served. They wait for the same thread, log and syncs as the table's other writers.
 A write with an index is slower than one without for a like reason (reasoned): it causes up to two more log entries, which share the nodes' syncs.
 
+### The refusals are the cost
+
+We had taken the served writes for the cause. So we cut a run of `bench index --preset flood` at `f29d5ffe` into parts, and ran three variations ([the patch](../experiments/floods/index-flood.patch)). Each is one run, and the times are of the other writers, in ms.
+
+| | the flood's writes served a second | median | p99 | the store's cores |
+|---|--:|--:|--:|--:|
+| calm | 0 | 2.4 | 4.5 | |
+| the flood's first half second | 24,700 | 14 | 187 | |
+| from 1 to 2 s, while the queue drains | **0** | 7 to 8 | **28 to 30** | |
+| from 4 to 6 s | 4,100 | 7 | 20 | |
+| all 6 s | 5,200 | 7 | 76 | 14.2 |
+| only 4,500 a second are offered | 4,400 | 2.8 | **5.8** | 8.7 |
+| all 25,000, rationed from the start | 3,500 | 7 | 22 | 13.8 |
+| all 25,000, over 5,000 index keys | 25,000 | 37 | **155** | 14.2 |
+
+- **The writes that the hot key is served cost others little**: alone they give 1.37 times the calm p99.
+- **The 20,000 refusals a second take about five cores.** A write's index key is known only once its leader has admitted it, looked for its ID, read its item and evaluated it. The flood is spread over 20,000 items, so none is hot, and routers shed nothing.
+- The store takes 14 cores in every case with 25,000 writes, so we take its nodes to be out of CPU. A profile has no one culprit: shards' turns are 48%, of which writing to the store is 13, and evaluating is 8%.
+- **The same load with no hot key is worse.** It is within the table's budget, and more than this machine serves quickly.
+
+**Rations from the start** would remove most of the first second's peak, but leave over four times the calm p99, serve a third less, and refuse bursts that the queue now absorbs. They were left out.
+
+**Without rations**, in runs that alternated on seeds 61 to 63, the ratio was 5.5, 7.1 and 8.3, against 30.4, 4.4 and 5.7 with them. The host withheld CPU in all, and most in the first pair.
+That shows nothing either way, since the builds differed as much in the first half second, before any ration applies. They stay, for the bound on pulses that their test shows.
+
+What would close the gap is a refusal at the router (reasoned). A router can see a `PutItem`'s index key, but not that of an `UpdateItem` that only sets a score, which is how most leaderboards are written. We did not build the half that would help only the benchmark.
+
 ## Crowds
 
 A crowd's answers and connections now wait with the refusals. **No gain was shown:** `counter` had 3.1 ms before, and 3.0 and 3.3 after; `top-100` had 2.5, and then 2.8 and 2.5.
