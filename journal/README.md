@@ -38,6 +38,8 @@ wrong answers don't suffer from that. Latencies do.
 - [plateau](plateau.md): why overload brought handovers, elections and unknown writes, and why hot keys didn't pay for all of it
 - [baseline](baseline.md): the first version that did the job, and its figures
 - [earlier-figures](earlier-figures.md): the tournament and failover before the scheduler
+- [figures-on-the-way-to-0.3](figures-on-the-way-to-0.3.md): later runs of each benchmark, from many commits
+- [every-call](every-call.md): each call beside its floor and beside MongoDB, and the gaps that remain
 
 **Keeping data**
 

@@ -57,7 +57,7 @@ A page of over about 50 KiB doesn't fit a ceiling of 500 even at the longest wai
 
 ## Results
 
-[Performance](../docs/performance.md#a-crowd-on-one-key) has the figures. The crowd's own targets are met, and the bystanders' target of 1.2 times calm is not.
+[Performance](figures-on-the-way-to-0.3.md#a-crowd-on-one-key) has the figures. The crowd's own targets are met, and the bystanders' target of 1.2 times calm is not.
 
 A crowd is served in lumps, so we tried three ways to change them. These are medians and ranges of six runs each, in turn, on a quiet machine of 32 cores, just before `7447f12`. The ratios are p99 over calm.
 

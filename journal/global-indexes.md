@@ -58,7 +58,7 @@ In the second, the outage's backlog took 2.4 s to drain, and 2 s are excused. Th
 
 ## What `bench index` showed
 
-The figures are in [performance](../docs/performance.md#global-indexes). An index is far less behind than its targets allow, but all three targets for other requests' p99 are missed or unproven.
+The figures are in [performance](figures-on-the-way-to-0.3.md#global-indexes). An index is far less behind than its targets allow, but all three targets for other requests' p99 are missed or unproven.
 
 - **A flood.** Four writes in five are refused, yet the store's CPU goes from 7 cores to 14. Each refused write has been sent, admitted and evaluated, where an ordinary hot key's would have ended at the router. That this is what slows the others is a guess, with no profile behind it.
   Shedding by the index's key would work for puts alone, since an update's index key is in the stored item. It would have passed the benchmark, which uses puts, and left a real leaderboard as it is. So it wasn't built.

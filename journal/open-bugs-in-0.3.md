@@ -281,8 +281,8 @@ Test: `TestCloseScansOfASmallTableDoNotSplitAgainAndAgain`
 
 ### [F13](bug-f13-slowed-neighbours.md): Bystanders' latency rises more than it should
 
-Their p99 can [about double](../docs/performance.md#a-noisy-table-beside-quiet-ones) in a surge, or while another table is flooded with batches or huge requests. It rose 2.6 times beside batches that a large budget let in. The target is 1.1 to 1.2 times.
-It also [rose](../docs/performance.md#global-indexes) over 7 times beside a flood on one key of a global index. Beside a backfill it stays under twice with 200,000 items, but was 3.9 times when last measured with a million. Only `heatsink bench index` shows those two.
+Their p99 can [about double](figures-on-the-way-to-0.3.md#a-noisy-table-beside-quiet-ones) in a surge, or while another table is flooded with batches or huge requests. It rose 2.6 times beside batches that a large budget let in. The target is 1.1 to 1.2 times.
+It also [rose](figures-on-the-way-to-0.3.md#global-indexes) over 7 times beside a flood on one key of a global index. Beside a backfill it stays under twice with 200,000 items, but was 3.9 times when last measured with a million. Only `heatsink bench index` shows those two.
 
 **What to do:** Give the clients of such a table routers of their own.
 

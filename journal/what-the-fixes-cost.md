@@ -39,7 +39,7 @@ The preset `no-surge`, which shows the ratio's noise, was left out for lack of t
 
 ## Speed
 
-The cluster had all the cores that the generators left, so these figures can't be set beside [those on nine cores](../docs/performance.md#speed). No run refused a request at the peak or at the fixed rate.
+The cluster had all the cores that the generators left, so these figures can't be set beside [those on nine cores](figures-on-the-way-to-0.3.md#speed). No run refused a request at the peak or at the fixed rate.
 
 | | old | new | change of the median |
 |---|--:|--:|--:|
@@ -157,7 +157,7 @@ The machine's CPUs waited for its host's for 55, 15 and 52 s in the old runs, an
 
 - No key that wasn't hot was refused in an opening, and no answer was wrong. Hot keys were served 98 to 102% of the old figure.
 - Hot keys' longest wait rose from 34 to 56 ms under `twice`, from 38 to 89 under `retries`, from 35 to 92 under `fixed,packed`, and from 62 to 97 under `sudden`. Under `packed` and `warm,packed` it stayed at 36.
-- Bystanders' longest wait under `shifting` rose from 9 to 96 ms. [Other runs](../docs/performance.md#a-hot-key-costs-only-itself), before the fixes, had one of 311 ms.
+- Bystanders' longest wait under `shifting` rose from 9 to 96 ms. [Other runs](figures-on-the-way-to-0.3.md#a-hot-key-costs-only-itself), before the fixes, had one of 311 ms.
 - The peak fell from 119,328 to 114,368 a second, which was within the old runs' range. A request cost the router 4% more CPU.
 
 ## The closing fixes
