@@ -112,6 +112,26 @@ Each of these has a test that is marked as expected to fail. No fix was tried, s
 
 The last is probably also why hot keys wait amid overlapping faults. In one such run none of those waits was at a leader, and we didn't log them at the routers.
 
+## A checked refusal just missed 50 ms
+
+Once denials were [logged](bug-d51-an-attempt-that-was-given-up.md), hot keys' longest wait under `twice` and `retries` went from about 49 ms to 55. Nearly all the late answers were refused writes, and most came 1.5 to 1.9 s into the surge, probably as its partitions split.
+Such a write may wait 30 ms for tokens, 4 for its inquiry to leave, 15 for the next entry of denials, and about 3 for that to commit, which makes 52.
+
+A router now marks an inquiry as hurried if the leader had kept a hot key's write for over 15 ms. The denial then waits at most 5 ms for its entry. It is still committed before the router hears of it.
+We reasoned against three other ways. A shorter gap for all would add log entries to every storm. Less patience would refuse writes that a moment's wait serves. And going by a request's whole age would ask more of a node that is overloaded.
+
+These are single openings of 6 s on seeds 64 to 66, with the builds in turn, on a quiet host. No bystander was refused, and no answer was wrong.
+
+| | longest wait, ms | answers over 50 ms | p99 of writes' first refusals, ms | bystanders' p99 over calm |
+|---|---|---|---|---|
+| `twice`, before | 54, 50, 55 | 8, 1, 14 | 25, 21, 23 | 1.28, 1.40, 1.26 |
+| after | **44, 44, 43** | 0 | 39, 38, 34 | 1.19, 1.24, 1.21 |
+| `retries`, before | 53, 76, 55 | 12, 128, 54 | 25, 41, 36 | 1.47, 1.50, 1.54 |
+| after | **45, 45, 45** | 0 | 27, 24, 24 | 1.67, 1.53, 1.58 |
+
+The last two columns move in opposite ways under the two presets, and as much between runs of one build, so we read nothing into them.
+An earlier set had a starved host, and waits of 54 to 3,253 ms before and 44 to 722 after. In one of its quieter runs, four reads took up to 134 ms, which we didn't trace. Reads are never checked.
+
 ## What a tester tried
 
 A tester ran openings on 120 to 300 slow keys on real processes, with and without the rule for new keys, and found no harm from it.
