@@ -262,5 +262,50 @@ At `6a4ecded`, the full-size `TestTorture` failed on seed 1. Two earlier runs of
 
 All three came within 15 ms of each other, as `kill-majority` ended and other partitions' backlog of 4 s was released. For about a second the median request took 130 to 270 ms, where it usually takes 10.
 
-The likely cause is only reasoned. A backlog of over `longQueue` makes a window's ordinary line stand at once. The line is then cut to a few places, which new calls for that node's other partitions share with the backlog.
-If so, the cure is to cut only the backlog until the line has stood for its own sake. That has not been tried. The test keeps 5.5 of its 8 cores busy, so more cores might hide this, and it was left as it is.
+**Cause.** A backlog of over `longQueue` made a window's ordinary line stand at once, and the line was then cut to a few places. The history bears that out: within 0.1 s that router refused 1,062 calls, of all ages up to 4 s.
+
+**Fix.** An outage's backlog no longer counts towards a line's standing. It yields to later calls and waits until its deadlines, as it already did at a leader.
+A shorter outage's backlog is treated so too, once over 1,024 calls wait and one that was held is 2 s old.
+
+`TestAnotherPartitionsBacklogRefusesNoBystander` has a node that answers 1,000 requests a second, 600 of them bystanders':
+
+| outage | bystanders refused, before | after | requests of the backlog served, before | after |
+|---|--:|--:|--:|--:|
+| 1.9 s | 563 | 0 | 1,133 | about 1,600 |
+| 3.5 s | 46 | 0 | 401 | 812 |
+
+**Cost.** A backlog holds its clients' connections for longer, and bystanders wait where they were refused. After the longer outage in that test, their longest wait rose from 0.4 to 1.1 s.
+
+**What was tried.** At first only the held calls were moved back. Bystanders that had queued behind them kept their late turns, and waited 2.1 s while newer ones passed. They are now queued again too.
+
+### The test's own network was slow
+
+With that fix, and with [clients that share no lock](bug-clients-queued-for-a-lock.md), the torture refused 2,251 bystanders on 8 cores of a fully loaded machine. Lines stood after a paused router woke, and after everything had been killed. Links were at their slowest pace, and some windows had shrunk to under 5 places.
+
+We first blamed the cores, but in a profile up to half of them were idle in some of the bad seconds. The relays that carry all of the cluster's traffic ran in the clients' process, where each packet waited its turn among thousands of goroutines.
+The cluster took that for a full network. It refused hot keys, whose clients try up to ten times, and that kept the relays waiting.
+
+The relays now have [a process of their own](../internal/lab/relay/child.go). No load, fault or limit has changed. These are rough figures, from one run each of `pause-leader-and-router` repeated for 30 s, for bystanders of the routers that weren't paused:
+
+| the relays run | median | p90 | longest | refused |
+|---|--:|--:|--:|--:|
+| beside the clients | 96 ms | 1,550 ms | 3.8 s | 345 |
+| alone | 18 ms | 353 ms | 1.9 s | 0 |
+
+### Runs of the full-size torture
+
+All had seed 1, and shared their machine with other work.
+
+| build | cores | passed | failed | why |
+|---|--:|--:|--:|---|
+| before these fixes | 8 | 2 | 2 | One was the backlog. The other's output was lost. |
+| the same, on a fully loaded machine | 8 | 0 | 2 | The clients queued for their lock. One run was stopped unfinished. |
+| with the backlog and that lock mended | 8 | 0 | 1 | The relays were slow. |
+| with the relays alone too | 8 | 4 | 1 | Writes stalled after a second fault, as told next. |
+
+### Writes that stalled after a second fault
+
+This is open. `kill-leader` came 1.7 s after the two nodes of `kill-majority` had begun to serve again. About eight partitions then committed no write for 2 to 4 s, and 25 bystanders' writes were refused as `busy` after 3.8 s. Most reads went on.
+Those bystanders' partitions needed one of the restarted nodes for their majority, and each of the eight was having a replica moved. Half went on only when the killed node was back. No answer was wrong.
+
+We guessed that the follower's catch-up was being paced, but one that a majority needs is exempt from that.
