@@ -18,6 +18,7 @@ type lone struct {
 	gate     *admission.Gate
 	now      time.Duration
 	lease    time.Duration
+	unleased uint64 // a partition that has none
 	lateness time.Duration
 	resolved map[*admission.Ticket]admission.Decision
 	fresh    uint64
@@ -36,7 +37,13 @@ func newLone(rate, ceiling uint64) *lone {
 	return n
 }
 
-func (n *lone) MintUntil(_, _ uint64) time.Duration                { return n.lease }
+func (n *lone) MintUntil(_, partition uint64) time.Duration {
+	if partition == n.unleased {
+		return 0
+	}
+	return n.lease
+}
+
 func (n *lone) Lateness() time.Duration                            { return n.lateness }
 func (n *lone) Send(_ string, _ uint64, m *wire.AdmissionMessage)  { n.sent = append(n.sent, m) }
 func (n *lone) Split(_, _ uint64, _ split.Plan)                    {}
@@ -501,5 +508,36 @@ func TestAnItemThatALimitCouldNeverHoldIsToldTheLeastThatWould(t *testing.T) {
 		for _, d := range []admission.Decision{known, n.Reprice(n.now, tk, 400)} {
 			want(t, "the refusal", d, admission.Decision{Verdict: admission.Refused, Cause: c.cause, RetryAfter: time.Second, Least: c.least})
 		}
+	}
+}
+
+// A leader that wakes from a pause takes seconds to find that a partition has no majority. The one beside it has a slice of 30 a second, and is asked for 20.
+func TestAPartitionWithoutALeaseDoesNotStarveItsNeighbour(t *testing.T) {
+	n := newLone(1500, 500)
+	narrow := &wire.Descriptor{Id: 2, Last: keyspace.All.Last / 50}
+	n.Lead(n.now, &wire.Descriptor{Id: whole.Id, First: narrow.Last + 1, Last: whole.Last}, 0, nil)
+	n.Lead(n.now, narrow, 0, nil)
+	n.unleased = whole.Id
+	late := 0
+	for range 80 {
+		for range 10 {
+			n.fresh++
+			n.offer(&wire.Request{Hash: narrow.Last + n.fresh})
+		}
+		n.fresh++
+		tk, d := n.offer(&wire.Request{Hash: n.fresh})
+		if d.Verdict != admission.Waiting {
+			n.resolved[tk] = d
+		}
+		n.pass(50 * time.Millisecond)
+		if d, ended := n.resolved[tk]; !ended || d.Verdict != admission.Admitted {
+			late++
+		}
+		for tk := range n.resolved {
+			n.Finish(n.now, tk, 1)
+		}
+	}
+	if late > 4 {
+		t.Errorf("%d of the neighbour's 80 requests were not admitted within 50 ms", late)
 	}
 }

@@ -28,7 +28,14 @@ type waiting struct {
 	crowded   bool          // somebody waits for work in flight to finish
 }
 
+// inTurn puts last the partitions that have no lease, and so perhaps no majority. They mint nothing, and would spend all that their neighbours do.
 func inTurn(a, b *Ticket) int {
+	if mints := a.partition.advances.minting; mints != b.partition.advances.minting {
+		if mints {
+			return -1
+		}
+		return 1
+	}
 	return cmp.Or(cmp.Compare(a.class.Budget, b.class.Budget), cmp.Compare(a.place, b.place))
 }
 
