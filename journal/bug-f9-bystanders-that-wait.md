@@ -301,11 +301,29 @@ All had seed 1, and shared their machine with other work.
 | before these fixes | 8 | 2 | 2 | One was the backlog. The other's output was lost. |
 | the same, on a fully loaded machine | 8 | 0 | 2 | The clients queued for their lock. One run was stopped unfinished. |
 | with the backlog and that lock mended | 8 | 0 | 1 | The relays were slow. |
-| with the relays alone too | 8 | 4 | 1 | Writes stalled after a second fault, as told next. |
+| with the relays alone too | 8 | 4 | 1 | Writes waited for a snapshot, as told below. |
+| the same | 12 | 0 | 1 | Neighbours spent a partition's tokens, as told below. |
 
-### Writes that stalled after a second fault
+### Writes that waited for a snapshot
 
-This is open. `kill-leader` came 1.7 s after the two nodes of `kill-majority` had begun to serve again. About eight partitions then committed no write for 2 to 4 s, and 25 bystanders' writes were refused as `busy` after 3.8 s. Most reads went on.
-Those bystanders' partitions needed one of the restarted nodes for their majority, and each of the eight was having a replica moved. Half went on only when the killed node was back. No answer was wrong.
+**How it showed.** `kill-leader` came 1.7 s after the two nodes of `kill-majority` had begun to serve again. About eight partitions then committed no write for 2 to 4 s, and 25 bystanders' writes were refused as `busy` after 3.8 s.
 
-We guessed that the follower's catch-up was being paced, but one that a majority needs is exempt from that.
+**Cause**, inferred from the history and the code. Strong reads went on within 0.4 s while writes were held, which a new leader does only if no majority can take its entries. Those partitions had been moved while one replica was down, so it needed snapshots.
+Control had just ordered about twenty more moves. A shard sends four snapshots at a time, in order and as background work, and the partitions came back one after another.
+
+**Fix.** A snapshot without which nothing can be committed passes the others, and has four more places (`TestASnapshotThatWritesAwaitPassesThoseOfMoves`).
+While it is under way, the background budgets of both nodes stay at their highest, though an operator's limit still holds (`TestWorkThatClientsWaitForYieldsOnlyToAnOperator`).
+
+**Cost** (reasoned). Other requests on those nodes are slower meanwhile. A snapshot that began before the second fault is not hurried, and a large one still takes longer than a write can wait.
+
+**Wrong guess.** We thought that the follower's catch-up from the log was being paced, but one that a majority needs is exempt from that. Repeating 28 kills on the old build did not show the failure again.
+
+### Neighbours that spent a partition's tokens
+
+**How it showed.** In `forgetful-majority`, three bystanders' writes waited 3 s for admission and were refused as `busy`, though their partition had a majority and CPU was to spare.
+
+**Cause**, inferred likewise. A node had woken from a pause as the leader of many partitions that no longer had a majority. It takes 3 s to find that out. They minted nothing, but their requests queued by age for the tokens of the one partition that did.
+Their eventual reads and the sound partition's requests all waited the same 3 s.
+
+**Fix.** Requests of a partition without a lease come last in the queue. In `TestAPartitionWithoutALeaseDoesNotStarveItsNeighbour`, all of the neighbour's 80 requests waited over 50 ms before, and at most four do now.
+A partition that is asked for more than its own slice is still refused, which is [H14](bug-h14-no-tokens-for-a-lone-majority.md).

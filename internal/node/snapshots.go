@@ -74,6 +74,9 @@ func (s *snapshots) pass(ctx context.Context, d *direction, header *wire.Snapsho
 	if header.Repair {
 		s.node.background.Repairing(s.node.now())
 	}
+	if header.Urgent {
+		s.node.background.Hurry(s.node.now())
+	}
 	size := chunk.SizeVT()
 	d.bytes.Add(uint64(size))
 	return d.pay(ctx, size)

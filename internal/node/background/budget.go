@@ -85,6 +85,14 @@ func (b *Budget) Repairing(now time.Duration) {
 	b.repairUntil = now + time.Second
 }
 
+// Hurry says that clients do wait for some of the work: a partition can commit nothing until it ends. Only an operator's limits then hold it back.
+func (b *Budget) Hurry(now time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.adjust(now)
+	b.rate = ceiling
+}
+
 // AdmitWrite reports whether a hot key may make a large write now, and charges for it if so.
 func (b *Budget) AdmitWrite(now time.Duration, bytes int) bool {
 	if b == nil {

@@ -20,6 +20,7 @@ type machine struct {
 	workers  []Kind        // each works whenever it may
 	writes   int           // of 390 KB, that a hot key tries each second
 	repair   bool
+	urgent   bool
 
 	now    time.Duration
 	using  float64
@@ -44,6 +45,9 @@ func (m *machine) run(length time.Duration) (p99 time.Duration, got [kinds]float
 			if m.now >= restsUntil[i] {
 				if do(kind, stride); m.repair {
 					m.Repairing(m.now)
+				}
+				if m.urgent {
+					m.Hurry(m.now)
 				}
 				restsUntil[i] = m.now + m.Spend(m.now, kind, stride)
 			}
@@ -137,5 +141,18 @@ func TestAnOperatorsLimitHoldsOnlyItsKind(t *testing.T) {
 	m.workers = []Kind{Backups, Backups, Jobs}
 	if _, got := m.run(time.Minute); got[Backups] < 0.95*mb || got[Backups] > 1.05*mb || got[Jobs] < 50*mb {
 		t.Errorf("backups got %.2f MB/s, and jobs %.0f", got[Backups]/mb, got[Jobs]/mb)
+	}
+}
+
+func TestWorkThatClientsWaitForYieldsOnlyToAnOperator(t *testing.T) {
+	speed := func(urgent bool, limit int) float64 {
+		m := newMachine(50*mb, map[Kind]int{ReceivingSnapshots: limit})
+		m.run(10 * time.Second)
+		m.workers, m.urgent = []Kind{ReceivingSnapshots}, urgent
+		_, got := m.run(20 * time.Second)
+		return got[ReceivingSnapshots] / mb
+	}
+	if usual, urgent, limited := speed(false, 0), speed(true, 0), speed(true, 4*mb); urgent < 2*usual || limited > 4.1 {
+		t.Errorf("it went at %.1f MB a second, at %.1f when urgent, and then at %.1f under a limit of 4", usual, urgent, limited)
 	}
 }

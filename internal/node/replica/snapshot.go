@@ -44,8 +44,17 @@ func (l *Leader) SnapshotFor(follower uint64) *wire.SnapshotHeader {
 	to := l.state.Desc.Member(follower)
 	return &wire.SnapshotHeader{
 		Sender: l.host.Self(), ToStore: to.Store, From: l.name.Replica, To: follower, Term: l.term, State: l.state.CloneVT(),
-		Needed: l.followers.short && to.Votes(), Repair: !l.Healthy(),
+		Needed: l.followers.short && to.Votes(), Repair: !l.Healthy(), Urgent: WritesAwait(l, follower),
 	}
+}
+
+// WritesAwait reports whether the follower votes in a group that can commit nothing until a snapshot has arrived. It accepts a nil leader.
+func WritesAwait(l *Leader, follower uint64) bool {
+	if l == nil {
+		return false
+	}
+	m := l.state.Desc.Member(follower)
+	return m != nil && m.Votes() && l.alive(m) && !l.followers.quorum(l.followers.takesEntries)
 }
 
 // SnapshotSent ends what Owner.Lagging began.

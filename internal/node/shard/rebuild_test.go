@@ -59,6 +59,31 @@ func TestALongMoveMakesWayForARepair(t *testing.T) {
 	st.wantSettled(1, "a", "c", "e")
 }
 
+// Four other partitions' moves take all the leader's turns. One follower is back with too short a log, and the other then dies.
+func TestASnapshotThatWritesAwaitPassesThoseOfMoves(t *testing.T) {
+	st := newStage(t, "a", "b", "c", "d")
+	a := st.actors["a"]
+	a.shard.cfg.LogLimits, a.slow = shortLogs, true
+	for i := range uint64(maxSnapshotsOut) {
+		st.admin((i+1)<<60, splitOp())
+		st.run(time.Second)
+	}
+	for i := range uint64(maxSnapshotsOut) {
+		st.admin((i+1)<<60+1, st.moveOp("c", "d"))
+	}
+	st.kill("c")
+	st.write(2000)
+	st.restart("c", nil)
+	if st.run(2 * time.Second); len(a.sending) != maxSnapshotsOut {
+		t.Fatalf("%d snapshots are being sent while there is a majority without them", len(a.sending))
+	}
+	a.sending, a.slow = nil, false // those never end
+	st.kill("b")
+	if reply := st.ask("a", st.increment(1)); reply == nil || reply.Status != wire.Reply_DONE {
+		t.Errorf("a second later, a write had got: %v", reply)
+	}
+}
+
 func TestALongRepairIsNotGivenUp(t *testing.T) {
 	st := newRebuild(t)
 	st.kill("c")

@@ -11,6 +11,7 @@ import (
 )
 
 // maxSnapshotsOut bounds the frozen views that one shard keeps open: each pins files and memory. It may delegate as many more.
+// Those without which nothing can be committed may go on to twice as many, so that no move can keep them waiting.
 const maxSnapshotsOut = 4
 
 // A snapshotSender decides which of a shard's snapshots go next, and from where.
@@ -48,9 +49,12 @@ func (q *snapshotSender) start() {
 			q.endDelegation(i, false)
 		}
 	}
-	for len(q.wanted) > 0 && (q.delegate(q.wanted[0]) || q.sendOwn(q.wanted[0])) {
+	for len(q.wanted) > 0 && (q.delegate(q.wanted[0]) || q.sendOwn(q.wanted[0], maxSnapshotsOut)) {
 		q.wanted = q.wanted[1:]
 	}
+	q.wanted = slices.DeleteFunc(q.wanted, func(w wantedSnapshot) bool {
+		return replica.WritesAwait(w.group.replica.AsLeader(), w.follower) && q.sendOwn(w, 2*maxSnapshotsOut)
+	})
 	for _, m := range q.requests {
 		if !q.accept(m) {
 			q.answer(m.Table, m.GetDelegation(), false)
@@ -68,8 +72,8 @@ func (q *snapshotSender) rate() (rate float64, lowered bool) {
 }
 
 // sendOwn returns false if the snapshot must wait for its turn.
-func (q *snapshotSender) sendOwn(w wantedSnapshot) bool {
-	if q.out >= maxSnapshotsOut {
+func (q *snapshotSender) sendOwn(w wantedSnapshot, mostOut int) bool {
+	if q.out >= mostOut {
 		return false
 	}
 	if header := w.group.replica.AsLeader().SnapshotFor(w.follower); header != nil && !w.group.retired {

@@ -1196,6 +1196,7 @@ type SnapshotHeader struct {
 	Directory     *Directory             `protobuf:"bytes,7,opt,name=directory,proto3" json:"directory,omitempty"`
 	Needed        bool                   `protobuf:"varint,20,opt,name=needed,proto3" json:"needed,omitempty"`  // the group has no majority without the receiver, so it may use the reserve of a full disk
 	Repair        bool                   `protobuf:"varint,380,opt,name=repair,proto3" json:"repair,omitempty"` // until it ends, the group is short of a replica
+	Urgent        bool                   `protobuf:"varint,490,opt,name=urgent,proto3" json:"urgent,omitempty"` // until it ends, the group can commit nothing. Unlike needed, this is said at once
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1289,6 +1290,13 @@ func (x *SnapshotHeader) GetNeeded() bool {
 func (x *SnapshotHeader) GetRepair() bool {
 	if x != nil {
 		return x.Repair
+	}
+	return false
+}
+
+func (x *SnapshotHeader) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
 	}
 	return false
 }
@@ -3349,7 +3357,7 @@ const file_node_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x06R\x06number\x12\x12\n" +
-	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xac\x02\n" +
+	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xc5\x02\n" +
 	"\x0eSnapshotHeader\x12-\n" +
 	"\x06sender\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x06sender\x12\x19\n" +
 	"\bto_store\x18\x02 \x01(\x06R\atoStore\x12\x12\n" +
@@ -3359,7 +3367,8 @@ const file_node_proto_rawDesc = "" +
 	"\x05state\x18\x06 \x01(\v2\x1b.heatsink.v1.PartitionStateR\x05state\x124\n" +
 	"\tdirectory\x18\a \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\x12\x16\n" +
 	"\x06needed\x18\x14 \x01(\bR\x06needed\x12\x17\n" +
-	"\x06repair\x18\xfc\x02 \x01(\bR\x06repair\"n\n" +
+	"\x06repair\x18\xfc\x02 \x01(\bR\x06repair\x12\x17\n" +
+	"\x06urgent\x18\xea\x03 \x01(\bR\x06urgent\"n\n" +
 	"\rSnapshotChunk\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.heatsink.v1.SnapshotHeaderR\x06header\x12\x14\n" +
 	"\x05pairs\x18\x02 \x03(\fR\x05pairs\x12\x12\n" +

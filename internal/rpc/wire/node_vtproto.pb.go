@@ -408,6 +408,7 @@ func (m *SnapshotHeader) CloneVT() *SnapshotHeader {
 	r.Directory = m.Directory.CloneVT()
 	r.Needed = m.Needed
 	r.Repair = m.Repair
+	r.Urgent = m.Urgent
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1898,6 +1899,9 @@ func (this *SnapshotHeader) EqualVT(that *SnapshotHeader) bool {
 		return false
 	}
 	if this.Repair != that.Repair {
+		return false
+	}
+	if this.Urgent != that.Urgent {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4324,6 +4328,18 @@ func (m *SnapshotHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Urgent {
+		i--
+		if m.Urgent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Repair {
 		i--
@@ -6925,6 +6941,9 @@ func (m *SnapshotHeader) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Repair {
+		n += 3
+	}
+	if m.Urgent {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -10312,6 +10331,26 @@ func (m *SnapshotHeader) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Repair = bool(v != 0)
+		case 490:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Urgent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Urgent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
