@@ -63,17 +63,21 @@ func TestALongMoveMakesWayForARepair(t *testing.T) {
 func TestASnapshotThatWritesAwaitPassesThoseOfMoves(t *testing.T) {
 	st := newStage(t, "a", "b", "c", "d")
 	a := st.actors["a"]
-	a.shard.cfg.LogLimits, a.slow = shortLogs, true
+	a.shard.cfg.LogLimits = shortLogs
 	for i := range uint64(maxSnapshotsOut) {
 		st.admin((i+1)<<60, splitOp())
 		st.run(time.Second)
 	}
+	st.kill("c")
+	st.write(2000)
+	a.slow, st.actors["b"].slow = true, true
 	for i := range uint64(maxSnapshotsOut) {
 		st.admin((i+1)<<60+1, st.moveOp("c", "d"))
 	}
-	st.kill("c")
-	st.write(2000)
-	st.restart("c", nil)
+	if st.run(2 * time.Second); len(a.sending) != maxSnapshotsOut {
+		t.Fatalf("the moves have begun %d snapshots", len(a.sending))
+	}
+	st.resume("c")
 	if st.run(2 * time.Second); len(a.sending) != maxSnapshotsOut {
 		t.Fatalf("%d snapshots are being sent while there is a majority without them", len(a.sending))
 	}
