@@ -314,7 +314,7 @@ Control had just ordered about twenty more moves. A shard sends four snapshots a
 **Fix.** A snapshot without which nothing can be committed passes the others, and has four more places (`TestASnapshotThatWritesAwaitPassesThoseOfMoves`).
 While it is under way, the background budgets of both nodes stay at their highest, though an operator's limit still holds (`TestWorkThatClientsWaitForYieldsOnlyToAnOperator`).
 
-**Cost** (reasoned). Other requests on those nodes are slower meanwhile. A snapshot that began before the second fault is not hurried, and a large one still takes longer than a write can wait.
+**Cost** (reasoned). Other requests on those nodes are slower meanwhile, since backups and hot keys' large writes are let off too. It can still wait for one of its node's eight transfers. A snapshot that began before the second fault is not hurried, and a large one still takes longer than a write can wait.
 
 **Wrong guess.** We thought that the follower's catch-up from the log was being paced, but one that a majority needs is exempt from that. Repeating 28 kills on the old build did not show the failure again.
 
