@@ -8,7 +8,7 @@ Our figures for speed were of `GetItem` and `PutItem`, with items of 256 bytes, 
 
 [`heatsink-lab calls`](../internal/lab/calls) makes each call in turn through the AWS SDK for Go, and compares each answer, and in the end each table, with a model. It is not in `heatsink bench`, which would link the SDK's DynamoDB client into the product.
 
-A floor worked out from bandwidths would be mostly wrong, since the SDK often costs more than the store: it takes about 20 ms to decode an item of 20,000 fields. So the floor is measured. The same SDK sends the same request to a server that hashes it, syncs the changed bytes once, and repeats the store's answer. A replicated store behind a router can't reach that: a strong read has three round trips where the floor has one, and a transaction has at least five.
+A floor worked out from bandwidths would be mostly wrong, since the SDK often costs more than the store: it takes about 20 ms to decode an item of 20,000 fields. So the floor is measured. The same SDK sends the same request to a server that hashes it, syncs the changed bytes once, and repeats the store's answer. A replicated store behind a router can't reach that: a strong read has three round trips where the floor has one, and a transaction across partitions has more.
 
 ## Results
 
@@ -43,7 +43,21 @@ Three runs at `866f7a12` on a 32-core virtual machine, in milliseconds. Each cel
 
 The first run ended early, when a `Query` of 800 KB on the global index was refused as `unreachable` with no fault. One caller that reads such pages makes its ten keys hot, and a hot key's request [waits only 30 ms](cheaper-nodes.md#why-some-requests-are-unreachable-at-the-peak) for a silent node. That is the likely cause, but 24 more tries didn't bring it back. The command now retries, and counts its retries.
 
-<!--TEN-->
+### Ten times the table
+
+With `--scale 10` a table has 200,000 small items, or 400 MB. In one run for each size at `e50e4b62`, on another host, no call for items was more than a fifth slower than above, and the jobs grew no faster than the table. These are seconds, with the floor in brackets.
+
+| | 100 bytes | 4 KB | 400 KB |
+|---|--:|--:|--:|
+| `Scan` | 0.9 (0.5) | 5.8 (2.1) | 3.5 (1.5) |
+| `fill` | 7.8 (0.04) | 8.4 (0.6) | 2.1 (3.4) |
+| `import` | 6.6 (0.02) | 16 (0.4) | 11 (0.4) |
+| `CreateBackup` | 0.2 (0.01) | 0.9 (0.2) | 0.9 (0.1) |
+| `RestoreTable` | 0.8 (0.02) | 5.8 (0.4) | 3.4 (0.3) |
+| `backfill` | 12 (0.02) | 109 (0.4) | 6.4 (0.4) |
+
+The host withheld 130 s of CPU from the round with 4 KB. The run with 400 KB had 34 retries, and the others none. The floor of `fill` is too high, because it is the first to make the floor's file grow.
+
 ## The gaps, and what we tried
 
 None of this changed the product.
@@ -65,7 +79,7 @@ We left it out. Those sizes keep log entries short for other requests, whose p99
 
 **Strings with escapes** cost a router two to six times what plain ones do, through boto3 on a busy machine. JSON kept in a string has many, and boto3 escapes all that isn't ASCII. [Undoing them with `jx`](../experiments/every-call/jx-unescapes.patch) took 400 KB of prose from 3.8 and 2.8 ms to 1.1 and 1.0, and JSON from 2.5 and 4.2 to 2.4 and 1.9, but boto3's form from 2.6 and 2.8 to 3.2 and 3.8. That is no gain overall. Sets, lists and maps of 30,000 members showed no quadratic work.
 
-**The peak has no cheap gain left.** In a profile on two busy cores, system calls were 41% of the router and 19% of the nodes, and inserts into Pebble's memtable 13% of the nodes. No function of ours had 2% to itself.
+**The peak showed no cheap gain.** In a profile on two busy cores, system calls were 41% of the router and 19% of the nodes, and inserts into Pebble's memtable 13% of the nodes. No function of ours had 2% to itself, and we saw nothing to cut.
 
 ## MongoDB
 
@@ -108,3 +122,5 @@ It wins wherever a router's hop, JSON or a second phase counts. Its transactions
 | MongoDB | 881, 855, 847 | | 0 | 4.2, 3.5, 3.5 |
 
 The host withheld 4 s of CPU from the second round of the present build and its peers, and under 2 s from the others. The peak has not risen since `2ebfe65`, and its median is 9% lower, though the ranges overlap.
+
+The last fixes are not the cause. In turn, `f29d5ffe` peaked at 83,834, 76,302 and 75,962, and `e50e4b62` at 86,364, 74,412 and, in the round that lost 130 s to the host, 52,581. A refusal cost their routers 39, 43 and 41 µs, and 38, 40 and 48.
