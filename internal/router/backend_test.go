@@ -26,6 +26,7 @@ type fakeControl struct {
 	mu                    sync.Mutex
 	tables                map[string]*wire.Table
 	down                  bool
+	queue                 time.Duration // behind other routers, for each call
 	calls, busy, mostBusy int
 	given                 int // maps
 }
@@ -77,11 +78,11 @@ func (c *fakeControl) GetRoutes(ctx context.Context, request *wire.TableNames, _
 	for _, name := range request.Names[:min(len(request.Names), answeredAtOnce)] {
 		list.Tables = append(list.Tables, &wire.TableRoutes{Table: c.tables[name]})
 	}
-	down := c.down
+	down, queue := c.down, c.queue
 	c.calls, c.busy, c.mostBusy = c.calls+1, c.busy+1, max(c.mostBusy, c.busy+1)
 	c.given += len(list.Tables)
 	c.mu.Unlock()
-	time.Sleep(controlDelay)
+	time.Sleep(queue + controlDelay)
 	c.mu.Lock()
 	c.busy--
 	c.mu.Unlock()

@@ -10,9 +10,13 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// preloadTimeout bounds how long a router stays unready for the sake of its maps. That is time for one to load some
-// 50,000. If hundreds start together, the cluster has no routers meanwhile, and is better off with cold ones.
-const preloadTimeout = 5 * time.Second
+const (
+	// preloadTimeout is how long a router stays unready without getting any map. It outlasts loadTimeout.
+	preloadTimeout = 5 * time.Second
+	// maxPreload bounds the wait even while maps keep coming. That is time for some 40 routers to load 30,000 each.
+	// If hundreds start together, the cluster has no routers meanwhile, and is better off with cold ones.
+	maxPreload = 30 * time.Second
+)
 
 var errPreloading = errors.New("loading the tables' maps")
 
@@ -25,6 +29,7 @@ func (b *backend) readyForTraffic() error {
 }
 
 // preload fetches the tables before the load balancer sends requests for thousands of them at once, the busiest first.
+// It goes on while maps keep coming, so a rolling restart that waits for each router goes at control's pace.
 // It gives up on any trouble, since a table that it has missed is fetched when it is first used.
 func (b *backend) preload(ctx context.Context) {
 	defer b.preloaded.Store(true)
@@ -36,11 +41,14 @@ func (b *backend) preload(ctx context.Context) {
 			return
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, preloadTimeout)
+	ctx, cancel := context.WithTimeout(ctx, maxPreload)
 	defer cancel()
-	_, err := b.loadPage(ctx, &wire.ListTablesRequest{Busiest: true})
+	stalled := time.AfterFunc(preloadTimeout, cancel)
+	defer stalled.Stop()
+	progressed := func() { stalled.Reset(preloadTimeout) }
+	_, err := b.loadPage(ctx, &wire.ListTablesRequest{Busiest: true}, progressed)
 	for request := new(wire.ListTablesRequest); err == nil && request != nil; {
-		request, err = b.loadPage(ctx, request)
+		request, err = b.loadPage(ctx, request, progressed)
 	}
 	if err != nil {
 		slog.Info("some tables will be loaded only when they are first used", "err", err)
@@ -48,7 +56,8 @@ func (b *backend) preload(ctx context.Context) {
 }
 
 // loadPage loads the tables of one page, and returns the request for the next, if there is one.
-func (ts *tables) loadPage(ctx context.Context, request *wire.ListTablesRequest) (next *wire.ListTablesRequest, _ error) {
+// It calls progressed after each batch during which a new map came.
+func (ts *tables) loadPage(ctx context.Context, request *wire.ListTablesRequest, progressed func()) (next *wire.ListTablesRequest, _ error) {
 	page, err := ts.control.ListTables(ctx, request)
 	if err != nil {
 		return nil, err
@@ -58,12 +67,22 @@ func (ts *tables) loadPage(ctx context.Context, request *wire.ListTablesRequest)
 		for _, t := range batch {
 			names = append(names, t.Name)
 		}
+		had := ts.count()
 		if ts.loadAll(ctx, names); ctx.Err() != nil {
 			return nil, ctx.Err()
+		}
+		if ts.count() > had {
+			progressed()
 		}
 	}
 	if page.More && len(page.Tables) > 0 {
 		next = &wire.ListTablesRequest{After: page.Tables[len(page.Tables)-1].Name}
 	}
 	return next, nil
+}
+
+func (ts *tables) count() int {
+	ts.mu.RLock()
+	defer ts.mu.RUnlock()
+	return len(ts.known)
 }

@@ -28,13 +28,16 @@ func (c *fakeControl) ListTables(_ context.Context, request *wire.ListTablesRequ
 	return list, nil
 }
 
+// keysAfter is when the router gets the access keys. The wait for those must not count.
+const keysAfter = time.Minute
+
 // timePreload starts a router among so many tables, and returns how long it took to be ready once it had the keys.
 func timePreload(t *testing.T, b *backend, c *fakeControl, tables int) time.Duration {
 	for i := range tables {
 		c.set(fmt.Sprintf("%04d", i), uint64(i), wire.Table_ACTIVE)
 	}
 	go b.preload(t.Context())
-	time.Sleep(time.Minute)
+	time.Sleep(keysAfter)
 	c.announce(&wire.Changes{Keys: &wire.AccessKeyList{}})
 	began := time.Now()
 	for b.readyForTraffic() != nil {
@@ -62,6 +65,54 @@ func TestARouterIsSoonReadyThoughControlGivesNoMaps(t *testing.T) {
 	withBackend(t, func(t *testing.T, b *backend, c *fakeControl) {
 		c.down = true
 		if took := timePreload(t, b, c, 450); took > preloadTimeout+time.Millisecond {
+			t.Errorf("it took %v", took)
+		}
+	})
+}
+
+// slowDown makes each call take longer. It returns a function that waits out those still under way.
+func slowDown(c *fakeControl, queue time.Duration) (drain func()) {
+	c.queue = queue
+	return func() { time.Sleep(time.Minute) }
+}
+
+// F60. Control is slow because many routers are starting.
+func TestARouterStaysUnreadyWhileMapsKeepComing(t *testing.T) {
+	withBackend(t, func(t *testing.T, b *backend, c *fakeControl) {
+		const tables = 450
+		defer slowDown(c, time.Second/2)()
+		c.set("0100-has-no-map", tables, wire.Table_CREATING)
+		took := timePreload(t, b, c, tables)
+		if took <= preloadTimeout || took > 11*time.Second {
+			t.Errorf("it was ready after %v, and control needs 15 to 20 calls of half a second", took)
+		}
+		for i := range tables {
+			if name := fmt.Appendf(nil, "%04d", i); b.KnownTable(name) == nil {
+				t.Fatalf("it was ready after %v, without table %s", took, name)
+			}
+		}
+	})
+}
+
+func TestARouterIsSoonReadyOnceMapsStopComing(t *testing.T) {
+	withBackend(t, func(t *testing.T, b *backend, c *fakeControl) {
+		const lostAfter = 8 * time.Second
+		defer slowDown(c, time.Second/2)()
+		time.AfterFunc(keysAfter+lostAfter, func() {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.down = true
+		})
+		if took := timePreload(t, b, c, 2000); took < lostAfter || took > lostAfter+loadTimeout+preloadTimeout {
+			t.Errorf("it took %v", took)
+		}
+	})
+}
+
+func TestARouterIsReadyInTheEndThoughMapsOnlyTrickle(t *testing.T) {
+	withBackend(t, func(t *testing.T, b *backend, c *fakeControl) {
+		defer slowDown(c, 900*time.Millisecond)()
+		if took := timePreload(t, b, c, 2000); took.Round(time.Second) != 30*time.Second {
 			t.Errorf("it took %v", took)
 		}
 	})
