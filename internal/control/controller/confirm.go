@@ -8,6 +8,9 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
+// stuckAfter is time for a node to repeat a report several times, and for a new leader to make its own.
+const stuckAfter = 6 * resyncEvery
+
 // malformed reports whether no replica could have said this, so that nothing may rely on its shape.
 func malformed(status *wire.PartitionStatus) bool {
 	desc := status.GetRoute().GetDesc()
@@ -32,6 +35,20 @@ type confirmations struct {
 type claim struct {
 	reporter string
 	first    uint64
+}
+
+// A dispute begins when a report on a partition goes unconfirmed, and lasts until the partition's record moves on.
+type dispute struct {
+	generation, settings uint64 // the record's
+	since                time.Duration
+}
+
+// disputed notes an unconfirmed report, and returns how long ago the record, as it is now, had its first.
+func (p *partition) disputed(now time.Duration) time.Duration {
+	if d := p.dispute; d == nil || d.generation != p.route.Desc.Generation || d.settings != p.settings {
+		p.dispute = &dispute{p.route.Desc.Generation, p.settings, now}
+	}
+	return now - p.dispute.since
 }
 
 // agrees reports whether the status says nothing of the table's records that is new.
@@ -99,11 +116,18 @@ func (c *confirmations) conclude(now time.Duration, reporter *node, t *table, ke
 		c.hear(now, reporter, t, latest)
 		return
 	}
-	if p, _ := t.partitions.Get(key.first); p.route.Desc.Generation > latest.Route.Desc.Generation {
+	p, _ := t.partitions.Get(key.first)
+	if p.route.Desc.Generation > latest.Route.Desc.Generation {
 		return // the partition has changed again since, and its leaders will report that
 	}
-	if !reporter.behind {
-		c.log.Warn("no node that holds the table confirms a report; ignoring it. If it is true, run heatsink rebuild-map", "table", t.Table.Name, "in_the_name_of", key.reporter)
+	// A true report goes unconfirmed if the question is lost, or the replica has moved away since. That needs no operator.
+	stuck := p.disputed(now) >= stuckAfter && reporter.answers(now)
+	switch {
+	case reporter.behind:
+	case stuck:
+		c.log.Warn("no node that holds the table confirms a repeated report; ignoring it. If it is true, run heatsink rebuild-map", "table", t.Table.Name, "in_the_name_of", key.reporter)
+	default:
+		c.log.Info("a report is not confirmed yet; asking the node to repeat it", "table", t.Table.Name, "in_the_name_of", key.reporter)
 	}
 	reporter.behind = true // if it was true, and only the question was lost, the node will say it again
 }

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"log/slog"
 	"maps"
 	"math"
 	"slices"
@@ -101,6 +102,62 @@ func TestATrueReportCountsThoughItsQuestionIsLostOrLate(t *testing.T) {
 	w.Answer(w.clock, questions[0], answer)
 	if load := w.must(w.DescribeTable("players")).Load; load != 7 {
 		t.Errorf("the load is %v, and the latest report said 7", load)
+	}
+}
+
+// watchAdvice returns a function that reports whether control has advised rebuild-map since.
+func (w *world) watchAdvice() (advised func() bool) {
+	var log strings.Builder
+	w.confirmations.log = slog.New(slog.NewTextHandler(&log, nil))
+	return func() bool { return strings.Contains(log.String(), "rebuild-map") }
+}
+
+func TestNoRebuildIsAdvisedForAMapThatMendsItself(t *testing.T) {
+	for name, mishap := range map[string]func(*world){
+		"the replica has moved away before it is asked": func(w *world) {
+			w.report()
+			for _, question := range w.commit() {
+				w.Answer(w.clock, question, &wire.AdminResult{Status: wire.AdminResult_OK})
+			}
+		},
+		"questions are lost for a minute": func(w *world) {
+			w.deliver = func(Command) bool { return false }
+			w.run(time.Minute)
+			w.deliver = nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 3)
+			w.activeTable("players", 1)
+			advised := w.watchAdvice()
+			for range 2 { // the first must not count against the second
+				w.groups[0].amend()
+				mishap(w)
+				w.run(time.Minute)
+				w.wantTrueMap("players")
+			}
+			if advised() {
+				t.Error("control advised rebuild-map")
+			}
+		})
+	}
+}
+
+func TestARebuildIsAdvisedForAMapThatStaysWrong(t *testing.T) {
+	w := newWorld(t, 6)
+	w.activeTable("players", 1)
+	advised, g := w.watchAdvice(), w.groups[0]
+	old, moved := g.desc.CloneVT(), g.amend()
+	moved.Members, g.created, w.forgetful = nil, map[string]bool{}, true
+	for _, h := range w.hosts { // the partition has left every node that control would ask
+		if old.MemberOn(h.id.Store) == nil {
+			moved.Members = append(moved.Members, &wire.Member{Replica: moved.NextReplica, Store: h.id.Store, Address: h.id.Address})
+			moved.NextReplica++
+			g.created[h.id.Address] = true
+		}
+	}
+	if w.run(stuckAfter + 2*resyncEvery); !advised() {
+		t.Error("control gave no advice")
 	}
 }
 

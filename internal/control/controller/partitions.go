@@ -32,6 +32,7 @@ type partition struct {
 	granting uint32        // split credit that it has been sent at this generation
 	merging  string        // why it was last told to take in the next
 	invited  []string      // the nodes to which it has been told to move a replica at this generation
+	dispute  *dispute      // the latest, which may be over
 }
 
 // figures are what a partition's leader last reported.
