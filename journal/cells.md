@@ -116,7 +116,7 @@ By calculation, 200 cold routers at full load ask for 580,000 maps in their firs
 On two shared cores, one real router loaded 10,000 tables in 1.0 s, and then held 130 MiB.
 
 - **Only the busiest thousand** would be quicker, but by calculation two thirds of the first second's tables are outside them. They are loaded first instead.
-- **One snapshot, encoded once for all routers**, would cost control less, but needs a new call and a cache that can be stale. It is the thing to try if all routers must start at once: 200 of them would each get only about 4,000 tables in the 5 s for which they stay unready.
+- **One snapshot, encoded once for all routers**, would cost control less, but needs a new call and a cache that can be stale. It is the thing to try if all routers must start at once: 200 of them would each get only about 4,000 tables in 5 s, which was then [the longest that they stayed unready](full-size.md#restarted-routers-waited-for-maps).
 
 ## What else was weighed for 600 nodes
 

@@ -199,6 +199,6 @@ The [changelog](../CHANGELOG.md) says what a user gains and must do. This is the
 | The examples in `deploy/` use TLS, five control processes and a ceiling of 10,000. | Give routers a certificate. A running cluster keeps its number of control processes. |
 | `--snapshot-rate` and `--backup-rate` have no default limit. | Set them to 32 and 16 if your network needs the old ones. |
 | Large items take about a fifth more room. Request IDs are kept for 26 minutes and go into backups, and a node's ballast can be twice as large. Full disks refuse a failed `DeleteItem` that would return over 1 KB. | Leave more room on disks and for backups. |
-| A router loads all tables' maps before `/readyz` gives 200, which takes up to 5 s. | Allow it about 10 MiB for each thousand tables. |
+| A router loads all tables' maps before `/readyz` gives 200. It gives up after 5 s with no map, or 30 s in all. | Allow it about 10 MiB for each thousand tables. |
 | Proxies must pass on `User-Agent`, or one in 64 writes of the SDK for Java is rejected. | Check your proxy. |
 | If every clock is stepped forward to correct it, items expire late. | [Reset the cluster's date](../docs/operations.md#clocks). |

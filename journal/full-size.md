@@ -30,7 +30,7 @@ Reading the benchmark for what would break only at this size led to [a patch](..
 - After a run it locates every measured key, and each `LocateKeys` asks all of the table's leaders. That is 9,000 such surveys, and a cluster that had collapsed would have left no record. The patch hashes the keys itself.
 - Creating would have had all 30,000 tables in flight, each polled 20 times a second. The patch allows 2,000.
 - One late machine would have left hot keys unfilled, which counts as wrong answers, and one missing record would have stopped the report.
-- A router stops loading maps after 5 s. So each first read from every table, which took 75 s for 5.9 million maps.
+- A router then stopped loading maps after 5 s. So each first read from every table, which took 75 s for 5.9 million maps.
 
 We lost the zone's routers 22 s after its nodes, to tell their effects apart. A real zone takes both at once. Of the 194 million reads that were served, 96% found an item.
 
@@ -57,6 +57,20 @@ Two thirds of that time went on sweeping a stripe of up to 64 old ranks for each
 **We don't know why a core stayed idle.** Our guess is that the loops queued for that lock. One spins for about 20 µs and then parks, a batch of ranks could hold the lock for far longer, and waking a thread is slow on these machines. A profile of CPU can't show that, and we took none of locks.
 The next things to try are a profile of locks, hearing ranks outside the lock, and sending them only to routers whose requests wait.
 
+We read the profiles again for other work under that lock. Each column sums four routers' profiles, 20 s in all.
+
+| CPU under the dispatcher's lock, in seconds | full load | overload | grows with |
+|---|--:|--:|---|
+| Sweeping old ranks, since mended | 2.04 | 3.73 | the cluster's rate |
+| The rest of hearing ranks | 1.25 | 1.56 | the cluster's rate |
+| Looking at each busy node, on every beat | 0.85 | 0.61 | the nodes |
+| Sending requests, packing them, and taking replies | 1.88 | 1.63 | the router's own rate |
+| All of these, as a share of the time | 30% | 38% | |
+
+Getting the lock took another 1.0 s in each. So work alone didn't fill the lock, and if it was the limit, that was through long single holds, or holders and waiters that were off their cores.
+We found no second sweep, and changed nothing. What remains of a rank is a stripe's lock and a map's entry. The beat decides when a node is pinged or suspected, so looking at fewer nodes would change behaviour.
+Ranks have locks of their own and could be heard before the dispatcher's is taken. But two streams' hints could then be stored out of order, and a closed stream's would count. That saves no CPU, so it needs a cluster to show a gain.
+
 The nodes had little room either: 0.66 of a storage machine's four cores were idle, and nodes were 10 ms late on average. Eleven of the 300 had over a core withheld.
 
 ## Restarted routers waited for maps
@@ -64,11 +78,25 @@ The nodes had little room either: 0.66 of a storage machine's four cores were id
 Twenty routers every 3 s want 200,000 maps a second. Control had given 85,000 at the start, in 56 MB a second and on 2.9 of its eight cores. During the restarts it sent as many bytes, but only 44,000 maps, since each router begins with the largest tables.
 We can't say whether its lock or its machine's network was the limit.
 
-No router finished loading: all reported ready after 5.3 to 6.5 s, which is the time limit. The first three tenths refused 25,000 requests as `unreachable` in all, and each later tenth 80,000 to 180,000. When the elected control process was frozen, 80,000 a second were still being refused.
+No router finished loading: all reported ready after 5.3 to 6.5 s, which was the time limit. The first three tenths refused 25,000 requests as `unreachable` in all, and each later tenth 80,000 to 180,000. When the elected control process was frozen, 80,000 a second were still being refused.
 Another was elected after 3 s, and those refusals ended 9 s after the fault. They came to 1.5 million.
 
 Our generators sent to a router as soon as it listened, and we didn't wait for one tenth to be ready before the next. Following `/readyz` would have halved the pace, which by these figures is still too fast. This is F60.
-Staying unready for as long as loading makes progress would hold a rolling restart back, but would keep a cluster that starts all its routers at once without any for over a minute. [One snapshot for all routers](cells.md#a-routers-start) would save the encoding, which was 30% of control's CPU. Neither was built.
+
+**A router now stays unready while maps keep coming.** It gives up after 5 s without one, so a control that is down delays it no more than before, or after 30 s in all. A rolling restart that waits for `/readyz` therefore goes at control's pace: at the rates above, 20 routers need 7 to 14 s.
+`TestARouterStaysUnreadyWhileMapsKeepComing` shows this against a slow fake of control. It has not run on a cluster.
+
+The 30 s are a compromise. With no limit, a cluster that starts all 200 routers at once would have none ready for 70 to 140 s. Now it has none for 30 s, where it was 5, and they then still lack over half of their maps. That part of F60 stays open.
+[One snapshot for all routers](cells.md#a-routers-start) would save the encoding, which was 30% of control's CPU. It was not built.
+
+## Control advised a rebuild for nothing
+
+Control warned several times that no node confirmed a report, and suggested `rebuild-map`, though nothing was lost. It did so the first time that [a call back](false-reports.md) failed to confirm a report. But a true report fails too if the question is lost, or if the replica has left the node since, which then has nothing to say.
+
+The part of the log that we kept has seven warnings. Five name a node from which a replica of that table had been told to move, 2 to 27 s before. One more was for the tournament's table, whose replicas were moving too, and the last came 3 s after control's election, with a zone frozen. None is repeated there, as it would be every 5 s for a map that stayed wrong.
+So moves are the likely cause, but the log has neither the partition nor the answer, and doesn't prove it. Both causes gave the advice in `TestNoRebuildIsAdvisedForAMapThatMendsItself`.
+
+Control now gives it only if the partition's record has stood still for 30 s since a report on it first went unconfirmed, and the reporter is within reach. Until then it logs a line at `INFO`, which still leaves a trace of a forged report. What control believes, and whom it asks, are unchanged.
 
 ## What was the machines'
 
@@ -76,8 +104,6 @@ In the calm at 900,000, all ten refused bystanders came through two routers, who
 Once a zone's routers were gone, the others had 6,900 requests a second each besides the retries, a third of them over the tunnel. That is more than they had managed without a fault.
 
 Reading control's metrics each second took 0.47 of its 1.4 cores, since each reading counts all partitions.
-
-Control also warned several times that no node confirmed a report, and suggested `rebuild-map`, though nothing was lost. Five of the seven in the part of its log that we kept were for the tournament's table, while that split. A question that goes unanswered is enough to cause the warning, and the node then reports again. We didn't trace them.
 
 ## The cell's 5% after a zone's loss
 

@@ -10,11 +10,11 @@ The cluster no longer collapses, but [served 1.38 million requests a second](ful
 
 **What to do:** Run `heatsink bench fleet` on your own machines, and add routers until latency stops falling.
 
-### [F60](full-size.md#restarted-routers-waited-for-maps): Routers that restart together refuse requests while they wait for maps
+### [F60](full-size.md#restarted-routers-waited-for-maps): Many routers that start together refuse requests while they wait for maps
 
-With 30,000 tables, a restart of 197 routers in 30 s got 1.5 million requests refused as `unreachable`. It has no test.
+With 30,000 tables, a restart of 197 routers in 30 s got 1.5 million requests refused as `unreachable`. A router now stays unready while maps keep coming, but for 30 s at most, so too many at once still become ready without them. `TestARouterIsReadyInTheEndThoughMapsOnlyTrickle` shows that limit, and no test shows the refusals.
 
-**What to do:** Restart at most one router a second.
+**What to do:** Restart at most 20 routers at a time, and wait for their `/readyz` before the next.
 
 ## Hangs, crashes, and majorities that don't serve
 
