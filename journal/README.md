@@ -38,6 +38,8 @@ wrong answers don't suffer from that. Latencies do.
 - [plateau](plateau.md): why overload brought handovers, elections and unknown writes, and why hot keys didn't pay for all of it
 - [baseline](baseline.md): the first version that did the job, and its figures
 - [earlier-figures](earlier-figures.md): the tournament and failover before the scheduler
+- [figures-on-the-way-to-0.3](figures-on-the-way-to-0.3.md): later runs of each benchmark, from many commits
+- [every-call](every-call.md): each call beside its floor and beside MongoDB, and the gaps that remain
 
 **Keeping data**
 
@@ -119,6 +121,7 @@ wrong answers don't suffer from that. Latencies do.
 - [promises-checked-a-third-time](promises-checked-a-third-time.md): 232 more, before and after the third set
 - [promises-checked-a-fourth-time](promises-checked-a-fourth-time.md): 155 more, before and after the fourth set
 - [promises-checked-a-fifth-time](promises-checked-a-fifth-time.md): before and after the closing fixes
+- [promises-checked-a-sixth-time](promises-checked-a-sixth-time.md): 76 promises and 54 scenarios, with the features of 0.3
 - [retries-and-pages-checked](retries-and-pages-checked.md): the new rules for throttled writes and for pages, on real processes
 - [old-catalogs-and-upgrades-checked](old-catalogs-and-upgrades-checked.md): the catch-up and cluster levels, tried from outside
 - [indexes-events-and-blobs-checked](indexes-events-and-blobs-checked.md): local indexes, announcements, copies and blob files, likewise (H47)
