@@ -154,7 +154,8 @@ func (t *transaction) request(p *part, kind wire.Request_Kind, step *wire.Step) 
 	}
 	if step != nil && step.Role != wire.Step_PAY {
 		req.Noticed, p.visited = p.visited, true
-		if step.Follows, step.Begun, step.TablePrice = p.follows, p.begun, p.tablePrice; p.prepaid {
+		step.Begun = p.begun && kind == wire.Request_GET // a step that locks must not wait longer, since its siblings hold their locks meanwhile
+		if step.Follows, step.TablePrice = p.follows, p.tablePrice; p.prepaid {
 			req.PageStep, req.PageAgeNs = wire.PageStep_LATER_READ, int64(t.r.now-t.arrived) // it pays only the ceiling
 		}
 	}
