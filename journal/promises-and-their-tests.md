@@ -141,32 +141,47 @@ The rest are in no history. They have their authors' own tests.
 ## Does the check catch bugs?
 
 `experiments/planted-bugs/run.sh` builds each of [the bugs](../experiments/planted-bugs) into a copy of the code, and counts only violations of the promise that the bug should break.
-These are of one family of the simulation's seeds. [Nine more bugs](simulating-what-ships.md#planted-bugs), of overload and fairness, are caught by other families. The torture's half was last run on [earlier builds](checks.md#planted-bugs-then).
+At `66448c86` the simulation caught all 37, each with the one family of seeds that its patch names. [Those of overload and fairness](simulating-what-ships.md#planted-bugs) are caught by few seeds. The torture's half was last run on [earlier builds](checks.md#planted-bugs-then).
 
-| bug | breaks | seeds that caught it |
+| bug | the promise that it breaks | seeds that caught it |
 |---|---|--:|
-| an acknowledgement before the sync | a write is lost | 22 of 200 |
-| a rolled-back disk that votes | a write is lost | 16 of 200 |
-| an old copy of a disk that passes for the latest | a write is lost | 5 of 200 |
-| a seal that is confirmed twice | an old disk counts | 30 of 75 |
-| a merge that doesn't wait for the freeze | a write is lost | 21 of 40 |
-| a read without confirmation | linearizability | 31 of 200 |
-| a strong read that joins a shared one under way | linearizability | 11 of 50 |
-| request IDs left behind by a split | at most once | 32 of 40 |
-| a retry that is combined with its own first attempt | at most once | 10 of 10 |
-| a combined write that keeps another's result | at most once | 10 of 10 |
-| snapshots without indexes | an index equals its table | 30 of 30 |
-| entries that outlive their range | an index equals its table | 10 of 30 |
-| a token minted twice | the budget | 27 of 40 |
-| a leader that misses a retry's record | a stored write is throttled | 6 of 6 |
-| a transaction that commits after its locks were given up | atomicity | 11 of 20 |
-| a commit that is forgotten while a lock remains | atomicity | 12 of 20 |
-| a router that aborts a transaction in doubt | atomicity | 1 of 20 |
-| snapshots without locks | atomicity | 2 of 20 |
-| reads that pass a lock | strict serializability | 19 of 20 |
-| a transaction of reads that misses a change | strict serializability | 17 of 20 |
-| a write beside a false condition | a cancelled transaction shows | 12 of 20 |
-| a locked item that expires | an assertion | 4 of 20 |
+| `abandoned-writes-are-sent` | a retry is not throttled if its write took effect | 10 of 20 |
+| `ack-before-sync` | no acknowledged write is lost | 20 of 200 |
+| `backfill-does-not-wait` | a global index that is ready has the items that are older than it | 8 of 50 |
+| `classifier-returns-nothing` | a bystander is not refused | 12 of 17 |
+| `combined-results-unpatched` | a write takes effect at most once | 24 of 25 |
+| `commitment-forgotten-early` | atomic and strictly serializable | 14 of 20 |
+| `entries-outlive-their-range` | a local index equals its table | 18 of 50 |
+| `entry-moves-before-it-is-removed` | never goes back | 50 of 50 |
+| `half-a-team-is-written` | a cancelled transaction never shows | 13 of 20 |
+| `hot-keys-wait-in-the-shard` | a hot key's request does not wait long | 1 of 3 |
+| `ids-left-behind-by-split` | a write takes effect at most once | 43 of 50 |
+| `jobs-not-charged` | a bystander does not wait long | 1 of 3 |
+| `late-batch-keeps-its-epoch` | a global index has one entry for an item, and never goes back | 18 of 50 |
+| `late-peers-stay-dead` | a late network starts no storm of probes or votes | 2 of 10 |
+| `locked-item-expires` | no node panics | 4 of 20 |
+| `merge-without-freeze` | no acknowledged write is lost | 20 of 50 |
+| `new-leader-forgets-changes` | never goes back | 47 of 50 |
+| `old-copy-passes-for-the-latest` | no acknowledged write is lost | 8 of 200 |
+| `pool-ignores-lateness` | service returns after overload, with the load still on | 3 of 3 |
+| `probes-without-bound` | a late network starts no storm of probes or votes | 2 of 10 |
+| `read-joins-one-under-way` | writes and strong reads are linearizable | 7 of 50 |
+| `read-without-confirmation` | writes and strong reads are linearizable | 27 of 200 |
+| `reads-pass-locks` | atomic and strictly serializable | 16 of 20 |
+| `recalls-without-bound` | a shard's jobs are bounded | 1 of 3 |
+| `retry-combined-with-itself` | a write takes effect at most once | 25 of 25 |
+| `retry-throttled-though-stored` | a retry is not throttled if its write took effect | 20 of 20 |
+| `rolled-back-disk-votes` | no acknowledged write is lost | 22 of 200 |
+| `router-aborts-in-doubt` | atomic and strictly serializable | 3 of 20 |
+| `router-queues-hot-as-ordinary` | a hot key's request queues behind the others | 1 of 3 |
+| `seal-confirmed-twice` | no seal is confirmed once a later run has taken part | 11 of 25 |
+| `second-read-unchecked` | atomic and strictly serializable | 18 of 20 |
+| `shard-queues-hot-as-ordinary` | a hot key's request queues behind the others | 1 of 3 |
+| `snapshots-without-changes` | a global index has one entry for an item, and never goes back | 6 of 50 |
+| `snapshots-without-indexes` | a local index equals its table | 50 of 50 |
+| `snapshots-without-locks` | atomic and strictly serializable | 2 of 20 |
+| `token-minted-twice` | a table stays within 110% of its budget | 33 of 50 |
+| `void-attempt-commits` | atomic and strictly serializable | 13 of 20 |
 
 ## How the check works
 
