@@ -304,7 +304,7 @@ All had seed 1, and shared their machine with other work.
 | with the relays alone too | 8 | 4 | 1 | Writes waited for a snapshot, as told below. |
 | the same | 12 | 0 | 1 | Neighbours spent a partition's tokens, as told below. |
 | the same, in CI | 14 | 1 | 0 | |
-| with those two mended as well | 10 or 12 | 7 | 0 | |
+| with those two mended as well | 10 or 12 | 8 | 0 | |
 
 The last row's runs had a quieter machine than most of the others. So few runs can't show that no cause is left: each of the last two was seen only once in seven.
 
