@@ -124,3 +124,16 @@ It wins wherever a router's hop, JSON or a second phase counts. Its transactions
 The host withheld 4 s of CPU from the second round of the present build and its peers, and under 2 s from the others. The peak has not risen since `2ebfe65`, and its median is 9% lower, though the ranges overlap.
 
 The last fixes are not the cause. In turn, `f29d5ffe` peaked at 83,834, 76,302 and 75,962, and `e50e4b62` at 86,364, 74,412 and, in the round that lost 130 s to the host, 52,581. A refusal cost their routers 39, 43 and 41 µs, and 38, 40 and 48.
+
+A refusal has probably grown dearer since `226a060`. In turn, it cost that build's router 35, 41 and 32 µs, the first two on a busy host, and that of `51c8855a` 45, 45 and 46. We didn't trace it.
+
+## A last look at tournaments and failovers
+
+At `51c8855a`, with seeds 5301 to 5303, no bystander was refused and no answer was wrong.
+
+| opening | ratio | bystanders' longest wait, ms | hot keys', ms | Jain's index |
+|---|---|---|---|---|
+| `packed` | 0.98, 1.08, 1.08 | 7, 6, 10 | 36, 35, 38 | 1, 1, **0.50** |
+| `retries` | **1.67, 1.74, 1.52** | 14, 23, 22 | **74**, **132**, 46 | 0.94, 0.95, 0.95 |
+
+In all six [failovers](../docs/performance.md#failover), hot keys' longest wait was 4,000 to 4,003 ms, which looks like a deadline. We don't know how many requests waited so long, or since which commit.
