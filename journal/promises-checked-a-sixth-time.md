@@ -69,83 +69,105 @@ Porcupine also ran out of time on six items that a crowd queried. Their pages ar
 Most scenarios had two or three cores of a busy machine, which stalled ten times or more in 16 runs. A stall excuses attempts from the checks of service, so those runs say little of it, and some answers took 9 s in the worst. The checks of data excuse nothing.
 Two more runs were stopped to free their cores, and gave no verdict. Each scenario had one seed or two, and none saw a request ID forgotten.
 
+## The check after the last fixes
+
+Another tester, which wrote none of the code either, repeated the check on new seeds and 32 cores. **Time ran out after eight minutes, so only 34 of 57 scenarios gave a verdict.** Each ran once.
+
+| commit | seeds | scenarios | operations | outages of a member |
+|---|---|--:|--:|--:|
+| 5271c2a9 | among 71001 to 71057 | 34 | 2,234,658 | 923 |
+
+**A promise of data broke.** **Broken:** "hot keys are refused at once" in 480 of 139,021 cases; "the operator's calls agree" in 1 of 2,657 cases. [The table below](#the-promises) has every verdict.
+
+Three scenarios were new, and aimed at the latest changes. No planted bug has shown that they can fail.
+
+| scenario | result |
+|---|---|
+| `tx-reads`: transactional reads at five times the budget race with transfers, while members fail | Every sum was right, and 869 reads saw transfers. Without faults, answered reads used only 68% of the budget, transfers' p99 rose from 9 to 22 ms, and 201 of 341 single reads of new keys were throttled, with a p99 of 2.2 s. |
+| `backlogs`: a majority is lost again and again, and returns to as many as 9,000 waiting calls | Every attempt was answered, the slowest in 4.0 s. None was refused without the excuse of a fault. |
+| `hot-retries`: retried writes to hot keys are throttled around 12 splits, most with a failure | 29,911 retried writes ended as throttled, 6,890 of them after an attempt in doubt. None of them was stored. |
+
+These gave no verdict, so their last results are those of f29d5ffe, and a breach that they found then must be taken to stand: `beside-the-dead`, `calm`, `crammed`, `everything`, `full-disk`, `large`, `no-control`, `one-key`, `plugs`, `roll-forbidden@2ebfe65`, `router-dies`, `rules`, `seals`, `sets`, `shared`, `slow-needed`, `slow-node`, `storm`, `surge`, `surge-announced`, `tables`, `tx-backfill`, `tx-proxy`.
+
+The machine never stalled, so no attempt was excused for that.
+
 ## The promises
 
-| | promise | at f29d5ffe |
-|--:|---|---|
-| 1 | acknowledged writes survive | held in 47 runs |
-| 2 | strong reads and writes are linearizable | held in 56 runs |
-| 3 | reads return only what was written | held in 47 runs |
-| 4 | a write applies at most once | held in 47 runs |
-| 5 | a replay gets the first result | held in 33 runs |
-| 6 | a misused request ID | held in 1 run |
-| 7 | captured and future IDs (not forgotten ones) | held in 2 runs |
-| 8 | a refusal has no effect | held in 41 runs |
-| 9 | faults and old or empty disks cost no answer | held in 9 runs |
-| 10 | wrong clocks break nothing | not checked |
-| 11 | splits and merges lose nothing | held in 3 runs |
-| 12 | an answer within 5 s | held in 56 runs |
-| 13 | answers have a documented form | held, but for [a false alarm](#the-checks-own-mistakes) |
-| 14 | a refusal gives its true reason | held in 29 runs |
-| 15 | DynamoDB's semantics | not checked |
-| 16 | Query and Scan return each item once | held in 26 runs |
-| 17 | consistent pages and batches are fresh | held in 30 runs |
-| 18 | batch writes | held in 25 runs |
-| 19 | shared reads | held in 1 run |
-| 20 | time to live | held in 2 runs |
-| 21 | every router serves an ACTIVE table | held in 56 runs |
-| 22 | a table made again starts empty | held in 57 runs |
-| 23 | a backup holds one moment of each key | held in 7 runs |
-| 24 | backups and restores finish | held in 10 runs |
-| 25 | at most 110% of a budget | held in 56 runs |
-| 26 | a changed budget binds | held in 3 runs |
-| 27 | the ceiling | held in 54 runs |
-| 28 | prices | held in 55 runs |
-| 29 | idle capacity is borrowed | held in 2 runs |
-| 30 | no bystander is throttled | **broken** in 4 of 490,540 |
-| 31 | no bystander is slowed | not checked |
-| 32 | failover under a hot key | held in 1 run |
-| 33 | hot keys are refused at once | **broken** in 1,975 of 411,257 |
-| 34 | a hot key is isolated, once | held in 1 run |
-| 35 | pieces merge back | held in 1 run |
-| 36 | a majority serves | **broken** in 3 of 490,540 |
-| 37 | the cluster repairs itself | held in 58 runs |
-| 38 | a restarted member counts at once | held in 1 run |
-| 39 | processes start, and don't crash | held, but for a false alarm |
-| 40 | requests need no control | held in 1 run |
-| 41 | control forgets nothing | **broken** in 1 of 7,634 |
-| 42 | one fault stops no key for 1.5 s | **broken** in 370 of 69,917 |
-| 43 | a rolling restart refuses nothing | held in 2 runs |
-| 44 | overload costs only the excess | held in 1 run |
-| 45 | production's size | not checked |
-| 46 | full and damaged disks | held in 2 runs |
-| 47 | reboots, and trust-disks | held in 1 run |
-| 48 | the operator's calls agree | held in 49 runs |
-| 49 | zones, and new and drained nodes | not checked |
-| 50 | folders and backups from 0.2 on open whole | held in 5 runs |
-| 51 | a wrong signature is not served | held in 1 run |
-| 52 | members' certificates | not checked |
-| 53 | no client can stall a process | not checked |
-| 54 | the audit log | not checked |
-| 55 | status and metrics | not checked |
-| 56 | dev, init and import | not checked |
-| 57 | a change to a table applies once | held in 1 run |
-| 58 | nothing expires early as clocks jump | not checked |
-| 59 | a revoked key stays revoked | **broken** in 1 of 151 |
-| 60 | unknown only after a fault; no stored retry throttled | held in 46 runs |
-| 61 | where a page ends | held in 1 run |
-| 62 | an old catalog loses no table or change | **broken** once, by the same case as 41 |
-| 63 | a rolling upgrade refuses nothing | held in 1 run |
-| 64 | announced keys get no other refused | held in 3 runs |
-| 65 | combined writes and shared queries | held in 1 run |
-| 66 | indexes equal their tables | held, but for a false alarm |
-| 67 | transactions | held in 13 runs |
-| 68 | a stopping router drops nothing it took | held in 2 runs |
-| 69 | a dead router's locks go within 2 s | held in 1 run |
-| 70 | a sealed node counts beside a dead one | held in 1 run |
-| 71 | backups of all tables | held in 1 run |
-| 72 | a slow node hands over | held in 1 run |
-| 73 | cells | held in 1 run |
-| 74 | refills | held in 2 runs |
-| 75 | 0.1 is left untouched, and copied whole | held in 1 run |
-| 76 | a global index never goes back | held in 2 runs |
+| | promise | at f29d5ffe | at 5271c2a9 |
+|--:|---|---|---|
+| 1 | acknowledged writes survive | held in 47 runs | held in 27 runs |
+| 2 | strong reads and writes are linearizable | held in 56 runs | held in 32 runs |
+| 3 | reads return only what was written | held in 47 runs | held in 27 runs |
+| 4 | a write applies at most once | held in 47 runs | held in 27 runs |
+| 5 | a replay gets the first result | held in 33 runs | held in 21 runs |
+| 6 | a misused request ID | held in 1 run | not checked |
+| 7 | captured and future IDs (not forgotten ones) | held in 2 runs | held in 1 run |
+| 8 | a refusal has no effect | held in 41 runs | held in 26 runs |
+| 9 | faults and old or empty disks cost no answer | held in 9 runs | held in 11 runs |
+| 10 | wrong clocks break nothing | not checked | not checked |
+| 11 | splits and merges lose nothing | held in 3 runs | held in 2 runs |
+| 12 | an answer within 5 s | held in 56 runs | held in 32 runs |
+| 13 | answers have a documented form | held, but for [a false alarm](#the-checks-own-mistakes) | held in 32 runs |
+| 14 | a refusal gives its true reason | held in 29 runs | held in 17 runs |
+| 15 | DynamoDB's semantics | not checked | not checked |
+| 16 | Query and Scan return each item once | held in 26 runs | held in 20 runs |
+| 17 | consistent pages and batches are fresh | held in 30 runs | held in 22 runs |
+| 18 | batch writes | held in 25 runs | held in 19 runs |
+| 19 | shared reads | held in 1 run | not checked |
+| 20 | time to live | held in 2 runs | held in 1 run |
+| 21 | every router serves an ACTIVE table | held in 56 runs | held in 32 runs |
+| 22 | a table made again starts empty | held in 57 runs | held in 33 runs |
+| 23 | a backup holds one moment of each key | held in 7 runs | held in 5 runs |
+| 24 | backups and restores finish | held in 10 runs | held in 7 runs |
+| 25 | at most 110% of a budget | held in 56 runs | held in 32 runs |
+| 26 | a changed budget binds | held in 3 runs | held in 2 runs |
+| 27 | the ceiling | held in 54 runs | held in 31 runs |
+| 28 | prices | held in 55 runs | held in 32 runs |
+| 29 | idle capacity is borrowed | held in 2 runs | held in 1 run |
+| 30 | no bystander is throttled | **broken** in 4 of 490,540 | held in 17 runs |
+| 31 | no bystander is slowed | not checked | not checked |
+| 32 | failover under a hot key | held in 1 run | not checked |
+| 33 | hot keys are refused at once | **broken** in 1,975 of 411,257 | **broken** in 480 of 139,021 |
+| 34 | a hot key is isolated, once | held in 1 run | not checked |
+| 35 | pieces merge back | held in 1 run | not checked |
+| 36 | a majority serves | **broken** in 3 of 490,540 | held in 17 runs |
+| 37 | the cluster repairs itself | held in 58 runs | held in 34 runs |
+| 38 | a restarted member counts at once | held in 1 run | not checked |
+| 39 | processes start, and don't crash | held, but for a false alarm | held in 34 runs |
+| 40 | requests need no control | held in 1 run | not checked |
+| 41 | control forgets nothing | **broken** in 1 of 7,634 | held in 33 runs |
+| 42 | one fault stops no key for 1.5 s | **broken** in 370 of 69,917 | held in 13 runs |
+| 43 | a rolling restart refuses nothing | held in 2 runs | held in 2 runs |
+| 44 | overload costs only the excess | held in 1 run | held in 1 run |
+| 45 | production's size | not checked | not checked |
+| 46 | full and damaged disks | held in 2 runs | held in 1 run |
+| 47 | reboots, and trust-disks | held in 1 run | held in 1 run |
+| 48 | the operator's calls agree | held in 49 runs | **broken** in 1 of 2,657 |
+| 49 | zones, and new and drained nodes | not checked | not checked |
+| 50 | folders and backups from 0.2 on open whole | held in 5 runs | held in 3 runs |
+| 51 | a wrong signature is not served | held in 1 run | not checked |
+| 52 | members' certificates | not checked | not checked |
+| 53 | no client can stall a process | not checked | not checked |
+| 54 | the audit log | not checked | not checked |
+| 55 | status and metrics | not checked | not checked |
+| 56 | dev, init and import | not checked | not checked |
+| 57 | a change to a table applies once | held in 1 run | not checked |
+| 58 | nothing expires early as clocks jump | not checked | not checked |
+| 59 | a revoked key stays revoked | **broken** in 1 of 151 | held in 1 run |
+| 60 | unknown only after a fault; no stored retry throttled | held in 46 runs | held in 30 runs |
+| 61 | where a page ends | held in 1 run | not checked |
+| 62 | an old catalog loses no table or change | **broken** once, by the same case as 41 | held in 1 run |
+| 63 | a rolling upgrade refuses nothing | held in 1 run | held in 1 run |
+| 64 | announced keys get no other refused | held in 3 runs | held in 1 run |
+| 65 | combined writes and shared queries | held in 1 run | held in 1 run |
+| 66 | indexes equal their tables | held, but for a false alarm | held in 7 runs |
+| 67 | transactions | held in 13 runs | held in 9 runs |
+| 68 | a stopping router drops nothing it took | held in 2 runs | held in 4 runs |
+| 69 | a dead router's locks go within 2 s | held in 1 run | not checked |
+| 70 | a sealed node counts beside a dead one | held in 1 run | not checked |
+| 71 | backups of all tables | held in 1 run | not checked |
+| 72 | a slow node hands over | held in 1 run | not checked |
+| 73 | cells | held in 1 run | held in 1 run |
+| 74 | refills | held in 2 runs | held in 2 runs |
+| 75 | 0.1 is left untouched, and copied whole | held in 1 run | held in 1 run |
+| 76 | a global index never goes back | held in 2 runs | held in 1 run |
