@@ -205,7 +205,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D70, D71](bug-d70-d71-wrong-copies-verified.md) | `import --from` overwrote newer writes, left some items unchecked, and called the copy verified | fixed |
 | [D60 to D64](old-catalogs-and-upgrades-checked.md) | after an old or empty catalog, a moved partition passed for lost, live tables for missing, old settings for the latest, a deleted table for live, and late copies reached the next table of a name | fixed |
 | [D80](bug-d80-a-deposed-leader-denies-a-write.md) | a leader behind a firewall throttles the retry of a write that its successor stored | fixed |
-| [D91: an empty catalog can deny a table of nodes that have just joined](bug-d91-nodes-that-have-just-joined.md) | open | open |
+| [D91](bug-d91-nodes-that-have-just-joined.md) | an empty catalog can deny a table of nodes that have just joined | open |
 | [time to live's status](bug-disabled-too-soon.md) | it was `DISABLED` while items could still be deleted | fixed |
 
 **Hangs, crashes, and majorities that don't serve**

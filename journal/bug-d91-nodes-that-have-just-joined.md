@@ -15,3 +15,8 @@ Neither cure was tried, since the bug showed after the last change to the store.
 |---|---|
 | Be sure only once every running node has had its 3 s to report | A new cluster's first table waits that long. It doesn't help if the two are down. |
 | Place nothing on a new node until all nodes but one have confirmed a list that names it | A node is used some seconds later, and not while two others are down. |
+
+## Two more seeds, not traced
+
+They came 16 and 18 s into their runs, so their cause is probably another. In 22000820997, control described a table without a change of tags that every partition had logged. In 21000830156, it described a deleted table as active.
+Each was seen by 22 to 31 checks, which are about 20 ms apart. Both runs put back old catalogs amid faults of the nodes. We don't know whether a documented limit covers them.

@@ -198,6 +198,7 @@ A search that runs out of time is a violation. A failed run leaves its seed, its
 
 | run | commit | result |
 |---|---|---|
+| The simulation, 11,325 runs with new seeds, from 820001, 830001 and 840001 in each family. We had aimed for 20,000 | `66448c86` | No lost write, wrong item or crash, and at most 105.6% of a budget. **39 failed**, some in two ways: in 24 a bystander waited, in 4 one was refused, in 5 a key's writes stopped, in 2 a majority got no tokens, in 1 a hot key waited, and in 1 a replica needed a second snapshot (7000830701). None of those was traced. In 3 [an old catalog was wrong](bug-d91-nodes-that-have-just-joined.md). One check of linearizability timed out, and passed when its seed was replayed. That was 4000820841, whose process we had paused for 16 minutes |
 | [30 scenarios on real processes](promises-checked-a-fifth-time.md), checked independently, and again on its final code; 2 million operations each | `c3e84b6`, `7a8d3d7` | No lost write, wrong item or crash. Hot keys waited to be refused in 6 and 7 scenarios (F10), and `crammed` refused 5 attempts of bystanders each time (F6) |
 | The simulation, 6,813 runs with new seeds, from 700001 in each family | `7a8d3d7` | No lost write, wrong answer or crash, and at most 105.3% of a budget. **30 failed**, sorted by their symptoms: in 26 a bystander waited over 1.5 s, and in 3 a key's writes stopped for as long (F9); in 1 a partition got no tokens (H14) |
 | [Eight of the tournament's openings](what-the-fixes-cost.md#the-closing-fixes), shortened, on three seeds each | `c3e84b6` | No bystander was refused, and no answer was wrong. Under `crammed` one waited 987 ms |
