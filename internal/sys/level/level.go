@@ -43,7 +43,11 @@ const (
 	PackedRanks    Level = 3 // a leader ranks many keys in one hint
 	BackupSets     Level = 3
 
-	latest Level = 3
+	WholeOutcomes Level = 4 // a cancelled transaction's outcome is recorded with every reason
+
+	BackupCuts Level = 4 // a backup holds each transaction whole or not at all
+
+	latest Level = 4
 )
 
 // introduced lists the fields and enum values of package wire that came with each level after the oldest, as "Message.field" or
@@ -95,8 +99,11 @@ var introduced = map[Level][]string{
 
 		// Admission.
 		"HeatHint.ranks",
+	},
+	4: {
+		// Outcomes of transactions.
 
-		// Transport and placement.
+		// Backups that hold whole transactions.
 	},
 }
 
