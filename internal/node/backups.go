@@ -2,10 +2,13 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"heatsink/internal/backup/agent"
 	"heatsink/internal/data/keyspace"
@@ -28,7 +31,7 @@ func newBackupAgent(n *node, registry prometheus.Registerer) *agent.Agent {
 // backupHost is the node as its backup agent sees it.
 type backupHost struct{ node *node }
 
-func (h backupHost) Snapshot(ctx context.Context, table uint64, hashes keyspace.Range) (agent.Snapshot, error) {
+func (h backupHost) Snapshot(ctx context.Context, table uint64, hashes keyspace.Range, cut *wire.Cut) (agent.Snapshot, error) {
 	type result struct {
 		snapshot *partition.Snapshot
 		err      error
@@ -36,7 +39,7 @@ func (h backupHost) Snapshot(ctx context.Context, table uint64, hashes keyspace.
 	w, results, gone := h.node.workerOf(table), make(chan result), make(chan struct{})
 	defer close(gone)
 	w.inbox.post(func(now time.Duration) {
-		w.shard.SnapshotItems(now, table, hashes, func(snapshot *partition.Snapshot, err error) {
+		w.shard.SnapshotItems(now, table, hashes, cut, func(snapshot *partition.Snapshot, err error) {
 			h.node.tasks.Go(func() {
 				select {
 				case results <- result{snapshot, err}:
@@ -50,6 +53,9 @@ func (h backupHost) Snapshot(ctx context.Context, table uint64, hashes keyspace.
 	})
 	select {
 	case r := <-results:
+		if errors.Is(r.err, partition.ErrCutGone) {
+			return nil, status.Error(codes.Aborted, r.err.Error())
+		}
 		return r.snapshot, r.err
 	case <-ctx.Done():
 		return nil, ctx.Err()

@@ -30,8 +30,8 @@ const (
 
 // A Node holds partitions. Both methods fail unless it leads the one that holds the first hash.
 type Node interface {
-	// Snapshot freezes the table's items from the first hash on, no older than they were at the call.
-	Snapshot(ctx context.Context, table uint64, hashes keyspace.Range) (Snapshot, error)
+	// Snapshot freezes the table's items from the first hash on, as they were at the cut. If that is nil, they are no older than the call.
+	Snapshot(ctx context.Context, table uint64, hashes keyspace.Range, cut *wire.Cut) (Snapshot, error)
 	// Load returns once the items are committed.
 	Load(ctx context.Context, table uint64, load *wire.LoadCommand) error
 }
@@ -99,7 +99,7 @@ func (a *Agent) Export(ctx context.Context, req *wire.ExportRequest) (*wire.Back
 	if err := to.CheckBegun(ctx, req.Backup); err != nil {
 		return nil, err
 	}
-	snapshot, err := a.node.Snapshot(ctx, req.Table, keyspace.Range{First: req.First, Last: req.Last})
+	snapshot, err := a.node.Snapshot(ctx, req.Table, keyspace.Range{First: req.First, Last: req.Last}, req.Cut)
 	if err != nil {
 		return nil, err
 	}

@@ -81,14 +81,26 @@ func (m *Manager) write(ctx context.Context, job *wire.BackupJob) (*wire.Backup,
 	if err := m.store.Begin(ctx, id); err != nil {
 		return nil, err
 	}
-	segments, err := m.cover(ctx, job, table, func(ctx context.Context, agent wire.BackupAgentClient, hashes keyspace.Range) (*wire.BackupSegment, error) {
-		segment, err := agent.Export(ctx, &wire.ExportRequest{Url: m.store.url, Backup: id, Table: table, First: hashes.First, Last: hashes.Last})
+	cut, err := m.takeCut(ctx, job)
+	if err != nil {
+		return nil, err
+	}
+	copying, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	segments, err := m.cover(copying, job, table, func(ctx context.Context, agent wire.BackupAgentClient, hashes keyspace.Range) (*wire.BackupSegment, error) {
+		segment, err := agent.Export(ctx, &wire.ExportRequest{Url: m.store.url, Backup: id, Table: table, First: hashes.First, Last: hashes.Last, Cut: cut})
+		if cut != nil && status.Code(err) == codes.Aborted {
+			stop(errCutLost)
+		}
 		if err != nil && ctx.Err() == nil && m.checkMounted(ctx) == nil {
 			// The node may not see what was begun, since control's folder wasn't mounted then. If this fails, so will the next step.
 			_ = m.store.Begin(ctx, id)
 		}
 		return segment, err
 	})
+	if context.Cause(copying) == errCutLost {
+		return nil, m.loseCut(ctx, job, cut)
+	}
 	if err != nil {
 		return nil, err
 	}

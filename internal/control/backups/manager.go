@@ -68,8 +68,9 @@ type run struct {
 	cancel context.CancelFunc
 	ended  bool
 
-	problem     string // until the job next advances
-	startedOver string // why, if it has. That outlasts advances, since the same may happen at the end of every attempt.
+	problem      string // until the job next advances
+	problemSince time.Time
+	startedOver  string // why, if it has. That outlasts advances, since the same may happen at the end of every attempt.
 }
 
 func (r *run) heldUpBy() string { return cmp.Or(r.problem, r.startedOver) }
@@ -170,6 +171,7 @@ func (m *Manager) note(job *wire.BackupJob, err error) {
 		return
 	}
 	if r.problem == "" {
+		r.problemSince = time.Now()
 		slog.Warn("work on a backup is held up", "backup", job.Backup.Id, "table", job.Backup.Table.Name, "stage", job.Stage, "err", err)
 	}
 	r.problem = err.Error()

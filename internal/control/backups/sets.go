@@ -57,8 +57,10 @@ func NewSets(m *Manager, schedule Schedule, date func() int64) *Sets {
 
 // Run works until the term ends.
 func (s *Sets) Run(ctx context.Context) {
+	var stalled []uint64
 	for s.m.store != nil && ctx.Err() == nil {
 		s.m.markRestores(ctx)
+		stalled = s.m.reportStalled(ctx, stalled)
 		if err := s.step(ctx); err == nil {
 			s.problem.Store(nil)
 		} else if s.problem.Swap(new(status.Convert(err).Message())) == nil && ctx.Err() == nil {

@@ -19,6 +19,7 @@ const setsKey = "backup sets"
 type BackupSets struct {
 	record *wire.BackupSetRecord // replaced, never altered
 
+	cuts    *cutNumbers
 	backups *Backups
 	tables  *tableSet
 	levels  *Levels
@@ -57,8 +58,24 @@ func (b *BackupSets) Begin(now time.Duration, set *wire.BackupSet) error {
 	if other := b.record.Current; other != nil {
 		return status.Errorf(codes.FailedPrecondition, "backup set %s is %s, and control works on one at a time", other.Id, other.Status)
 	}
-	b.Save(set)
+	b.begin(set.CloneVT())
 	return nil
+}
+
+// begin gives a new set the one cut at which all its tables are copied.
+func (b *BackupSets) begin(set *wire.BackupSet) {
+	b.update(func(r *wire.BackupSetRecord) {
+		r.Current, r.Cut, r.LastStarted = set, 0, ""
+		if set.Status == wire.BackupSet_CREATING && b.levels.allows(level.BackupCuts) {
+			r.Cut = b.cuts.next()
+		}
+	})
+}
+
+// willCopy reports whether a set is being made at the cut, and has yet to come to the table.
+func (b *BackupSets) willCopy(table string, cut *wire.Cut) bool {
+	r := b.record
+	return r.Current != nil && r.Current.Status == wire.BackupSet_CREATING && r.Cut == cut.Number && table > r.LastStarted
 }
 
 // Save records how far the current set has got. Nil ends the work on it.
@@ -124,6 +141,10 @@ func (b *BackupSets) Start(job uint64, set *wire.BackupSet, member *wire.BackupS
 		err = b.backups.Delete(job, setsKey, backup)
 	case !b.Gone(member):
 		_, err = b.backups.Create(job, setsKey, member.Table, backup)
+		if err == nil && b.record.Cut != 0 {
+			b.backups.startAt(job, &wire.Cut{Scope: wire.Cut_SET, Number: b.record.Cut})
+			b.update(func(r *wire.BackupSetRecord) { r.LastStarted = member.Table })
+		}
 	}
 	return err
 }
@@ -142,7 +163,8 @@ func (b *BackupSets) EnsureSchedule(now time.Duration, id uint64, dateMs int64) 
 // BeginScheduled starts the schedule's next set, unless another is being worked on.
 func (b *BackupSets) BeginScheduled(set *wire.BackupSet) {
 	if b.record.Current == nil {
-		b.update(func(r *wire.BackupSetRecord) { r.Current, r.Schedule.BegunMs = set, set.CreatedMs })
+		b.begin(set)
+		b.update(func(r *wire.BackupSetRecord) { r.Schedule.BegunMs = set.CreatedMs })
 	}
 }
 

@@ -42,6 +42,15 @@ func (b *Backups) save(job *wire.BackupJob) {
 	b.out.put(backupJobKey(job.Id), job)
 }
 
+// startAt has a job write its backup from the beginning, at a cut. With nil it has yet to take one.
+func (b *Backups) startAt(id uint64, cut *wire.Cut) {
+	job := b.jobs[id].CloneVT()
+	job.Cut = cut
+	b.save(job)
+}
+
+var errJobOver = status.Error(codes.NotFound, "the job is over")
+
 // current reports whether the job is still at that stage.
 func (b *Backups) current(job *wire.BackupJob) bool {
 	now := b.jobs[job.Id]
@@ -296,7 +305,7 @@ func (b *Backups) NotePublished(url string) {
 func (b *Backups) Leaders(job *wire.BackupJob, table uint64) (*keyspace.Map[string], error) {
 	switch t := b.tables.byID[table]; {
 	case !b.current(job):
-		return nil, status.Error(codes.NotFound, "the job is over")
+		return nil, errJobOver
 	case t == nil || t.Table.Status == wire.Table_DELETING:
 		return nil, status.Error(codes.NotFound, "the table has been deleted")
 	case t.Table.Status == wire.Table_CREATING:

@@ -48,6 +48,7 @@ type Controller struct {
 	Keys       *Keyring
 	Backups    *Backups
 	BackupSets *BackupSets
+	BackupCuts *BackupCuts
 	Limits     *Limits
 	Levels     *Levels
 
@@ -121,7 +122,9 @@ func newController(cfg Config) *Controller {
 	}
 	s.confirmations = &confirmations{held: map[*table]map[claim]*wire.PartitionStatus{}, out: s.out, log: cfg.Log, accept: s.observeReported}
 	s.Backups = &Backups{jobs: map[uint64]*wire.BackupJob{}, progress: map[uint64][]*wire.BackupManifest{}, tables: s.tables, lifecycle: s.lifecycle, earlier: s.earlier, out: s.out, log: cfg.Log}
-	s.BackupSets = &BackupSets{record: new(wire.BackupSetRecord), backups: s.Backups, tables: s.tables, levels: s.Levels, out: s.out}
+	cuts := &cutNumbers{founding: cfg.Founding, out: s.out}
+	s.BackupSets = &BackupSets{record: new(wire.BackupSetRecord), cuts: cuts, backups: s.Backups, tables: s.tables, levels: s.Levels, out: s.out}
+	s.BackupCuts = &BackupCuts{keepers: map[*partition]bool{}, numbers: cuts, backups: s.Backups, sets: s.BackupSets, tables: s.tables, levels: s.Levels, out: s.out}
 	s.roll = &rollCall{founding: cfg.Founding, nodes: s.nodes}
 	s.Keys.Revocations = &Revocations{
 		held: map[*node]*wire.Revocations{}, sending: map[*node]bool{},
@@ -190,6 +193,7 @@ func (s *Controller) review(now time.Duration) (plan *Plan) {
 	s.recordOutages(now)
 	s.credit.review(now)
 	s.earlier.review(now)
+	s.BackupCuts.review()
 	if s.nodes.warm(now) {
 		plan = &Plan{s: s, at: now}
 	}

@@ -34,6 +34,7 @@
 //   - preparations: the events that owners have announced, and the next step toward spreading their keys.
 //   - confirmations: what reports have said that would change a record, until the table's nodes have been asked.
 //   - Backups: the backups that are being written, deleted or restored, and how far each has got.
+//   - BackupCuts: the partitions that keep old rows for a backup, until none needs them.
 //   - rollCall: which nodes have yet to say what they hold since the catalog was founded, perhaps on an old copy.
 //   - cellSet: which cell each node is in.
 //   - catchUp: the tables whose partitions may have logged a later record than the catalog's.

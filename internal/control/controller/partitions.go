@@ -25,7 +25,8 @@ type partition struct {
 	settings uint64
 	// This controller has made it, or heard its leader. A follower may have missed the latest settings.
 	leaderHeard bool
-	deleted     bool // it has logged its table's deletion, perhaps under a version that the catalog has missed
+	deleted     bool      // it has logged its table's deletion, perhaps under a version that the catalog has missed
+	cuts        wire.Cuts // the latest that any of its replicas has told of
 	figures
 	progress
 	history  split.History // of its load

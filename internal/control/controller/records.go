@@ -21,6 +21,7 @@ const (
 	levelKey             = "level"
 	lostKey              = "lost"
 	archiveKey           = "archive"
+	lastCutKey           = "last-cut"
 	backupSetsKey        = "backup-sets"
 	forgottenKey         = "forgotten"
 	decisionsPrefix      = "decisions/"       // a batch's number
@@ -95,6 +96,8 @@ func (s *Controller) load(key string, value []byte) (err error) {
 	case key == archiveKey:
 		s.Backups.archive = new(wire.ArchiveRecord)
 		return s.Backups.archive.UnmarshalVT(value)
+	case key == lastCutKey:
+		return s.BackupCuts.numbers.load(value)
 	case key == backupSetsKey:
 		return s.BackupSets.record.UnmarshalVT(value)
 	case key == forgottenKey:

@@ -80,6 +80,7 @@ func (s *Controller) observe(now time.Duration, t *table, status *wire.Partition
 	if seen.current {
 		s.lifecycle.hear(t, status)
 		s.indexes.hear(t)
+		s.BackupCuts.hear(t, status)
 	}
 	if seen.membersChanged {
 		s.directories.invalidate(t)

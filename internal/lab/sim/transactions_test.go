@@ -565,7 +565,7 @@ func TestABackupWaitsForWhatHasCommitted(t *testing.T) {
 		hash, items := hashOf(table, locked.key), -1
 		k := m.w.clients.claimants(table, hash)[0].process.workerOf(table.id)
 		k.post(func() {
-			k.shard.SnapshotItems(k.now(), table.id, keyspace.Range{First: hash, Last: hash}, func(s *partition.Snapshot, err error) {
+			k.shard.SnapshotItems(k.now(), table.id, keyspace.Range{First: hash, Last: hash}, nil, func(s *partition.Snapshot, err error) {
 				must(err)
 				defer s.Close()
 				items = 0

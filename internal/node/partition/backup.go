@@ -1,6 +1,10 @@
 package partition
 
 import (
+	"bytes"
+	"errors"
+	"iter"
+
 	"heatsink/internal/data/item"
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/node/store"
@@ -14,16 +18,31 @@ type Snapshot struct {
 	records [volumes]store.View
 	dedup   *wire.Dedup
 	hashes  keyspace.Range
+
+	undo  store.View // nil if nothing is to be undone
+	table uint64
+	scope wire.Cut_Scope
 }
 
+// ErrCutGone says that a partition has released a cut, or gone on to a later one.
+var ErrCutGone = errors.New("the partition is no longer at the backup's cut")
+
 // TakeSnapshot freezes what has been committed to the engine. The views are of one moment, since only the caller writes this partition.
-func TakeSnapshot(engine store.Engine, st *wire.PartitionState, hashes keyspace.Range) *Snapshot {
+// If there is a cut, the partition must have logged it, and have no lock left from before it.
+func TakeSnapshot(engine store.Engine, st *wire.PartitionState, hashes keyspace.Range, cut *wire.Cut) (*Snapshot, error) {
+	at := wire.Cuts(st.Cuts).In(cut.GetScope())
+	if cut != nil && (at.GetNumber() != cut.Number || at.GetStage() == wire.Cut_RELEASED) {
+		return nil, ErrCutGone
+	}
 	view := func(prefix []byte) store.View { return engine.View([]store.Span{store.Hashes(prefix, hashes)}) }
-	s := &Snapshot{view: view(store.Items.Key(st.Desc.Table)), dedup: st.Dedup.CloneVT(), hashes: hashes}
+	s := &Snapshot{view: view(store.Items.Key(st.Desc.Table)), dedup: st.Dedup.CloneVT(), hashes: hashes, table: st.Desc.Table}
 	for volume := range uint32(volumes) {
 		s.records[volume] = view(volumePrefix(st.Desc.Table, volume))
 	}
-	return s
+	if cut != nil && at.IsKept() {
+		s.undo, s.scope = view(undoPrefix(s.table, cut.Scope)), cut.Scope
+	}
+	return s, nil
 }
 
 // Hashes returns those whose items it holds.
@@ -31,10 +50,46 @@ func (s *Snapshot) Hashes() keyspace.Range { return s.hashes }
 
 // Each visits the items in order, with their sizes, until visit returns false.
 func (s *Snapshot) Each(visit func(e item.Entry, size int) bool) {
-	s.view.Each(func(key, value []byte) bool {
-		at, r := place(key), decodeRow(value)
-		return visit(item.Entry{Hash: at.hash(), Key: at.key(), Item: r.item}, r.size)
-	})
+	give := func(at place, value []byte) bool {
+		r := decodeRow(value)
+		return !r.exists() || visit(item.Entry{Hash: at.hash(), Key: at.key(), Item: r.item}, r.size)
+	}
+	nextOld, stop := iter.Pull2(s.oldRows)
+	defer stop()
+	oldAt, old, more := nextOld()
+	for at, value := range s.view.Each {
+		replaced := false
+		for ; more && bytes.Compare(oldAt, at) <= 0; oldAt, old, more = nextOld() {
+			replaced = bytes.Equal(oldAt, at)
+			if !give(oldAt, old) {
+				return
+			}
+		}
+		if !replaced && !give(at, value) {
+			return
+		}
+	}
+	for more && give(oldAt, old) {
+		oldAt, old, more = nextOld()
+	}
+}
+
+// oldRows yields, in order, the items that have changed since the cut, as they were.
+func (s *Snapshot) oldRows(yield func(place, []byte) bool) {
+	if s.undo != nil {
+		s.undo.Each(func(at, value []byte) bool {
+			hash, kind, key := splitUndoPlace(at)
+			return kind != kindOldRow || yield(placeOf(s.table, hash, key), value)
+		})
+	}
+}
+
+// undoes reports whether the write of a record has come since the cut.
+func (s *Snapshot) undoes(hash uint64, name []byte) (undone bool) {
+	if s.undo != nil {
+		_, undone = s.undo.Get(undoPlace(s.table, s.scope, hash, kindNewRecord, name))
+	}
+	return undone
 }
 
 // Dedup returns what the partition knew of the dates of its request IDs, or nil if it has had none.
@@ -49,7 +104,7 @@ func (s *Snapshot) EachRecord(last uint64, visit func(item.Entry) bool) {
 			if !wanted || hash > last {
 				return false
 			}
-			wanted = marked(value, barMark) || visit(item.Entry{Hash: hash, Key: name[:], Item: value})
+			wanted = marked(value, barMark) || s.undoes(hash, name[:]) || visit(item.Entry{Hash: hash, Key: name[:], Item: value})
 			return wanted
 		})
 	}
@@ -58,6 +113,9 @@ func (s *Snapshot) EachRecord(last uint64, visit func(item.Entry) bool) {
 // Close lets the engine forget it.
 func (s *Snapshot) Close() {
 	s.view.Close()
+	if s.undo != nil {
+		s.undo.Close()
+	}
 	for _, view := range s.records {
 		view.Close()
 	}

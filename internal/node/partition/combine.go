@@ -21,6 +21,7 @@ func (b Basis) Combine(stored []byte, writes []*wire.WriteCommand) *wire.WriteCo
 		for _, c := range w.Commitments {
 			all.Commitments = append(all.Commitments, withoutHosts(c))
 		}
+		all.Undo = joinUndo(all.Undo, w.Undo)
 		for r := range recordsIn(w) {
 			all.Records = records.pack(all.Records, r)
 		}

@@ -104,7 +104,8 @@ func untilPass(x *wire.Expiry, clockMs uint64, wallMs int64) (ms int64, ok bool)
 type passStep struct {
 	stretch
 	wire.PassStep
-	wallMs, guessMs int64 // see NextStep
+	wallMs, guessMs int64  // see NextStep
+	hiddenIn        uint32 // the scopes of the cuts that are kept
 }
 
 // deletes reports whether an item with this date is to go now.
@@ -137,6 +138,9 @@ func (p *passStep) read(disk store.Reader, st *wire.PartitionState, derived layo
 		old := load(disk, it.Place)
 		if p.deletes(expiryOf(st.Expiry.Attribute, old.item)) {
 			it = derived.swept(it.Place, old, it.Expiry)
+			if p.hiddenIn != 0 {
+				it.Undo = saveRow(disk, st.Desc.Table, it.Place, old.encode(), p.hiddenIn)
+			}
 			p.Due[i] = it
 		}
 		work += old.size + (len(it.Entries)+len(it.GlobalEntries))*writeWork
@@ -152,7 +156,7 @@ func (p *passStep) pass(date int64) {
 func (p *passStep) command(written writtenItems, claim func(place []byte) bool) *wire.PassStep {
 	p.Next, p.Due = p.next, slices.DeleteFunc(p.Due, written.has)
 	for _, it := range written.within(p.stretch, store.Expiries) {
-		if p.deletes(it.Expiry) {
+		if p.deletes(it.Expiry) && p.hiddenIn == 0 { // or else a backup may need its row, which the next pass will read
 			p.Due = append(p.Due, it)
 		} else {
 			p.pass(it.Expiry)
@@ -174,6 +178,7 @@ func applyPass(w store.Writer, st *wire.PartitionState, step *wire.PassStep) {
 	for _, it := range step.Due {
 		if it.Size > 0 {
 			replace(w, st, it.Place, deletionOf(it))
+			applyUndo(w, st.Desc.Table, place(it.Place).hash(), place(it.Place).key(), it.Undo)
 		} else {
 			w.Delete(refiled(it.Place, store.Expiries))
 		}

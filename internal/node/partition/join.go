@@ -22,6 +22,7 @@ func Join(w store.Writer, left, right *wire.PartitionState, joined *wire.Descrip
 	joinFeeds(left, right)
 	joinDedup(left, right)
 	joinDenials(left, right)
+	joinCuts(w, left, right)
 	if right.Transactions != nil {
 		raiseEpoch(left, right.Transactions.Epoch)
 	}

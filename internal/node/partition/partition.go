@@ -24,6 +24,7 @@
 //	Indexes   table index hash key     → size, projected item    (indexes.go)
 //	Requests  table volume hash name   → digest, units, result   (dedup.go)
 //	Requests  table volume hash date   → throttled retries       (denials.go)
+//	Undo      table scope hash kind …  → an old row, for a backup (undo.go)
 //
 // Request IDs are recorded for deduplication. A sweep is a command that does one short
 // step of upkeep. The steps make up a census, which counts the items after a split has left
@@ -48,7 +49,7 @@ type Outcome struct {
 	Index     string       // the name of that index
 	Underpaid bool         // no effect and no Body; it costs at least Units
 	NoRoom    bool         // no effect and no Body; see Basis.DisksFull
-	Waits     bool         // no effect and no Body: it is to be evaluated again once its item has no lock
+	Waits     bool         // no effect and no Body: it is to be evaluated again once its item has no lock, and CutAwaited is nil
 
 	inLock bool                   // see wire.StepResult
 	status wire.StepResult_Status // if the Body is a StepResult
@@ -78,6 +79,8 @@ func Apply(w store.Writer, st *wire.PartitionState, cmd *wire.Command) (took boo
 		return applyDenials(w, st, kind.Denials)
 	case *wire.Command_Transactions:
 		return applyTransactions(w, st, kind.Transactions)
+	case *wire.Command_Cut:
+		moveToCut(w, st, kind.Cut)
 	case *wire.Command_Load:
 		return applyLoad(w, st, kind.Load)
 	case *wire.Command_Pledge:
@@ -106,7 +109,7 @@ func catchUp(w store.Writer, st *wire.PartitionState) {
 }
 
 // Spans returns, in order, where all the data of the partition lies.
-// They depend only on its table, its range, and whether it has had transactions and each kind of index. A later state never has fewer.
+// They depend only on its table, its range, and whether it has had transactions, cuts and each kind of index. A later state never has fewer.
 func Spans(st *wire.PartitionState) []store.Span {
 	spans := []store.Span{familySpan(store.Items, st.Desc), familySpan(store.Expiries, st.Desc)}
 	if st.Feed != nil {
@@ -126,6 +129,11 @@ func Spans(st *wire.PartitionState) []store.Span {
 	}
 	for volume := range st.Denials.GetVolumes() {
 		spans = append(spans, denialSpan(st.Desc, uint32(volume)))
+	}
+	for _, scope := range wire.CutScopes {
+		if wire.Cuts(st.Cuts).In(scope) != nil {
+			spans = append(spans, undoSpan(st.Desc, scope))
+		}
 	}
 	return spans
 }

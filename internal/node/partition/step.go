@@ -37,7 +37,7 @@ func (b *Basis) EvaluateOn(disk store.Reader, req *wire.Request, it Item, paid u
 		return b.evaluateOwnLock(req, it, maxEffort)
 	case step.Releases(): // it is logged all the same, since only that shows that no later leader has the lock
 		return Evaluation{Command: b.inert(req), Effort: lookupEffort}
-	case it.Lock != nil:
+	case it.Lock != nil || CutAwaited(b.cuts, step) != nil:
 		return Evaluation{Outcome: Outcome{Waits: true}, Effort: visitEffort}
 	}
 	var e Evaluation
@@ -88,7 +88,7 @@ func (b *Basis) evaluateRead(req *wire.Request, stored []byte, paid uint32) Eval
 // statusOf takes what a step would have come to as a lone write.
 func (b *Basis) statusOf(disk store.Reader, req *wire.Request, o Outcome, logged bool) wire.StepResult_Status {
 	step := req.Step
-	void := step.Role != wire.Step_PREPARE && step.Epoch < b.epoch
+	void := step.Role != wire.Step_PREPARE && step.Epoch < b.epoch || b.missesCut(step)
 	if len(step.Locked) > 0 && (o.Replayed || void) {
 		if _, committed := disk.Get(commitmentPlace(b.table, req.Hash, step.Attempt)); committed {
 			return wire.StepResult_DECIDED
@@ -116,7 +116,7 @@ func hasFailed(body []byte) bool {
 
 // stepOutcome wraps an item's outcome in a wire.StepResult.
 func (b *Basis) stepOutcome(status wire.StepResult_Status, o Outcome) Outcome {
-	o.Body = marshal(&wire.StepResult{Status: status, Epoch: b.epoch, InLock: o.inLock && status == wire.StepResult_FAILED, Parts: []*wire.TransactionResult_Part{{Body: o.Body, Units: o.Units}}})
+	o.Body = marshal(&wire.StepResult{Status: status, Epoch: b.epoch, Cuts: b.cutsToTell(status), InLock: o.inLock && status == wire.StepResult_FAILED, Parts: []*wire.TransactionResult_Part{{Body: o.Body, Units: o.Units}}})
 	o.status = status
 	return o
 }
@@ -134,6 +134,7 @@ func (b *Basis) locking(req *wire.Request, write *wire.WriteCommand) *wire.Write
 		write.Change = &wire.Change{Row: write.Change.Row}
 	}
 	lock := &wire.Lock{Attempt: req.Step.Attempt, Epoch: req.Step.Epoch, Anchor: req.Step.Anchor, Write: marshal(write), Slow: req.PageStep == wire.PageStep_LATER_READ}
+	lock.Cuts = req.Step.Cuts
 	write = b.inert(req)
 	write.Lock = lock
 	return write

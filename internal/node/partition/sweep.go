@@ -101,7 +101,7 @@ func (s *Step) Read(disk store.Reader) {
 		s.census.read(disk, st, s.layout)
 	}
 	if wait, ok := untilPass(st.Expiry, s.clockMs, s.wallMs); ok && wait <= 0 {
-		s.pass = &passStep{wallMs: s.wallMs, guessMs: s.guessMs}
+		s.pass = &passStep{wallMs: s.wallMs, guessMs: s.guessMs, hiddenIn: hiddenIn(st.Cuts, nil)}
 		s.pass.read(disk, st, s.layout)
 	}
 }

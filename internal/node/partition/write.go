@@ -24,6 +24,7 @@ type Basis struct {
 
 	table           uint64
 	epoch           uint64 // of transactions
+	cuts            wire.Cuts
 	inUse           [volumes]bool
 	signed          [volumes]signedDates
 	forgottenUUIDMs uint64
@@ -38,7 +39,7 @@ type Basis struct {
 func BasisOf(st *wire.PartitionState, wallMs int64) Basis {
 	b := Basis{
 		Fence: st.Fence, table: st.Desc.Table, epoch: st.Transactions.GetEpoch(), forgottenUUIDMs: st.Dedup.GetForgottenUuidMs(),
-		forgottenSigned: st.Dedup.GetForgottenSigned(), denialsSpanMs: denialsSpanMs(st), layout: layoutOf(st), wallMs: wallMs,
+		forgottenSigned: st.Dedup.GetForgottenSigned(), denialsSpanMs: denialsSpanMs(st), layout: layoutOf(st), wallMs: wallMs, cuts: st.Cuts,
 	}
 	if b.layout.indexes != nil {
 		b.collection = collectionIn(st)
@@ -158,6 +159,7 @@ func applyWrite(w store.Writer, st *wire.PartitionState, cmd *wire.WriteCommand)
 			r.store(w, st)
 		}
 		applyStep(w, st, it)
+		applyUndo(w, st.Desc.Table, it.Hash, it.Key, it.Undo)
 	}
 	return true
 }

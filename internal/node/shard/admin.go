@@ -128,6 +128,8 @@ func (c adminCall) onLeader(now time.Duration) {
 	case *wire.AdminOp_SetSplitCredit:
 		credit := &wire.CreditCommand{Generation: desc.Generation, SplitCredit: kind.SetSplitCredit}
 		c.log(g, &wire.Command{Kind: &wire.Command_Credit{Credit: credit}})
+	case *wire.AdminOp_ReleaseCut:
+		c.log(g, cutCommand(g.s.cfg.Level, kind.ReleaseCut.At(wire.Cut_RELEASED)))
 	case *wire.AdminOp_Split:
 		if c.op.Hash == desc.First {
 			c.conclude(nil)

@@ -16,13 +16,17 @@ var (
 )
 
 // SnapshotItems freezes the table's items from the first hash on, as far as one partition reaches.
-// They are no older than the call: it logs an empty command, behind every write that has been
-// acknowledged, waits for the locks that are there by then, and looks once all that is on the disk.
+// They are no older than the cut, or without one than the call: it logs the cut or an empty command, behind every write
+// that has been acknowledged, waits for the locks that are there by then, and looks once all that is on the disk.
 // It calls done once, now or from a later call.
-func (s *Shard) SnapshotItems(now time.Duration, table uint64, hashes keyspace.Range, done func(*partition.Snapshot, error)) {
+func (s *Shard) SnapshotItems(now time.Duration, table uint64, hashes keyspace.Range, cut *wire.Cut, done func(*partition.Snapshot, error)) {
 	s.now = now
 	g := s.tables.holder(table, hashes.First)
-	logCommand(g, &wire.Command{}, func(err error) {
+	cmd := new(wire.Command)
+	if cut != nil {
+		cmd = cutCommand(s.cfg.Level, cut.At(wire.Cut_MADE))
+	}
+	logCommand(g, cmd, func(err error) {
 		if err != nil {
 			done(nil, err)
 			return
@@ -34,7 +38,7 @@ func (s *Shard) SnapshotItems(now time.Duration, table uint64, hashes keyspace.R
 				return
 			}
 			hashes.Last = min(hashes.Last, applied.Last, g.held.Last)
-			done(partition.TakeSnapshot(s.cfg.Engine, g.replica.State(), hashes), nil)
+			done(partition.TakeSnapshot(s.cfg.Engine, g.replica.State(), hashes, cut))
 		}
 		unlocked := func(gone bool) {
 			if gone {

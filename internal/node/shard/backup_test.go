@@ -17,7 +17,7 @@ var errUnanswered = errors.New("no answer")
 func (st *stage) snapshotItems(name string, from uint64) (counts map[uint64]int64, last uint64, err error) {
 	a, err := st.actors[name], errUnanswered
 	a.do(func() {
-		a.shard.SnapshotItems(st.now, testTable, keyspace.Range{First: from, Last: keyspace.All.Last}, func(s *partition.Snapshot, failure error) {
+		a.shard.SnapshotItems(st.now, testTable, keyspace.Range{First: from, Last: keyspace.All.Last}, nil, func(s *partition.Snapshot, failure error) {
 			if err = failure; err != nil {
 				return
 			}

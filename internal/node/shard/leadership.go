@@ -57,6 +57,7 @@ type leadership struct {
 	locks   locks
 	stamps  stamps
 	settler settler
+	cutter  cutter
 
 	feeding feeding // if the table has global indexes
 	entries entries // if it is one
@@ -82,7 +83,7 @@ type pendingRead struct {
 func newLeadership(g *group, term uint64) *leadership {
 	l := &leadership{g: g, s: g.s.server, term: term, since: g.s.now, inherited: horizon{at: g.s.now}}
 	l.writes.l, l.sweep.l, l.impatience.l, l.room.l = l, l, l, l
-	l.feeding.l, l.entries.l, l.locks.l, l.settler.l = l, l, l, l
+	l.feeding.l, l.entries.l, l.locks.l, l.settler.l, l.cutter.l = l, l, l, l, l
 	return l
 }
 

@@ -150,6 +150,7 @@ func (g *group) status() *wire.PartitionStatus {
 	status := &wire.PartitionStatus{
 		Route: g.route(), Leading: g.leads(), WaitingFor: wait.For, NeedsControl: wait.NeedsControl, Recovering: wait.Recovering,
 		SettingsVersion: st.GetSettings().GetVersion(), Deleted: st.GetSettings().GetDeleted(), Bytes: st.GetBytes(), Items: st.GetItems(), Indexes: wire.AddCounts(nil, st.GetIndexes()),
+		Cuts: st.GetCuts(),
 	}
 	if status.Leading {
 		status.CatchingUp = !g.replica.AsLeader().Established()

@@ -275,6 +275,7 @@ func (s *server) write(g *group, c *call) {
 	} else if c.ticket.Hot && g.replica.AsLeader().SlowsHotKeys(s.now) {
 		s.refuse(c, wire.Refusal_HOT_KEY, busyRetry)
 	} else if !g.lead.impatience.refuses(c) && s.admitBulk(c, g.replica.State()) {
+		g.lead.cutter.yieldRoom()
 		c.wait(s.now, 0)
 		g.lead.writes.add(c)
 	}
@@ -333,10 +334,10 @@ func (s *server) written(c *call, took bool, r result) {
 	case !took:
 		s.route(c)
 	case r.outcome.Waits:
-		if g := s.tables.holder(c.req.Table, c.req.Hash); g.leads() {
-			g.lead.locks.block(c)
-		} else {
+		if g := s.tables.holder(c.req.Table, c.req.Hash); !g.leads() {
 			s.route(c)
+		} else if !g.lead.cutter.delays(c) {
+			g.lead.locks.block(c)
 		}
 	case r.outcome.Index != "":
 		s.stats.Refused[r.outcome.Refusal]++

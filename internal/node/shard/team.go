@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"heatsink/internal/fairness/queue"
@@ -38,6 +39,9 @@ func formTeam(s *server, g *group, from Client, req *wire.Request) {
 	t := &team{s: s, client: from, id: req.Id}
 	t.result.Parts = make([]*wire.TransactionResult_Part, 1+len(step.Others))
 	shared := &wire.Step{Role: step.Role, Attempt: step.Attempt, Epoch: step.Epoch, Digest: step.Digest, Reads: step.Reads, PatienceMs: step.PatienceMs, Insists: step.Insists}
+	if len(step.Locked) > 0 { // the members must all be void or none, even if the step names no cut
+		shared.Cuts = cmp.Or(step.Cuts, new(wire.CutNumbers))
+	}
 	body := req.Body
 	req.Id, req.Body, req.Step = 0, nil, nil
 	for i, it := range step.Others {
@@ -151,6 +155,7 @@ func (t *team) Reply(r *wire.Reply, flow queue.Flow) {
 			r.Body = encodeResult(&own)
 		} else {
 			t.result.Status, t.result.Epoch, t.result.Parts[r.Id] = max(t.result.Status, own.Status), own.Epoch, own.Parts[0]
+			t.result.Cuts = cmp.Or(own.Cuts, t.result.Cuts)
 			if t.answered < len(t.result.Parts) {
 				return
 			}
@@ -190,5 +195,6 @@ func (j teamJob) run(disk store.Reader, effort int) bool {
 		requests[i], each[i], effort = it.calls[0].req, &it.evaluations[0], effort-it.evaluations[0].Effort
 	}
 	j.entry, j.ran = j.basis.Together(requests, each), true
+	j.addUndo(disk)
 	return true
 }

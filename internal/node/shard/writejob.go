@@ -46,6 +46,7 @@ type itemWrites struct {
 	queue *itemQueue
 	item  cached.Lookup
 	lock  *wire.Lock
+	saved uint32 // see partition.Basis.AddUndo
 	calls []*call
 	paid  []uint32
 
@@ -97,6 +98,9 @@ func (j *writeJob) handOut() {
 		if it.item.Key = it.queue.place; st.Transactions != nil || it.queue.locking > 0 {
 			it.lock = l.locks.logged(it.queue.place)
 		}
+		if j.basis.KeepsCut() {
+			it.saved = it.queue.saved(st.Fence)
+		}
 		if it.item.Value, it.item.Known = it.queue.logged(st.Fence); !it.item.Known {
 			l.s.host.disk.Begin(&it.item)
 		}
@@ -118,6 +122,7 @@ func (j *writeJob) run(disk store.Reader, effort int) bool {
 	if len(j.items[0].evaluations) == 0 || !whole && effort < share {
 		return false
 	}
+	j.addUndo(disk)
 	if j.combined {
 		j.combine()
 	}
@@ -157,6 +162,15 @@ func (it *itemWrites) evaluate(disk store.Reader, basis *partition.Basis, work *
 		work.next = work.left
 	}
 	return len(it.evaluations) == len(it.calls)
+}
+
+// addUndo follows the last change to the job's evaluations.
+func (j *writeJob) addUndo(disk store.Reader) {
+	if j.basis.KeepsCut() {
+		for _, it := range j.items {
+			j.basis.AddUndo(disk, partition.Item{Row: it.before, Lock: it.lock}, it.saved, it.evaluations)
+		}
+	}
 }
 
 // commands yields what each write would log by itself.
@@ -244,7 +258,7 @@ func (j *writeJob) putBack() {
 // payForEntry charges the ceiling for a crowd's entry: a unit for each KiB, and at least one. Results that are replayed count as read.
 // If there is no room for that, it reports false, and as a rule the writes start again as lone ones, of which admission refuses most.
 func (j *writeJob) payForEntry() bool {
-	l, units := j.l, float64(j.entry.SizeVT())/item.WriteUnitBytes
+	l, units := j.l, float64(pricedBytes(j.entry))/item.WriteUnitBytes
 	tickets := make([]*admission.Ticket, 0, j.writes)
 	var prices float64
 	for _, it := range j.items {
@@ -281,6 +295,15 @@ func (j *writeJob) payForEntry() bool {
 	}
 	j.discard()
 	return false
+}
+
+// pricedBytes leaves out what an entry, which may be nil, holds for a backup, since that must get no write refused.
+func pricedBytes(entry *wire.WriteCommand) int {
+	bytes := entry.SizeVT() - entry.GetUndo().SizeVT()
+	for _, it := range entry.GetOtherItems() {
+		bytes -= it.Undo.SizeVT()
+	}
+	return bytes
 }
 
 // propose logs together all that has been evaluated since the group's last turn.

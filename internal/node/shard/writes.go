@@ -211,6 +211,16 @@ func (q *itemQueue) logged(fence uint64) (row []byte, changed bool) {
 	return nil, false
 }
 
+// saved returns the scopes of the cuts for which those writes keep the item's old row.
+func (q *itemQueue) saved(fence uint64) (scopes uint32) {
+	for _, w := range q.unapplied {
+		if w.Fence == fence {
+			scopes |= w.Undo.GetRowScopes()
+		}
+	}
+	return scopes
+}
+
 // applied takes one of this leader's entries, whether or not it had an effect.
 func (w *writeQueues) applied(cmd *wire.WriteCommand, took bool) {
 	for it := range cmd.Items {

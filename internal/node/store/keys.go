@@ -26,6 +26,7 @@ const (
 	Replicas     Family = 'p' // table, partition, one byte: a replica's records
 	Requests     Family = 'r' // table, …: the results of recent writes
 	Tables       Family = 't' // table, one byte: what the node knows of a whole table
+	Undo         Family = 'u' // table, one byte for the scope, hash, …: what hides later writes from a backup
 )
 
 // Key returns the family's byte and then each number, big-endian so that keys sort as numbers do.
@@ -65,7 +66,7 @@ func (s Span) Contains(key []byte) bool {
 // TableSpans returns the spans of a table's data and replicas: all of it but its family of Tables.
 func TableSpans(table uint64) []Span {
 	var spans []Span
-	for _, f := range []Family{Items, Expiries, Changes, Locators, Transactions, Indexes, Log, Replicas, Requests} {
+	for _, f := range []Family{Items, Expiries, Changes, Locators, Transactions, Indexes, Log, Replicas, Requests, Undo} {
 		spans = append(spans, Under(f.Key(table)))
 	}
 	return spans

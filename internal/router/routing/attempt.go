@@ -26,6 +26,7 @@ const (
 type attempt struct {
 	*transaction
 	id, epoch uint64
+	cuts      map[uint64]*wire.CutNumbers // by table
 	deciders  []*part
 	hot, cold []*part       // yet to be prepared
 	failing   []*part       // those of locked whose failures are not yet on record
@@ -61,6 +62,9 @@ func (t *transaction) try() {
 		return
 	}
 	a.epoch = a.deciders[0].table.epoch
+	if len(a.deciders) < len(t.parts) {
+		a.cuts = chooseCuts(t.parts)
+	}
 	a.prepare()
 }
 
@@ -122,6 +126,7 @@ func (a *attempt) prepare() {
 	for _, p := range wave {
 		step := a.step(wire.Step_PREPARE, len(wave) == 1 && a.inTurn(wave))
 		step.Anchor, step.Insists = anchor, a.heat(p) > 0 || !a.writes || a.heat(a.deciders[0]) > 0
+		step.Cuts = a.cuts[p.table.id]
 		req := a.request(p, wire.Request_WRITE, step)
 		// It is a hot key's load, and so gives way in windows and inboxes. Its leader still admits it by its own key.
 		req.Announced = req.Announced || a.deciders[0].req.PaysFirst()
@@ -157,6 +162,9 @@ func (a *attempt) prepared(p *part, reply *wire.Reply) {
 	case final(status):
 		p.result, a.status = result.Parts[0], max(a.status, status)
 	default:
+		if status == wire.StepResult_VOID { // an earlier try may have come before the cut
+			a.locked = append(a.locked, p)
+		}
 		if a.learn(p, result); a.stopped == nil {
 			a.stopped = p
 		}
@@ -176,6 +184,7 @@ func (a *attempt) prepared(p *part, reply *wire.Reply) {
 
 // learn takes the reason for which a step was sent back.
 func (a *attempt) learn(p *part, result *wire.StepResult) {
+	p.table.cuts.learn(result)
 	switch result.Status {
 	case wire.StepResult_CONFLICT:
 		p.contended = true
@@ -216,6 +225,7 @@ func (a *attempt) decide() {
 			step.Locked = append(step.Locked, p.party())
 		}
 	}
+	step.Cuts = a.cuts[anchor.table.id]
 	var c *call
 	c = a.send(anchor, a.request(anchor, wire.Request_WRITE, step), a.deadline, func(reply *wire.Reply) {
 		a.decided(role == wire.Step_DECIDE, reply, c.outcome.inDoubt())

@@ -31,6 +31,7 @@ type Table struct {
 	dropped    atomic.Bool
 	shortUntil time.Duration // transactions' steps have lately waited for its tokens, or got none
 	epoch      uint64        // of transactions: the latest that any of its partitions has told of
+	cuts       knownCuts
 
 	refreshing  bool
 	nextRefresh time.Duration

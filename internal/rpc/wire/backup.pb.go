@@ -30,6 +30,7 @@ type ExportRequest struct {
 	Table         uint64                 `protobuf:"fixed64,3,opt,name=table,proto3" json:"table,omitempty"`
 	First         uint64                 `protobuf:"fixed64,4,opt,name=first,proto3" json:"first,omitempty"`
 	Last          uint64                 `protobuf:"fixed64,5,opt,name=last,proto3" json:"last,omitempty"`
+	Cut           *Cut                   `protobuf:"bytes,610,opt,name=cut,proto3" json:"cut,omitempty"` // absent below level 4. The call is ABORTED if the partition can no longer be copied at it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -97,6 +98,13 @@ func (x *ExportRequest) GetLast() uint64 {
 		return x.Last
 	}
 	return 0
+}
+
+func (x *ExportRequest) GetCut() *Cut {
+	if x != nil {
+		return x.Cut
+	}
+	return nil
 }
 
 type LoadRequest struct {
@@ -430,13 +438,14 @@ var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
 	"\n" +
-	"\fbackup.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\"y\n" +
+	"\fbackup.proto\x12\vheatsink.v1\x1a\tcut.proto\x1a\x0fpartition.proto\"\x9e\x01\n" +
 	"\rExportRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\tR\x06backup\x12\x14\n" +
 	"\x05table\x18\x03 \x01(\x06R\x05table\x12\x14\n" +
 	"\x05first\x18\x04 \x01(\x06R\x05first\x12\x12\n" +
-	"\x04last\x18\x05 \x01(\x06R\x04last\"\x83\x01\n" +
+	"\x04last\x18\x05 \x01(\x06R\x04last\x12#\n" +
+	"\x03cut\x18\xe2\x04 \x01(\v2\x10.heatsink.v1.CutR\x03cut\"\x83\x01\n" +
 	"\vLoadRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\tR\x06backup\x12\x14\n" +
@@ -486,23 +495,25 @@ var file_backup_proto_goTypes = []any{
 	(*BackupManifest)(nil), // 3: heatsink.v1.BackupManifest
 	(*BackupSegment)(nil),  // 4: heatsink.v1.BackupSegment
 	(*BackupFile)(nil),     // 5: heatsink.v1.BackupFile
-	(*Dedup)(nil),          // 6: heatsink.v1.Dedup
+	(*Cut)(nil),            // 6: heatsink.v1.Cut
+	(*Dedup)(nil),          // 7: heatsink.v1.Dedup
 }
 var file_backup_proto_depIdxs = []int32{
-	4, // 0: heatsink.v1.LoadRequest.segment:type_name -> heatsink.v1.BackupSegment
-	4, // 1: heatsink.v1.BackupManifest.segments:type_name -> heatsink.v1.BackupSegment
-	5, // 2: heatsink.v1.BackupSegment.files:type_name -> heatsink.v1.BackupFile
-	5, // 3: heatsink.v1.BackupSegment.record_files:type_name -> heatsink.v1.BackupFile
-	6, // 4: heatsink.v1.BackupSegment.dedup:type_name -> heatsink.v1.Dedup
-	0, // 5: heatsink.v1.BackupAgent.Export:input_type -> heatsink.v1.ExportRequest
-	1, // 6: heatsink.v1.BackupAgent.Load:input_type -> heatsink.v1.LoadRequest
-	4, // 7: heatsink.v1.BackupAgent.Export:output_type -> heatsink.v1.BackupSegment
-	2, // 8: heatsink.v1.BackupAgent.Load:output_type -> heatsink.v1.LoadResult
-	7, // [7:9] is the sub-list for method output_type
-	5, // [5:7] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 0: heatsink.v1.ExportRequest.cut:type_name -> heatsink.v1.Cut
+	4, // 1: heatsink.v1.LoadRequest.segment:type_name -> heatsink.v1.BackupSegment
+	4, // 2: heatsink.v1.BackupManifest.segments:type_name -> heatsink.v1.BackupSegment
+	5, // 3: heatsink.v1.BackupSegment.files:type_name -> heatsink.v1.BackupFile
+	5, // 4: heatsink.v1.BackupSegment.record_files:type_name -> heatsink.v1.BackupFile
+	7, // 5: heatsink.v1.BackupSegment.dedup:type_name -> heatsink.v1.Dedup
+	0, // 6: heatsink.v1.BackupAgent.Export:input_type -> heatsink.v1.ExportRequest
+	1, // 7: heatsink.v1.BackupAgent.Load:input_type -> heatsink.v1.LoadRequest
+	4, // 8: heatsink.v1.BackupAgent.Export:output_type -> heatsink.v1.BackupSegment
+	2, // 9: heatsink.v1.BackupAgent.Load:output_type -> heatsink.v1.LoadResult
+	8, // [8:10] is the sub-list for method output_type
+	6, // [6:8] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -510,6 +521,7 @@ func file_backup_proto_init() {
 	if File_backup_proto != nil {
 		return
 	}
+	file_cut_proto_init()
 	file_partition_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

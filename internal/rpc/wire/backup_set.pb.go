@@ -379,8 +379,10 @@ func (x *BackupSetMembers) GetMembers() []*BackupSetMember {
 // BackupSetRecord is all that the catalog holds of sets.
 type BackupSetRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Current       *BackupSet             `protobuf:"bytes,1,opt,name=current,proto3" json:"current,omitempty"`   // the one that is being made or deleted, if any
-	Schedule      *BackupSchedule        `protobuf:"bytes,2,opt,name=schedule,proto3" json:"schedule,omitempty"` // absent until control has been given one
+	Current       *BackupSet             `protobuf:"bytes,1,opt,name=current,proto3" json:"current,omitempty"`                              // the one that is being made or deleted, if any
+	Schedule      *BackupSchedule        `protobuf:"bytes,2,opt,name=schedule,proto3" json:"schedule,omitempty"`                            // absent until control has been given one
+	Cut           uint64                 `protobuf:"varint,610,opt,name=cut,proto3" json:"cut,omitempty"`                                   // the number of that at which the current set is being made; zero if it began below level 4
+	LastStarted   string                 `protobuf:"bytes,611,opt,name=last_started,json=lastStarted,proto3" json:"last_started,omitempty"` // with a cut: the name of the last table that has been given its job
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -427,6 +429,20 @@ func (x *BackupSetRecord) GetSchedule() *BackupSchedule {
 		return x.Schedule
 	}
 	return nil
+}
+
+func (x *BackupSetRecord) GetCut() uint64 {
+	if x != nil {
+		return x.Cut
+	}
+	return 0
+}
+
+func (x *BackupSetRecord) GetLastStarted() string {
+	if x != nil {
+		return x.LastStarted
+	}
+	return ""
 }
 
 type BackupSchedule struct {
@@ -692,10 +708,12 @@ const file_backup_set_proto_rawDesc = "" +
 	"\n" +
 	"\x06MISSED\x10\x03\"J\n" +
 	"\x10BackupSetMembers\x126\n" +
-	"\amembers\x18\x01 \x03(\v2\x1c.heatsink.v1.BackupSetMemberR\amembers\"|\n" +
+	"\amembers\x18\x01 \x03(\v2\x1c.heatsink.v1.BackupSetMemberR\amembers\"\xb3\x01\n" +
 	"\x0fBackupSetRecord\x120\n" +
 	"\acurrent\x18\x01 \x01(\v2\x16.heatsink.v1.BackupSetR\acurrent\x127\n" +
-	"\bschedule\x18\x02 \x01(\v2\x1b.heatsink.v1.BackupScheduleR\bschedule\"T\n" +
+	"\bschedule\x18\x02 \x01(\v2\x1b.heatsink.v1.BackupScheduleR\bschedule\x12\x11\n" +
+	"\x03cut\x18\xe2\x04 \x01(\x04R\x03cut\x12\"\n" +
+	"\flast_started\x18\xe3\x04 \x01(\tR\vlastStarted\"T\n" +
 	"\x0eBackupSchedule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
 	"\bbegun_ms\x18\x02 \x01(\x03R\abegunMs\x12\x17\n" +

@@ -98,6 +98,8 @@ func (m *BackupSetRecord) CloneVT() *BackupSetRecord {
 	r := new(BackupSetRecord)
 	r.Current = m.Current.CloneVT()
 	r.Schedule = m.Schedule.CloneVT()
+	r.Cut = m.Cut
+	r.LastStarted = m.LastStarted
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -318,6 +320,12 @@ func (this *BackupSetRecord) EqualVT(that *BackupSetRecord) bool {
 		return false
 	}
 	if !this.Schedule.EqualVT(that.Schedule) {
+		return false
+	}
+	if this.Cut != that.Cut {
+		return false
+	}
+	if this.LastStarted != that.LastStarted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -690,6 +698,22 @@ func (m *BackupSetRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LastStarted) > 0 {
+		i -= len(m.LastStarted)
+		copy(dAtA[i:], m.LastStarted)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LastStarted)))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0x9a
+	}
+	if m.Cut != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cut))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Schedule != nil {
 		size, err := m.Schedule.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1022,6 +1046,13 @@ func (m *BackupSetRecord) SizeVT() (n int) {
 	if m.Schedule != nil {
 		l = m.Schedule.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Cut != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Cut))
+	}
+	l = len(m.LastStarted)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1761,6 +1792,57 @@ func (m *BackupSetRecord) UnmarshalVT(dAtA []byte) error {
 			if err := m.Schedule.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 610:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cut", wireType)
+			}
+			m.Cut = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Cut |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 611:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastStarted", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastStarted = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

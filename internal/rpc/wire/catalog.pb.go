@@ -781,6 +781,7 @@ type BackupJob struct {
 	By              string                 `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"`                                                      // the access key that started it
 	KeepsName       bool                   `protobuf:"varint,45,opt,name=keeps_name,json=keepsName,proto3" json:"keeps_name,omitempty"`                     // a restore under the name that was backed up, which retries of the old table's writes can reach
 	ForgottenUuidMs uint64                 `protobuf:"varint,46,opt,name=forgotten_uuid_ms,json=forgottenUuidMs,proto3" json:"forgotten_uuid_ms,omitempty"` // for a restore without request IDs: the latest date of a UUIDv7 whose write the backup may hold
+	Cut             *Cut                   `protobuf:"bytes,610,opt,name=cut,proto3" json:"cut,omitempty"`                                                  // at which it is WRITING, once it has one
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -862,6 +863,13 @@ func (x *BackupJob) GetForgottenUuidMs() uint64 {
 		return x.ForgottenUuidMs
 	}
 	return 0
+}
+
+func (x *BackupJob) GetCut() *Cut {
+	if x != nil {
+		return x.Cut
+	}
+	return nil
 }
 
 type NodeRecord struct {
@@ -1353,7 +1361,7 @@ var File_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\rcatalog.proto\x12\vheatsink.v1\x1a\rcontrol.proto\x1a\n" +
+	"\rcatalog.proto\x12\vheatsink.v1\x1a\rcontrol.proto\x1a\tcut.proto\x1a\n" +
 	"node.proto\x1a\x0fpartition.proto\"\x94\x04\n" +
 	"\x0fCatalogStanding\x12\x1a\n" +
 	"\bcontrols\x18\x01 \x03(\tR\bcontrols\x12\x16\n" +
@@ -1414,7 +1422,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\achanged\x18\x03 \x01(\x04R\achanged\x12\x1d\n" +
 	"\n" +
 	"deleted_by\x18\x04 \x01(\x06R\tdeletedBy\x12#\n" +
-	"\rwrites_listed\x18\x05 \x01(\bR\fwritesListed\"\xb9\x02\n" +
+	"\rwrites_listed\x18\x05 \x01(\bR\fwritesListed\"\xde\x02\n" +
 	"\tBackupJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x122\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x1c.heatsink.v1.BackupJob.StageR\x05stage\x12+\n" +
@@ -1424,7 +1432,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\x02by\x18\x05 \x01(\tR\x02by\x12\x1d\n" +
 	"\n" +
 	"keeps_name\x18- \x01(\bR\tkeepsName\x12*\n" +
-	"\x11forgotten_uuid_ms\x18. \x01(\x04R\x0fforgottenUuidMs\"A\n" +
+	"\x11forgotten_uuid_ms\x18. \x01(\x04R\x0fforgottenUuidMs\x12#\n" +
+	"\x03cut\x18\xe2\x04 \x01(\v2\x10.heatsink.v1.CutR\x03cut\"A\n" +
 	"\x05Stage\x12\v\n" +
 	"\aWRITING\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1517,13 +1526,14 @@ var file_catalog_proto_goTypes = []any{
 	(*Directory)(nil),       // 21: heatsink.v1.Directory
 	(*Usage)(nil),           // 22: heatsink.v1.Usage
 	(*Backup)(nil),          // 23: heatsink.v1.Backup
-	(*Identity)(nil),        // 24: heatsink.v1.Identity
-	(*Membership)(nil),      // 25: heatsink.v1.Membership
-	(*AccessKey)(nil),       // 26: heatsink.v1.AccessKey
-	(*Revocations)(nil),     // 27: heatsink.v1.Revocations
-	(*Rejection)(nil),       // 28: heatsink.v1.Rejection
-	(*DateRange)(nil),       // 29: heatsink.v1.DateRange
-	(*Empty)(nil),           // 30: heatsink.v1.Empty
+	(*Cut)(nil),             // 24: heatsink.v1.Cut
+	(*Identity)(nil),        // 25: heatsink.v1.Identity
+	(*Membership)(nil),      // 26: heatsink.v1.Membership
+	(*AccessKey)(nil),       // 27: heatsink.v1.AccessKey
+	(*Revocations)(nil),     // 28: heatsink.v1.Revocations
+	(*Rejection)(nil),       // 29: heatsink.v1.Rejection
+	(*DateRange)(nil),       // 30: heatsink.v1.DateRange
+	(*Empty)(nil),           // 31: heatsink.v1.Empty
 }
 var file_catalog_proto_depIdxs = []int32{
 	0,  // 0: heatsink.v1.CatalogStanding.vouched:type_name -> heatsink.v1.Vouched
@@ -1536,29 +1546,30 @@ var file_catalog_proto_depIdxs = []int32{
 	21, // 7: heatsink.v1.StrayTable.directory:type_name -> heatsink.v1.Directory
 	1,  // 8: heatsink.v1.BackupJob.stage:type_name -> heatsink.v1.BackupJob.Stage
 	23, // 9: heatsink.v1.BackupJob.backup:type_name -> heatsink.v1.Backup
-	24, // 10: heatsink.v1.NodeRecord.node:type_name -> heatsink.v1.Identity
-	25, // 11: heatsink.v1.NodeRecord.membership:type_name -> heatsink.v1.Membership
-	26, // 12: heatsink.v1.Keyring.keys:type_name -> heatsink.v1.AccessKey
-	13, // 13: heatsink.v1.Keyring.calls:type_name -> heatsink.v1.KeyCall
-	27, // 14: heatsink.v1.Keyring.revocations:type_name -> heatsink.v1.Revocations
-	28, // 15: heatsink.v1.Decision.rejection:type_name -> heatsink.v1.Rejection
-	14, // 16: heatsink.v1.DecisionBatch.decisions:type_name -> heatsink.v1.Decision
-	29, // 17: heatsink.v1.ForgottenDates.signed:type_name -> heatsink.v1.DateRange
-	30, // 18: heatsink.v1.Catalog.Standing:input_type -> heatsink.v1.Empty
-	4,  // 19: heatsink.v1.Catalog.Join:input_type -> heatsink.v1.CatalogJoin
-	5,  // 20: heatsink.v1.Catalog.Promote:input_type -> heatsink.v1.CatalogMember
-	30, // 21: heatsink.v1.Catalog.Verify:input_type -> heatsink.v1.Empty
-	3,  // 22: heatsink.v1.Catalog.Pledge:input_type -> heatsink.v1.CatalogPledge
-	2,  // 23: heatsink.v1.Catalog.Standing:output_type -> heatsink.v1.CatalogStanding
-	6,  // 24: heatsink.v1.Catalog.Join:output_type -> heatsink.v1.CatalogRoster
-	30, // 25: heatsink.v1.Catalog.Promote:output_type -> heatsink.v1.Empty
-	30, // 26: heatsink.v1.Catalog.Verify:output_type -> heatsink.v1.Empty
-	30, // 27: heatsink.v1.Catalog.Pledge:output_type -> heatsink.v1.Empty
-	23, // [23:28] is the sub-list for method output_type
-	18, // [18:23] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	24, // 10: heatsink.v1.BackupJob.cut:type_name -> heatsink.v1.Cut
+	25, // 11: heatsink.v1.NodeRecord.node:type_name -> heatsink.v1.Identity
+	26, // 12: heatsink.v1.NodeRecord.membership:type_name -> heatsink.v1.Membership
+	27, // 13: heatsink.v1.Keyring.keys:type_name -> heatsink.v1.AccessKey
+	13, // 14: heatsink.v1.Keyring.calls:type_name -> heatsink.v1.KeyCall
+	28, // 15: heatsink.v1.Keyring.revocations:type_name -> heatsink.v1.Revocations
+	29, // 16: heatsink.v1.Decision.rejection:type_name -> heatsink.v1.Rejection
+	14, // 17: heatsink.v1.DecisionBatch.decisions:type_name -> heatsink.v1.Decision
+	30, // 18: heatsink.v1.ForgottenDates.signed:type_name -> heatsink.v1.DateRange
+	31, // 19: heatsink.v1.Catalog.Standing:input_type -> heatsink.v1.Empty
+	4,  // 20: heatsink.v1.Catalog.Join:input_type -> heatsink.v1.CatalogJoin
+	5,  // 21: heatsink.v1.Catalog.Promote:input_type -> heatsink.v1.CatalogMember
+	31, // 22: heatsink.v1.Catalog.Verify:input_type -> heatsink.v1.Empty
+	3,  // 23: heatsink.v1.Catalog.Pledge:input_type -> heatsink.v1.CatalogPledge
+	2,  // 24: heatsink.v1.Catalog.Standing:output_type -> heatsink.v1.CatalogStanding
+	6,  // 25: heatsink.v1.Catalog.Join:output_type -> heatsink.v1.CatalogRoster
+	31, // 26: heatsink.v1.Catalog.Promote:output_type -> heatsink.v1.Empty
+	31, // 27: heatsink.v1.Catalog.Verify:output_type -> heatsink.v1.Empty
+	31, // 28: heatsink.v1.Catalog.Pledge:output_type -> heatsink.v1.Empty
+	24, // [24:29] is the sub-list for method output_type
+	19, // [19:24] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -1567,6 +1578,7 @@ func file_catalog_proto_init() {
 		return
 	}
 	file_control_proto_init()
+	file_cut_proto_init()
 	file_node_proto_init()
 	file_partition_proto_init()
 	type x struct{}

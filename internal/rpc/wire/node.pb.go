@@ -1758,6 +1758,7 @@ type AdminOp struct {
 	//	*AdminOp_KeepRevocations
 	//	*AdminOp_DescribeHeat
 	//	*AdminOp_Merge
+	//	*AdminOp_ReleaseCut
 	Kind          isAdminOp_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1972,6 +1973,15 @@ func (x *AdminOp) GetMerge() *MergeOrder {
 	return nil
 }
 
+func (x *AdminOp) GetReleaseCut() *Cut {
+	if x != nil {
+		if x, ok := x.Kind.(*AdminOp_ReleaseCut); ok {
+			return x.ReleaseCut
+		}
+	}
+	return nil
+}
+
 type isAdminOp_Kind interface {
 	isAdminOp_Kind()
 }
@@ -2040,6 +2050,10 @@ type AdminOp_Merge struct {
 	Merge *MergeOrder `protobuf:"bytes,50,opt,name=merge,proto3,oneof"` // leader: take in the next partition; answered once begun
 }
 
+type AdminOp_ReleaseCut struct {
+	ReleaseCut *Cut `protobuf:"bytes,610,opt,name=release_cut,json=releaseCut,proto3,oneof"` // leader: no backup needs it
+}
+
 func (*AdminOp_Create) isAdminOp_Kind() {}
 
 func (*AdminOp_Configure) isAdminOp_Kind() {}
@@ -2071,6 +2085,8 @@ func (*AdminOp_KeepRevocations) isAdminOp_Kind() {}
 func (*AdminOp_DescribeHeat) isAdminOp_Kind() {}
 
 func (*AdminOp_Merge) isAdminOp_Kind() {}
+
+func (*AdminOp_ReleaseCut) isAdminOp_Kind() {}
 
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2569,6 +2585,7 @@ type PartitionStatus struct {
 	NeedsControl    bool                   `protobuf:"varint,20,opt,name=needs_control,json=needsControl,proto3" json:"needs_control,omitempty"` // it can't recover without control's descriptor
 	CatchingUp      bool                   `protobuf:"varint,100,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`      // it leads, but has yet to apply all that its predecessors committed
 	Deleted         bool                   `protobuf:"varint,101,opt,name=deleted,proto3" json:"deleted,omitempty"`                              // it has logged its table's deletion, and so applies no later settings
+	Cuts            []*Cut                 `protobuf:"bytes,610,rep,name=cuts,proto3" json:"cuts,omitempty"`                                     // as in PartitionState
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2713,6 +2730,13 @@ func (x *PartitionStatus) GetDeleted() bool {
 		return x.Deleted
 	}
 	return false
+}
+
+func (x *PartitionStatus) GetCuts() []*Cut {
+	if x != nil {
+		return x.Cuts
+	}
+	return nil
 }
 
 // A NodeReport goes to control about once a second. Unless it is full, it names
@@ -3249,8 +3273,8 @@ var File_node_proto protoreflect.FileDescriptor
 const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"node.proto\x12\vheatsink.v1\x1a\n" +
-	"feed.proto\x1a\x10settlement.proto\x1a\vindex.proto\x1a\x0fpartition.proto\x1a\rrequest.proto\x1a\x0fadmission.proto\x1a\rreplica.proto\x1a\rheatmap.proto\x1a\vlevel.proto\"N\n" +
+	"node.proto\x12\vheatsink.v1\x1a\x0fadmission.proto\x1a\tcut.proto\x1a\n" +
+	"feed.proto\x1a\rheatmap.proto\x1a\vindex.proto\x1a\vlevel.proto\x1a\x0fpartition.proto\x1a\rreplica.proto\x1a\rrequest.proto\x1a\x10settlement.proto\"N\n" +
 	"\bIdentity\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x06R\x05store\x12\x12\n" +
@@ -3404,7 +3428,7 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"leaderless\x18\x03 \x01(\rR\n" +
 	"leaderless\x12\x18\n" +
-	"\awaiting\x18\x04 \x01(\tR\awaiting\"\xc8\a\n" +
+	"\awaiting\x18\x04 \x01(\tR\awaiting\"\xfe\a\n" +
 	"\aAdminOp\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x1e\n" +
@@ -3431,7 +3455,9 @@ const file_node_proto_rawDesc = "" +
 	"\x06recall\x18d \x01(\v2\x13.heatsink.v1.RecallH\x00R\x06recall\x12F\n" +
 	"\x10keep_revocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsH\x00R\x0fkeepRevocations\x12@\n" +
 	"\rdescribe_heat\x18\x1e \x01(\v2\x19.heatsink.v1.HeatQuestionH\x00R\fdescribeHeat\x12/\n" +
-	"\x05merge\x182 \x01(\v2\x17.heatsink.v1.MergeOrderH\x00R\x05mergeB\x06\n" +
+	"\x05merge\x182 \x01(\v2\x17.heatsink.v1.MergeOrderH\x00R\x05merge\x124\n" +
+	"\vrelease_cut\x18\xe2\x04 \x01(\v2\x10.heatsink.v1.CutH\x00R\n" +
+	"releaseCutB\x06\n" +
 	"\x04kindJ\x04\b\x10\x10\x11\"\a\n" +
 	"\x05Empty\"-\n" +
 	"\x06Recall\x12#\n" +
@@ -3477,7 +3503,7 @@ const file_node_proto_rawDesc = "" +
 	"\x06signed\x18\n" +
 	" \x03(\v2\x16.heatsink.v1.DateRangeR\x06signed\x124\n" +
 	"\tforgotten\x18\v \x03(\v2\x16.heatsink.v1.DateRangeR\tforgotten\x12$\n" +
-	"\x0enewest_uuid_ms\x18\f \x01(\x04R\fnewestUuidMs\"\xab\x04\n" +
+	"\x0enewest_uuid_ms\x18\f \x01(\x04R\fnewestUuidMs\"\xd2\x04\n" +
 	"\x0fPartitionStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.heatsink.v1.RouteR\x05route\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -3499,7 +3525,8 @@ const file_node_proto_rawDesc = "" +
 	"\rneeds_control\x18\x14 \x01(\bR\fneedsControl\x12\x1f\n" +
 	"\vcatching_up\x18d \x01(\bR\n" +
 	"catchingUp\x12\x18\n" +
-	"\adeleted\x18e \x01(\bR\adeletedJ\x04\b\x16\x10\x19\"\x95\t\n" +
+	"\adeleted\x18e \x01(\bR\adeleted\x12%\n" +
+	"\x04cuts\x18\xe2\x04 \x03(\v2\x10.heatsink.v1.CutR\x04cutsJ\x04\b\x16\x10\x19\"\x95\t\n" +
 	"\n" +
 	"NodeReport\x128\n" +
 	"\n" +
@@ -3640,11 +3667,12 @@ var file_node_proto_goTypes = []any{
 	(*Levels)(nil),           // 45: heatsink.v1.Levels
 	(*Settings)(nil),         // 46: heatsink.v1.Settings
 	(*HeatQuestion)(nil),     // 47: heatsink.v1.HeatQuestion
-	(*HeatReport)(nil),       // 48: heatsink.v1.HeatReport
-	(*DateRange)(nil),        // 49: heatsink.v1.DateRange
-	(*Route)(nil),            // 50: heatsink.v1.Route
-	(*IndexCount)(nil),       // 51: heatsink.v1.IndexCount
-	(*FeedStatus)(nil),       // 52: heatsink.v1.FeedStatus
+	(*Cut)(nil),              // 48: heatsink.v1.Cut
+	(*HeatReport)(nil),       // 49: heatsink.v1.HeatReport
+	(*DateRange)(nil),        // 50: heatsink.v1.DateRange
+	(*Route)(nil),            // 51: heatsink.v1.Route
+	(*IndexCount)(nil),       // 52: heatsink.v1.IndexCount
+	(*FeedStatus)(nil),       // 53: heatsink.v1.FeedStatus
 }
 var file_node_proto_depIdxs = []int32{
 	3,  // 0: heatsink.v1.Ping.effort:type_name -> heatsink.v1.Effort
@@ -3691,41 +3719,43 @@ var file_node_proto_depIdxs = []int32{
 	32, // 41: heatsink.v1.AdminOp.keep_revocations:type_name -> heatsink.v1.Revocations
 	47, // 42: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
 	23, // 43: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	39, // 44: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	46, // 45: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	44, // 46: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 47: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 48: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	27, // 49: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	48, // 50: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	26, // 51: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	46, // 52: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
-	44, // 53: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
-	49, // 54: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	49, // 55: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	50, // 56: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	51, // 57: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
-	52, // 58: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
-	31, // 59: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
-	1,  // 60: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	45, // 61: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
-	27, // 62: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	27, // 63: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	33, // 64: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	39, // 65: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	34, // 66: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
-	32, // 67: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
-	19, // 68: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	30, // 69: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	31, // 70: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
-	35, // 71: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
-	16, // 72: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	17, // 73: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	73, // [73:74] is the sub-list for method output_type
-	72, // [72:73] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	48, // 44: heatsink.v1.AdminOp.release_cut:type_name -> heatsink.v1.Cut
+	39, // 45: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	46, // 46: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	44, // 47: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	1,  // 48: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 49: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	27, // 50: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	49, // 51: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	26, // 52: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	46, // 53: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
+	44, // 54: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
+	50, // 55: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	50, // 56: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	51, // 57: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	52, // 58: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
+	53, // 59: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
+	48, // 60: heatsink.v1.PartitionStatus.cuts:type_name -> heatsink.v1.Cut
+	31, // 61: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
+	1,  // 62: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	45, // 63: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
+	27, // 64: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	27, // 65: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	33, // 66: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	39, // 67: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	34, // 68: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
+	32, // 69: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
+	19, // 70: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	30, // 71: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	31, // 72: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
+	35, // 73: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
+	16, // 74: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	17, // 75: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	75, // [75:76] is the sub-list for method output_type
+	74, // [74:75] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -3733,15 +3763,16 @@ func file_node_proto_init() {
 	if File_node_proto != nil {
 		return
 	}
-	file_feed_proto_init()
-	file_settlement_proto_init()
-	file_index_proto_init()
-	file_partition_proto_init()
-	file_request_proto_init()
 	file_admission_proto_init()
-	file_replica_proto_init()
+	file_cut_proto_init()
+	file_feed_proto_init()
 	file_heatmap_proto_init()
+	file_index_proto_init()
 	file_level_proto_init()
+	file_partition_proto_init()
+	file_replica_proto_init()
+	file_request_proto_init()
+	file_settlement_proto_init()
 	file_node_proto_msgTypes[5].OneofWrappers = []any{
 		(*PeerMessage_Raft)(nil),
 		(*PeerMessage_RecoveryRequest)(nil),
@@ -3776,6 +3807,7 @@ func file_node_proto_init() {
 		(*AdminOp_KeepRevocations)(nil),
 		(*AdminOp_DescribeHeat)(nil),
 		(*AdminOp_Merge)(nil),
+		(*AdminOp_ReleaseCut)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -745,6 +745,15 @@ func (m *AdminOp_Merge) CloneVT() isAdminOp_Kind {
 	return r
 }
 
+func (m *AdminOp_ReleaseCut) CloneVT() isAdminOp_Kind {
+	if m == nil {
+		return (*AdminOp_ReleaseCut)(nil)
+	}
+	r := new(AdminOp_ReleaseCut)
+	r.ReleaseCut = m.ReleaseCut.CloneVT()
+	return r
+}
+
 func (m *Empty) CloneVT() *Empty {
 	if m == nil {
 		return (*Empty)(nil)
@@ -943,6 +952,13 @@ func (m *PartitionStatus) CloneVT() *PartitionStatus {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Feeds = tmpContainer
+	}
+	if rhs := m.Cuts; rhs != nil {
+		tmpContainer := make([]*Cut, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Cuts = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2546,6 +2562,31 @@ func (this *AdminOp_KeepRevocations) EqualVT(thatIface isAdminOp_Kind) bool {
 	return true
 }
 
+func (this *AdminOp_ReleaseCut) EqualVT(thatIface isAdminOp_Kind) bool {
+	that, ok := thatIface.(*AdminOp_ReleaseCut)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ReleaseCut, that.ReleaseCut; p != q {
+		if p == nil {
+			p = &Cut{}
+		}
+		if q == nil {
+			q = &Cut{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Empty) EqualVT(that *Empty) bool {
 	if this == that {
 		return true
@@ -2872,6 +2913,23 @@ func (this *PartitionStatus) EqualVT(that *PartitionStatus) bool {
 			}
 			if q == nil {
 				q = &FeedStatus{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.Cuts) != len(that.Cuts) {
+		return false
+	}
+	for i, vx := range this.Cuts {
+		vy := that.Cuts[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Cut{}
+			}
+			if q == nil {
+				q = &Cut{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -5195,6 +5253,27 @@ func (m *AdminOp_KeepRevocations) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	}
 	return len(dAtA) - i, nil
 }
+func (m *AdminOp_ReleaseCut) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *AdminOp_ReleaseCut) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ReleaseCut != nil {
+		size, err := m.ReleaseCut.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0x92
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Empty) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -5692,6 +5771,20 @@ func (m *PartitionStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Cuts) > 0 {
+		for iNdEx := len(m.Cuts) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Cuts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x26
+			i--
+			dAtA[i] = 0x92
+		}
 	}
 	if len(m.Feeds) > 0 {
 		for iNdEx := len(m.Feeds) - 1; iNdEx >= 0; iNdEx-- {
@@ -7311,6 +7404,18 @@ func (m *AdminOp_KeepRevocations) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *AdminOp_ReleaseCut) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ReleaseCut != nil {
+		l = m.ReleaseCut.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Empty) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -7543,6 +7648,12 @@ func (m *PartitionStatus) SizeVT() (n int) {
 	}
 	if len(m.Feeds) > 0 {
 		for _, e := range m.Feeds {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Cuts) > 0 {
+		for _, e := range m.Cuts {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -11934,6 +12045,47 @@ func (m *AdminOp) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &AdminOp_KeepRevocations{KeepRevocations: v}
 			}
 			iNdEx = postIndex
+		case 610:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleaseCut", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*AdminOp_ReleaseCut); ok {
+				if err := oneof.ReleaseCut.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Cut{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &AdminOp_ReleaseCut{ReleaseCut: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13496,6 +13648,40 @@ func (m *PartitionStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Feeds = append(m.Feeds, &FeedStatus{})
 			if err := m.Feeds[len(m.Feeds)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 610:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cuts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Cuts = append(m.Cuts, &Cut{})
+			if err := m.Cuts[len(m.Cuts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

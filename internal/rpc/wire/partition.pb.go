@@ -1010,6 +1010,7 @@ type PartitionState struct {
 	FedEpoch      uint64                 `protobuf:"varint,241,opt,name=fed_epoch,json=fedEpoch,proto3" json:"fed_epoch,omitempty"`         // of a global index's partition: the latest epoch of a batch that it has taken
 	Transactions  *TransactionState      `protobuf:"bytes,340,opt,name=transactions,proto3" json:"transactions,omitempty"`                  // absent until it has had a lock, a commitment or a question about one
 	UnsettledAt   uint64                 `protobuf:"varint,28,opt,name=unsettled_at,json=unsettledAt,proto3" json:"unsettled_at,omitempty"` // the generation that its own last split began, until the entry that settles it
+	Cuts          []*Cut                 `protobuf:"bytes,610,rep,name=cuts,proto3" json:"cuts,omitempty"`                                  // of backups: the latest of each scope that it has reached
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1175,6 +1176,13 @@ func (x *PartitionState) GetUnsettledAt() uint64 {
 		return x.UnsettledAt
 	}
 	return 0
+}
+
+func (x *PartitionState) GetCuts() []*Cut {
+	if x != nil {
+		return x.Cuts
+	}
+	return nil
 }
 
 // A Pledge bounds what a partition's leader has admitted large items ahead of. A new leader makes up for that much.
@@ -1735,6 +1743,7 @@ type Command struct {
 	//	*Command_Entries
 	//	*Command_Denials
 	//	*Command_Transactions
+	//	*Command_Cut
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1915,6 +1924,15 @@ func (x *Command) GetTransactions() *TransactionCommand {
 	return nil
 }
 
+func (x *Command) GetCut() *Cut {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Cut); ok {
+			return x.Cut
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -1971,6 +1989,10 @@ type Command_Transactions struct {
 	Transactions *TransactionCommand `protobuf:"bytes,340,opt,name=transactions,proto3,oneof"`
 }
 
+type Command_Cut struct {
+	Cut *Cut `protobuf:"bytes,610,opt,name=cut,proto3,oneof"` // that the partition is to reach
+}
+
 func (*Command_Write) isCommand_Kind() {}
 
 func (*Command_Split) isCommand_Kind() {}
@@ -1997,6 +2019,8 @@ func (*Command_Denials) isCommand_Kind() {}
 
 func (*Command_Transactions) isCommand_Kind() {}
 
+func (*Command_Cut) isCommand_Kind() {}
+
 // A WriteCommand is what the leader found that a write does. Applying it reads nothing.
 type WriteCommand struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2021,6 +2045,7 @@ type WriteCommand struct {
 	Lock          *Lock         `protobuf:"bytes,340,opt,name=lock,proto3" json:"lock,omitempty"`
 	Unlock        bool          `protobuf:"varint,341,opt,name=unlock,proto3" json:"unlock,omitempty"`
 	Commitments   []*Commitment `protobuf:"bytes,342,rep,name=commitments,proto3" json:"commitments,omitempty"`
+	Undo          *Undo         `protobuf:"bytes,610,opt,name=undo,proto3" json:"undo,omitempty"` // absent unless the partition keeps a cut
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2177,6 +2202,13 @@ func (x *WriteCommand) GetUnlock() bool {
 func (x *WriteCommand) GetCommitments() []*Commitment {
 	if x != nil {
 		return x.Commitments
+	}
+	return nil
+}
+
+func (x *WriteCommand) GetUndo() *Undo {
+	if x != nil {
+		return x.Undo
 	}
 	return nil
 }
@@ -2595,6 +2627,7 @@ type SweptItem struct {
 	Expiry        int64                  `protobuf:"varint,3,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	Entries       []*EntryChange         `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"` // if it is to be deleted: those that go with it
 	GlobalEntries []*EntryChange         `protobuf:"bytes,240,rep,name=global_entries,json=globalEntries,proto3" json:"global_entries,omitempty"`
+	Undo          *Undo                  `protobuf:"bytes,610,opt,name=undo,proto3" json:"undo,omitempty"` // as in WriteCommand
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2660,6 +2693,13 @@ func (x *SweptItem) GetEntries() []*EntryChange {
 func (x *SweptItem) GetGlobalEntries() []*EntryChange {
 	if x != nil {
 		return x.GlobalEntries
+	}
+	return nil
+}
+
+func (x *SweptItem) GetUndo() *Undo {
+	if x != nil {
+		return x.Undo
 	}
 	return nil
 }
@@ -3053,7 +3093,7 @@ var File_partition_proto protoreflect.FileDescriptor
 
 const file_partition_proto_rawDesc = "" +
 	"\n" +
-	"\x0fpartition.proto\x12\vheatsink.v1\x1a\vindex.proto\x1a\x11transaction.proto\"\xfd\x02\n" +
+	"\x0fpartition.proto\x12\vheatsink.v1\x1a\tcut.proto\x1a\vindex.proto\x1a\x11transaction.proto\"\xfd\x02\n" +
 	"\n" +
 	"Descriptor\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x0e\n" +
@@ -3142,7 +3182,7 @@ const file_partition_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x06R\x05index\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\"\x1c\n" +
 	"\x04Cell\x12\x14\n" +
-	"\x05hosts\x18\x01 \x03(\tR\x05hosts\"\xfb\x05\n" +
+	"\x05hosts\x18\x01 \x03(\tR\x05hosts\"\xa2\x06\n" +
 	"\x0ePartitionState\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x12\x15\n" +
@@ -3162,7 +3202,8 @@ const file_partition_proto_rawDesc = "" +
 	"\x04feed\x18\xf0\x01 \x01(\v2\x16.heatsink.v1.FeedStateR\x04feed\x12\x1c\n" +
 	"\tfed_epoch\x18\xf1\x01 \x01(\x04R\bfedEpoch\x12B\n" +
 	"\ftransactions\x18\xd4\x02 \x01(\v2\x1d.heatsink.v1.TransactionStateR\ftransactions\x12!\n" +
-	"\funsettled_at\x18\x1c \x01(\x04R\vunsettledAtJ\x04\b\b\x10\tJ\x04\b\x14\x10\x15J\x04\b\x19\x10\x1a\"\x90\x01\n" +
+	"\funsettled_at\x18\x1c \x01(\x04R\vunsettledAt\x12%\n" +
+	"\x04cuts\x18\xe2\x04 \x03(\v2\x10.heatsink.v1.CutR\x04cutsJ\x04\b\b\x10\tJ\x04\b\x14\x10\x15J\x04\b\x19\x10\x1a\"\x90\x01\n" +
 	"\x06Pledge\x12\x14\n" +
 	"\x05reads\x18\x01 \x01(\x01R\x05reads\x12\x16\n" +
 	"\x06writes\x18\x02 \x01(\x01R\x06writes\x12\x18\n" +
@@ -3218,7 +3259,7 @@ const file_partition_proto_rawDesc = "" +
 	"\rrest_until_ms\x18\x03 \x01(\x04R\vrestUntilMs\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\fR\x04next\x12'\n" +
 	"\x0fearliest_passed\x18\x05 \x01(\x03R\x0eearliestPassed\x12\x16\n" +
-	"\x06passed\x18\x06 \x01(\x04R\x06passed\"\x83\x06\n" +
+	"\x06passed\x18\x06 \x01(\x04R\x06passed\"\xaa\x06\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\x04R\bproposal\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12\x15\n" +
@@ -3235,8 +3276,9 @@ const file_partition_proto_rawDesc = "" +
 	"\x04feed\x18\xf0\x01 \x01(\v2\x18.heatsink.v1.FeedCommandH\x00R\x04feed\x128\n" +
 	"\aentries\x18\xf1\x01 \x01(\v2\x1b.heatsink.v1.EntriesCommandH\x00R\aentries\x128\n" +
 	"\adenials\x18\xca\x02 \x01(\v2\x1b.heatsink.v1.DenialsCommandH\x00R\adenials\x12F\n" +
-	"\ftransactions\x18\xd4\x02 \x01(\v2\x1f.heatsink.v1.TransactionCommandH\x00R\ftransactionsB\x06\n" +
-	"\x04kind\"\xc8\x04\n" +
+	"\ftransactions\x18\xd4\x02 \x01(\v2\x1f.heatsink.v1.TransactionCommandH\x00R\ftransactions\x12%\n" +
+	"\x03cut\x18\xe2\x04 \x01(\v2\x10.heatsink.v1.CutH\x00R\x03cutB\x06\n" +
+	"\x04kind\"\xf0\x04\n" +
 	"\fWriteCommand\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -3258,7 +3300,8 @@ const file_partition_proto_rawDesc = "" +
 	"otherItems\x12&\n" +
 	"\x04lock\x18\xd4\x02 \x01(\v2\x11.heatsink.v1.LockR\x04lock\x12\x17\n" +
 	"\x06unlock\x18\xd5\x02 \x01(\bR\x06unlock\x12:\n" +
-	"\vcommitments\x18\xd6\x02 \x03(\v2\x17.heatsink.v1.CommitmentR\vcommitmentsJ\x04\b\x04\x10\t\"\xe2\x01\n" +
+	"\vcommitments\x18\xd6\x02 \x03(\v2\x17.heatsink.v1.CommitmentR\vcommitments\x12&\n" +
+	"\x04undo\x18\xe2\x04 \x01(\v2\x11.heatsink.v1.UndoR\x04undoJ\x04\b\x04\x10\t\"\xe2\x01\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12\x19\n" +
 	"\bold_size\x18\x02 \x01(\rR\aoldSize\x12\x1d\n" +
@@ -3301,13 +3344,14 @@ const file_partition_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12/\n" +
 	"\x06census\x18\x04 \x01(\v2\x17.heatsink.v1.CensusStepR\x06census\x12)\n" +
-	"\x04pass\x18\x05 \x01(\v2\x15.heatsink.v1.PassStepR\x04passJ\x04\b\x01\x10\x02\"\xc3\x01\n" +
+	"\x04pass\x18\x05 \x01(\v2\x15.heatsink.v1.PassStepR\x04passJ\x04\b\x01\x10\x02\"\xeb\x01\n" +
 	"\tSweptItem\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\fR\x05place\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x16\n" +
 	"\x06expiry\x18\x03 \x01(\x03R\x06expiry\x122\n" +
 	"\aentries\x18\x04 \x03(\v2\x18.heatsink.v1.EntryChangeR\aentries\x12@\n" +
-	"\x0eglobal_entries\x18\xf0\x01 \x03(\v2\x18.heatsink.v1.EntryChangeR\rglobalEntries\"\xb3\x01\n" +
+	"\x0eglobal_entries\x18\xf0\x01 \x03(\v2\x18.heatsink.v1.EntryChangeR\rglobalEntries\x12&\n" +
+	"\x04undo\x18\xe2\x04 \x01(\v2\x11.heatsink.v1.UndoR\x04undo\"\xb3\x01\n" +
 	"\n" +
 	"CensusStep\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\fR\x04next\x12\x14\n" +
@@ -3376,12 +3420,14 @@ var file_partition_proto_goTypes = []any{
 	(*IndexCount)(nil),           // 37: heatsink.v1.IndexCount
 	(*FeedState)(nil),            // 38: heatsink.v1.FeedState
 	(*TransactionState)(nil),     // 39: heatsink.v1.TransactionState
-	(*FeedCommand)(nil),          // 40: heatsink.v1.FeedCommand
-	(*EntriesCommand)(nil),       // 41: heatsink.v1.EntriesCommand
-	(*TransactionCommand)(nil),   // 42: heatsink.v1.TransactionCommand
-	(*Lock)(nil),                 // 43: heatsink.v1.Lock
-	(*Commitment)(nil),           // 44: heatsink.v1.Commitment
-	(*EntryChange)(nil),          // 45: heatsink.v1.EntryChange
+	(*Cut)(nil),                  // 40: heatsink.v1.Cut
+	(*FeedCommand)(nil),          // 41: heatsink.v1.FeedCommand
+	(*EntriesCommand)(nil),       // 42: heatsink.v1.EntriesCommand
+	(*TransactionCommand)(nil),   // 43: heatsink.v1.TransactionCommand
+	(*Lock)(nil),                 // 44: heatsink.v1.Lock
+	(*Commitment)(nil),           // 45: heatsink.v1.Commitment
+	(*Undo)(nil),                 // 46: heatsink.v1.Undo
+	(*EntryChange)(nil),          // 47: heatsink.v1.EntryChange
 }
 var file_partition_proto_depIdxs = []int32{
 	6,  // 0: heatsink.v1.Descriptor.members:type_name -> heatsink.v1.Member
@@ -3403,48 +3449,52 @@ var file_partition_proto_depIdxs = []int32{
 	20, // 16: heatsink.v1.PartitionState.expiry:type_name -> heatsink.v1.Expiry
 	38, // 17: heatsink.v1.PartitionState.feed:type_name -> heatsink.v1.FeedState
 	39, // 18: heatsink.v1.PartitionState.transactions:type_name -> heatsink.v1.TransactionState
-	13, // 19: heatsink.v1.PledgeCommand.pledge:type_name -> heatsink.v1.Pledge
-	33, // 20: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
-	18, // 21: heatsink.v1.Dedup.forgotten_signed:type_name -> heatsink.v1.DateRange
-	34, // 22: heatsink.v1.DenialsCommand.blocks:type_name -> heatsink.v1.DenialsCommand.Block
-	35, // 23: heatsink.v1.Denials.volumes:type_name -> heatsink.v1.Denials.Volume
-	37, // 24: heatsink.v1.Census.indexes:type_name -> heatsink.v1.IndexCount
-	22, // 25: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
-	24, // 26: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
-	7,  // 27: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
-	27, // 28: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
-	28, // 29: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
-	14, // 30: heatsink.v1.Command.pledge:type_name -> heatsink.v1.PledgeCommand
-	25, // 31: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
-	26, // 32: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
-	40, // 33: heatsink.v1.Command.feed:type_name -> heatsink.v1.FeedCommand
-	41, // 34: heatsink.v1.Command.entries:type_name -> heatsink.v1.EntriesCommand
-	16, // 35: heatsink.v1.Command.denials:type_name -> heatsink.v1.DenialsCommand
-	42, // 36: heatsink.v1.Command.transactions:type_name -> heatsink.v1.TransactionCommand
-	23, // 37: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
-	22, // 38: heatsink.v1.WriteCommand.other_items:type_name -> heatsink.v1.WriteCommand
-	43, // 39: heatsink.v1.WriteCommand.lock:type_name -> heatsink.v1.Lock
-	44, // 40: heatsink.v1.WriteCommand.commitments:type_name -> heatsink.v1.Commitment
-	45, // 41: heatsink.v1.Change.entries:type_name -> heatsink.v1.EntryChange
-	45, // 42: heatsink.v1.Change.global_entries:type_name -> heatsink.v1.EntryChange
-	2,  // 43: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
-	1,  // 44: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
-	3,  // 45: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
-	4,  // 46: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
-	15, // 47: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
-	30, // 48: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
-	31, // 49: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
-	45, // 50: heatsink.v1.SweptItem.entries:type_name -> heatsink.v1.EntryChange
-	45, // 51: heatsink.v1.SweptItem.global_entries:type_name -> heatsink.v1.EntryChange
-	29, // 52: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
-	37, // 53: heatsink.v1.CensusStep.indexes:type_name -> heatsink.v1.IndexCount
-	29, // 54: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
-	18, // 55: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	40, // 19: heatsink.v1.PartitionState.cuts:type_name -> heatsink.v1.Cut
+	13, // 20: heatsink.v1.PledgeCommand.pledge:type_name -> heatsink.v1.Pledge
+	33, // 21: heatsink.v1.Dedup.volumes:type_name -> heatsink.v1.Dedup.Volume
+	18, // 22: heatsink.v1.Dedup.forgotten_signed:type_name -> heatsink.v1.DateRange
+	34, // 23: heatsink.v1.DenialsCommand.blocks:type_name -> heatsink.v1.DenialsCommand.Block
+	35, // 24: heatsink.v1.Denials.volumes:type_name -> heatsink.v1.Denials.Volume
+	37, // 25: heatsink.v1.Census.indexes:type_name -> heatsink.v1.IndexCount
+	22, // 26: heatsink.v1.Command.write:type_name -> heatsink.v1.WriteCommand
+	24, // 27: heatsink.v1.Command.split:type_name -> heatsink.v1.SplitCommand
+	7,  // 28: heatsink.v1.Command.settings:type_name -> heatsink.v1.Settings
+	27, // 29: heatsink.v1.Command.credit:type_name -> heatsink.v1.CreditCommand
+	28, // 30: heatsink.v1.Command.sweep:type_name -> heatsink.v1.SweepCommand
+	14, // 31: heatsink.v1.Command.pledge:type_name -> heatsink.v1.PledgeCommand
+	25, // 32: heatsink.v1.Command.merge:type_name -> heatsink.v1.MergeCommand
+	26, // 33: heatsink.v1.Command.load:type_name -> heatsink.v1.LoadCommand
+	41, // 34: heatsink.v1.Command.feed:type_name -> heatsink.v1.FeedCommand
+	42, // 35: heatsink.v1.Command.entries:type_name -> heatsink.v1.EntriesCommand
+	16, // 36: heatsink.v1.Command.denials:type_name -> heatsink.v1.DenialsCommand
+	43, // 37: heatsink.v1.Command.transactions:type_name -> heatsink.v1.TransactionCommand
+	40, // 38: heatsink.v1.Command.cut:type_name -> heatsink.v1.Cut
+	23, // 39: heatsink.v1.WriteCommand.change:type_name -> heatsink.v1.Change
+	22, // 40: heatsink.v1.WriteCommand.other_items:type_name -> heatsink.v1.WriteCommand
+	44, // 41: heatsink.v1.WriteCommand.lock:type_name -> heatsink.v1.Lock
+	45, // 42: heatsink.v1.WriteCommand.commitments:type_name -> heatsink.v1.Commitment
+	46, // 43: heatsink.v1.WriteCommand.undo:type_name -> heatsink.v1.Undo
+	47, // 44: heatsink.v1.Change.entries:type_name -> heatsink.v1.EntryChange
+	47, // 45: heatsink.v1.Change.global_entries:type_name -> heatsink.v1.EntryChange
+	2,  // 46: heatsink.v1.SplitCommand.pieces:type_name -> heatsink.v1.Descriptor
+	1,  // 47: heatsink.v1.MergeCommand.step:type_name -> heatsink.v1.MergeCommand.Step
+	3,  // 48: heatsink.v1.MergeCommand.merge:type_name -> heatsink.v1.Merge
+	4,  // 49: heatsink.v1.MergeCommand.lineage:type_name -> heatsink.v1.Reshaping
+	15, // 50: heatsink.v1.LoadCommand.dedup:type_name -> heatsink.v1.Dedup
+	30, // 51: heatsink.v1.SweepCommand.census:type_name -> heatsink.v1.CensusStep
+	31, // 52: heatsink.v1.SweepCommand.pass:type_name -> heatsink.v1.PassStep
+	47, // 53: heatsink.v1.SweptItem.entries:type_name -> heatsink.v1.EntryChange
+	47, // 54: heatsink.v1.SweptItem.global_entries:type_name -> heatsink.v1.EntryChange
+	46, // 55: heatsink.v1.SweptItem.undo:type_name -> heatsink.v1.Undo
+	29, // 56: heatsink.v1.CensusStep.expiring:type_name -> heatsink.v1.SweptItem
+	37, // 57: heatsink.v1.CensusStep.indexes:type_name -> heatsink.v1.IndexCount
+	29, // 58: heatsink.v1.PassStep.due:type_name -> heatsink.v1.SweptItem
+	18, // 59: heatsink.v1.Dedup.Volume.signed:type_name -> heatsink.v1.DateRange
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }
@@ -3452,6 +3502,7 @@ func file_partition_proto_init() {
 	if File_partition_proto != nil {
 		return
 	}
+	file_cut_proto_init()
 	file_index_proto_init()
 	file_transaction_proto_init()
 	file_partition_proto_msgTypes[19].OneofWrappers = []any{
@@ -3468,6 +3519,7 @@ func file_partition_proto_init() {
 		(*Command_Entries)(nil),
 		(*Command_Denials)(nil),
 		(*Command_Transactions)(nil),
+		(*Command_Cut)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

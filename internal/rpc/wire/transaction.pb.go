@@ -297,6 +297,7 @@ type Step struct {
 	Locked         []*Party     `protobuf:"bytes,9,rep,name=locked,proto3" json:"locked,omitempty"`                                         // of a DECIDE: where it has been prepared
 	Others         []*Step_Item `protobuf:"bytes,10,rep,name=others,proto3" json:"others,omitempty"`                                        // of a DECIDE or a REVIEW
 	Attempts       []uint64     `protobuf:"fixed64,11,rep,packed,name=attempts,proto3" json:"attempts,omitempty"`                           // of a FORGET
+	Cuts           *CutNumbers  `protobuf:"bytes,610,opt,name=cuts,proto3" json:"cuts,omitempty"`                                           // of a PREPARE, or a DECIDE that follows one: the attempt is void if the partition is at later ones
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -443,6 +444,13 @@ func (x *Step) GetAttempts() []uint64 {
 	return nil
 }
 
+func (x *Step) GetCuts() *CutNumbers {
+	if x != nil {
+		return x.Cuts
+	}
+	return nil
+}
+
 // A Party is a hash that has a part in a transaction.
 type Party struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -508,6 +516,7 @@ type StepResult struct {
 	state         protoimpl.MessageState    `protogen:"open.v1"`
 	Status        StepResult_Status         `protobuf:"varint,1,opt,name=status,proto3,enum=heatsink.v1.StepResult_Status" json:"status,omitempty"`
 	Parts         []*TransactionResult_Part `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`                  // the request's own item, and then the others. Those at the end may be missing
+	Cuts          *CutNumbers               `protobuf:"bytes,610,opt,name=cuts,proto3" json:"cuts,omitempty"`                  // with VOID: those that the partition is at
 	Epoch         uint64                    `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`                 // the partition's
 	Item          uint32                    `protobuf:"varint,4,opt,name=item,proto3" json:"item,omitempty"`                   // which of them is CROWDED or in CONFLICT
 	InLock        bool                      `protobuf:"varint,6,opt,name=in_lock,json=inLock,proto3" json:"in_lock,omitempty"` // with FAILED: the failure is only in a lock, and not yet on record
@@ -560,6 +569,13 @@ func (x *StepResult) GetParts() []*TransactionResult_Part {
 	return nil
 }
 
+func (x *StepResult) GetCuts() *CutNumbers {
+	if x != nil {
+		return x.Cuts
+	}
+	return nil
+}
+
 func (x *StepResult) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
@@ -596,6 +612,7 @@ type Lock struct {
 	Anchor        *Party                 `protobuf:"bytes,3,opt,name=anchor,proto3" json:"anchor,omitempty"`
 	Write         []byte                 `protobuf:"bytes,4,opt,name=write,proto3" json:"write,omitempty"`  // the WriteCommand that commits it. Of its change, only the row is there
 	Slow          bool                   `protobuf:"varint,370,opt,name=slow,proto3" json:"slow,omitempty"` // its transaction is so large that it may wait seconds for its ceilings
+	Cuts          *CutNumbers            `protobuf:"bytes,610,opt,name=cuts,proto3" json:"cuts,omitempty"`  // at which it was taken
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -663,6 +680,13 @@ func (x *Lock) GetSlow() bool {
 		return x.Slow
 	}
 	return false
+}
+
+func (x *Lock) GetCuts() *CutNumbers {
+	if x != nil {
+		return x.Cuts
+	}
+	return nil
 }
 
 // A Commitment says that an attempt has committed. Its anchor keeps it until none of its locks is left.
@@ -990,7 +1014,7 @@ var File_transaction_proto protoreflect.FileDescriptor
 
 const file_transaction_proto_rawDesc = "" +
 	"\n" +
-	"\x11transaction.proto\x12\vheatsink.v1\"\xbb\x02\n" +
+	"\x11transaction.proto\x12\vheatsink.v1\x1a\tcut.proto\"\xbb\x02\n" +
 	"\x11TransactionResult\x12=\n" +
 	"\x06status\x18\x01 \x01(\x0e2%.heatsink.v1.TransactionResult.StatusR\x06status\x129\n" +
 	"\x05parts\x18\x02 \x03(\v2#.heatsink.v1.TransactionResult.PartR\x05parts\x12\x1a\n" +
@@ -1003,7 +1027,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\tCOMMITTED\x10\x00\x12\r\n" +
 	"\tCANCELLED\x10\x01\x12\f\n" +
 	"\bMISMATCH\x10\x02\x12\f\n" +
-	"\bTOO_LATE\x10\x03\"\x8d\x06\n" +
+	"\bTOO_LATE\x10\x03\"\xbb\x06\n" +
 	"\x04Step\x12*\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x16.heatsink.v1.Step.RoleR\x04role\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x06R\aattempt\x12\x14\n" +
@@ -1023,7 +1047,8 @@ const file_transaction_proto_rawDesc = "" +
 	"\x06locked\x18\t \x03(\v2\x12.heatsink.v1.PartyR\x06locked\x12.\n" +
 	"\x06others\x18\n" +
 	" \x03(\v2\x16.heatsink.v1.Step.ItemR\x06others\x12\x1a\n" +
-	"\battempts\x18\v \x03(\x06R\battempts\x1a\x98\x01\n" +
+	"\battempts\x18\v \x03(\x06R\battempts\x12,\n" +
+	"\x04cuts\x18\xe2\x04 \x01(\v2\x17.heatsink.v1.CutNumbersR\x04cuts\x1a\x98\x01\n" +
 	"\x04Item\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
@@ -1049,11 +1074,12 @@ const file_transaction_proto_rawDesc = "" +
 	"\x05Party\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x14\n" +
-	"\x05hosts\x18\x03 \x03(\tR\x05hosts\"\xd8\x02\n" +
+	"\x05hosts\x18\x03 \x03(\tR\x05hosts\"\x86\x03\n" +
 	"\n" +
 	"StepResult\x126\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1e.heatsink.v1.StepResult.StatusR\x06status\x129\n" +
-	"\x05parts\x18\x02 \x03(\v2#.heatsink.v1.TransactionResult.PartR\x05parts\x12\x14\n" +
+	"\x05parts\x18\x02 \x03(\v2#.heatsink.v1.TransactionResult.PartR\x05parts\x12,\n" +
+	"\x04cuts\x18\xe2\x04 \x01(\v2\x17.heatsink.v1.CutNumbersR\x04cuts\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04item\x18\x04 \x01(\rR\x04item\x12\x17\n" +
 	"\ain_lock\x18\x06 \x01(\bR\x06inLock\x12\x1a\n" +
@@ -1068,13 +1094,14 @@ const file_transaction_proto_rawDesc = "" +
 	"\bREPLAYED\x10\x05\x12\v\n" +
 	"\aDECIDED\x10\x06\x12\f\n" +
 	"\bCONFLICT\x10\a\x12\v\n" +
-	"\aCROWDED\x10\b\"\x8d\x01\n" +
+	"\aCROWDED\x10\b\"\xbb\x01\n" +
 	"\x04Lock\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12*\n" +
 	"\x06anchor\x18\x03 \x01(\v2\x12.heatsink.v1.PartyR\x06anchor\x12\x14\n" +
 	"\x05write\x18\x04 \x01(\fR\x05write\x12\x13\n" +
-	"\x04slow\x18\xf2\x02 \x01(\bR\x04slow\"R\n" +
+	"\x04slow\x18\xf2\x02 \x01(\bR\x04slow\x12,\n" +
+	"\x04cuts\x18\xe2\x04 \x01(\v2\x17.heatsink.v1.CutNumbersR\x04cuts\"R\n" +
 	"\n" +
 	"Commitment\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12*\n" +
@@ -1117,6 +1144,7 @@ var file_transaction_proto_goTypes = []any{
 	(*TransactionCommand)(nil),     // 10: heatsink.v1.TransactionCommand
 	(*TransactionResult_Part)(nil), // 11: heatsink.v1.TransactionResult.Part
 	(*Step_Item)(nil),              // 12: heatsink.v1.Step.Item
+	(*CutNumbers)(nil),             // 13: heatsink.v1.CutNumbers
 }
 var file_transaction_proto_depIdxs = []int32{
 	0,  // 0: heatsink.v1.TransactionResult.status:type_name -> heatsink.v1.TransactionResult.Status
@@ -1125,15 +1153,18 @@ var file_transaction_proto_depIdxs = []int32{
 	5,  // 3: heatsink.v1.Step.anchor:type_name -> heatsink.v1.Party
 	5,  // 4: heatsink.v1.Step.locked:type_name -> heatsink.v1.Party
 	12, // 5: heatsink.v1.Step.others:type_name -> heatsink.v1.Step.Item
-	2,  // 6: heatsink.v1.StepResult.status:type_name -> heatsink.v1.StepResult.Status
-	11, // 7: heatsink.v1.StepResult.parts:type_name -> heatsink.v1.TransactionResult.Part
-	5,  // 8: heatsink.v1.Lock.anchor:type_name -> heatsink.v1.Party
-	5,  // 9: heatsink.v1.Commitment.locked:type_name -> heatsink.v1.Party
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	13, // 6: heatsink.v1.Step.cuts:type_name -> heatsink.v1.CutNumbers
+	2,  // 7: heatsink.v1.StepResult.status:type_name -> heatsink.v1.StepResult.Status
+	11, // 8: heatsink.v1.StepResult.parts:type_name -> heatsink.v1.TransactionResult.Part
+	13, // 9: heatsink.v1.StepResult.cuts:type_name -> heatsink.v1.CutNumbers
+	5,  // 10: heatsink.v1.Lock.anchor:type_name -> heatsink.v1.Party
+	13, // 11: heatsink.v1.Lock.cuts:type_name -> heatsink.v1.CutNumbers
+	5,  // 12: heatsink.v1.Commitment.locked:type_name -> heatsink.v1.Party
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_transaction_proto_init() }
@@ -1141,6 +1172,7 @@ func file_transaction_proto_init() {
 	if File_transaction_proto != nil {
 		return
 	}
+	file_cut_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -104,6 +104,8 @@ var introduced = map[Level][]string{
 		// Outcomes of transactions.
 
 		// Backups that hold whole transactions.
+		"ExportRequest.cut", "BackupJob.cut", "BackupSetRecord.cut", "BackupSetRecord.last_started", "AdminOp.release_cut", "PartitionStatus.cuts",
+		"PartitionState.cuts", "Command.cut", "WriteCommand.undo", "SweptItem.undo", "Step.cuts", "StepResult.cuts", "Lock.cuts",
 	},
 }
 
