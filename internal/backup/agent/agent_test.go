@@ -17,9 +17,11 @@ import (
 // fakeNode holds one partition, and is its own snapshot.
 type fakeNode struct{ entries []item.Entry }
 
-func (n *fakeNode) Snapshot(context.Context, uint64, keyspace.Range) (Snapshot, error) { return n, nil }
-func (n *fakeNode) Hashes() keyspace.Range                                             { return keyspace.All }
-func (n *fakeNode) Close()                                                             {}
+func (n *fakeNode) Snapshot(context.Context, uint64, keyspace.Range, *wire.Cut) (Snapshot, error) {
+	return n, nil
+}
+func (n *fakeNode) Hashes() keyspace.Range { return keyspace.All }
+func (n *fakeNode) Close()                 {}
 
 func (n *fakeNode) Dedup() *wire.Dedup                       { return nil }
 func (n *fakeNode) EachRecord(uint64, func(item.Entry) bool) {}

@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -115,7 +117,8 @@ func (b *BackupCuts) review() {
 			used[use{job.Backup.Table.Id, job.Cut.Number}] = true
 		}
 	}
-	for p := range b.keepers {
+	byHash := func(a, b *partition) int { return cmp.Compare(a.span.First, b.span.First) } // so that a simulation can be replayed
+	for _, p := range slices.SortedFunc(maps.Keys(b.keepers), byHash) {
 		holder, _ := p.table.partitions.Get(p.span.First)
 		if !b.tables.holds(p.table) || holder != p || !slices.ContainsFunc(p.cuts, (*wire.Cut).IsKept) {
 			delete(b.keepers, p)

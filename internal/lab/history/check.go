@@ -27,6 +27,7 @@ const (
 	Serializable  Promise = "transactions are atomic and strictly serializable"
 	CancelledVoid Promise = "a cancelled transaction never shows"
 	GoldKept      Promise = "transfers neither make nor lose gold"
+	BackupsWhole  Promise = "a backup holds all of a transaction, or none"
 	// These two are checked beside a history, which has no indexes.
 	IndexesCatchUp Promise = "a global index shows only what was written, never goes back, and catches up"
 	IndexesExact   Promise = "a local index equals its table"
@@ -73,6 +74,7 @@ func Check(h *History) *Report {
 	}
 	checkTransactions(transactions, r)
 	checkSerializable(items, transactions, r.reporter(Serializable))
+	checkBackups(items, r.reporter(BackupsWhole))
 	checkAnswers(h, r.reporter(Answered))
 	checkUnknown(h, r.reporter(UnknownIsRare))
 	checkBystanders(h, r.reporter(NotRefused))

@@ -88,6 +88,7 @@ type Request struct {
 	Bystander  bool   `json:",omitempty"` // the key is never busy
 	Parts      []Part `json:",omitempty"` // of a transaction
 	Audit      bool   `json:",omitempty"` // it is a TransactRead of all the items among which gold moves, so theirs adds up to zero
+	Backup     uint64 `json:",omitempty"` // the same in all BackupReads of one backup, or of one set
 }
 
 // An Outcome is how one attempt ended.

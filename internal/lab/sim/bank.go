@@ -20,6 +20,7 @@ type bank struct {
 	// Gold moves only among the accounts, of which the first is a pool that a crowd pays into. Wares are also put and deleted.
 	accounts, wares, players []holding
 	lastSeen                 map[holding]uint64
+	archivists               []*archivist
 }
 
 type holding struct{ table, key string }
@@ -51,6 +52,9 @@ func (b *bank) start() {
 	b.repeat(pick(w, 5.0, 60), b.entry)
 	b.repeat(6*pace, b.read)
 	b.repeat(30*pace, b.plainCall)
+	if w.history.Seed >= firstBackupSeed {
+		b.startBackups()
+	}
 	pauseRoutersNowAndThen(w)
 	w.every(w.around(pick(w, 500*ms, 3*time.Second)), func() bool {
 		if i := w.rng.IntN(len(w.routers)); !w.routers[i].paused {
@@ -220,5 +224,5 @@ func (b *bank) checkEnding() bool {
 	for _, h := range slices.Concat(b.wares, b.players) {
 		reads = append(reads, b.callFor(h, history.StrongRead))
 	}
-	return b.w.await(TransactionsEnd, b.leftovers) && b.w.clients.readAll(reads) && b.w.await(TransactionsEnd, b.leftovers)
+	return b.w.await(BackupsEnd, b.unfinishedBackups) && b.w.await(TransactionsEnd, b.leftovers) && b.w.clients.readAll(reads) && b.w.await(TransactionsEnd, b.leftovers)
 }

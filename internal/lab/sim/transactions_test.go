@@ -23,6 +23,10 @@ func TestSeedsWithTransactions(t *testing.T) {
 		"transactions committed", "items read in transactions", "attempts condition-failed", "locks settled by nodes", "writes combined", "hang-ups")
 }
 
+func TestSeedsWithBackupsOfTransactions(t *testing.T) {
+	runSeeds(t, firstBackupSeed+*first, (*seeds+9)/10, "transactions committed", "locks settled by nodes", "writes combined", "backups")
+}
+
 // A market is a calm cluster with production's settings, and two tables: "pools", which combines its writes, and "players".
 type market struct {
 	*bank

@@ -4,29 +4,38 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
+	"heatsink/internal/lab/workload"
 	"heatsink/internal/sys/wait"
 )
 
-// Archivist returns a script that backs up one busy table after another, with the given pause before each.
+// Archivist returns a script that backs up one busy table after another, with the given pause before each. A table that has transactions follows each.
 // A call that fails under a fault is no breach, but a backup that has begun must end.
 func (r *Rig) Archivist(pause time.Duration) func(context.Context) {
 	return func(ctx context.Context) {
 		for i := 0; wait.For(ctx, pause); i++ {
-			backup, err := r.StartBackup(ctx, r.Operator, r.busy[i%len(r.busy)].Table)
-			if err != nil {
-				continue
+			r.archive(ctx, r.busy[i%len(r.busy)].Table)
+			if traders := slices.DeleteFunc(slices.Clone(r.busy), func(c workload.Crowd) bool { return c.Bank.Accounts == nil }); len(traders) > 0 {
+				r.archive(ctx, traders[i%len(traders)].Table)
 			}
-			if r.AwaitBackup(ctx, r.Operator, &backup) != nil { // the run is over
-				last, cancel := context.WithTimeout(context.WithoutCancel(ctx), recoveryLimit)
-				backup.Err = r.AwaitBackup(last, r.Operator, &backup)
-				cancel()
-			}
-			r.backups = append(r.backups, backup)
 		}
 	}
+}
+
+func (r *Rig) archive(ctx context.Context, table string) {
+	backup, err := r.StartBackup(ctx, r.Operator, table)
+	if err != nil {
+		return
+	}
+	if r.AwaitBackup(ctx, r.Operator, &backup) != nil { // the run is over
+		last, cancel := context.WithTimeout(context.WithoutCancel(ctx), recoveryLimit)
+		backup.Err = r.AwaitBackup(last, r.Operator, &backup)
+		cancel()
+	}
+	r.backups = append(r.backups, backup)
 }
 
 // readBackups restores every backup, a few at a time, and puts what it holds into the history.

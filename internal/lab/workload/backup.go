@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -59,8 +60,11 @@ func (rec *Recorder) ReadBackup(ctx context.Context, c *client.Client, b Backup,
 			}
 		}
 	}
+	var backup uint64 // the number of its first read
 	for key, item := range held {
 		a := history.Attempt{Request: rec.NewRequest(history.BackupRead, b.Table, key).Request, Sent: b.asked, Ended: b.available, Outcome: history.Done}
+		backup = cmp.Or(backup, a.Op)
+		a.Backup = backup
 		if item != nil {
 			var sound bool
 			if a.Saw, sound = item.value(key); !sound {

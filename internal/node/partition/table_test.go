@@ -137,7 +137,10 @@ const unlimited = math.MaxInt32
 func (t *table) evaluate(req *wire.Request, paid uint32, maxEffort int) Evaluation {
 	p := t.at(req.Hash)
 	stored, _ := p.disk.Get(Place(7, req.Hash, req.Key))
-	return BasisOf(p.state, t.now().UnixMilli()).Evaluate(p.disk, req, stored, paid, maxEffort)
+	basis := BasisOf(p.state, t.now().UnixMilli())
+	alone := []Evaluation{basis.Evaluate(p.disk, req, stored, paid, maxEffort)}
+	basis.AddUndo(p.disk, Item{Row: stored}, 0, alone)
+	return alone[0]
 }
 
 // commit logs an evaluation if it needs that, and reports whether its outcome holds.

@@ -9,6 +9,7 @@ import (
 // A cutter moves a leader's partition on to the cuts that its writes call for, one at a time. See partition/cuts.go.
 type cutter struct {
 	l       *leadership
+	wanted  *wire.Cut
 	logging bool
 	waiting []*call // for that entry
 }
@@ -26,12 +27,9 @@ func (k *cutter) delays(c *call) bool {
 	if cut == nil || c.told || !l.open() {
 		return false
 	}
-	if k.log(cut) {
-		c.rest(l.s)
-		k.waiting = append(k.waiting, c)
-	} else {
-		l.s.reply(c, askAgain(), 0)
-	}
+	c.rest(l.s)
+	k.waiting = append(k.waiting, c)
+	k.want(cut)
 	return true
 }
 
@@ -40,19 +38,34 @@ func (k *cutter) yieldRoom() {
 	r := k.l.g.replica
 	for _, cut := range r.State().Cuts {
 		if cut.IsKept() && !r.AsLeader().HasRoom(wire.Fullness_FULL) && !r.AsLeader().OthersHaveRoom() {
-			k.log(cut.At(wire.Cut_RELEASED))
+			k.want(cut.At(wire.Cut_RELEASED))
 		}
 	}
 }
 
-// log reports whether that cut, or another, is on its way.
-func (k *cutter) log(cut *wire.Cut) bool {
-	if !k.logging {
-		k.logging = k.l.command(cutCommand(k.l.s.host.Level(), cut), func(bool) {
-			waiting := k.waiting
-			k.logging, k.waiting = false, nil
-			k.l.reroute(waiting)
-		})
+// want leaves the logging to review, since it may be called while writes are being proposed.
+func (k *cutter) want(cut *wire.Cut) {
+	k.wanted = cut
+	k.l.s.runQueue.add(k.l.g)
+}
+
+// review follows each turn of the group. Steps that wanted another cut than was logged will come back for it.
+func (k *cutter) review() {
+	if k.wanted == nil || k.logging {
+		return
 	}
-	return k.logging
+	resume := func(bool) {
+		k.logging = false
+		k.l.reroute(k.take())
+	}
+	k.logging = k.l.command(cutCommand(k.l.s.host.Level(), k.wanted), resume)
+	if !k.logging {
+		resume(false)
+	}
+}
+
+// take removes the steps that wait.
+func (k *cutter) take() (waiting []*call) {
+	waiting, k.waiting, k.wanted = k.waiting, nil, nil
+	return waiting
 }

@@ -260,6 +260,7 @@ func (l *leadership) review() {
 	l.room.review()
 	l.feeding.review()
 	l.entries.review()
+	l.cutter.review()
 	if l.held.Len() > 0 && (l.open() || l.admitting && !wasAdmitting) {
 		l.reroute(l.held.Drain())
 	}
@@ -285,7 +286,7 @@ func (l *leadership) abandon() {
 			l.s.leaveInDoubt(p.call)
 		}
 	}
-	calls := slices.Concat(l.held.Drain(), l.room.take(), l.writes.takeWaiting())
+	calls := slices.Concat(l.held.Drain(), l.room.take(), l.cutter.take(), l.writes.takeWaiting())
 	for _, r := range l.reads {
 		calls = append(calls, r.call)
 	}
