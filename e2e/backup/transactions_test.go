@@ -82,8 +82,8 @@ func TestASetAndATablesOwnBackupHoldWholeTransactionsThroughFaults(t *testing.T)
 		})
 	}
 
-	var set struct{ SetId, Status string }
-	check(t, old.operator.Call(old.ctx, client.Operator+"CreateBackupSet", map[string]string{"Name": "nightly"}, &set))
+	var set struct{ SetId string }
+	check(t, old.operator.Call(old.ctx, client.Operator+"CreateBackupSet", map[string]string{"BackupName": "nightly"}, &set))
 	own := old.startBackup("players")
 	killed := old.copying("exported")
 	killed.Kill()
