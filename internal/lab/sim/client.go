@@ -46,6 +46,7 @@ type operation struct {
 	tries   int
 	decided bool
 	unknown bool   // some try has ended so
+	reasons string // of a transaction's first cancellation
 	served  func() // if not nil, called when it is first done
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -60,10 +61,12 @@ func writeOfPart(op uint64, p history.Part) *wire.Write {
 
 func (r caller) transact(tables []*table, requests []*wire.Request, answer func(*wire.Reply)) {
 	routed := make([]*routing.Table, len(tables))
+	var text []byte
 	for i, t := range tables {
 		routed[i] = r.open(t)
+		text = slices.Concat(text, []byte(t.name), requests[i].Key, requests[i].Body)
 	}
-	r.core.Transactions.Run(r.now(), routed, requests, r.now()+requestTimeout, r.gone, answer)
+	r.core.Transactions.Run(r.now(), routed, requests, wire.WriteDigest(text), r.now()+requestTimeout, r.gone, answer)
 	r.setAlarm()
 }
 
@@ -100,6 +103,13 @@ func (t *try) readParts(body []byte) history.Outcome {
 			t.clients.w.counts["items read in transactions"]++
 		}
 		t.attempt.Results = append(t.attempt.Results, result)
+	}
+	if outcome == history.ConditionFailed {
+		reasons := fmt.Sprint(t.attempt.Results)
+		t.operation.reasons = cmp.Or(t.operation.reasons, reasons)
+		if reasons != t.operation.reasons {
+			t.clients.w.breach(history.AtMostOnce, "op %d was cancelled for %s, and then for %s", t.attempt.Op, t.operation.reasons, reasons)
+		}
 	}
 	return outcome
 }

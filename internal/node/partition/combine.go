@@ -33,7 +33,7 @@ func (b Basis) Combine(stored []byte, writes []*wire.WriteCommand) *wire.WriteCo
 
 // withoutHosts returns a commitment in a third of the bytes. Its leader remembers the hosts. Its successor must search for them if the router has died too, but no client waits for that.
 func withoutHosts(c *wire.Commitment) *wire.Commitment {
-	short := &wire.Commitment{Attempt: c.Attempt}
+	short := &wire.Commitment{Attempt: c.Attempt, Reasons: c.Reasons}
 	for _, party := range c.Locked {
 		short.Locked = append(short.Locked, &wire.Party{Table: party.Table, Hash: party.Hash})
 	}
@@ -123,5 +123,5 @@ func (p *packer) unpack(packed []byte, hash uint64) (r record, rest []byte) {
 	} else {
 		p.result = given
 	}
-	return record{request{hash, name, f[0]}, f[1], int64(f[2]), uint32(f[3]), f[4], p.result}, rest[len(given):]
+	return record{request{hash: hash, name: name, digest: f[0]}, f[1], int64(f[2]), uint32(f[3]), f[4], p.result}, rest[len(given):]
 }

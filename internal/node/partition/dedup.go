@@ -49,7 +49,7 @@ func (b Basis) Recall(r store.Reader, req *wire.Request) (Outcome, bool) {
 	if req.Kind == wire.Request_PROBE {
 		return b.probe(r, req)
 	}
-	q := identify(req.Hash, req.Key, req.RequestId, digestOf(req))
+	q := requestOf(req)
 	first, found, _ := q.recall(r, b)
 	if found && q.mustRecordAgain(r, b, req, first) {
 		return first, false
@@ -67,13 +67,29 @@ func (b Basis) HasResult(r store.Reader, hash uint64, name [nameBytes]byte) bool
 
 // A request is a write as its record knows it.
 type request struct {
-	hash   uint64
-	name   [nameBytes]byte
-	digest uint64 // of the body; a collision would only replay a result in place of a mismatch
+	hash        uint64
+	name        [nameBytes]byte
+	digest      uint64 // of the body; a collision would only replay a result in place of a mismatch
+	otherDigest uint64 // see wire.Step; zero if there is none
 }
 
 func identify(hash uint64, key, id []byte, digest uint64) request {
 	return request{hash: hash, name: wire.WriteName(key, id), digest: digest}
+}
+
+// requestOf takes a write, or a step of a transaction.
+func requestOf(req *wire.Request) request {
+	if req.Step == nil {
+		return identify(req.Hash, req.Key, req.RequestId, wire.WriteDigest(req.Body))
+	}
+	q := identify(req.Hash, req.Key, req.RequestId, req.Step.Digest)
+	q.otherDigest = req.Step.OtherDigest
+	return q
+}
+
+// hasDigest tells the write from another under the same ID.
+func (q request) hasDigest(digest uint64) bool {
+	return digest == q.digest || digest == q.otherDigest && digest != 0
 }
 
 func (q request) keyIn(table uint64, volume uint32) []byte {
@@ -106,7 +122,7 @@ func (q request) recall(r store.Reader, b Basis) (first Outcome, found bool, bar
 		switch units, n := binary.Uvarint(record[8:]); {
 		case units&barMark != 0:
 			barred = barred.later(decodeBar(record[8+n:]))
-		case binary.BigEndian.Uint64(record) != q.digest:
+		case !q.hasDigest(binary.BigEndian.Uint64(record)):
 			return Outcome{Body: mismatch, Replayed: true}, true, bar{}
 		default:
 			return Outcome{Body: record[8+n:], Units: uint32(units), Replayed: true}, true, bar{}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"heatsink/internal/data/item"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/invariant"
@@ -50,8 +49,11 @@ func (b *Basis) EvaluateOn(disk store.Reader, req *wire.Request, it Item, paid u
 		return e
 	}
 	status := b.statusOf(disk, req, e.Outcome, e.Command != nil)
+	e.reasons = b.reasonsOnRecord(disk, req, status, e.Body)
 	switch {
 	case e.Replayed || e.Command == nil:
+	case step.Role == wire.Step_RECALL: // only an entry shows that no later leader has a record
+		e.Command, e.Units = b.inert(req), 0
 	case status == wire.StepResult_VOID:
 		e.Command, e.Units = nil, 0
 	case step.Role == wire.Step_PREPARE:
@@ -64,6 +66,9 @@ func (b *Basis) EvaluateOn(disk store.Reader, req *wire.Request, it Item, paid u
 		e.Command.Commitments = []*wire.Commitment{{Attempt: step.Attempt, Locked: step.Locked}}
 	}
 	e.Outcome = b.stepOutcome(status, e.Outcome)
+	if len(step.Others) == 0 {
+		b.cancel(step, &e)
+	}
 	return e
 }
 
@@ -90,16 +95,16 @@ func (b *Basis) statusOf(disk store.Reader, req *wire.Request, o Outcome, logged
 	step := req.Step
 	void := step.Role != wire.Step_PREPARE && step.Epoch < b.epoch
 	if len(step.Locked) > 0 && (o.Replayed || void) {
-		if _, committed := disk.Get(commitmentPlace(b.table, req.Hash, step.Attempt)); committed {
+		if _, decided := disk.Get(commitmentPlace(b.table, req.Hash, step.Attempt)); decided {
 			return wire.StepResult_DECIDED
 		}
 	}
 	switch failed := !step.Reads && hasFailed(o.Body); {
 	case o.Replayed && bytes.Equal(o.Body, mismatch):
 		return wire.StepResult_MISMATCH
-	case o.Replayed && !failed:
+	case o.Replayed && (!failed || wire.ReasonsIn(o.Body) != nil):
 		return wire.StepResult_REPLAYED
-	case void && !o.Replayed:
+	case (void || step.Role == wire.Step_RECALL) && !o.Replayed:
 		return wire.StepResult_VOID
 	case !logged && !o.Replayed:
 		return wire.StepResult_REJECTED
@@ -116,7 +121,10 @@ func hasFailed(body []byte) bool {
 
 // stepOutcome wraps an item's outcome in a wire.StepResult.
 func (b *Basis) stepOutcome(status wire.StepResult_Status, o Outcome) Outcome {
-	o.Body = marshal(&wire.StepResult{Status: status, Epoch: b.epoch, InLock: o.inLock && status == wire.StepResult_FAILED, Parts: []*wire.TransactionResult_Part{{Body: o.Body, Units: o.Units}}})
+	o.Body = marshal(&wire.StepResult{
+		Status: status, Epoch: b.epoch, InLock: o.inLock && status == wire.StepResult_FAILED, Reasons: o.reasons,
+		Parts: []*wire.TransactionResult_Part{{Body: o.Body, Units: o.Units}},
+	})
 	o.status = status
 	return o
 }
@@ -124,6 +132,10 @@ func (b *Basis) stepOutcome(status wire.StepResult_Status, o Outcome) Outcome {
 // recallStep is Recall for a step, given what that found. That an attempt is void is final too.
 func (b *Basis) recallStep(disk store.Reader, req *wire.Request, first Outcome) (Outcome, bool) {
 	status := b.statusOf(disk, req, first, true)
+	first.reasons = b.reasonsOnRecord(disk, req, status, first.Body)
+	if req.Step.Is(wire.Step_RECALL) {
+		return b.stepOutcome(status, first), first.Replayed
+	}
 	// A failure has to be evaluated, for the reasons of the other items or for the attempt's own lock.
 	return b.stepOutcome(status, first), status > wire.StepResult_FAILED || status == wire.StepResult_FAILED && req.Step.Is(wire.Step_REVIEW) && len(req.Step.Others) == 0
 }
@@ -154,6 +166,9 @@ func (b *Basis) evaluateOwnLock(req *wire.Request, it Item, maxEffort int) Evalu
 			prepared.Change = b.layout.change(req.Key, decodeRow(it.Row), decodeRow(prepared.Change.Row))
 		}
 	case wire.Step_ABORT:
+		if reasons := wire.Reasons(req.Step.Reasons); len(reasons) > 0 {
+			e.Command, prepared.Fence, prepared.Change, prepared.Result = prepared, b.Fence, nil, reasons.Record(prepared.Result)
+		}
 		// The lock may not be the one that the router heard of. If that was given up, a late copy of the PREPARE may have made one that holds a write.
 		if req.Step.RecordsFailure && hasFailed(prepared.Result) {
 			e.Command, e.Body, prepared.Fence = prepared, prepared.Result, b.Fence
@@ -174,11 +189,6 @@ func (b *Basis) evaluateOwnLock(req *wire.Request, it Item, maxEffort int) Evalu
 	return e
 }
 
-// maxStepBytes keeps a log entry well within what a link carries. Routers bound a transaction's request, but small updates can rewrite large items.
-const maxStepBytes = 16 << 20
-
-const errStepTooLarge item.Invalid = "Transaction size has exceeded the maximum allowed size"
-
 // Together makes the evaluations of one step's items stand or fall as one. It changes them, and returns their log entry, or nil.
 func (b *Basis) Together(requests []*wire.Request, each []*Evaluation) *wire.WriteCommand {
 	if slices.ContainsFunc(each, func(e *Evaluation) bool { return !e.decided() }) {
@@ -189,30 +199,19 @@ func (b *Basis) Together(requests []*wire.Request, each []*Evaluation) *wire.Wri
 		}
 		return nil
 	}
-	size := 0
-	for _, e := range each {
-		if size += e.Command.SizeVT(); size > maxStepBytes && e.status == wire.StepResult_OK {
-			*e = Evaluation{Outcome: b.stepOutcome(wire.StepResult_REJECTED, Outcome{Body: marshal(invalid(errStepTooLarge))})}
-		}
-	}
-	falls := slices.ContainsFunc(each, func(e *Evaluation) bool { return e.status != wire.StepResult_OK })
+	b.bound(each)
+	// Below level.WholeOutcomes, each failure is recorded by itself. But none is once the transaction has an outcome.
+	overruled := slices.ContainsFunc(each, (*Evaluation).overrules)
+	falls := !b.cancel(requests[0].Step, each...) && slices.ContainsFunc(each, (*Evaluation).falls)
 	var commands []*wire.WriteCommand
 	for i, e := range each {
-		if e.Command == nil || falls && e.status == wire.StepResult_OK {
+		if e.Command == nil || falls && e.status == wire.StepResult_OK || overruled && !e.Replayed {
 			e.Command = b.inert(requests[i])
 		}
 		commands = append(commands, e.Command)
 	}
 	commands[0].OtherItems = commands[1:]
 	return commands[0]
-}
-
-// digestOf returns what tells a write from another under the same ID.
-func digestOf(req *wire.Request) uint64 {
-	if req.Step != nil {
-		return req.Step.Digest
-	}
-	return wire.WriteDigest(req.Body)
 }
 
 // priceFactor is how many units a write pays for each of its item's.

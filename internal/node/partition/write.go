@@ -69,7 +69,7 @@ func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, pai
 	if req.Bar != 0 {
 		return b.evaluateBar(disk, req)
 	}
-	q := identify(req.Hash, req.Key, req.RequestId, digestOf(req))
+	q := requestOf(req)
 	first, found, barred := q.recall(disk, b)
 	if barred.stops(req.SignedMs) {
 		return Evaluation{Outcome: Outcome{Refusal: barred.refusal}, Effort: lookupEffort}

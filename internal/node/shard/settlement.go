@@ -12,6 +12,9 @@ func sendSettlement(s *server, address string, table uint64, m *wire.Settlement)
 // takeSettlement takes another leader's question or answer about a transaction (settler.go).
 func takeSettlement(s *server, from string, m *wire.Settlement) {
 	must(s.host.Level().Raise(level.Transactions)) // this may be the first that the node hears of it, and answering takes a new kind of command
+	if len(m.Reasons) > 0 {
+		must(s.host.Level().Raise(level.WholeOutcomes))
+	}
 	if m.Kind == wire.Settlement_ASK_OUTCOME || m.Kind == wire.Settlement_ASK_RELEASED {
 		asked{s, from, m}.answer(false)
 	} else if g := s.tables.holder(m.Asker.Table, m.Asker.Hash); g.leads() && g.lead.admitting {
@@ -52,8 +55,11 @@ func (q asked) answer(logged bool) {
 			q.answer(true)
 		}
 	}
+	made := z.find(q.Asked.Hash, q.Attempt)
 	switch outcome := q.Kind == wire.Settlement_ASK_OUTCOME; {
-	case outcome && z.find(q.Asked.Hash, q.Attempt) != nil:
+	case outcome && made != nil && len(made.reasons) > 0:
+		q.reply(wire.Settlement_ABORTED, g, made.reasons...)
+	case outcome && made != nil:
 		q.reply(wire.Settlement_COMMITTED, g)
 	case st.Settings.Deleted, outcome && q.Epoch < st.Transactions.GetEpoch():
 		q.reply(none, g)
@@ -69,8 +75,8 @@ func (q asked) answer(logged bool) {
 }
 
 // reply accepts a nil group.
-func (q asked) reply(kind wire.Settlement_Kind, g *group) {
-	sendSettlement(q.s, q.from, q.Asker.Table, &wire.Settlement{Kind: kind, Attempt: q.Attempt, Asker: q.Asker, Asked: q.Asked, Holder: g.applied()})
+func (q asked) reply(kind wire.Settlement_Kind, g *group, reasons ...byte) {
+	sendSettlement(q.s, q.from, q.Asker.Table, &wire.Settlement{Kind: kind, Attempt: q.Attempt, Asker: q.Asker, Asked: q.Asked, Holder: g.applied(), Reasons: reasons})
 }
 
 // hasAny reports whether an attempt has a lock under a hash.

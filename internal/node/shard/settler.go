@@ -32,7 +32,10 @@ type settler struct {
 type attemptAt struct{ hash, attempt uint64 }
 
 // A commitment has a question for each hash that may still have one of its locks. With none left it can be forgotten.
-type commitment struct{ open []question }
+type commitment struct {
+	open    []question
+	reasons wire.Reasons // if the attempt has cancelled its transaction
+}
 
 // A question is one that is asked until it has an answer.
 type question struct {
@@ -63,7 +66,7 @@ func (z *settler) keep(hash uint64, made *wire.Commitment) {
 	if z.commitments == nil {
 		z.commitments = map[attemptAt]*commitment{}
 	}
-	c := new(commitment)
+	c := &commitment{reasons: made.Reasons}
 	for _, party := range made.Locked {
 		c.open = append(c.open, z.newQuestion(party, staleCommitment))
 	}
@@ -236,7 +239,7 @@ func (z *settler) hear(m *wire.Settlement) {
 		}
 		slices.Sort(places)
 		for _, place := range places {
-			z.release(locks[place], m.Kind == wire.Settlement_COMMITTED)
+			z.release(locks[place], m)
 		}
 	}
 }
@@ -260,9 +263,10 @@ func (z *settler) locate(holder *wire.Descriptor) {
 }
 
 // release takes the step that the lock's router should have.
-func (z *settler) release(lock *heldLock, commit bool) {
-	step := &wire.Step{Role: wire.Step_ABORT, Attempt: lock.Attempt}
-	if lock.releasing = true; commit {
+func (z *settler) release(lock *heldLock, outcome *wire.Settlement) {
+	step := &wire.Step{Role: wire.Step_ABORT, Attempt: lock.Attempt, Reasons: outcome.Reasons}
+	lock.releasing = true
+	if outcome.Kind == wire.Settlement_COMMITTED {
 		step.Role = wire.Step_COMMIT
 	}
 	z.l.s.stats.LocksSettled++

@@ -37,7 +37,7 @@ func formTeam(s *server, g *group, from Client, req *wire.Request) {
 	}
 	t := &team{s: s, client: from, id: req.Id}
 	t.result.Parts = make([]*wire.TransactionResult_Part, 1+len(step.Others))
-	shared := &wire.Step{Role: step.Role, Attempt: step.Attempt, Epoch: step.Epoch, Digest: step.Digest, Reads: step.Reads, PatienceMs: step.PatienceMs, Insists: step.Insists}
+	shared := &wire.Step{Role: step.Role, Attempt: step.Attempt, Epoch: step.Epoch, Digest: step.Digest, OtherDigest: step.OtherDigest, Reads: step.Reads, PatienceMs: step.PatienceMs, Insists: step.Insists}
 	body := req.Body
 	req.Id, req.Body, req.Step = 0, nil, nil
 	for i, it := range step.Others {
@@ -150,6 +150,9 @@ func (t *team) Reply(r *wire.Reply, flow queue.Flow) {
 			own.Item = uint32(r.Id)
 			r.Body = encodeResult(&own)
 		} else {
+			if own.Status > t.result.Status {
+				t.result.Reasons = own.Reasons
+			}
 			t.result.Status, t.result.Epoch, t.result.Parts[r.Id] = max(t.result.Status, own.Status), own.Epoch, own.Parts[0]
 			if t.answered < len(t.result.Parts) {
 				return

@@ -12,12 +12,12 @@ import (
 func (d *Dispatcher) Gate() *level.Gate { return d.gate }
 
 // Transact is routing.Coordinator.Run, and answers as Table.Send does. It needs level.Transactions.
-func (d *Dispatcher) Transact(tables []*Table, requests []*wire.Request, deadline time.Time, gone func() bool, answer func(*wire.Reply)) {
+func (d *Dispatcher) Transact(tables []*Table, requests []*wire.Request, digest uint64, deadline time.Time, gone func() bool, answer func(*wire.Reply)) {
 	states := make([]*routing.Table, len(tables))
 	for i, t := range tables {
 		states[i] = t.state
 	}
 	now := d.enter()
 	defer d.leave(now)
-	d.router.Transactions.Run(now, states, requests, deadline.Sub(d.started), gone, answer)
+	d.router.Transactions.Run(now, states, requests, digest, deadline.Sub(d.started), gone, answer)
 }

@@ -39,8 +39,9 @@ type Backend interface {
 	AwaitLevel(level.Level) (bool, error)
 
 	// Transact is Table.Send for a transaction: GETs, or WRITEs under one ID, each for the table of the same index. It does its own shedding.
+	// The digest tells it from another under that ID.
 	// A reply that is DONE holds a wire.TransactionResult. Any other's Part says which request met it.
-	Transact(tables []Table, requests []*wire.Request, deadline time.Time, gone func() bool, answer func(*wire.Reply))
+	Transact(tables []Table, requests []*wire.Request, digest uint64, deadline time.Time, gone func() bool, answer func(*wire.Reply))
 
 	// Clock tells the date, against which signatures are checked.
 	Clock() *clock.Clock

@@ -32,8 +32,8 @@ func isKeyMismatch(message string) bool {
 	return message == string(item.ErrKeyMismatch) || strings.Contains(message, ": Type mismatch for ") || strings.Contains(message, ": Missing the key ")
 }
 
-func isEmptyKey(message string) bool {
-	return strings.Contains(message, "The AttributeValue for a key attribute cannot contain an empty ")
+func rejectsTheCall(message string) bool {
+	return message == wire.TooMuchRewritten || strings.Contains(message, "The AttributeValue for a key attribute cannot contain an empty ")
 }
 
 // whyCancelled returns the error of a transaction that was decided, and not committed.
@@ -52,7 +52,7 @@ func whyCancelled(result *wire.TransactionResult, writes bool) error {
 		case write.Status == wire.WriteResult_COLLECTION_FULL:
 			reasons[i] = reason{code: codeCollectionFull, message: collectionFull}
 		case write.Status != wire.WriteResult_INVALID:
-		case isEmptyKey(write.Message) || result.Status != wire.TransactionResult_CANCELLED: // of a late copy, an earlier attempt may have committed
+		case rejectsTheCall(write.Message) || result.Status != wire.TransactionResult_CANCELLED: // of a late copy, an earlier attempt may have committed
 			return rejection(kindValidation, write.Message)
 		default:
 			reasons[i] = reason{code: codeInvalid, message: write.Message}

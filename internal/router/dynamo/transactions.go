@@ -172,7 +172,7 @@ func (t *transaction) send() error {
 	}
 	t.leaveLane()
 	t.mayWait, t.table, t.call.conclude = false, t.parts[0].table, t.conclude
-	t.server.backend.Transact(tables, requests, t.deadline(), t.clientGone, t.replied)
+	t.server.backend.Transact(tables, requests, t.Digest(), t.deadline(), t.clientGone, t.replied)
 	return errSent
 }
 

@@ -24,7 +24,7 @@ func (f *fakeCluster) AwaitLevel(l level.Level) (bool, error) {
 }
 
 // Transact needs no protocol, since it has the whole cluster to itself.
-func (f *fakeCluster) Transact(tables []Table, requests []*wire.Request, _ time.Time, _ func() bool, answer func(*wire.Reply)) {
+func (f *fakeCluster) Transact(tables []Table, requests []*wire.Request, digest uint64, _ time.Time, _ func() bool, answer func(*wire.Reply)) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	var result wire.TransactionResult

@@ -94,7 +94,7 @@ func (a *attempt) step(role wire.Step_Role, inTurn bool) *wire.Step {
 		brief := max(briefPatience, stepsPerLock*a.stepTime)
 		patience = min(brief+time.Duration(a.r.random.Int64N(int64(brief))), turnPatience/2)
 	}
-	return &wire.Step{Role: role, Attempt: a.id, Epoch: a.epoch, Digest: a.digest, Reads: !a.writes, PatienceMs: uint32(patience.Milliseconds())}
+	return &wire.Step{Role: role, Attempt: a.id, Epoch: a.epoch, Digest: a.digest, OtherDigest: a.otherDigest, Reads: !a.writes, PatienceMs: uint32(patience.Milliseconds())}
 }
 
 func (p *part) party() *wire.Party {
@@ -142,6 +142,7 @@ func (a *attempt) inTurn(parts []*part) bool {
 
 func (a *attempt) prepared(p *part, reply *wire.Reply) {
 	result := resultIn(reply)
+	a.hear(result)
 	switch status := result.GetStatus(); {
 	case result == nil:
 		if reply.Status == wire.Reply_UNKNOWN {
@@ -161,7 +162,7 @@ func (a *attempt) prepared(p *part, reply *wire.Reply) {
 			a.stopped = p
 		}
 	}
-	goesOn := a.stopped == nil && a.status <= wire.StepResult_FAILED
+	goesOn := a.stopped == nil && (a.status == wire.StepResult_OK || a.status == wire.StepResult_FAILED && !a.whole)
 	if !goesOn { // at once, since another of the wave may be waiting out a failover
 		a.abort()
 	}
@@ -187,7 +188,7 @@ func (a *attempt) learn(p *part, result *wire.StepResult) {
 	a.crowds.note(a.r.now, keyOf(p), result)
 }
 
-// giveUp ends an attempt that hasn't committed, and never will.
+// giveUp ends an attempt that has decided nothing, and never will.
 func (a *attempt) giveUp() {
 	switch {
 	case final(a.status):
@@ -199,14 +200,17 @@ func (a *attempt) giveUp() {
 	}
 }
 
-// decide sends the last step. If a condition has failed, or nothing is to be written, that step only looks at its items while the others are locked.
+// decide sends the last step. If the transaction only reads, that step only looks at its items while the others are locked.
 func (a *attempt) decide() {
 	anchor, role := a.deciders[0], wire.Step_DECIDE
-	if !a.writes || a.status == wire.StepResult_FAILED || a.failing != nil {
+	if !a.writes || !a.whole && (a.status == wire.StepResult_FAILED || a.failing != nil) {
 		role = wire.Step_REVIEW
 	}
 	step := a.step(role, a.inTurn(a.deciders))
 	step.Insists = !a.writes || slices.ContainsFunc(a.deciders, func(p *part) bool { return p.sentBack })
+	if a.writes && a.whole {
+		a.addReasons(step)
+	}
 	for _, p := range a.deciders[1:] {
 		step.Others = append(step.Others, &wire.Step_Item{Hash: p.req.Hash, Key: p.req.Key, Body: p.req.Body, Units: p.leastPrice(), Heat: p.req.Heat, Shed: p.req.Shed, Follows: p.follows})
 	}
@@ -223,10 +227,10 @@ func (a *attempt) decide() {
 }
 
 // decided takes the last step's reply. Doubted says that one of its tries got none.
-func (a *attempt) decided(commits bool, reply *wire.Reply, doubted bool) {
+func (a *attempt) decided(decisive bool, reply *wire.Reply, doubted bool) {
 	anchor, result := a.deciders[0], resultIn(reply)
 	if result == nil {
-		if commits && reply.Status != wire.Reply_REFUSED && reply.Status != wire.Reply_NO_TABLE {
+		if decisive && reply.Status != wire.Reply_REFUSED && reply.Status != wire.Reply_NO_TABLE {
 			a.end(unanswered) // the locks' leaders will ask the anchor
 			return
 		}
@@ -237,6 +241,7 @@ func (a *attempt) decided(commits bool, reply *wire.Reply, doubted bool) {
 	}
 	anchor.table.epoch = max(anchor.table.epoch, result.Epoch)
 	status := result.Status
+	a.hear(result)
 	if status == wire.StepResult_OK || final(status) {
 		for i, part := range result.Parts {
 			a.deciders[i].result = part
@@ -247,12 +252,12 @@ func (a *attempt) decided(commits bool, reply *wire.Reply, doubted bool) {
 		a.learn(a.stopped, result)
 	}
 	switch {
-	case commits && (status == wire.StepResult_OK || status == wire.StepResult_DECIDED):
-		a.commit()
-	case a.failing != nil && a.stopped == nil && a.status <= wire.StepResult_FAILED:
-		a.cancel()
+	case decisive && (status == wire.StepResult_OK || status == wire.StepResult_DECIDED):
+		a.carryOut()
+	case !a.whole && a.failing != nil && a.stopped == nil && a.status <= wire.StepResult_FAILED:
+		a.recordFailures()
 		return
-	case !commits || !doubted || status == wire.StepResult_VOID:
+	case !decisive || !doubted || status == wire.StepResult_VOID:
 		a.abort()
 	default: // what stops the lost try is a record or a date, and neither lasts for ever. The locks' leaders will make the attempt void
 	}

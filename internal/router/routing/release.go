@@ -1,7 +1,6 @@
 package routing
 
 import (
-	"slices"
 	"time"
 
 	"heatsink/internal/rpc/wire"
@@ -22,36 +21,14 @@ func (a *attempt) abort() {
 	a.locked = nil
 }
 
-// cancel ends an attempt of which every item has been looked at and paid for, and some prepared ones have failed.
-// No client may hear of that until a failure is on record, where it stops every other attempt.
-func (a *attempt) cancel() {
-	a.locked = slices.DeleteFunc(a.locked, func(p *part) bool { return slices.Contains(a.failing, p) })
-	a.abort()
-	awaited := len(a.failing)
-	for _, p := range a.failing {
-		c := a.finishing(p.table, p.req.Hash, p.req.Key, &wire.Step{Role: wire.Step_ABORT, Attempt: a.id, RecordsFailure: true})
-		c.deadline, c.answer = min(c.deadline, a.deadline), func(reply *wire.Reply) {
-			if reply.Status == wire.Reply_DONE && len(reply.Body) > 0 {
-				a.status = wire.StepResult_FAILED
-			}
-			a.doubted = a.doubted || c.outcome.doubts > 1
-			switch awaited--; {
-			case awaited > 0:
-			case a.status == wire.StepResult_FAILED:
-				a.conclude(a.status)
-			default: // its lock had been taken for abandoned
-				a.tryAgain(p)
-			}
-		}
-		a.r.route(c)
+// carryOut has the attempt's locks record what it has decided, and then lets the anchor forget it.
+func (a *attempt) carryOut() {
+	role, awaited := wire.Step_COMMIT, len(a.locked)
+	if a.reasons != nil {
+		role = wire.Step_ABORT
 	}
-}
-
-// commit gives the attempt's locks their effect, and then lets the anchor forget it.
-func (a *attempt) commit() {
-	awaited := len(a.locked)
 	for _, p := range a.locked {
-		a.finish(p.table, p.req.Hash, p.req.Key, &wire.Step{Role: wire.Step_COMMIT, Attempt: a.id}, func(reply *wire.Reply) {
+		a.finish(p.table, p.req.Hash, p.req.Key, &wire.Step{Role: role, Attempt: a.id, Reasons: a.reasons}, func(reply *wire.Reply) {
 			if reply.Status != wire.Reply_DONE {
 				return
 			}

@@ -3,24 +3,25 @@ package routing
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/invariant"
+	"heatsink/internal/sys/level"
 )
 
 // A Coordinator takes transactions through their steps. Nothing that it holds is needed to finish one: see journal/transactions.md.
 //
-//	transaction.go  a client's call, from its arrival to its answer
-//	attempt.go      one run of two-phase commit
-//	anchor.go       which item decides it
-//	release.go      its end, after the client has been answered
-//	snapshot.go     reads, which first try without locks
+//	transaction.go   a client's call, from its arrival to its answer
+//	attempt.go       one run of two-phase commit
+//	anchor.go        which item decides it
+//	cancellation.go  the reasons, if it doesn't commit
+//	release.go       its end, after the client has been answered
+//	snapshot.go      reads, which first try without locks
 type Coordinator struct {
+	Gate *level.Gate // nil for the newest level
+
 	r       *Router
 	ended   []endedStep // whose transactions go on when the present event ends
 	crowds  crowds
@@ -37,13 +38,17 @@ type transaction struct {
 	*Coordinator
 	parts    []*part // in the order in which locks may be waited for
 	writes   bool
-	digest   uint64
 	arrived  time.Duration
 	deadline time.Duration
 	weight   int64
 	gone     func() bool
 	answer   func(*wire.Reply) // nil once it has been called
 	attempts int
+
+	whole               bool         // the cluster is at level.WholeOutcomes
+	digest, otherDigest uint64       // see wire.Step
+	reasons             wire.Reasons // once it is known to have been cancelled
+
 	// doubted says that some try has had no answer. It may have recorded a false condition, which a retry would be told of. So no refusal is true any more.
 	doubted bool
 }
@@ -70,8 +75,8 @@ type part struct {
 
 // Run takes a transaction: requests for different items, each in the table of the same index. They are either all GETs,
 // or all WRITEs with the same request ID, date, RandomId and MayRepeat. Each is as it would be for [Router.Send], with the price
-// of a call for one item, and with a Digest of its table's name.
-// The caller gives them away. Env.Answer follows once, by the deadline:
+// of a call for one item, and with a Digest of its table's name. The digest tells the whole transaction from any other, and depends on no table's schema.
+// The caller gives the requests away. Env.Answer follows once, by the deadline:
 //
 //	DONE               the body is a wire.TransactionResult
 //	REFUSED, NO_TABLE  no effect; the reply's Part says which request met that
@@ -79,7 +84,7 @@ type part struct {
 //
 // A transaction that MayRepeat is refused as over a limit only once no earlier attempt can have committed, or ever will.
 // So the caller must not shed that one: it is shed here.
-func (co *Coordinator) Run(now time.Duration, tables []*Table, requests []*wire.Request, deadline time.Duration, gone func() bool, answer func(*wire.Reply)) {
+func (co *Coordinator) Run(now time.Duration, tables []*Table, requests []*wire.Request, digest uint64, deadline time.Duration, gone func() bool, answer func(*wire.Reply)) {
 	r := co.r
 	r.now = now
 	defer r.settle()
@@ -101,7 +106,10 @@ func (co *Coordinator) Run(now time.Duration, tables []*Table, requests []*wire.
 		t.parts[i].follows = keyOf(t.parts[i]) == keyOf(t.parts[i-visitingItems])
 	}
 	addUpPrices(t.parts)
-	t.digest = digestOf(t.parts)
+	t.whole, t.digest, t.otherDigest = co.Gate.Allows(level.WholeOutcomes), digest, keyedDigest(t.parts)
+	if !t.whole {
+		t.digest, t.otherDigest = t.otherDigest, t.digest
+	}
 	if shed := t.shed(); shed != nil {
 		t.refuse(shed, shed.table.ShedReply(now, t.writes))
 	} else {
@@ -131,17 +139,6 @@ func (t *transaction) shed() *part {
 		}
 	}
 	return nil
-}
-
-// digestOf goes by the tables' names, and not by their IDs or the order that follows from those, so that a retry is still known in a restored table.
-func digestOf(parts []*part) (sum uint64) {
-	for _, p := range parts {
-		d := xxhash.NewWithSeed(uint64(p.index))
-		_, _ = d.Write(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, p.req.Digest), wire.WriteDigest(p.req.Body)))
-		_, _ = d.Write(p.req.Key)
-		sum += d.Sum64()
-	}
-	return sum
 }
 
 // request returns a new one for a step on a part.
@@ -233,12 +230,18 @@ func (t *transaction) done(status wire.TransactionResult_Status, replayed bool) 
 
 // conclude answers with what a step has found to hold for every attempt under the transaction's ID.
 func (t *transaction) conclude(status wire.StepResult_Status) {
-	switch status {
-	case wire.StepResult_FAILED:
+	switch {
+	case t.reasons != nil && len(t.reasons) != len(t.parts): // another transaction has the same digest
+		t.end(t.done(wire.TransactionResult_MISMATCH, false))
+	case t.reasons != nil:
+		t.cancelled(status == wire.StepResult_DECIDED)
+	case status == wire.StepResult_FAILED && t.whole:
+		t.gatherFailures()
+	case status == wire.StepResult_FAILED:
 		t.end(t.done(wire.TransactionResult_CANCELLED, false))
-	case wire.StepResult_REJECTED:
+	case status == wire.StepResult_REJECTED:
 		t.end(t.done(wire.TransactionResult_TOO_LATE, false))
-	case wire.StepResult_MISMATCH:
+	case status == wire.StepResult_MISMATCH:
 		t.end(t.done(wire.TransactionResult_MISMATCH, false))
 	default:
 		t.end(t.done(wire.TransactionResult_COMMITTED, status == wire.StepResult_REPLAYED))
@@ -292,9 +295,7 @@ func (t *transaction) denyUnlessSeen(denial *wire.Reply) {
 
 // consult asks an item that has seen the transaction's ID for the result. If that is still on its way, the client must try again.
 func (t *transaction) consult(p *part) {
-	req := t.request(p, wire.Request_WRITE, &wire.Step{Role: wire.Step_REVIEW, Attempt: t.r.random.Uint64(), Digest: t.digest})
-	req.Retry = true
-	t.send(p, req, t.deadline, func(reply *wire.Reply) {
+	t.send(p, t.recall(p), t.deadline, func(reply *wire.Reply) {
 		result := resultIn(reply)
 		if result == nil || !final(result.Status) {
 			t.end(blame(p, unasked))
@@ -302,6 +303,7 @@ func (t *transaction) consult(p *part) {
 		}
 		t.forgetResults()
 		p.result = result.Parts[0]
+		t.hear(result)
 		t.conclude(result.Status)
 	})
 }

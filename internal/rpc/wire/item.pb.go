@@ -140,6 +140,7 @@ const (
 	WriteResult_MISMATCH         WriteResult_Status = 3 // the request ID was used for a different write; no effect
 	WriteResult_WRITTEN          WriteResult_Status = 4 // only for a bar, which came too late: an earlier attempt of that write was OK
 	WriteResult_COLLECTION_FULL  WriteResult_Status = 5 // it would enlarge an item collection that is at its limit; no effect
+	WriteResult_BLAMELESS        WriteResult_Status = 6 // its transaction was cancelled for the sake of other items; no effect
 )
 
 // Enum value maps for WriteResult_Status.
@@ -151,6 +152,7 @@ var (
 		3: "MISMATCH",
 		4: "WRITTEN",
 		5: "COLLECTION_FULL",
+		6: "BLAMELESS",
 	}
 	WriteResult_Status_value = map[string]int32{
 		"OK":               0,
@@ -159,6 +161,7 @@ var (
 		"MISMATCH":         3,
 		"WRITTEN":          4,
 		"COLLECTION_FULL":  5,
+		"BLAMELESS":        6,
 	}
 )
 
@@ -338,6 +341,7 @@ type WriteResult struct {
 	CollectionMostGb  uint32       `protobuf:"varint,6,opt,name=collection_most_gb,json=collectionMostGb,proto3" json:"collection_most_gb,omitempty"`
 	FeedUnits         []*FeedUnits `protobuf:"bytes,240,rep,name=feed_units,json=feedUnits,proto3" json:"feed_units,omitempty"` // for each global index that it changes. They are no part of the reply's units
 	Misfit            bool         `protobuf:"varint,310,opt,name=misfit,proto3" json:"misfit,omitempty"`                       // it is an INVALID put whose item doesn't fit a global index. That is its ID's result, so no attempt has written it
+	Reasons           []byte       `protobuf:"bytes,600,opt,name=reasons,proto3" json:"reasons,omitempty"`                      // of its transaction, if that was cancelled: see Reasons
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -426,6 +430,13 @@ func (x *WriteResult) GetMisfit() bool {
 		return x.Misfit
 	}
 	return false
+}
+
+func (x *WriteResult) GetReasons() []byte {
+	if x != nil {
+		return x.Reasons
+	}
+	return nil
 }
 
 // A RangeRead asks for the next items of a page of a Query or a Scan.
@@ -659,7 +670,7 @@ const file_item_proto_rawDesc = "" +
 	"\aALL_OLD\x10\x01\x12\x0f\n" +
 	"\vUPDATED_OLD\x10\x02\x12\v\n" +
 	"\aALL_NEW\x10\x03\x12\x0f\n" +
-	"\vUPDATED_NEW\x10\x04\"\xa9\x03\n" +
+	"\vUPDATED_NEW\x10\x04\"\xd3\x03\n" +
 	"\vWriteResult\x127\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1f.heatsink.v1.WriteResult.StatusR\x06status\x12\x12\n" +
 	"\x04item\x18\x02 \x01(\fR\x04item\x12\x18\n" +
@@ -670,14 +681,16 @@ const file_item_proto_rawDesc = "" +
 	"\x12collection_most_gb\x18\x06 \x01(\rR\x10collectionMostGb\x126\n" +
 	"\n" +
 	"feed_units\x18\xf0\x01 \x03(\v2\x16.heatsink.v1.FeedUnitsR\tfeedUnits\x12\x17\n" +
-	"\x06misfit\x18\xb6\x02 \x01(\bR\x06misfit\"c\n" +
+	"\x06misfit\x18\xb6\x02 \x01(\bR\x06misfit\x12\x19\n" +
+	"\areasons\x18\xd8\x04 \x01(\fR\areasons\"r\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x14\n" +
 	"\x10CONDITION_FAILED\x10\x01\x12\v\n" +
 	"\aINVALID\x10\x02\x12\f\n" +
 	"\bMISMATCH\x10\x03\x12\v\n" +
 	"\aWRITTEN\x10\x04\x12\x13\n" +
-	"\x0fCOLLECTION_FULL\x10\x05\"\xe8\x01\n" +
+	"\x0fCOLLECTION_FULL\x10\x05\x12\r\n" +
+	"\tBLAMELESS\x10\x06\"\xe8\x01\n" +
 	"\tRangeRead\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x18\n" +

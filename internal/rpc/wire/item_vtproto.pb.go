@@ -81,6 +81,11 @@ func (m *WriteResult) CloneVT() *WriteResult {
 		}
 		r.FeedUnits = tmpContainer
 	}
+	if rhs := m.Reasons; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Reasons = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -242,6 +247,9 @@ func (this *WriteResult) EqualVT(that *WriteResult) bool {
 		}
 	}
 	if this.Misfit != that.Misfit {
+		return false
+	}
+	if string(this.Reasons) != string(that.Reasons) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -443,6 +451,15 @@ func (m *WriteResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Reasons) > 0 {
+		i -= len(m.Reasons)
+		copy(dAtA[i:], m.Reasons)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Reasons)))
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.Misfit {
 		i--
@@ -774,6 +791,10 @@ func (m *WriteResult) SizeVT() (n int) {
 	}
 	if m.Misfit {
 		n += 3
+	}
+	l = len(m.Reasons)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1348,6 +1369,40 @@ func (m *WriteResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Misfit = bool(v != 0)
+		case 600:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reasons", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Reasons = append(m.Reasons[:0], dAtA[iNdEx:postIndex]...)
+			if m.Reasons == nil {
+				m.Reasons = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

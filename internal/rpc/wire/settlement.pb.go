@@ -89,7 +89,8 @@ type Settlement struct {
 	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Asker         *Party                 `protobuf:"bytes,4,opt,name=asker,proto3" json:"asker,omitempty"` // an answer repeats both
 	Asked         *Party                 `protobuf:"bytes,5,opt,name=asked,proto3" json:"asked,omitempty"`
-	Holder        *Descriptor            `protobuf:"bytes,6,opt,name=holder,proto3" json:"holder,omitempty"` // in an answer: the partition that was asked
+	Holder        *Descriptor            `protobuf:"bytes,6,opt,name=holder,proto3" json:"holder,omitempty"`     // in an answer: the partition that was asked
+	Reasons       []byte                 `protobuf:"bytes,600,opt,name=reasons,proto3" json:"reasons,omitempty"` // with ABORTED: as in the Commitment, if the attempt has cancelled its transaction
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -166,11 +167,18 @@ func (x *Settlement) GetHolder() *Descriptor {
 	return nil
 }
 
+func (x *Settlement) GetReasons() []byte {
+	if x != nil {
+		return x.Reasons
+	}
+	return nil
+}
+
 var File_settlement_proto protoreflect.FileDescriptor
 
 const file_settlement_proto_rawDesc = "" +
 	"\n" +
-	"\x10settlement.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x11transaction.proto\"\xd7\x02\n" +
+	"\x10settlement.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x11transaction.proto\"\xf2\x02\n" +
 	"\n" +
 	"Settlement\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.heatsink.v1.Settlement.KindR\x04kind\x12\x18\n" +
@@ -178,7 +186,8 @@ const file_settlement_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12(\n" +
 	"\x05asker\x18\x04 \x01(\v2\x12.heatsink.v1.PartyR\x05asker\x12(\n" +
 	"\x05asked\x18\x05 \x01(\v2\x12.heatsink.v1.PartyR\x05asked\x12/\n" +
-	"\x06holder\x18\x06 \x01(\v2\x17.heatsink.v1.DescriptorR\x06holder\"b\n" +
+	"\x06holder\x18\x06 \x01(\v2\x17.heatsink.v1.DescriptorR\x06holder\x12\x19\n" +
+	"\areasons\x18\xd8\x04 \x01(\fR\areasons\"b\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vASK_OUTCOME\x10\x00\x12\x10\n" +
 	"\fASK_RELEASED\x10\x01\x12\r\n" +

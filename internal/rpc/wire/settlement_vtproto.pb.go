@@ -31,6 +31,11 @@ func (m *Settlement) CloneVT() *Settlement {
 	r.Asker = m.Asker.CloneVT()
 	r.Asked = m.Asked.CloneVT()
 	r.Holder = m.Holder.CloneVT()
+	if rhs := m.Reasons; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Reasons = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -64,6 +69,9 @@ func (this *Settlement) EqualVT(that *Settlement) bool {
 		return false
 	}
 	if !this.Holder.EqualVT(that.Holder) {
+		return false
+	}
+	if string(this.Reasons) != string(that.Reasons) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -105,6 +113,15 @@ func (m *Settlement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Reasons) > 0 {
+		i -= len(m.Reasons)
+		copy(dAtA[i:], m.Reasons)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Reasons)))
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.Holder != nil {
 		size, err := m.Holder.MarshalToSizedBufferVT(dAtA[:i])
@@ -181,6 +198,10 @@ func (m *Settlement) SizeVT() (n int) {
 	if m.Holder != nil {
 		l = m.Holder.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Reasons)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -369,6 +390,40 @@ func (m *Settlement) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Holder.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 600:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reasons", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Reasons = append(m.Reasons[:0], dAtA[iNdEx:postIndex]...)
+			if m.Reasons == nil {
+				m.Reasons = []byte{}
 			}
 			iNdEx = postIndex
 		default:

@@ -3,6 +3,9 @@ package wire
 // TransactionPrice is how many times as much an item costs in a transaction.
 const TransactionPrice = 2
 
+// TooMuchRewritten is the message of an item that is INVALID because its step's changes don't fit a log entry.
+const TooMuchRewritten = "Transaction size has exceeded the maximum allowed size"
+
 // Is reports whether the step has the role. It accepts nil, as do the next two.
 func (s *Step) Is(role Step_Role) bool { return s != nil && s.Role == role }
 

@@ -79,12 +79,13 @@ type Step_Role int32
 
 const (
 	// Of a WRITE, whose reply is a StepResult:
-	Step_PREPARE Step_Role = 0 // evaluates the write, and keeps its effect in a lock on the item
-	Step_DECIDE  Step_Role = 1 // makes the writes, and so commits the attempt, unless one of them fails
-	Step_REVIEW  Step_Role = 2 // evaluates them like a DECIDE, but changes no item
+	Step_PREPARE Step_Role = 0  // evaluates the write, and keeps its effect in a lock on the item
+	Step_DECIDE  Step_Role = 1  // makes the writes, and so commits the attempt, unless one of them fails or a prepared one has
+	Step_REVIEW  Step_Role = 2  // evaluates them like a DECIDE, but changes no item
+	Step_RECALL  Step_Role = 60 // only asks for the item's record, once it has no lock. The answer is VOID if there is none
 	// Of a WRITE that has no body, ID or price:
 	Step_COMMIT Step_Role = 3 // gives the attempt's lock its effect, and removes it
-	Step_ABORT  Step_Role = 4 // only removes it
+	Step_ABORT  Step_Role = 4 // removes it, and changes no item
 	Step_FORGET Step_Role = 5 // says that some attempts which were decided at this hash have no locks left
 	// Of a strong GET:
 	Step_READ  Step_Role = 6 // it has a transaction's price, and its reply has a stamp
@@ -96,20 +97,22 @@ const (
 // Enum value maps for Step_Role.
 var (
 	Step_Role_name = map[int32]string{
-		0: "PREPARE",
-		1: "DECIDE",
-		2: "REVIEW",
-		3: "COMMIT",
-		4: "ABORT",
-		5: "FORGET",
-		6: "READ",
-		7: "STAMP",
-		8: "PAY",
+		0:  "PREPARE",
+		1:  "DECIDE",
+		2:  "REVIEW",
+		60: "RECALL",
+		3:  "COMMIT",
+		4:  "ABORT",
+		5:  "FORGET",
+		6:  "READ",
+		7:  "STAMP",
+		8:  "PAY",
 	}
 	Step_Role_value = map[string]int32{
 		"PREPARE": 0,
 		"DECIDE":  1,
 		"REVIEW":  2,
+		"RECALL":  60,
 		"COMMIT":  3,
 		"ABORT":   4,
 		"FORGET":  5,
@@ -151,12 +154,12 @@ type StepResult_Status int32
 
 const (
 	StepResult_OK       StepResult_Status = 0
-	StepResult_FAILED   StepResult_Status = 1 // some part says why. That is on record, so no attempt under this ID will commit
+	StepResult_FAILED   StepResult_Status = 1 // some part says why. That alone is on record, as below level 4, so no attempt under this ID will commit
 	StepResult_VOID     StepResult_Status = 2 // this attempt will never commit, but another may
-	StepResult_REJECTED StepResult_Status = 3 // some part says why its ID or its date can't be used, or that it is too large
+	StepResult_REJECTED StepResult_Status = 3 // some part says why its ID or its date can't be used
 	StepResult_MISMATCH StepResult_Status = 4
-	StepResult_REPLAYED StepResult_Status = 5 // the transaction has committed, and this attempt has no lock that is a part of that
-	StepResult_DECIDED  StepResult_Status = 6 // an earlier try of this DECIDE took effect
+	StepResult_REPLAYED StepResult_Status = 5 // the transaction has been decided, and this attempt has no lock that is a part of that
+	StepResult_DECIDED  StepResult_Status = 6 // this DECIDE has cancelled it, or an earlier try of it took effect
 	// These are given before anything is logged:
 	StepResult_CONFLICT StepResult_Status = 7 // its patience ran out
 	StepResult_CROWDED  StepResult_Status = 8 // many want the item, so it had better be the anchor
@@ -289,16 +292,21 @@ type Step struct {
 	// Several other items of its key go before it, and their admission speaks for the key. It is no visit, and waits for what ordinary keys leave.
 	Follows bool `protobuf:"varint,12,opt,name=follows,proto3" json:"follows,omitempty"`
 	// Its table is short of tokens, and has admitted another item of its transaction. To refuse this one would waste that.
-	Begun          bool         `protobuf:"varint,500,opt,name=begun,proto3" json:"begun,omitempty"`
-	TablePrice     uint32       `protobuf:"varint,13,opt,name=table_price,json=tablePrice,proto3" json:"table_price,omitempty"`             // the least that the transaction has yet to pay this table, if it has several items there
-	Refunds        bool         `protobuf:"varint,14,opt,name=refunds,proto3" json:"refunds,omitempty"`                                     // of an ABORT: the attempt has come to no result, so the budget gets back what the PREPARE paid
-	RecordsFailure bool         `protobuf:"varint,15,opt,name=records_failure,json=recordsFailure,proto3" json:"records_failure,omitempty"` // of an ABORT: if the lock holds a failure, that goes on record, and is the body of the reply
-	Anchor         *Party       `protobuf:"bytes,8,opt,name=anchor,proto3" json:"anchor,omitempty"`                                         // of a PREPARE: where the attempt will be decided
-	Locked         []*Party     `protobuf:"bytes,9,rep,name=locked,proto3" json:"locked,omitempty"`                                         // of a DECIDE: where it has been prepared
-	Others         []*Step_Item `protobuf:"bytes,10,rep,name=others,proto3" json:"others,omitempty"`                                        // of a DECIDE or a REVIEW
-	Attempts       []uint64     `protobuf:"fixed64,11,rep,packed,name=attempts,proto3" json:"attempts,omitempty"`                           // of a FORGET
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Begun          bool   `protobuf:"varint,500,opt,name=begun,proto3" json:"begun,omitempty"`
+	TablePrice     uint32 `protobuf:"varint,13,opt,name=table_price,json=tablePrice,proto3" json:"table_price,omitempty"`             // the least that the transaction has yet to pay this table, if it has several items there
+	Refunds        bool   `protobuf:"varint,14,opt,name=refunds,proto3" json:"refunds,omitempty"`                                     // of an ABORT: the attempt has come to no result, so the budget gets back what the PREPARE paid
+	RecordsFailure bool   `protobuf:"varint,15,opt,name=records_failure,json=recordsFailure,proto3" json:"records_failure,omitempty"` // of an ABORT, below level 4: if the lock holds a failure, that goes on record, and is the body of the reply
+	// Of a DECIDE: the Reasons of the prepared items, and zeros for the rest. If any item fails, the step is the transaction's cancellation.
+	// Of an ABORT: those for which the attempt has cancelled it. They go on record.
+	Reasons       []byte       `protobuf:"bytes,600,opt,name=reasons,proto3" json:"reasons,omitempty"`
+	Positions     []byte       `protobuf:"bytes,601,opt,name=positions,proto3" json:"positions,omitempty"`                          // of a DECIDE: where its own item, and each of the others, is among the reasons
+	OtherDigest   uint64       `protobuf:"fixed64,602,opt,name=other_digest,json=otherDigest,proto3" json:"other_digest,omitempty"` // a record with this one is the transaction's too: it was made at another level of the cluster
+	Anchor        *Party       `protobuf:"bytes,8,opt,name=anchor,proto3" json:"anchor,omitempty"`                                  // of a PREPARE: where the attempt will be decided
+	Locked        []*Party     `protobuf:"bytes,9,rep,name=locked,proto3" json:"locked,omitempty"`                                  // of a DECIDE: where it has been prepared
+	Others        []*Step_Item `protobuf:"bytes,10,rep,name=others,proto3" json:"others,omitempty"`                                 // of a DECIDE or a REVIEW
+	Attempts      []uint64     `protobuf:"fixed64,11,rep,packed,name=attempts,proto3" json:"attempts,omitempty"`                    // of a FORGET
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
@@ -415,6 +423,27 @@ func (x *Step) GetRecordsFailure() bool {
 	return false
 }
 
+func (x *Step) GetReasons() []byte {
+	if x != nil {
+		return x.Reasons
+	}
+	return nil
+}
+
+func (x *Step) GetPositions() []byte {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *Step) GetOtherDigest() uint64 {
+	if x != nil {
+		return x.OtherDigest
+	}
+	return 0
+}
+
 func (x *Step) GetAnchor() *Party {
 	if x != nil {
 		return x.Anchor
@@ -511,6 +540,7 @@ type StepResult struct {
 	Epoch         uint64                    `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`                 // the partition's
 	Item          uint32                    `protobuf:"varint,4,opt,name=item,proto3" json:"item,omitempty"`                   // which of them is CROWDED or in CONFLICT
 	InLock        bool                      `protobuf:"varint,6,opt,name=in_lock,json=inLock,proto3" json:"in_lock,omitempty"` // with FAILED: the failure is only in a lock, and not yet on record
+	Reasons       []byte                    `protobuf:"bytes,600,opt,name=reasons,proto3" json:"reasons,omitempty"`            // with REPLAYED or DECIDED: the Reasons for which it was cancelled. If there are none, it has committed
 	Combines      bool                      `protobuf:"varint,5,opt,name=combines,proto3" json:"combines,omitempty"`           // that one's writes are combined, so a DECIDE of it should have no others
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -579,6 +609,13 @@ func (x *StepResult) GetInLock() bool {
 		return x.InLock
 	}
 	return false
+}
+
+func (x *StepResult) GetReasons() []byte {
+	if x != nil {
+		return x.Reasons
+	}
+	return nil
 }
 
 func (x *StepResult) GetCombines() bool {
@@ -665,11 +702,12 @@ func (x *Lock) GetSlow() bool {
 	return false
 }
 
-// A Commitment says that an attempt has committed. Its anchor keeps it until none of its locks is left.
+// A Commitment says that an attempt has decided its transaction. Its anchor keeps it until none of its locks is left.
 type Commitment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Attempt       uint64                 `protobuf:"fixed64,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Locked        []*Party               `protobuf:"bytes,2,rep,name=locked,proto3" json:"locked,omitempty"`
+	Reasons       []byte                 `protobuf:"bytes,600,opt,name=reasons,proto3" json:"reasons,omitempty"` // the Reasons for which it has cancelled it. If there are none, it has committed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -714,6 +752,13 @@ func (x *Commitment) GetAttempt() uint64 {
 func (x *Commitment) GetLocked() []*Party {
 	if x != nil {
 		return x.Locked
+	}
+	return nil
+}
+
+func (x *Commitment) GetReasons() []byte {
+	if x != nil {
+		return x.Reasons
 	}
 	return nil
 }
@@ -1003,7 +1048,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\tCOMMITTED\x10\x00\x12\r\n" +
 	"\tCANCELLED\x10\x01\x12\f\n" +
 	"\bMISMATCH\x10\x02\x12\f\n" +
-	"\bTOO_LATE\x10\x03\"\x8d\x06\n" +
+	"\bTOO_LATE\x10\x03\"\xf7\x06\n" +
 	"\x04Step\x12*\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x16.heatsink.v1.Step.RoleR\x04role\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x06R\aattempt\x12\x14\n" +
@@ -1018,7 +1063,10 @@ const file_transaction_proto_rawDesc = "" +
 	"\vtable_price\x18\r \x01(\rR\n" +
 	"tablePrice\x12\x18\n" +
 	"\arefunds\x18\x0e \x01(\bR\arefunds\x12'\n" +
-	"\x0frecords_failure\x18\x0f \x01(\bR\x0erecordsFailure\x12*\n" +
+	"\x0frecords_failure\x18\x0f \x01(\bR\x0erecordsFailure\x12\x19\n" +
+	"\areasons\x18\xd8\x04 \x01(\fR\areasons\x12\x1d\n" +
+	"\tpositions\x18\xd9\x04 \x01(\fR\tpositions\x12\"\n" +
+	"\fother_digest\x18\xda\x04 \x01(\x06R\votherDigest\x12*\n" +
 	"\x06anchor\x18\b \x01(\v2\x12.heatsink.v1.PartyR\x06anchor\x12*\n" +
 	"\x06locked\x18\t \x03(\v2\x12.heatsink.v1.PartyR\x06locked\x12.\n" +
 	"\x06others\x18\n" +
@@ -1031,13 +1079,15 @@ const file_transaction_proto_rawDesc = "" +
 	"\x05units\x18\x04 \x01(\rR\x05units\x12\x12\n" +
 	"\x04heat\x18\x05 \x01(\x02R\x04heat\x12\x12\n" +
 	"\x04shed\x18\x06 \x01(\x02R\x04shed\x12\x18\n" +
-	"\afollows\x18\a \x01(\bR\afollows\"l\n" +
+	"\afollows\x18\a \x01(\bR\afollows\"x\n" +
 	"\x04Role\x12\v\n" +
 	"\aPREPARE\x10\x00\x12\n" +
 	"\n" +
 	"\x06DECIDE\x10\x01\x12\n" +
 	"\n" +
 	"\x06REVIEW\x10\x02\x12\n" +
+	"\n" +
+	"\x06RECALL\x10<\x12\n" +
 	"\n" +
 	"\x06COMMIT\x10\x03\x12\t\n" +
 	"\x05ABORT\x10\x04\x12\n" +
@@ -1049,14 +1099,15 @@ const file_transaction_proto_rawDesc = "" +
 	"\x05Party\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x14\n" +
-	"\x05hosts\x18\x03 \x03(\tR\x05hosts\"\xd8\x02\n" +
+	"\x05hosts\x18\x03 \x03(\tR\x05hosts\"\xf3\x02\n" +
 	"\n" +
 	"StepResult\x126\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1e.heatsink.v1.StepResult.StatusR\x06status\x129\n" +
 	"\x05parts\x18\x02 \x03(\v2#.heatsink.v1.TransactionResult.PartR\x05parts\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04item\x18\x04 \x01(\rR\x04item\x12\x17\n" +
-	"\ain_lock\x18\x06 \x01(\bR\x06inLock\x12\x1a\n" +
+	"\ain_lock\x18\x06 \x01(\bR\x06inLock\x12\x19\n" +
+	"\areasons\x18\xd8\x04 \x01(\fR\areasons\x12\x1a\n" +
 	"\bcombines\x18\x05 \x01(\bR\bcombines\"x\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\n" +
@@ -1074,11 +1125,12 @@ const file_transaction_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12*\n" +
 	"\x06anchor\x18\x03 \x01(\v2\x12.heatsink.v1.PartyR\x06anchor\x12\x14\n" +
 	"\x05write\x18\x04 \x01(\fR\x05write\x12\x13\n" +
-	"\x04slow\x18\xf2\x02 \x01(\bR\x04slow\"R\n" +
+	"\x04slow\x18\xf2\x02 \x01(\bR\x04slow\"m\n" +
 	"\n" +
 	"Commitment\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12*\n" +
-	"\x06locked\x18\x02 \x03(\v2\x12.heatsink.v1.PartyR\x06locked\"(\n" +
+	"\x06locked\x18\x02 \x03(\v2\x12.heatsink.v1.PartyR\x06locked\x12\x19\n" +
+	"\areasons\x18\xd8\x04 \x01(\fR\areasons\"(\n" +
 	"\x10TransactionState\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"~\n" +
 	"\x12TransactionCommand\x12\x1e\n" +

@@ -102,6 +102,8 @@ var introduced = map[Level][]string{
 	},
 	4: {
 		// Outcomes of transactions.
+		"Step.RECALL", "Step.reasons", "Step.positions", "StepResult.reasons", "Commitment.reasons", "Settlement.reasons",
+		"WriteResult.BLAMELESS", "WriteResult.reasons",
 
 		// Backups that hold whole transactions.
 	},

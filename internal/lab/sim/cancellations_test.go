@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"heatsink/internal/data/expr"
+	"heatsink/internal/data/item"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
+)
+
+// welcome sends a transaction that gives each holding its first gold, on condition that none of them has any.
+func (m market) welcome(r *router, token string, holdings []holding, answer func(*wire.Reply)) {
+	var tables []*table
+	var requests []*wire.Request
+	for _, h := range holdings {
+		body, err := (&wire.Write{
+			Item:      with(with(nil, "pk", item.String(h.key)), "gold", item.Int(100)),
+			Condition: expr.New(expr.NotExists, expr.Attr("gold")).Compile(), ReturnOldOnFailure: true,
+		}).MarshalVT()
+		must(err)
+		t := m.w.control.named(h.table)
+		req := &wire.Request{Kind: wire.Request_WRITE, Key: encoded(h.key), Hash: hashOf(t, h.key), Body: body, Units: 1}
+		req.RequestId, req.SignedMs, req.MayRepeat = []byte(token), m.w.wallMs(), true
+		tables, requests = append(tables, t), append(requests, req)
+	}
+	caller{router: r}.transact(tables, requests, answer)
+}
+
+// wantWelcome checks the answer. For a cancellation, that has the gold that each failed condition found, and a dash for the others.
+func (m market) wantWelcome(token string, holdings []holding, want string) {
+	m.t.Helper()
+	var got string
+	m.welcome(pick(m.w, m.w.routers...), token, holdings, func(reply *wire.Reply) {
+		var result wire.TransactionResult
+		must(result.UnmarshalVT(reply.Body))
+		got = result.Status.String()
+		if reply.Status != wire.Reply_DONE {
+			got = fmt.Sprint(reply.Status, " ", reply.Refusal)
+		}
+		for _, p := range result.Parts {
+			var written wire.WriteResult
+			must(written.UnmarshalVT(p.Body))
+			if written.Status != wire.WriteResult_OK {
+				got += fmt.Sprint(" ", valueOf(written.Item).Gold)
+			} else if result.Status == wire.TransactionResult_CANCELLED {
+				got += " -"
+			}
+		}
+	})
+	m.until(func() bool { return got != "" })
+	if got != want {
+		m.t.Errorf("%s on %v: got %s, want %s", token, holdings, got, want)
+	}
+}
+
+// give adds one to the gold of each holding, by a write of its own.
+func (m market) give(holdings ...holding) {
+	m.t.Helper()
+	b := new(tab)
+	for i, h := range holdings {
+		m.pay(b, m.w.routers[1], h)
+		m.until(func() bool { return len(b.took) > i })
+	}
+	if b.outcomes["DONE"] != len(holdings) {
+		m.t.Errorf("gifts: %v", b)
+	}
+}
+
+// Where a transaction's items may lie. Those of one key share a partition.
+var layouts = map[string][]holding{
+	"one partition": {{"players", "/a"}, {"players", "/b"}, {"players", "/c"}},
+	"one in each":   {{"players", "/a"}, {"pools", "/a"}},
+	"two in each":   {{"players", "/a"}, {"pools", "/a"}, {"pools", "/b"}, {"players", "/b"}},
+}
+
+// eachFailure plays every layout with each of its items failing in turn.
+func eachFailure(t *testing.T, play func(m market, token string, holdings []holding, cancelled string)) {
+	for name, layout := range layouts {
+		t.Run(name, func(t *testing.T) {
+			playMarket(t, 1000, func(m market) {
+				for failing := range layout {
+					token, holdings := fmt.Sprint("order", failing), slices.Clone(layout)
+					for i := range holdings {
+						holdings[i].key = token + holdings[i].key
+					}
+					m.give(holdings[failing])
+					play(m, token, holdings, "CANCELLED"+strings.Repeat(" -", failing)+" 1"+strings.Repeat(" -", len(layout)-1-failing))
+					m.w.runFor(requestTimeout)
+				}
+			})
+		})
+	}
+}
+
+func (m market) wantTheCancellationToLast(token string, holdings []holding, cancelled string) {
+	m.t.Helper()
+	for _, h := range holdings {
+		m.wantWelcome(token, []holding{h}, "MISMATCH")
+	}
+	m.give(holdings...)
+	m.wantWelcome(token, holdings, cancelled)
+}
+
+func TestACancellationIsRecordedWholeAtEveryItem(t *testing.T) {
+	eachFailure(t, func(m market, token string, holdings []holding, cancelled string) {
+		m.wantWelcome(token, holdings, cancelled)
+		m.wantTheCancellationToLast(token, holdings, cancelled)
+	})
+}
+
+func TestNodesFinishADeadRoutersCancellation(t *testing.T) {
+	eachFailure(t, func(m market, token string, holdings []holding, cancelled string) {
+		answered := false
+		m.welcome(m.w.routers[0], token, holdings, func(*wire.Reply) { answered = true })
+		m.until(func() bool { return answered || m.has('c') != 0 })
+		killRouter(m.w, 0)
+		m.wantTheCancellationToLast(token, holdings, cancelled)
+	})
+}
+
+func TestAThrottledRetryGetsEveryReason(t *testing.T) {
+	playMarket(t, 5, func(m market) {
+		var holdings []holding
+		for i := range 22 {
+			holdings = append(holdings, player("veteran", i))
+		}
+		m.give(holdings[1:]...)
+		m.w.runFor(12 * time.Second)
+		for range 3 {
+			m.wantWelcome("all", holdings, "CANCELLED -"+strings.Repeat(" 1", 21))
+		}
+	})
+}
+
+// Routers hear of a level at different times, so a retry may find a record of either.
+func TestARetryIsKnownAcrossTheUpgradeToWholeOutcomes(t *testing.T) {
+	for _, levels := range [][2]level.Level{{level.Transactions, level.WholeOutcomes}, {level.WholeOutcomes, level.Transactions}} {
+		t.Run(fmt.Sprint(levels), func(t *testing.T) {
+			eachFailure(t, func(m market, token string, holdings []holding, cancelled string) {
+				newcomers := []holding{{"players", "new" + token}, {"pools", "new" + token}}
+				for _, l := range levels {
+					for _, r := range m.w.routers {
+						r.core.Transactions.Gate = level.NewGate(l)
+					}
+					m.wantWelcome(token, holdings, cancelled)
+					m.wantWelcome("new"+token, newcomers, "COMMITTED")
+					m.give(holdings...)
+				}
+			})
+		})
+	}
+}

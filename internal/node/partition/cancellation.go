@@ -1,0 +1,92 @@
+package partition
+
+import (
+	"slices"
+
+	"heatsink/internal/data/item"
+	"heatsink/internal/node/store"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/invariant"
+	"heatsink/internal/sys/level"
+)
+
+// A cancellation is decided as a commit is: by one entry at the anchor, whose commitment then has every lock record it.
+// So all of a transaction's items have the same outcome under its ID, or none has any. See journal/cancellations.md.
+
+// cancel turns the evaluations of a decision's items into its cancellation, if one of them or of the prepared items has failed.
+// It reports whether it has.
+func (b *Basis) cancel(step *wire.Step, each ...*Evaluation) bool {
+	if len(step.Reasons) == 0 || slices.ContainsFunc(each, (*Evaluation).overrules) {
+		return false
+	}
+	reasons := wire.Reasons(slices.Clone(step.Reasons))
+	for i, e := range each {
+		if e.status == wire.StepResult_FAILED {
+			reasons[step.Positions[i]] = wire.ReasonFor(e.Command.Result)
+		}
+	}
+	if !reasons.Any() {
+		return false
+	}
+	for _, e := range each {
+		e.reasons = reasons
+		b.recordOnly(e, wire.StepResult_DECIDED, reasons.Record(e.Command.Result))
+	}
+	if len(step.Locked) > 0 {
+		each[0].Command.Commitments = []*wire.Commitment{{Attempt: step.Attempt, Locked: step.Locked, Reasons: reasons}}
+	}
+	return true
+}
+
+// overrules reports whether the step can decide nothing, whatever its items' conditions come to.
+func (e *Evaluation) overrules() bool { return e.Replayed || e.status > wire.StepResult_FAILED }
+
+// recordOnly has an evaluation record another result, and change nothing.
+func (b *Basis) recordOnly(e *Evaluation, status wire.StepResult_Status, result []byte) {
+	e.Command.Change, e.Command.Commitments, e.Command.Result, e.Body = nil, nil, result, result
+	e.Outcome = b.stepOutcome(status, e.Outcome)
+}
+
+// reasonsOnRecord returns nil unless a step has found that its transaction was cancelled. A commitment may outlast the ID's record.
+func (b *Basis) reasonsOnRecord(disk store.Reader, req *wire.Request, status wire.StepResult_Status, record []byte) wire.Reasons {
+	switch status {
+	case wire.StepResult_REPLAYED:
+		return wire.ReasonsIn(record)
+	case wire.StepResult_DECIDED:
+		var made wire.Commitment
+		stored, found := disk.Get(commitmentPlace(b.table, req.Hash, req.Step.Attempt))
+		if !found { // it has been forgotten just now
+			return wire.ReasonsIn(record)
+		}
+		invariant.Hold(level.Unmarshal(stored, &made) == nil, "a commitment can be read")
+		return made.Reasons
+	}
+	return nil
+}
+
+// These keep a log entry well within what a link carries. Routers bound a transaction's request, but small updates can rewrite
+// large items, and small conditions can return them. No response has room for more returned items, since their JSON is larger still.
+const maxChangeBytes, maxReturnedBytes = 16 << 20, 32 << 20
+
+// bound fails a step whose changes are too large, and leaves out the returned items that are too many.
+// Both depend on what is stored, so both go on record like any result.
+func (b *Basis) bound(each []*Evaluation) {
+	commits, size := !slices.ContainsFunc(each, (*Evaluation).falls), 0
+	for _, e := range each {
+		switch {
+		case commits && e.Command.GetChange() != nil:
+			if size += e.Command.SizeVT(); size > maxChangeBytes {
+				b.recordOnly(e, wire.StepResult_FAILED, marshal(invalid(item.Invalid(wire.TooMuchRewritten))))
+			}
+		case e.status == wire.StepResult_FAILED && !e.Replayed:
+			if size += len(e.Command.Result); size > maxReturnedBytes {
+				var result wire.WriteResult
+				invariant.Hold(result.UnmarshalVT(e.Command.Result) == nil, "a result can be read")
+				result.Item = nil
+				b.recordOnly(e, e.status, marshal(&result))
+			}
+		}
+	}
+}
+
+func (e *Evaluation) falls() bool { return e.status != wire.StepResult_OK }

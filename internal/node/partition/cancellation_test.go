@@ -1,0 +1,63 @@
+package partition
+
+import (
+	"slices"
+	"testing"
+
+	"heatsink/internal/data/expr"
+	"heatsink/internal/rpc/wire"
+)
+
+// decide runs a transaction within one partition. It returns the first item's answer, and the size of the log entry.
+func (t *table) decide(token string, writes []write) (result *wire.StepResult, entryBytes int) {
+	p := t.parts[0]
+	basis := BasisOf(p.state, t.now().UnixMilli())
+	var requests []*wire.Request
+	var each []*Evaluation
+	for i, w := range writes {
+		req := w.as(token).request()
+		req.Step = &wire.Step{Role: wire.Step_DECIDE, Digest: 1}
+		requests = append(requests, req)
+		first := requests[0].Step
+		first.Reasons, first.Positions, first.Others = append(first.Reasons, 0), append(first.Positions, byte(i)), make([]*wire.Step_Item, i)
+	}
+	for _, req := range requests {
+		stored, _ := p.disk.Get(Place(7, req.Hash, req.Key))
+		each = append(each, new(basis.EvaluateOn(p.disk, req, Item{Row: stored}, unlimited, unlimited)))
+	}
+	entry := basis.Together(requests, each)
+	entryBytes = entry.SizeVT()
+	p.apply(&wire.Command{Kind: &wire.Command_Write{Write: entry}})
+	result = new(wire.StepResult)
+	return must(result, result.UnmarshalVT(each[0].Body)), entryBytes
+}
+
+// fill gives one key so many items of a size, and returns a write for each.
+func (t *table) fill(items, size int, change func(write) write) (writes []write) {
+	for i := range items {
+		t.decide("", []write{put(keyOf(1, i), padding(size))})
+		writes = append(writes, change(increment(keyOf(1, i)).returning(wire.Write_NONE)))
+	}
+	return writes
+}
+
+func TestATransactionThatRewritesTooMuchStaysRejected(t *testing.T) {
+	tb, unchanged := newTable(), func(w write) write { return w }
+	first, _ := tb.decide("token", tb.fill(45, 390<<10, unchanged))
+	late, _ := tb.decide("token", tb.fill(45, 1, unchanged))
+	if !wire.Reasons(first.Reasons).Any() || late.Status != wire.StepResult_REPLAYED || !slices.Equal(late.Reasons, first.Reasons) {
+		t.Errorf("got %v %v, and with small items %v %v", first.Status, first.Reasons, late.Status, late.Reasons)
+	}
+}
+
+func TestACancellationsEntryIsBounded(t *testing.T) {
+	tb := newTable()
+	result, size := tb.decide("token", tb.fill(100, 390<<10, func(w write) write {
+		w = w.when(expr.Exists, "absent")
+		w.ReturnOldOnFailure = true
+		return w
+	}))
+	if size > maxReturnedBytes+1<<20 || len(result.Reasons) != 100 || slices.Contains(result.Reasons, 0) {
+		t.Errorf("the entry has %d bytes, and the reasons %v", size, result.Reasons)
+	}
+}
