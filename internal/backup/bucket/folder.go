@@ -30,7 +30,7 @@ func (f folder) Put(ctx context.Context, name string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	defer os.Remove(file.Name())
+	defer func() { _ = os.Remove(file.Name()) }() // as a rule it has been renamed; if it stays, it goes with its backup
 	_, err = file.Write(data)
 	// The owner's group may read it, so that control and the nodes can be different users.
 	if err := errors.Join(err, file.Chmod(0o660), file.Sync(), file.Close()); err != nil {
@@ -113,7 +113,7 @@ func (f folder) Delete(_ context.Context, name string) error {
 	dir := filepath.Dir(path)
 	err = syncDir(dir)
 	if dir != string(f) {
-		os.Remove(dir) // which works only once it is empty
+		_ = os.Remove(dir) // which works only once it is empty
 	}
 	return unlessMissing(err)
 }

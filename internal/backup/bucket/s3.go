@@ -78,8 +78,8 @@ func (b *s3Bucket) Get(ctx context.Context, name string) ([]byte, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	defer out.Body.Close()
-	return io.ReadAll(out.Body)
+	data, err := io.ReadAll(out.Body)
+	return data, errors.Join(err, out.Body.Close())
 }
 
 func (b *s3Bucket) Modified(ctx context.Context, name string) (time.Time, error) {

@@ -26,7 +26,8 @@ const (
 // An archivist makes one backup after another. It stands in for package backups, and leaves cuts to the real controller.
 type archivist struct {
 	*bank
-	tables []*table // several are a set
+	tables []*table      // several are a set
+	until  time.Duration // it begins none later
 
 	// Of the backup in hand:
 	id      uint64 // zero if there is none
@@ -45,10 +46,10 @@ type recordName struct {
 	name  [16]byte
 }
 
-func (b *bank) startBackups() {
+func (b *bank) startBackups(until time.Duration) {
 	w, pools, players := b.w, b.w.control.named("pools"), b.w.control.named("players")
 	for _, tables := range [][]*table{{pools}, {players}, {players, pools}} {
-		a := &archivist{bank: b, tables: tables}
+		a := &archivist{bank: b, tables: tables, until: until}
 		b.archivists = append(b.archivists, a)
 		w.after(w.between(0, 2*time.Second), a.step)
 	}
@@ -57,7 +58,7 @@ func (b *bank) startBackups() {
 // step has one more segment copied, and sees that the next step follows.
 func (a *archivist) step() {
 	w, c := a.w, a.w.control
-	if a.id == 0 && w.now >= faultsEnd {
+	if a.id == 0 && w.now >= a.until {
 		return
 	}
 	a.asked++

@@ -53,7 +53,7 @@ func (b *bank) start() {
 	b.repeat(6*pace, b.read)
 	b.repeat(30*pace, b.plainCall)
 	if w.history.Seed >= firstBackupSeed {
-		b.startBackups()
+		b.startBackups(faultsEnd)
 	}
 	pauseRoutersNowAndThen(w)
 	w.every(w.around(pick(w, 500*ms, 3*time.Second)), func() bool {

@@ -8,6 +8,7 @@ import (
 	"heatsink/internal/data/item"
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/node/partition"
+	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -98,4 +99,22 @@ func TestALoadThatASplitHasCutInTwoIsRefused(t *testing.T) {
 	}
 	st.run(time.Second)
 	must(errors.Join(st.load(7, 1), st.load(7, 200)))
+}
+
+func TestADeleteFromFullDisksEndsTheKeepingOfOldRows(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	a := st.actors["a"]
+	a.do(func() { st.holder("a", 0).lead.cutter.want(&wire.Cut{Number: 1, Stage: wire.Cut_KEPT}) })
+	st.run(time.Second)
+	st.do(st.increment(1))
+	st.tell(Conditions{Disk: wire.Fullness_FULL}, "a", "b", "c")
+	st.run(time.Second)
+	if st.stored("b", store.Undo) == 0 {
+		t.Fatal("a follower keeps nothing for the backup")
+	}
+	st.do(st.deleteOf(1))
+	st.run(time.Second)
+	if n := st.stored("b", store.Undo) + st.stored("b", store.Items); n > 0 {
+		t.Errorf("%d keys still take room", n)
+	}
 }

@@ -1,0 +1,104 @@
+package backups
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/rpc/wire"
+)
+
+// A cutAgent notes the cut of each call, and has lost one of them by the time that it is asked for a table's third segment.
+type cutAgent struct {
+	slowAgent
+	mu         sync.Mutex
+	cuts       []uint64
+	losesFirst bool
+}
+
+func (a *cutAgent) Export(ctx context.Context, r *wire.ExportRequest, _ ...grpc.CallOption) (*wire.BackupSegment, error) {
+	a.mu.Lock()
+	a.cuts = append(a.cuts, r.Cut.GetNumber())
+	lost := a.losesFirst && r.Cut.GetNumber() == a.cuts[0] && r.First >= 2*hashesInSegment
+	a.mu.Unlock()
+	if lost {
+		return nil, status.Error(codes.Aborted, "gone")
+	}
+	return a.slowAgent.Export(ctx, r)
+}
+
+// calls counts those at each cut, the earliest cut first.
+func (a *cutAgent) calls() (counts []int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	last := uint64(0)
+	for _, cut := range slices.Sorted(slices.Values(a.cuts)) {
+		if cut == 0 {
+			return nil
+		} else if cut != last {
+			counts, last = append(counts, 0), cut
+		}
+		counts[len(counts)-1]++
+	}
+	return counts
+}
+
+func (c *setCluster) backUp(s *Sets) {
+	_, err := s.m.Create(c.Context(), c.origin(), c.dateMs.Add(1), &wire.NewBackup{Table: "players"})
+	c.check(err)
+}
+
+func TestBackupsThatAreAskedForDuringAnotherShareTheNextCut(t *testing.T) {
+	withSets(t, Schedule{}, func(c *setCluster) {
+		agent := new(cutAgent)
+		c.agents = agent
+		c.elect(func(s *Sets) {
+			for range 3 {
+				c.backUp(s)
+				time.Sleep(5 * time.Second)
+			}
+			if got := agent.calls(); len(got) != 1 {
+				c.Errorf("while the first is copied, the calls at each cut are %v", got)
+			}
+			time.Sleep(3 * segmentsInTable * time.Second)
+		})
+		c.wantBackups(3)
+		if got := agent.calls(); !slices.Equal(got, []int{segmentsInTable, 2 * segmentsInTable}) {
+			c.Errorf("the calls at each cut are %v", got)
+		}
+	})
+}
+
+func TestABackupThatLosesItsCutCopiesEverythingAgain(t *testing.T) {
+	withSets(t, Schedule{}, func(c *setCluster) {
+		agent := &cutAgent{losesFirst: true}
+		c.agents = agent
+		c.elect(func(s *Sets) {
+			c.backUp(s)
+			time.Sleep(2 * segmentsInTable * time.Second)
+		})
+		c.wantBackups(1)
+		if got := agent.calls(); !slices.Equal(got, []int{3, segmentsInTable}) {
+			c.Errorf("the calls at each cut are %v", got)
+		}
+	})
+}
+
+func TestASetLeavesOutATableThatHasLostItsCut(t *testing.T) {
+	withSets(t, Schedule{}, func(c *setCluster) {
+		c.agents = &cutAgent{losesFirst: true}
+		c.elect(func(s *Sets) {
+			c.create(s)
+			if set := c.after(s, 0)[0]; set.Status != wire.BackupSet_INCOMPLETE {
+				c.Error(set)
+			}
+		})
+		c.wantBackups(0)
+	})
+}
