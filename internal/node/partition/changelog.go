@@ -53,8 +53,17 @@ func recordsOf(c *wire.Change) (records []Record) {
 	return records
 }
 
+// recordsOwed returns those that a partition files as it applies a change. One that has no log has no global index either, but its change
+// can still have entries: for an index that came and went between two of its writes, and so never raised the fence.
+func recordsOwed(st *wire.PartitionState, c *wire.Change) []Record {
+	if st.Feed == nil {
+		return nil
+	}
+	return recordsOf(c)
+}
+
 func fileRecords(w store.Writer, st *wire.PartitionState, hash uint64, c *wire.Change) {
-	for _, r := range recordsOf(c) {
+	for _, r := range recordsOwed(st, c) {
 		st.Feed.Sequence++
 		w.Set(RecordID{hash, st.Feed.Sequence}.place(st.Desc.Table), marshal(r))
 	}
@@ -63,7 +72,7 @@ func fileRecords(w store.Writer, st *wire.PartitionState, hash uint64, c *wire.C
 // Filed returns the records of the command that has just taken effect. They share its memory.
 func Filed(st *wire.PartitionState, cmd *wire.Command) (records []Record) {
 	add := func(hash uint64, c *wire.Change) {
-		for _, r := range recordsOf(c) {
+		for _, r := range recordsOwed(st, c) {
 			r.Hash = hash
 			records = append(records, r)
 		}

@@ -130,3 +130,16 @@ func TestAMergeKeepsTheLaterEpochsAndTheUnfinishedBackfill(t *testing.T) {
 		t.Errorf("the merged partition has %v, and takes batches from epoch %d", st.Feed, st.FedEpoch)
 	}
 }
+
+func TestAFirstWriteAppliesThoughItsIndexWasDeletedMeanwhile(t *testing.T) {
+	tb, key := newTable().addFeed(), keyOf(1, 1)
+	e := tb.evaluate(put(key, number("g", 5), number("n", 1)).request(), unlimited, unlimited)
+	p := tb.parts[0]
+	p.state.Settings = &wire.Settings{}
+	if !tb.commit(e) || len(tb.get(key)) == 0 {
+		t.Error("the write is not stored")
+	}
+	if filed := Filed(p.state, &wire.Command{Kind: &wire.Command_Write{Write: e.Command}}); len(filed) > 0 || tb.stored(store.Changes) > 0 {
+		t.Errorf("an index that is gone is owed %v, and the log has %q", filed, tb.records())
+	}
+}
