@@ -115,8 +115,8 @@ func checkConstants(e Expr) error {
 		return item.Invalidf("The IN operator is provided with too many operands; number of operands: %d", len(e.args)-1)
 	case e.op == HasType && !first.Exists():
 		return item.Invalidf("Operator or function requires an expression attribute value as its type; operator or function: %s", e.op)
-	case e.op == HasType && item.TypeNamed(first.Text()) == item.Absent:
-		return item.Invalidf("Invalid attribute type name found; type: %s, valid types: {B,NULL,SS,BOOL,L,BS,N,NS,S,M}", first.Text())
+	case e.op == HasType && item.TypeNamed(first.Excerpt()) == item.Absent:
+		return item.Invalidf("Invalid attribute type name found; type: %s, valid types: {B,NULL,SS,BOOL,L,BS,N,NS,S,M}", first.Excerpt())
 	case e.op == Between && first.Exists() && second.Exists():
 		return checkBounds(first, second)
 	}
@@ -131,7 +131,7 @@ func checkBounds(lower, upper item.Value) error {
 		return nil
 	}
 	return item.Invalidf("The BETWEEN operator requires %s; lower bound operand: AttributeValue: {%s:%s}, upper bound operand: AttributeValue: {%s:%s}",
-		requirement, lower.Type, lower.Text(), upper.Type, upper.Text())
+		requirement, lower.Type, lower.Excerpt(), upper.Type, upper.Excerpt())
 }
 
 // CheckKeyPaths fails if a path of the expression leads into a key attribute, which is never a list or a map.

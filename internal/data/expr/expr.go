@@ -108,11 +108,14 @@ func (e Expr) Mentions(name string) bool {
 	return len(e.path) > 0 && e.path[0].name == name
 }
 
-// Within reports whether every top-level attribute that the expression refers to is among some.
-func (e Expr) Within(among func(name string) bool) bool {
-	within := true
-	e.each(func(e Expr) { within = within && (len(e.path) == 0 || among(e.path[0].name)) })
-	return within
+// Outside returns the top-level attributes that the expression refers to, and that aren't among some.
+func (e Expr) Outside(among func(name string) bool) (names []string) {
+	e.each(func(e Expr) {
+		if len(e.path) > 0 && !among(e.path[0].name) {
+			names = append(names, e.path[0].name)
+		}
+	})
+	return names
 }
 
 // Size returns what the expression adds to the size of its request: its names and values, each time that it uses one.

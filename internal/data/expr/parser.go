@@ -108,6 +108,9 @@ func (p *Parser) Projection(text string) (Projection, error) {
 		for more := true; more; more = p.take(",") {
 			paths = append(paths, p.path())
 		}
+		if p.failed() {
+			return nil
+		}
 		p.fail(checkApart(paths))
 		return projectionOf(paths)
 	})
@@ -136,19 +139,29 @@ func parse[T any](p *Parser, parameter, text string, rule func(*Parser) T) (T, e
 	return result, nil
 }
 
+// failed reports whether the parser is reading on only to find a syntax error. It must then look into no
+// name or value, since maxFilledBytes no longer bounds them.
+func (p *Parser) failed() bool { return p.err != nil || p.syntaxErr != nil }
+
 func (p *Parser) fail(err error) {
 	if p.err == nil {
 		p.err = err
 	}
 }
 
-func (p *Parser) failf(format string, args ...any) { p.fail(item.Invalidf(format, args...)) }
+func (p *Parser) failf(format string, args ...any) {
+	if !p.failed() {
+		p.err = item.Invalidf(format, args...)
+	}
+}
 
 // apply is New for an operator or function that was written out, and checks its operands.
 func (p *Parser) apply(op Op, args ...Expr) Expr {
 	e := New(op, args...)
 	p.operators++
-	p.fail(checkOperands(e))
+	if !p.failed() {
+		p.fail(checkOperands(e))
+	}
 	return e
 }
 
@@ -239,7 +252,7 @@ func (p *Parser) sections() Expr {
 			update.args = append(update.args, p.action(op))
 		}
 	}
-	if len(update.args) > 1 {
+	if len(update.args) > 1 && !p.failed() {
 		p.fail(checkApart(update.targets()))
 	}
 	return update

@@ -47,7 +47,7 @@ func (p Path) compare(o Path) int { return slices.CompareFunc(p, o, step.compare
 func (p Path) String() string {
 	parts := make([]string, len(p))
 	for i, s := range p {
-		if parts[i] = s.name; s.inList() {
+		if parts[i] = item.Excerpt(s.name); s.inList() {
 			parts[i] = "[" + strconv.Itoa(s.index) + "]"
 		}
 	}
@@ -133,9 +133,14 @@ func projectionOf(paths []Path) Projection {
 	return p
 }
 
-// Within is as for an Expr.
-func (p Projection) Within(among func(name string) bool) bool {
-	return !slices.ContainsFunc(p, func(e edit) bool { return !among(e.path[0].name) })
+// Outside is as for an Expr.
+func (p Projection) Outside(among func(name string) bool) (names []string) {
+	for _, e := range p {
+		if !among(e.path[0].name) {
+			names = append(names, e.path[0].name)
+		}
+	}
+	return names
 }
 
 // Apply returns the parts of the item that the projection names and the item has.

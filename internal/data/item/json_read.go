@@ -195,10 +195,11 @@ func errEmptySet(kind Type) error {
 }
 
 func errDuplicates(kind Type, source []byte) error {
+	const mostShown = 1000 // more than an error has room for
 	var members []string
 	s := scanner{in: source}
-	for more := s.open('[', ']'); more; more = s.more(']') {
-		members = append(members, string(s.text()))
+	for more := s.open('[', ']'); more && len(members) < mostShown; more = s.more(']') {
+		members = append(members, Excerpt(string(s.text())))
 	}
 	switch kind {
 	case SS:

@@ -2,6 +2,7 @@ package request
 
 import (
 	"slices"
+	"strings"
 
 	"heatsink/internal/data/index"
 	"heatsink/internal/data/item"
@@ -31,23 +32,37 @@ func (page *Page) sourceOf(meta *wire.Table) (Source, error) {
 		return Source{}, NoSuchIndex(page.IndexName)
 	}
 	x := &indexes[i]
-	fetch := page.selectsAll && !x.IsWhole() || !page.Projection.Within(x.Projects) || !page.Filter.Within(x.Projects)
+	fetch := page.selectsAll && !x.IsWhole() || page.Projection.Outside(x.Projects) != nil || page.Filter.Outside(x.Projects) != nil
 	return Source{table, x, &wire.IndexRead{Index: uint32(i), Fetch: fetch}, fetch && !page.selectsAll && page.Projection == nil}, nil
 }
 
-// globalSource never fetches, so an attribute that the index doesn't project is missing from every item.
+// globalSource never fetches, so it rejects a page that names an attribute which the index doesn't project. That would pass for missing.
 func (page *Page) globalSource(of *wire.IndexOf) (Source, error) {
 	x := of.Definition.On(wire.SchemaOf(&wire.Table{PartitionKey: of.PartitionKey, SortKey: of.SortKey}))
+	wanted, filtered := page.Projection.Outside(x.Projects), page.Filter.Outside(x.Projects)
 	switch {
 	case page.Strong:
 		return Source{}, item.Invalid("Consistent reads are not supported on global secondary indexes")
 	case page.selectsAll && !x.IsWhole():
 		return Source{}, item.BadParameter("Select type ALL_ATTRIBUTES is not supported for global secondary index %s because its projection type is not ALL", x.Name)
+	case wanted != nil:
+		return Source{}, item.BadParameter("Global secondary index %s does not project [%s]", x.Name, listed(wanted))
+	case filtered != nil:
+		return Source{}, item.BadParameter("Secondary index %s does not project one or more filter attributes: [%s]", x.Name, listed(filtered))
 	case of.Backfilling:
 		return Source{}, item.Invalid("Cannot read from backfilling global secondary index: " + x.Name)
 	}
 	page.Strong = true // of the hidden table: a leader that has been replaced would take the index back in time
 	return Source{table: x.Table, index: &x}, nil
+}
+
+// listed words attributes' names for an error, each once.
+func listed(names []string) string {
+	for i, name := range names {
+		names[i] = item.Excerpt(name)
+	}
+	slices.Sort(names)
+	return strings.Join(slices.Compact(names), ", ")
 }
 
 // NoSuchIndex is the error of a read that names an index which its table lacks.
