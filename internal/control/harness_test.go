@@ -27,6 +27,7 @@ type rig struct {
 	control  *client.Client
 	controls []*cluster.Member
 	tables   []string
+	keys     []string // the IDs of access keys, likewise
 	excused  int // how often control had had to catch up when the test last went back to a catalog on purpose
 }
 

@@ -26,7 +26,7 @@ func TestADatabaseThatMisnamesItsLastEntryIsDamaged(t *testing.T) {
 	}) {
 		t.Fatal("a new catalog took no write")
 	}
-	whole := must(readLog(logDirs(cfg.Dir)[0]))
+	whole := must(readLog(must(logDirs(cfg.Dir))[0]))
 	var commits []uint64
 	for _, e := range whole.entries {
 		var request etcdserverpb.InternalRaftRequest
@@ -36,7 +36,7 @@ func TestADatabaseThatMisnamesItsLastEntryIsDamaged(t *testing.T) {
 	}
 	lastWrite := commits[len(commits)-2] // the deposed term's had no effect
 	for claimed := whole.start; claimed <= whole.index; claimed++ {
-		db := must(bbolt.Open(whole.database(), 0o600, &bbolt.Options{NoSync: true}))
+		db := must(bbolt.Open(whole.database, 0o600, &bbolt.Options{NoSync: true}))
 		must(0, db.Update(func(tx *bbolt.Tx) error {
 			return tx.Bucket(schema.Meta.Name()).Put(schema.MetaConsistentIndexKeyName, binary.BigEndian.AppendUint64(nil, claimed))
 		}))

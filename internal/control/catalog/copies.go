@@ -36,8 +36,10 @@ func verifiedCopy(dir string, write func(io.Writer) (int64, error)) (*os.File, e
 		return nil, errors.Join(err, file.Close())
 	}
 	if _, err := checkDatabase(file.Name()); err != nil {
-		file.Close()
-		return nil, fmt.Errorf("%w: %v", errBadCopy, err)
+		if !isFailedCall(err) {
+			err = fmt.Errorf("%w: %v", errBadCopy, err)
+		}
+		return nil, errors.Join(err, file.Close())
 	}
 	if _, err := file.Seek(0, io.SeekStart); err != nil {
 		return nil, errors.Join(err, file.Close())

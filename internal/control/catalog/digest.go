@@ -2,15 +2,18 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"regexp"
 	"runtime/debug"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -70,26 +73,43 @@ func (d *digest) check(stored []byte) error {
 	return nil
 }
 
-// checkDatabase checks the file of a member that isn't running, before it can be copied to the others.
-func checkDatabase(path string) (p progress, err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true)) // the library trusts the offsets that it reads
+// viewDatabase reads the file of a member that isn't running. bbolt maps it into memory, and trusts the offsets in it.
+func viewDatabase(path string, read func(*bbolt.Tx) error) (err error) {
+	if info, err := os.Stat(path); err != nil {
+		return err
+	} else if info.Size() == 0 { // bbolt would try to write to it
+		return fmt.Errorf("%s is empty", path)
+	}
+	var db *bbolt.DB
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
-		if cause := recover(); cause != nil {
+		switch cause := recover().(type) {
+		case nil:
+			return
+		case interface{ Addr() uintptr }: // that is how a read of a mapped file fails, since a pageTree has checked the offsets
+			err = &fs.PathError{Op: "read", Path: path, Err: syscall.EIO}
+		default:
 			err = fmt.Errorf("%s is damaged: %v", path, cause)
 		}
+		if db != nil {
+			go func() { _ = db.Close() }() // it never returns if the panic has left one of bbolt's locks held
+		}
 	}()
-	db, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
-	if err != nil {
-		return p, err
+	if db, err = bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: time.Second}); err != nil {
+		return err
 	}
-	defer db.Close()
+	return cmp.Or(db.View(read), db.Close())
+}
+
+// checkDatabase checks the file of a member that isn't running, before it can be copied to the others.
+func checkDatabase(path string) (p progress, err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return p, err
 	}
 	defer file.Close()
-	err = db.View(func(tx *bbolt.Tx) error {
-		pageSize := db.Info().PageSize
+	err = viewDatabase(path, func(tx *bbolt.Tx) error {
+		pageSize := tx.DB().Info().PageSize
 		tree := pageTree{file: file, pageSize: pageSize, seen: make([]bool, tx.Size()/int64(pageSize))}
 		if err := tree.check(uint64(tx.Cursor().Bucket().Root()), nil, nil); err != nil {
 			return fmt.Errorf("%s is damaged: %w", path, err)

@@ -14,7 +14,7 @@ func TestDamageOutsideTheRecordsIsFound(t *testing.T) {
 	if !runSoleMember(t, cfg, func(e *etcd) { member = e.Server.MemberID().String() }) {
 		t.Fatal("a new catalog took no write")
 	}
-	path := must(readLog(logDirs(cfg.Dir)[0])).database()
+	path := must(readLog(must(logDirs(cfg.Dir))[0])).database
 	must(checkDatabase(path))
 	sound := must(os.ReadFile(path))
 	for was, is := range map[string]string{

@@ -36,6 +36,8 @@ const (
 	logEntries = 256
 )
 
+var errStopped = errors.New("etcd stopped")
+
 // etcd is one run of one member. It has no client port: control calls it directly.
 type etcd struct {
 	*embed.Etcd
@@ -56,7 +58,6 @@ func (m *Member) startFounder(best log, founding uint64) (*etcd, error) {
 
 func (m *Member) startLearner(roster *wire.CatalogRoster) (*etcd, error) {
 	c := etcdConfig(m.cfg, m.marker, newLogDir(m.cfg.Dir))
-	c.ClusterState = embed.ClusterStateFlagExisting
 	for _, member := range roster.Members {
 		if member.PeerUrl != peerURL(m.cfg.Advertise) {
 			c.InitialCluster += fmt.Sprintf(",%x=%s", member.Id, member.PeerUrl)
@@ -92,6 +93,7 @@ func etcdConfig(cfg Config, marker *marker, dir string) *embed.Config {
 	c.AdvertisePeerUrls = []url.URL{{Scheme: "https", Host: advertise}}
 	c.ListenClientUrls, c.AdvertiseClientUrls = nil, nil
 	c.InitialCluster, c.InitialClusterToken = c.Name+"="+peerURL(cfg.Advertise), cfg.Secrets.ClusterID
+	c.ClusterState = embed.ClusterStateFlagExisting // or etcd would found a cluster over a log that it failed to list
 	c.PeerTLSInfo = peerTLS(cfg.Secrets)
 	c.TlsMinVersion = "TLS1.3"
 	c.TickMs, c.ElectionMs = heartbeatMs, electionMs
@@ -118,7 +120,7 @@ func (e *etcd) awaitReady(ctx context.Context) error {
 	case <-e.Server.ReadyNotify():
 		return nil
 	case <-e.Server.StopNotify():
-		return errors.New("etcd stopped")
+		return errStopped
 	case <-ctx.Done():
 		return ctx.Err()
 	}

@@ -71,7 +71,7 @@ func copyDatabase(old log, to string) error {
 	if err := os.MkdirAll(datadir.ToSnapDir(to), 0o700); err != nil || old.index == 0 {
 		return err
 	}
-	source, err := os.Open(old.database())
+	source, err := os.Open(old.database)
 	if err != nil {
 		return err
 	}

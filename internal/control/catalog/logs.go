@@ -2,90 +2,102 @@ package catalog
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
-
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/client/pkg/v3/fileutil"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
-	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.etcd.io/etcd/server/v3/storage/wal"
-	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
-	"go.etcd.io/raft/v3/raftpb"
-	"go.uber.org/zap"
-	"google.golang.org/protobuf/proto"
+	"time"
 
 	"heatsink/internal/sys/secrets"
+	"heatsink/internal/sys/wait"
 )
 
 // Each etcd member that a process has run has a folder of its own. One that is set aside gets another prefix, which says why.
 const logPrefix, damagedPrefix, overruledPrefix = "etcd-", "damaged-", "overruled-"
 
-// A log is one member's write-ahead log. The zero log is an empty disk.
-type log struct {
-	dir         string
-	member      uint64
-	cluster     uint64          // drawn at each founding
-	start       uint64          // the index of its latest snapshot
-	entries     []*raftpb.Entry // those after that
-	term, index uint64          // where it ends
-	applied     uint64          // the last entry that its database claims to have applied
-}
-
-// database returns the file that the entries apply to.
-func (l log) database() string {
-	// A snapshot that has been logged and not yet installed is still under its own name.
-	if path, err := snap.New(zap.NewNop(), datadir.ToSnapDir(l.dir)).DBFilePath(l.start); err == nil {
-		return path
-	}
-	return datadir.ToBackendFileName(l.dir)
-}
-
 func newLogDir(root string) string { return filepath.Join(root, logPrefix+rand.Text()[:10]) }
 
-func logDirs(root string) (dirs []string) {
-	entries, _ := os.ReadDir(root) // a folder that can't be read holds no log
+func logDirs(root string) (dirs []string, err error) {
+	entries, err := os.ReadDir(root)
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), logPrefix) {
+		if strings.HasPrefix(entry.Name(), logPrefix) && !entry.Type().IsRegular() {
 			dirs = append(dirs, filepath.Join(root, entry.Name()))
 		}
 	}
-	return dirs
+	return dirs, err
 }
 
 // Claim makes sure that a process's folder is this cluster's. Nothing in etcd's own files says so, and therefore each member's folder is claimed too.
-func Claim(keys *secrets.Secrets, root string) error { return keys.Claim(root, logDirs(root)...) }
+func Claim(keys *secrets.Secrets, root string) error {
+	dirs, err := logDirs(root)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return keys.Claim(root, dirs...)
+}
 
-// bestLog returns the most advanced of the logs that can be read, and discards those that it outranks.
-// It also names one that can't be read, if there is any.
-func (m *Member) bestLog() (best log, damaged string) {
-	for _, dir := range logDirs(m.cfg.Dir) {
-		l, err := readLog(dir)
-		if err != nil {
-			slog.Warn("catalog: ignoring a log that can't be read", "dir", dir, "err", err)
-			damaged = dir
-			continue
+// holdings are what a process has found on its disk.
+type holdings struct {
+	best    log
+	damaged string // a folder whose log can't be used, if there is any
+	unread  error  // why, if one of those may be sound
+}
+
+// readPatience is how long a disk's fault may last before the others go on without its log. That is safe only if none of theirs is an old copy.
+const readPatience = 5 * time.Second
+
+// awaitLogs reads the logs until that succeeds, or they aren't needed. A fault that passes can strike every process at
+// once, and each would then seem to have nothing, so that the first to recover would found the catalog, however old its log.
+func (m *Member) awaitLogs(ctx context.Context) (holdings, error) {
+	for began := time.Now(); ; {
+		h, err := m.readLogs()
+		if err != nil || h.unread == nil || time.Since(began) > readPatience && m.look(ctx).hasSoundMajority() {
+			return h, err
 		}
-		if cmp.Or(cmp.Compare(l.term, best.term), cmp.Compare(l.index, best.index)) > 0 {
-			l, best = best, l
-		}
-		if l.dir != "" {
-			_ = m.discardLog(l, best) // only frees space; discardLogs tries again
+		m.waitsFor(fmt.Sprintf("waiting until its copy of the catalog can be read: %v", h.unread))
+		if !wait.For(ctx, retryAfter) {
+			return h, ctx.Err()
 		}
 	}
-	return best, damaged
+}
+
+// readLogs finds the most advanced of the sound logs, and discards those that it outranks.
+func (m *Member) readLogs() (h holdings, err error) {
+	dirs, err := logDirs(m.cfg.Dir)
+	if err != nil {
+		return h, err
+	}
+	for _, dir := range dirs {
+		l, err := readLog(dir)
+		if err != nil {
+			if h.damaged = dir; isDamaged(dir, err) {
+				slog.Warn("catalog: ignoring a damaged log", "dir", dir, "err", err)
+			} else {
+				h.unread = fmt.Errorf("%s: %w", dir, err)
+			}
+			continue
+		}
+		if cmp.Or(cmp.Compare(l.term, h.best.term), cmp.Compare(l.index, h.best.index)) > 0 {
+			l, h.best = h.best, l
+		}
+		if l.dir != "" {
+			_ = m.discardLog(l, h.best) // only frees space; discardLogs tries again
+		}
+	}
+	return h, nil
 }
 
 // discardLogs is for the logs that a running member, in this term, has replaced.
 // One that can't be read is kept whole, since nothing shows that it held no more than the others.
-func (m *Member) discardLogs(e *etcd, term uint64) (err error) {
+func (m *Member) discardLogs(e *etcd, term uint64) error {
 	successor := log{cluster: uint64(e.Server.Cluster().ID()), term: term}
-	for _, dir := range logDirs(m.cfg.Dir) {
+	dirs, err := logDirs(m.cfg.Dir)
+	for _, dir := range dirs {
 		if dir == e.dir {
 			continue
 		}
@@ -101,8 +113,12 @@ func (m *Member) discardLogs(e *etcd, term uint64) (err error) {
 // discardLog deletes a log if its successor is of the same cluster, or of a founding in which this process took part.
 // Otherwise the others did without it, perhaps on an operator's mistaken word, and it may have the only copy of a change.
 func (m *Member) discardLog(old, successor log) error {
+	overruled, err := exists(filepath.Join(old.dir, overruledFile))
+	if err != nil {
+		return err
+	}
 	founding := foundingOf(successor.term)
-	tookPart := foundingOf(old.term) < founding && m.pledges.highest.Load() >= founding && !fileutil.Exist(filepath.Join(old.dir, overruledFile))
+	tookPart := foundingOf(old.term) < founding && m.pledges.highest.Load() >= founding && !overruled
 	if old.index == 0 || old.cluster == successor.cluster || tookPart {
 		return removeLog(old.dir)
 	}
@@ -113,8 +129,9 @@ func (m *Member) discardLog(old, successor log) error {
 const overruledFile = "overruled"
 
 // markOverruled leaves the logs in use, since they may yet be the best that there are.
-func markOverruled(root string) (err error) {
-	for _, dir := range logDirs(root) {
+func markOverruled(root string) error {
+	dirs, err := logDirs(root)
+	for _, dir := range dirs {
 		err = errors.Join(err, os.WriteFile(filepath.Join(dir, overruledFile), nil, 0o600), syncPath(dir))
 	}
 	return err
@@ -136,45 +153,4 @@ func removeLog(dir string) error {
 		return os.RemoveAll(dir)
 	}
 	return os.RemoveAll(trash)
-}
-
-// readLog reads a log to its end, but for a last record that a crash left unfinished.
-// It fails unless the database and the log, between them, hold every entry up to there.
-func readLog(dir string) (log, error) {
-	quiet, walDir := zap.NewNop(), datadir.ToWALDir(dir)
-	if !wal.Exist(walDir) {
-		// A database that can't be read, or has only the entry that transplant gives a new one, may be all that a crash left of a first start.
-		if db, _ := checkDatabase(datadir.ToBackendFileName(dir)); db.applied > 1 {
-			return log{}, errors.New("it has a database, and no log")
-		}
-		return log{dir: dir}, nil
-	}
-	snapshots, err := wal.ValidSnapshotEntries(quiet, walDir)
-	if err != nil {
-		return log{}, err
-	}
-	start := &walpb.Snapshot{Index: new(uint64), Term: new(uint64)}
-	if len(snapshots) > 0 {
-		start = snapshots[len(snapshots)-1]
-	}
-	w, err := wal.OpenForRead(quiet, walDir, start)
-	if err != nil {
-		return log{}, err
-	}
-	defer w.Close()
-	l := log{dir: dir, start: start.GetIndex(), term: start.GetTerm(), index: start.GetIndex()}
-	var metadata []byte
-	if metadata, _, l.entries, err = w.ReadAll(); len(l.entries) > 0 {
-		last := l.entries[len(l.entries)-1]
-		l.term, l.index = last.GetTerm(), last.GetIndex()
-	}
-	var owner etcdserverpb.Metadata
-	err = errors.Join(err, proto.Unmarshal(metadata, &owner))
-	l.member, l.cluster = owner.GetNodeID(), owner.GetClusterID()
-	db, damage := checkDatabase(l.database())
-	if damage == nil && db.applied < l.start {
-		damage = fmt.Errorf("its database ends at entry %d, and its log begins after entry %d", db.applied, l.start)
-	}
-	l.applied = db.applied
-	return l, errors.Join(err, cmp.Or(damage, db.check(l.entries)))
 }

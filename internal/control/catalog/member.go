@@ -10,6 +10,7 @@
 //     with that whole log, and the others join it. Foundings are numbered (pledge.go).
 //
 // A running member that can never again be part of a quorum gives up its proof, and waits too.
+// So does one whose database differs from a majority's (agreement.go).
 // Nothing is written until a quorum of the voters is a majority of all the processes.
 //
 // A process's standing is whether it waits or runs, and a spell is one unbroken wait. A view is
@@ -145,8 +146,7 @@ func (m *Member) prove() (err error) {
 	if m.marker, dir, resumes, err = openMarker(m.cfg.Dir, m.cfg.Mark); err != nil || dir == "" {
 		return err
 	}
-	// On a database that claims to be ahead of its log, etcd would skip the entries that are to come.
-	if last, err := readLog(dir); err == nil && last.applied <= last.index {
+	if last, err := readLog(dir); err == nil {
 		m.hasLog.Store(true)
 		m.latest.Store(&dir)
 		if resumes {
@@ -218,6 +218,9 @@ func (m *Member) live(ctx context.Context) (err error) {
 	}
 	if e != nil {
 		e.stop()
+	}
+	if errors.Is(err, errOutvoted) {
+		err = errors.Join(err, setAside(e.dir, damagedPrefix, err.Error()))
 	}
 	return err
 }
@@ -309,7 +312,15 @@ func (m *Member) run(e *etcd) {
 // enter waits until it is safe to run etcd, and returns once this member votes.
 // If it fails after starting etcd, it returns that too.
 func (m *Member) enter(ctx context.Context) (*etcd, error) {
-	best, damaged := m.bestLog()
+	held, err := m.awaitLogs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	best, damaged := held.best, held.damaged
+	members, err := m.membersIn(best)
+	if err != nil {
+		return nil, err
+	}
 	noRoom := checkRoom(m.cfg.Dir, best)
 	m.hasLog.Store(best.index > 0)
 	vouched := m.vouched.Load()
@@ -317,7 +328,7 @@ func (m *Member) enter(ctx context.Context) (*etcd, error) {
 		Controls: m.cfg.Controls, Spell: rand.Uint64() | 1,
 		LastTerm: best.term, LastIndex: best.index, NoRoom: noRoom != nil, Damaged: damaged,
 		TrustDisk: m.trusted.Load(), Vouched: wire.Vouched(vouched),
-		Proven: damaged == "" && m.isLatest(best.dir), LogMember: best.member, LogMembers: m.membersIn(best),
+		Proven: damaged == "" && m.isLatest(best.dir), LogMember: best.member, LogMembers: members,
 	})
 	defer m.standing.Store(nil)
 	for before := (view)(nil); wait.For(ctx, lookEvery); {

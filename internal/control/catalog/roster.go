@@ -3,7 +3,6 @@ package catalog
 import (
 	"encoding/json"
 	"math/rand/v2"
-	"time"
 
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -23,18 +22,13 @@ func standInURL(address string) string {
 }
 
 // membersIn returns, for each process, the voter that a log knows it to have run, or zero.
-// The log must be one that readLog has passed. What can't be read all the same disproves nothing.
-func (m *Member) membersIn(l log) []uint64 {
+// The log must be one that readLog has passed.
+func (m *Member) membersIn(l log) ([]uint64, error) {
 	ids := make([]uint64, len(m.cfg.Controls))
 	if l.index == 0 {
-		return ids
+		return ids, nil
 	}
-	db, err := bbolt.Open(l.database(), 0o600, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
-	if err != nil {
-		return ids
-	}
-	defer db.Close()
-	_ = db.View(func(tx *bbolt.Tx) error {
+	return ids, viewDatabase(l.database, func(tx *bbolt.Tx) error {
 		members := tx.Bucket(schema.Members.Name())
 		if members == nil {
 			return nil
@@ -50,5 +44,4 @@ func (m *Member) membersIn(l log) []uint64 {
 			return nil
 		})
 	})
-	return ids
 }

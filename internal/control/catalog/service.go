@@ -61,8 +61,9 @@ func (s service) Verify(context.Context, *wire.Empty) (*wire.Empty, error) {
 }
 
 func (s service) Pledge(_ context.Context, request *wire.CatalogPledge) (*wire.Empty, error) {
-	// If this process had no part in the founding that the founder's log is of, its own logs were done without.
-	if standing := s.m.standing.Load(); waits(standing) && request.Base > max(s.m.pledges.highest.Load(), foundingOf(standing.LastTerm)) {
+	// If this process had no part in the founding that the founder's log is of, its own logs were done without. So is one that it could not read.
+	standing := s.m.standing.Load()
+	if waits(standing) && (standing.Damaged != "" || request.Base > max(s.m.pledges.highest.Load(), foundingOf(standing.LastTerm))) {
 		if err := markOverruled(s.m.cfg.Dir); err != nil {
 			return nil, err
 		}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 
@@ -40,6 +41,11 @@ func (m *Member) resume(ctx context.Context, last log) (_ *etcd, err error) {
 
 // stay returns why the member has to stop.
 func (m *Member) stay(ctx context.Context, e *etcd) error {
+	var comparing sync.WaitGroup
+	defer comparing.Wait()
+	ctx, leave := context.WithCancelCause(ctx)
+	defer leave(nil)
+	comparing.Go(func() { leave(m.awaitOutvoting(ctx, e)) })
 	for ok := true; ok; ok = wait.For(ctx, stayEvery) {
 		select {
 		case <-e.Server.StopNotify():
@@ -68,7 +74,7 @@ func (m *Member) stay(ctx context.Context, e *etcd) error {
 			m.waitsFor(noLeader)
 		}
 	}
-	return ctx.Err()
+	return context.Cause(ctx)
 }
 
 // settle is for a member of a redundant cluster that has a leader. A founder gets no mark while it is alone, or it could

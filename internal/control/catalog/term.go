@@ -56,6 +56,9 @@ func (m *Member) Lead(ctx context.Context, serve func(context.Context, *Term)) {
 		watching.Go(func() { m.watchReach(ctx, e) })
 		term, err := e.beginTerm(ctx, len(m.cfg.Controls))
 		if err == nil {
+			err = m.awaitAgreement(ctx, e)
+		}
+		if err == nil {
 			m.obstacle.Store(nil)
 			serve(ctx, term)
 		} else if ctx.Err() == nil {
@@ -147,8 +150,7 @@ func (t *Term) Commit(ctx context.Context, records map[string][]byte) error {
 	}}}
 	if len(records) == 0 {
 		// Without a read in it, etcd would answer from this member's own copy, however stale.
-		read := &etcdserverpb.RequestOp_RequestRange{RequestRange: &etcdserverpb.RangeRequest{Key: []byte(termKey)}}
-		txn.Success = append(txn.Success, &etcdserverpb.RequestOp{Request: read})
+		txn.Success = append(txn.Success, read(termKey))
 	}
 	for name, value := range records {
 		t.digest.set(name, value)
@@ -170,6 +172,10 @@ func (t *Term) Commit(ctx context.Context, records map[string][]byte) error {
 		return ErrDeposed
 	}
 	return t.trimHistory(ctx, records, response.Header.Revision)
+}
+
+func read(key string) *etcdserverpb.RequestOp {
+	return &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestRange{RequestRange: &etcdserverpb.RangeRequest{Key: []byte(key)}}}
 }
 
 func write(key string, value []byte) *etcdserverpb.RequestOp {

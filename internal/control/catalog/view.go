@@ -52,6 +52,17 @@ func (v view) onlyCopy() int {
 	return slices.IndexFunc(v, func(s *wire.CatalogStanding) bool { return s.GetDamaged() != "" })
 }
 
+// hasSoundMajority reports whether a majority have logs that they can read: they have a leader, or they wait with those.
+func (v view) hasSoundMajority() bool {
+	sound := 0
+	for _, s := range v {
+		if waits(s) && s.Damaged == "" && s.LastIndex > 0 {
+			sound++
+		}
+	}
+	return sound > len(v)/2 || v.leader() >= 0
+}
+
 // founder returns the process that may found the cluster anew, or -1 if none may.
 //
 // It takes everyone, unless the view is trusting. Whoever is absent might hold the only copy of a change, if the

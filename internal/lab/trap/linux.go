@@ -32,12 +32,13 @@ type (
 	}
 )
 
+const (
+	load, jumpIfEqual, give = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, unix.BPF_RET | unix.BPF_K
+	call, firstArgument     = 0, 16 // offsets in seccomp_data
+)
+
 // filter stops at the three kinds of sync, and at clock_gettime if that is for the wall clock.
 func filter() []unix.SockFilter {
-	const (
-		load, jumpIfEqual, give = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, unix.BPF_RET | unix.BPF_K
-		call, firstArgument     = 0, 16 // offsets in seccomp_data
-	)
 	return []unix.SockFilter{
 		{Code: load, K: call},
 		{Code: jumpIfEqual, K: unix.SYS_FSYNC, Jt: 5},
@@ -81,6 +82,9 @@ func (t *Trap) Set() error {
 		return fmt.Errorf("giving up privileges: %w", err)
 	}
 	code := filter()
+	if t.Files != nil {
+		code = append(fileFilter(), code...)
+	}
 	program := &unix.SockFprog{Len: uint16(len(code)), Filter: &code[0]}
 	listener, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_NEW_LISTENER, uintptr(unsafe.Pointer(program)))
 	if errno != 0 {
@@ -106,6 +110,8 @@ func (t *Trap) serve(listener int) {
 		case n.call == unix.SYS_CLOCK_GETTIME:
 			// In turn: a call that a signal interrupts is made again, and its first answer must not land after its second.
 			t.tellTime(listener, n)
+		case t.Files != nil:
+			held.Go(func() { respond(listener, n, t.Files(pathIn(n))) })
 		default:
 			held.Go(func() { respond(listener, n, t.holdSync()) })
 		}

@@ -1,5 +1,5 @@
-// Package trap stands between a child process and the kernel, to make the child's syncs
-// fail or hang and its wall clock jump. The child is the real program, with no hook in it,
+// Package trap stands between a child process and the kernel, to make the child's calls on files
+// fail, its syncs hang and its wall clock jump. The child is the real program, with no hook in it,
 // and nothing else on the machine is touched. It takes Linux 5.5, and no privilege.
 package trap
 
@@ -15,6 +15,10 @@ import (
 
 // A Trap holds what is done to the processes that were started under it. The zero Trap does nothing to them.
 type Trap struct {
+	// Files, unless nil as the trap is set, is asked about each open, listing, read, write, sync, rename and stat. It returns the error that
+	// the call is to fail with, or zero. It may be called on several goroutines at once, it slows the child, and it alone decides on syncs.
+	Files func(path string) syscall.Errno
+
 	skew atomic.Int64
 
 	mu      sync.Mutex

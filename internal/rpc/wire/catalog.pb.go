@@ -122,7 +122,76 @@ func (x BackupJob_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BackupJob_Stage.Descriptor instead.
 func (BackupJob_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{8, 0}
+	return file_catalog_proto_rawDescGZIP(), []int{9, 0}
+}
+
+// A CatalogSummary is the same for all sound databases that have applied the same writes.
+type CatalogSummary struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revision      int64                  `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	TermRevision  int64                  `protobuf:"varint,2,opt,name=term_revision,json=termRevision,proto3" json:"term_revision,omitempty"` // what a commit must name to take effect
+	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`                                  // of the records
+	Cluster       uint64                 `protobuf:"fixed64,4,opt,name=cluster,proto3" json:"cluster,omitempty"`                              // only those of one can be compared
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatalogSummary) Reset() {
+	*x = CatalogSummary{}
+	mi := &file_catalog_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogSummary) ProtoMessage() {}
+
+func (x *CatalogSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogSummary.ProtoReflect.Descriptor instead.
+func (*CatalogSummary) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *CatalogSummary) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *CatalogSummary) GetTermRevision() int64 {
+	if x != nil {
+		return x.TermRevision
+	}
+	return 0
+}
+
+func (x *CatalogSummary) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *CatalogSummary) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
 }
 
 type CatalogStanding struct {
@@ -154,7 +223,7 @@ type CatalogStanding struct {
 
 func (x *CatalogStanding) Reset() {
 	*x = CatalogStanding{}
-	mi := &file_catalog_proto_msgTypes[0]
+	mi := &file_catalog_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -166,7 +235,7 @@ func (x *CatalogStanding) String() string {
 func (*CatalogStanding) ProtoMessage() {}
 
 func (x *CatalogStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[0]
+	mi := &file_catalog_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -179,7 +248,7 @@ func (x *CatalogStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogStanding.ProtoReflect.Descriptor instead.
 func (*CatalogStanding) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{0}
+	return file_catalog_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *CatalogStanding) GetControls() []string {
@@ -319,7 +388,7 @@ type CatalogPledge struct {
 
 func (x *CatalogPledge) Reset() {
 	*x = CatalogPledge{}
-	mi := &file_catalog_proto_msgTypes[1]
+	mi := &file_catalog_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -331,7 +400,7 @@ func (x *CatalogPledge) String() string {
 func (*CatalogPledge) ProtoMessage() {}
 
 func (x *CatalogPledge) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[1]
+	mi := &file_catalog_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -344,7 +413,7 @@ func (x *CatalogPledge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogPledge.ProtoReflect.Descriptor instead.
 func (*CatalogPledge) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{1}
+	return file_catalog_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CatalogPledge) GetFounding() uint64 {
@@ -378,7 +447,7 @@ type CatalogJoin struct {
 
 func (x *CatalogJoin) Reset() {
 	*x = CatalogJoin{}
-	mi := &file_catalog_proto_msgTypes[2]
+	mi := &file_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +459,7 @@ func (x *CatalogJoin) String() string {
 func (*CatalogJoin) ProtoMessage() {}
 
 func (x *CatalogJoin) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[2]
+	mi := &file_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +472,7 @@ func (x *CatalogJoin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogJoin.ProtoReflect.Descriptor instead.
 func (*CatalogJoin) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{2}
+	return file_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CatalogJoin) GetAddress() string {
@@ -430,7 +499,7 @@ type CatalogMember struct {
 
 func (x *CatalogMember) Reset() {
 	*x = CatalogMember{}
-	mi := &file_catalog_proto_msgTypes[3]
+	mi := &file_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +511,7 @@ func (x *CatalogMember) String() string {
 func (*CatalogMember) ProtoMessage() {}
 
 func (x *CatalogMember) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[3]
+	mi := &file_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +524,7 @@ func (x *CatalogMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogMember.ProtoReflect.Descriptor instead.
 func (*CatalogMember) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{3}
+	return file_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CatalogMember) GetId() uint64 {
@@ -481,7 +550,7 @@ type CatalogRoster struct {
 
 func (x *CatalogRoster) Reset() {
 	*x = CatalogRoster{}
-	mi := &file_catalog_proto_msgTypes[4]
+	mi := &file_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +562,7 @@ func (x *CatalogRoster) String() string {
 func (*CatalogRoster) ProtoMessage() {}
 
 func (x *CatalogRoster) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[4]
+	mi := &file_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +575,7 @@ func (x *CatalogRoster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogRoster.ProtoReflect.Descriptor instead.
 func (*CatalogRoster) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{4}
+	return file_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CatalogRoster) GetMembers() []*CatalogMember {
@@ -534,7 +603,7 @@ type TableRecord struct {
 
 func (x *TableRecord) Reset() {
 	*x = TableRecord{}
-	mi := &file_catalog_proto_msgTypes[5]
+	mi := &file_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +615,7 @@ func (x *TableRecord) String() string {
 func (*TableRecord) ProtoMessage() {}
 
 func (x *TableRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[5]
+	mi := &file_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +628,7 @@ func (x *TableRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableRecord.ProtoReflect.Descriptor instead.
 func (*TableRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{5}
+	return file_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TableRecord) GetTable() *Table {
@@ -638,7 +707,7 @@ type StrayTable struct {
 
 func (x *StrayTable) Reset() {
 	*x = StrayTable{}
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +719,7 @@ func (x *StrayTable) String() string {
 func (*StrayTable) ProtoMessage() {}
 
 func (x *StrayTable) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +732,7 @@ func (x *StrayTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StrayTable.ProtoReflect.Descriptor instead.
 func (*StrayTable) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{6}
+	return file_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StrayTable) GetId() uint64 {
@@ -708,7 +777,7 @@ type TableTombstone struct {
 
 func (x *TableTombstone) Reset() {
 	*x = TableTombstone{}
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +789,7 @@ func (x *TableTombstone) String() string {
 func (*TableTombstone) ProtoMessage() {}
 
 func (x *TableTombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +802,7 @@ func (x *TableTombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableTombstone.ProtoReflect.Descriptor instead.
 func (*TableTombstone) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{7}
+	return file_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TableTombstone) GetId() uint64 {
@@ -787,7 +856,7 @@ type BackupJob struct {
 
 func (x *BackupJob) Reset() {
 	*x = BackupJob{}
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +868,7 @@ func (x *BackupJob) String() string {
 func (*BackupJob) ProtoMessage() {}
 
 func (x *BackupJob) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +881,7 @@ func (x *BackupJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupJob.ProtoReflect.Descriptor instead.
 func (*BackupJob) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{8}
+	return file_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BackupJob) GetId() uint64 {
@@ -877,7 +946,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +958,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +971,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{9}
+	return file_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeRecord) GetNode() *Identity {
@@ -953,7 +1022,7 @@ type Keyring struct {
 
 func (x *Keyring) Reset() {
 	*x = Keyring{}
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1034,7 @@ func (x *Keyring) String() string {
 func (*Keyring) ProtoMessage() {}
 
 func (x *Keyring) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1047,7 @@ func (x *Keyring) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keyring.ProtoReflect.Descriptor instead.
 func (*Keyring) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{10}
+	return file_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Keyring) GetKeys() []*AccessKey {
@@ -1019,7 +1088,7 @@ type KeyCall struct {
 
 func (x *KeyCall) Reset() {
 	*x = KeyCall{}
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1100,7 @@ func (x *KeyCall) String() string {
 func (*KeyCall) ProtoMessage() {}
 
 func (x *KeyCall) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1113,7 @@ func (x *KeyCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyCall.ProtoReflect.Descriptor instead.
 func (*KeyCall) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{11}
+	return file_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *KeyCall) GetCall() uint64 {
@@ -1079,7 +1148,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_catalog_proto_msgTypes[12]
+	mi := &file_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1160,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[12]
+	mi := &file_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1173,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{12}
+	return file_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Decision) GetName() []byte {
@@ -1173,7 +1242,7 @@ type DecisionBatch struct {
 
 func (x *DecisionBatch) Reset() {
 	*x = DecisionBatch{}
-	mi := &file_catalog_proto_msgTypes[13]
+	mi := &file_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1254,7 @@ func (x *DecisionBatch) String() string {
 func (*DecisionBatch) ProtoMessage() {}
 
 func (x *DecisionBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[13]
+	mi := &file_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1267,7 @@ func (x *DecisionBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionBatch.ProtoReflect.Descriptor instead.
 func (*DecisionBatch) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{13}
+	return file_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DecisionBatch) GetNumber() uint64 {
@@ -1225,7 +1294,7 @@ type ForgottenDates struct {
 
 func (x *ForgottenDates) Reset() {
 	*x = ForgottenDates{}
-	mi := &file_catalog_proto_msgTypes[14]
+	mi := &file_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1306,7 @@ func (x *ForgottenDates) String() string {
 func (*ForgottenDates) ProtoMessage() {}
 
 func (x *ForgottenDates) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[14]
+	mi := &file_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1319,7 @@ func (x *ForgottenDates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgottenDates.ProtoReflect.Descriptor instead.
 func (*ForgottenDates) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{14}
+	return file_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ForgottenDates) GetSigned() []*DateRange {
@@ -1270,7 +1339,7 @@ type ArchiveRecord struct {
 
 func (x *ArchiveRecord) Reset() {
 	*x = ArchiveRecord{}
-	mi := &file_catalog_proto_msgTypes[15]
+	mi := &file_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1351,7 @@ func (x *ArchiveRecord) String() string {
 func (*ArchiveRecord) ProtoMessage() {}
 
 func (x *ArchiveRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[15]
+	mi := &file_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1364,7 @@ func (x *ArchiveRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRecord.ProtoReflect.Descriptor instead.
 func (*ArchiveRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{15}
+	return file_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ArchiveRecord) GetUrl() string {
@@ -1314,7 +1383,7 @@ type LostStores struct {
 
 func (x *LostStores) Reset() {
 	*x = LostStores{}
-	mi := &file_catalog_proto_msgTypes[16]
+	mi := &file_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1395,7 @@ func (x *LostStores) String() string {
 func (*LostStores) ProtoMessage() {}
 
 func (x *LostStores) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[16]
+	mi := &file_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1408,7 @@ func (x *LostStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostStores.ProtoReflect.Descriptor instead.
 func (*LostStores) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{16}
+	return file_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LostStores) GetStores() []uint64 {
@@ -1354,7 +1423,12 @@ var File_catalog_proto protoreflect.FileDescriptor
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\rcatalog.proto\x12\vheatsink.v1\x1a\rcontrol.proto\x1a\n" +
-	"node.proto\x1a\x0fpartition.proto\"\x94\x04\n" +
+	"node.proto\x1a\x0fpartition.proto\"\x83\x01\n" +
+	"\x0eCatalogSummary\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x03R\brevision\x12#\n" +
+	"\rterm_revision\x18\x02 \x01(\x03R\ftermRevision\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x18\n" +
+	"\acluster\x18\x04 \x01(\x06R\acluster\"\x94\x04\n" +
 	"\x0fCatalogStanding\x12\x1a\n" +
 	"\bcontrols\x18\x01 \x03(\tR\bcontrols\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\x06R\x06member\x12\x18\n" +
@@ -1470,13 +1544,14 @@ const file_catalog_proto_rawDesc = "" +
 	"\aVouched\x12\x0f\n" +
 	"\vNOT_VOUCHED\x10\x00\x12\x11\n" +
 	"\rVOUCHED_EMPTY\x10\x01\x12\x12\n" +
-	"\x0eVOUCHED_LATEST\x10\x022\xac\x02\n" +
+	"\x0eVOUCHED_LATEST\x10\x022\xea\x02\n" +
 	"\aCatalog\x12<\n" +
 	"\bStanding\x12\x12.heatsink.v1.Empty\x1a\x1c.heatsink.v1.CatalogStanding\x12<\n" +
 	"\x04Join\x12\x18.heatsink.v1.CatalogJoin\x1a\x1a.heatsink.v1.CatalogRoster\x129\n" +
 	"\aPromote\x12\x1a.heatsink.v1.CatalogMember\x1a\x12.heatsink.v1.Empty\x120\n" +
 	"\x06Verify\x12\x12.heatsink.v1.Empty\x1a\x12.heatsink.v1.Empty\x128\n" +
-	"\x06Pledge\x12\x1a.heatsink.v1.CatalogPledge\x1a\x12.heatsink.v1.EmptyB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
+	"\x06Pledge\x12\x1a.heatsink.v1.CatalogPledge\x1a\x12.heatsink.v1.Empty\x12<\n" +
+	"\tSummarize\x12\x12.heatsink.v1.Empty\x1a\x1b.heatsink.v1.CatalogSummaryB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
 var (
 	file_catalog_proto_rawDescOnce sync.Once
@@ -1491,71 +1566,74 @@ func file_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_catalog_proto_goTypes = []any{
 	(Vouched)(0),            // 0: heatsink.v1.Vouched
 	(BackupJob_Stage)(0),    // 1: heatsink.v1.BackupJob.Stage
-	(*CatalogStanding)(nil), // 2: heatsink.v1.CatalogStanding
-	(*CatalogPledge)(nil),   // 3: heatsink.v1.CatalogPledge
-	(*CatalogJoin)(nil),     // 4: heatsink.v1.CatalogJoin
-	(*CatalogMember)(nil),   // 5: heatsink.v1.CatalogMember
-	(*CatalogRoster)(nil),   // 6: heatsink.v1.CatalogRoster
-	(*TableRecord)(nil),     // 7: heatsink.v1.TableRecord
-	(*StrayTable)(nil),      // 8: heatsink.v1.StrayTable
-	(*TableTombstone)(nil),  // 9: heatsink.v1.TableTombstone
-	(*BackupJob)(nil),       // 10: heatsink.v1.BackupJob
-	(*NodeRecord)(nil),      // 11: heatsink.v1.NodeRecord
-	(*Keyring)(nil),         // 12: heatsink.v1.Keyring
-	(*KeyCall)(nil),         // 13: heatsink.v1.KeyCall
-	(*Decision)(nil),        // 14: heatsink.v1.Decision
-	(*DecisionBatch)(nil),   // 15: heatsink.v1.DecisionBatch
-	(*ForgottenDates)(nil),  // 16: heatsink.v1.ForgottenDates
-	(*ArchiveRecord)(nil),   // 17: heatsink.v1.ArchiveRecord
-	(*LostStores)(nil),      // 18: heatsink.v1.LostStores
-	(*Table)(nil),           // 19: heatsink.v1.Table
-	(*Settings)(nil),        // 20: heatsink.v1.Settings
-	(*Directory)(nil),       // 21: heatsink.v1.Directory
-	(*Usage)(nil),           // 22: heatsink.v1.Usage
-	(*Backup)(nil),          // 23: heatsink.v1.Backup
-	(*Identity)(nil),        // 24: heatsink.v1.Identity
-	(*Membership)(nil),      // 25: heatsink.v1.Membership
-	(*AccessKey)(nil),       // 26: heatsink.v1.AccessKey
-	(*Revocations)(nil),     // 27: heatsink.v1.Revocations
-	(*Rejection)(nil),       // 28: heatsink.v1.Rejection
-	(*DateRange)(nil),       // 29: heatsink.v1.DateRange
-	(*Empty)(nil),           // 30: heatsink.v1.Empty
+	(*CatalogSummary)(nil),  // 2: heatsink.v1.CatalogSummary
+	(*CatalogStanding)(nil), // 3: heatsink.v1.CatalogStanding
+	(*CatalogPledge)(nil),   // 4: heatsink.v1.CatalogPledge
+	(*CatalogJoin)(nil),     // 5: heatsink.v1.CatalogJoin
+	(*CatalogMember)(nil),   // 6: heatsink.v1.CatalogMember
+	(*CatalogRoster)(nil),   // 7: heatsink.v1.CatalogRoster
+	(*TableRecord)(nil),     // 8: heatsink.v1.TableRecord
+	(*StrayTable)(nil),      // 9: heatsink.v1.StrayTable
+	(*TableTombstone)(nil),  // 10: heatsink.v1.TableTombstone
+	(*BackupJob)(nil),       // 11: heatsink.v1.BackupJob
+	(*NodeRecord)(nil),      // 12: heatsink.v1.NodeRecord
+	(*Keyring)(nil),         // 13: heatsink.v1.Keyring
+	(*KeyCall)(nil),         // 14: heatsink.v1.KeyCall
+	(*Decision)(nil),        // 15: heatsink.v1.Decision
+	(*DecisionBatch)(nil),   // 16: heatsink.v1.DecisionBatch
+	(*ForgottenDates)(nil),  // 17: heatsink.v1.ForgottenDates
+	(*ArchiveRecord)(nil),   // 18: heatsink.v1.ArchiveRecord
+	(*LostStores)(nil),      // 19: heatsink.v1.LostStores
+	(*Table)(nil),           // 20: heatsink.v1.Table
+	(*Settings)(nil),        // 21: heatsink.v1.Settings
+	(*Directory)(nil),       // 22: heatsink.v1.Directory
+	(*Usage)(nil),           // 23: heatsink.v1.Usage
+	(*Backup)(nil),          // 24: heatsink.v1.Backup
+	(*Identity)(nil),        // 25: heatsink.v1.Identity
+	(*Membership)(nil),      // 26: heatsink.v1.Membership
+	(*AccessKey)(nil),       // 27: heatsink.v1.AccessKey
+	(*Revocations)(nil),     // 28: heatsink.v1.Revocations
+	(*Rejection)(nil),       // 29: heatsink.v1.Rejection
+	(*DateRange)(nil),       // 30: heatsink.v1.DateRange
+	(*Empty)(nil),           // 31: heatsink.v1.Empty
 }
 var file_catalog_proto_depIdxs = []int32{
 	0,  // 0: heatsink.v1.CatalogStanding.vouched:type_name -> heatsink.v1.Vouched
-	5,  // 1: heatsink.v1.CatalogRoster.members:type_name -> heatsink.v1.CatalogMember
-	19, // 2: heatsink.v1.TableRecord.table:type_name -> heatsink.v1.Table
-	20, // 3: heatsink.v1.TableRecord.settings:type_name -> heatsink.v1.Settings
-	21, // 4: heatsink.v1.TableRecord.directory:type_name -> heatsink.v1.Directory
-	22, // 5: heatsink.v1.TableRecord.held:type_name -> heatsink.v1.Usage
-	20, // 6: heatsink.v1.StrayTable.settings:type_name -> heatsink.v1.Settings
-	21, // 7: heatsink.v1.StrayTable.directory:type_name -> heatsink.v1.Directory
+	6,  // 1: heatsink.v1.CatalogRoster.members:type_name -> heatsink.v1.CatalogMember
+	20, // 2: heatsink.v1.TableRecord.table:type_name -> heatsink.v1.Table
+	21, // 3: heatsink.v1.TableRecord.settings:type_name -> heatsink.v1.Settings
+	22, // 4: heatsink.v1.TableRecord.directory:type_name -> heatsink.v1.Directory
+	23, // 5: heatsink.v1.TableRecord.held:type_name -> heatsink.v1.Usage
+	21, // 6: heatsink.v1.StrayTable.settings:type_name -> heatsink.v1.Settings
+	22, // 7: heatsink.v1.StrayTable.directory:type_name -> heatsink.v1.Directory
 	1,  // 8: heatsink.v1.BackupJob.stage:type_name -> heatsink.v1.BackupJob.Stage
-	23, // 9: heatsink.v1.BackupJob.backup:type_name -> heatsink.v1.Backup
-	24, // 10: heatsink.v1.NodeRecord.node:type_name -> heatsink.v1.Identity
-	25, // 11: heatsink.v1.NodeRecord.membership:type_name -> heatsink.v1.Membership
-	26, // 12: heatsink.v1.Keyring.keys:type_name -> heatsink.v1.AccessKey
-	13, // 13: heatsink.v1.Keyring.calls:type_name -> heatsink.v1.KeyCall
-	27, // 14: heatsink.v1.Keyring.revocations:type_name -> heatsink.v1.Revocations
-	28, // 15: heatsink.v1.Decision.rejection:type_name -> heatsink.v1.Rejection
-	14, // 16: heatsink.v1.DecisionBatch.decisions:type_name -> heatsink.v1.Decision
-	29, // 17: heatsink.v1.ForgottenDates.signed:type_name -> heatsink.v1.DateRange
-	30, // 18: heatsink.v1.Catalog.Standing:input_type -> heatsink.v1.Empty
-	4,  // 19: heatsink.v1.Catalog.Join:input_type -> heatsink.v1.CatalogJoin
-	5,  // 20: heatsink.v1.Catalog.Promote:input_type -> heatsink.v1.CatalogMember
-	30, // 21: heatsink.v1.Catalog.Verify:input_type -> heatsink.v1.Empty
-	3,  // 22: heatsink.v1.Catalog.Pledge:input_type -> heatsink.v1.CatalogPledge
-	2,  // 23: heatsink.v1.Catalog.Standing:output_type -> heatsink.v1.CatalogStanding
-	6,  // 24: heatsink.v1.Catalog.Join:output_type -> heatsink.v1.CatalogRoster
-	30, // 25: heatsink.v1.Catalog.Promote:output_type -> heatsink.v1.Empty
-	30, // 26: heatsink.v1.Catalog.Verify:output_type -> heatsink.v1.Empty
-	30, // 27: heatsink.v1.Catalog.Pledge:output_type -> heatsink.v1.Empty
-	23, // [23:28] is the sub-list for method output_type
-	18, // [18:23] is the sub-list for method input_type
+	24, // 9: heatsink.v1.BackupJob.backup:type_name -> heatsink.v1.Backup
+	25, // 10: heatsink.v1.NodeRecord.node:type_name -> heatsink.v1.Identity
+	26, // 11: heatsink.v1.NodeRecord.membership:type_name -> heatsink.v1.Membership
+	27, // 12: heatsink.v1.Keyring.keys:type_name -> heatsink.v1.AccessKey
+	14, // 13: heatsink.v1.Keyring.calls:type_name -> heatsink.v1.KeyCall
+	28, // 14: heatsink.v1.Keyring.revocations:type_name -> heatsink.v1.Revocations
+	29, // 15: heatsink.v1.Decision.rejection:type_name -> heatsink.v1.Rejection
+	15, // 16: heatsink.v1.DecisionBatch.decisions:type_name -> heatsink.v1.Decision
+	30, // 17: heatsink.v1.ForgottenDates.signed:type_name -> heatsink.v1.DateRange
+	31, // 18: heatsink.v1.Catalog.Standing:input_type -> heatsink.v1.Empty
+	5,  // 19: heatsink.v1.Catalog.Join:input_type -> heatsink.v1.CatalogJoin
+	6,  // 20: heatsink.v1.Catalog.Promote:input_type -> heatsink.v1.CatalogMember
+	31, // 21: heatsink.v1.Catalog.Verify:input_type -> heatsink.v1.Empty
+	4,  // 22: heatsink.v1.Catalog.Pledge:input_type -> heatsink.v1.CatalogPledge
+	31, // 23: heatsink.v1.Catalog.Summarize:input_type -> heatsink.v1.Empty
+	3,  // 24: heatsink.v1.Catalog.Standing:output_type -> heatsink.v1.CatalogStanding
+	7,  // 25: heatsink.v1.Catalog.Join:output_type -> heatsink.v1.CatalogRoster
+	31, // 26: heatsink.v1.Catalog.Promote:output_type -> heatsink.v1.Empty
+	31, // 27: heatsink.v1.Catalog.Verify:output_type -> heatsink.v1.Empty
+	31, // 28: heatsink.v1.Catalog.Pledge:output_type -> heatsink.v1.Empty
+	2,  // 29: heatsink.v1.Catalog.Summarize:output_type -> heatsink.v1.CatalogSummary
+	24, // [24:30] is the sub-list for method output_type
+	18, // [18:24] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
 	18, // [18:18] is the sub-list for extension extendee
 	0,  // [0:18] is the sub-list for field type_name
@@ -1575,7 +1653,7 @@ func file_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,11 +21,12 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Catalog_Standing_FullMethodName = "/heatsink.v1.Catalog/Standing"
-	Catalog_Join_FullMethodName     = "/heatsink.v1.Catalog/Join"
-	Catalog_Promote_FullMethodName  = "/heatsink.v1.Catalog/Promote"
-	Catalog_Verify_FullMethodName   = "/heatsink.v1.Catalog/Verify"
-	Catalog_Pledge_FullMethodName   = "/heatsink.v1.Catalog/Pledge"
+	Catalog_Standing_FullMethodName  = "/heatsink.v1.Catalog/Standing"
+	Catalog_Join_FullMethodName      = "/heatsink.v1.Catalog/Join"
+	Catalog_Promote_FullMethodName   = "/heatsink.v1.Catalog/Promote"
+	Catalog_Verify_FullMethodName    = "/heatsink.v1.Catalog/Verify"
+	Catalog_Pledge_FullMethodName    = "/heatsink.v1.Catalog/Pledge"
+	Catalog_Summarize_FullMethodName = "/heatsink.v1.Catalog/Summarize"
 )
 
 // CatalogClient is the client API for Catalog service.
@@ -41,6 +42,8 @@ type CatalogClient interface {
 	Verify(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
 	// Pledge has a waiting process record a founding's number, and forsake all earlier foundings.
 	Pledge(ctx context.Context, in *CatalogPledge, opts ...grpc.CallOption) (*Empty, error)
+	// Summarize describes a running member's database, once that has every entry that was committed before the call.
+	Summarize(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*CatalogSummary, error)
 }
 
 type catalogClient struct {
@@ -101,6 +104,16 @@ func (c *catalogClient) Pledge(ctx context.Context, in *CatalogPledge, opts ...g
 	return out, nil
 }
 
+func (c *catalogClient) Summarize(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*CatalogSummary, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CatalogSummary)
+	err := c.cc.Invoke(ctx, Catalog_Summarize_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // CatalogServer is the server API for Catalog service.
 // All implementations must embed UnimplementedCatalogServer
 // for forward compatibility.
@@ -114,6 +127,8 @@ type CatalogServer interface {
 	Verify(context.Context, *Empty) (*Empty, error)
 	// Pledge has a waiting process record a founding's number, and forsake all earlier foundings.
 	Pledge(context.Context, *CatalogPledge) (*Empty, error)
+	// Summarize describes a running member's database, once that has every entry that was committed before the call.
+	Summarize(context.Context, *Empty) (*CatalogSummary, error)
 	mustEmbedUnimplementedCatalogServer()
 }
 
@@ -138,6 +153,9 @@ func (UnimplementedCatalogServer) Verify(context.Context, *Empty) (*Empty, error
 }
 func (UnimplementedCatalogServer) Pledge(context.Context, *CatalogPledge) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Pledge not implemented")
+}
+func (UnimplementedCatalogServer) Summarize(context.Context, *Empty) (*CatalogSummary, error) {
+	return nil, status.Error(codes.Unimplemented, "method Summarize not implemented")
 }
 func (UnimplementedCatalogServer) mustEmbedUnimplementedCatalogServer() {}
 func (UnimplementedCatalogServer) testEmbeddedByValue()                 {}
@@ -250,6 +268,24 @@ func _Catalog_Pledge_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Catalog_Summarize_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).Summarize(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_Summarize_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).Summarize(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Catalog_ServiceDesc is the grpc.ServiceDesc for Catalog service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -276,6 +312,10 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Pledge",
 			Handler:    _Catalog_Pledge_Handler,
+		},
+		{
+			MethodName: "Summarize",
+			Handler:    _Catalog_Summarize_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
