@@ -93,6 +93,27 @@ func TestASmallMachineLeavesOutWhatItHasNoCoresOrTimeFor(t *testing.T) {
 	}
 }
 
+func TestOnlyAPartPassesWithJobsLeftOut(t *testing.T) {
+	wide := jobOf("long/wide", long, 14, 1)
+	wide.binary = true
+	all := []*job{jobOf("check/slow", check, 2, 7200), jobOf("tests/a", tests, 2, 1), jobOf("race/a", race, 2, 1), jobOf("long/a", long, 2, 1), wide}
+	for name, c := range map[string]struct {
+		options
+		cores, left int
+		passes      bool
+	}{
+		"all, with enough cores": {options{}, 14, 0, true},
+		"all, with too few":      {options{}, 2, 1, false},
+		"what fits":              {options{Within: time.Hour}, 2, 2, true},
+		"a part":                 {options{Names: []string{"long"}}, 2, 1, true},
+		"a job that can't run":   {options{Names: []string{"long/wide"}}, 2, 1, false},
+	} {
+		if _, left, err := c.choose(all, c.cores); len(left) != c.left || (err == nil) != c.passes {
+			t.Errorf("%s: it left out %q: %v", name, namesOf(left), err)
+		}
+	}
+}
+
 func sourceOf(t *testing.T, dir, text string) source {
 	file, err := parser.ParseFile(token.NewFileSet(), "", "package p\n"+text, 0)
 	if err != nil {
@@ -161,12 +182,21 @@ func TestAFailureIsShownOnceAndStopsNothing(t *testing.T) {
 	}
 }
 
-func TestTheSummaryNamesWhatFailedOrHung(t *testing.T) {
-	output := "=== RUN   TestA\n    a_test.go:3: seed 1\n        BROKEN, 2 times: a promise\n--- FAIL: TestA (1.00s)\n" +
-		"panic: test timed out after 20m0s\n\trunning tests:\n\t\tTestB/case (18m2s)\n\ngoroutine 7 [select]:\n"
-	want := "\n    BROKEN, 2 times: a promise\n    --- FAIL: TestA (1.00s)\n    panic: test timed out after 20m0s\n    TestB/case (18m2s)"
-	if got := gist([]byte(output)); got != want {
-		t.Errorf("the gist is %q", got)
+func TestTheSummaryNamesWhatFailedOrHungAndWhy(t *testing.T) {
+	chatter := strings.Repeat("    a_test.go:3: all is well\n", 100)
+	for output, want := range map[string][]string{
+		"=== RUN   TestA\n        BROKEN, 2 times: a promise\n          write 7 was lost\n" + chatter + "--- FAIL: TestA (1.00s)\n": {
+			"BROKEN, 2 times: a promise", "write 7 was lost", "--- FAIL: TestA",
+		},
+		chatter + "    a_test.go:9: 2 elections\n    a_test.go:1: the logs are in /tmp\n--- FAIL: TestA (1.00s)\nFAIL\n": {"2 elections"},
+		"--- FAIL: TestA (1.00s)\n    a_test.go:9: got 3\nFAIL\n" + strings.Repeat("ok  \tanother\n", 100):               {"got 3"},
+		"panic: test timed out after 20m0s\n\trunning tests:\n\t\tTestB/case (18m2s)\n\ngoroutine 7 [select]:\n":         {"timed out", "TestB/case (18m2s)"},
+		strings.Repeat("installing\n", 100) + "refresh a.patch\n":                                                        {"refresh a.patch"},
+	} {
+		got := gist([]byte(output))
+		if strings.Count(got, "\n") > 16 || slices.ContainsFunc(want, func(cause string) bool { return !strings.Contains(got, cause) }) {
+			t.Errorf("want a few lines with %q, and got:%s", want, got)
+		}
 	}
 }
 

@@ -20,7 +20,7 @@ type options struct {
 	Names  []string      `arg:"" optional:"" help:"What to run: a part (check, tests, race, long, known or race-sim), a package in one, such as race/e2e/disks, or one job. By default the first four parts."`
 	List   bool          `help:"Only list the jobs, and estimate the time."`
 	Record bool          `help:"Save what the jobs took in .ci/costs."`
-	Within time.Duration `default:"1h" help:"Leave out the last jobs, if this machine is not expected to have time for them."`
+	Within time.Duration `placeholder:"1h" help:"Run only the jobs for which this machine has the cores, and is expected to have the time."`
 	Steps  []string      `hidden:""`
 }
 
@@ -41,21 +41,17 @@ func (o *options) run(ctx context.Context) (passed bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if len(o.Names) == 0 {
-		o.Names = gate
-	}
-	jobs, err := pick(all, o.Names)
-	if err != nil {
-		return false, err
-	}
 	cpus := process.CPUs()
 	cpus = cpus[:min(len(cpus), runtime.GOMAXPROCS(0))] // which knows a container's quota
 	if len(cpus) == 0 {
 		return false, fmt.Errorf("tests can't be given cores of their own on %s, so use go test", runtime.GOOS)
 	}
-	jobs, left := fit(jobs, len(cpus), o.Within)
+	jobs, left, err := o.choose(all, len(cpus))
 	for _, j := range left {
 		fmt.Printf("left out: %s (%v on %d cores)\n", j.name, j.takes, j.cores)
+	}
+	if err != nil {
+		return false, err
 	}
 	unmeasured := 0
 	for _, j := range jobs {
@@ -93,6 +89,26 @@ func (o *options) run(ctx context.Context) (passed bool, err error) {
 	fmt.Printf("it took %v; %d tests skipped themselves, and this machine had no cores or time for %d\n", time.Since(began).Round(time.Second), r.skipped, len(left))
 	fmt.Printf("%d passed, %d failed\n", len(r.passed)-r.skipped, len(r.failed))
 	return len(r.failed) == 0 && ctx.Err() == nil, err
+}
+
+// choose returns the jobs to run, and those that the machine is too small for. Only a caller who has asked for a part can do without those.
+func (o *options) choose(all []*job, cores int) (jobs, left []*job, err error) {
+	names := o.Names
+	if len(names) == 0 {
+		names = gate
+	}
+	if jobs, err = pick(all, names); err != nil {
+		return nil, nil, err
+	}
+	jobs, left = fit(jobs, cores, o.Within)
+	switch {
+	case len(left) == 0 || o.List:
+	case len(jobs) == 0:
+		err = fmt.Errorf("none of the jobs fits on %d cores", cores)
+	case len(o.Names) == 0 && o.Within == 0:
+		err = fmt.Errorf("%d jobs need more than %d cores, so the whole run can't pass here: .ci/run --within 1h runs the part that fits", len(left), cores)
+	}
+	return jobs, left, err
 }
 
 // load plans the jobs of the repository whose root is the working directory.

@@ -81,13 +81,13 @@ func estimate(jobs []*job, cores int) (now time.Duration) {
 	return now
 }
 
-// fit chooses what a machine can do within a limit, preferring earlier jobs. A job that needs more cores than there are runs
+// fit chooses what a machine can do within a limit, if there is one, preferring earlier jobs. A job that needs more cores than there are runs
 // on fewer, unless it is a test of a cluster. That is left out, since a starved node looks like a fault that the test didn't inflict.
 func fit(jobs []*job, cores int, limit time.Duration) (chosen, left []*job) {
 	room := limit * time.Duration(cores)
 	for _, j := range jobs {
 		work := j.takes * time.Duration(j.cores)
-		if j.binary && j.cores > cores || work > room {
+		if j.binary && j.cores > cores || limit > 0 && work > room {
 			left = append(left, j)
 			continue
 		}

@@ -10,7 +10,6 @@ import (
 	"os/exec"
 	"path"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"sync"
 	"syscall"
@@ -142,16 +141,4 @@ func (r *runner) report(res result) {
 func (r *runner) fail(what, repeat string, output []byte, err error) {
 	r.failed = append(r.failed, repeat+gist(output))
 	fmt.Fprintf(r.out, "FAIL %s: %v\n%s\nTo repeat it: %s\n\n", what, err, bytes.TrimSpace(output), repeat)
-}
-
-// telling matches the lines that name a failed test, a broken promise, a crash, a race, or a test that was running at a timeout.
-var telling = regexp.MustCompile(`(?m)^\s*(--- FAIL: .*|BROKEN, .*|panic: .*|WARNING: DATA RACE|Test\S+ \([0-9hms]+\))$`)
-
-// gist is repeated at the end of the run, which is all that some hosts keep of a long log.
-func gist(output []byte) (lines string) {
-	const most = 6
-	for _, match := range telling.FindAllSubmatch(output, most) {
-		lines += fmt.Sprintf("\n    %s", match[1])
-	}
-	return lines
 }
