@@ -31,9 +31,12 @@ type site struct {
 }
 
 // olderBuild returns this source, built to support one level less: it treats that level's fields as unknown.
-func olderBuild(t *testing.T) string {
-	flag := fmt.Sprintf("-ldflags=-X heatsink/internal/sys/level.newest=%d", level.Newest-1)
-	return clustertest.Program(t, clustertest.Build{Name: "older", Flags: []string{flag}, Raced: clustertest.Raced()})
+func olderBuild(t *testing.T) string { return buildWithout(t, level.Newest) }
+
+// buildWithout returns this source, built to support only the levels before a feature's.
+func buildWithout(t *testing.T, feature level.Level) string {
+	flag := fmt.Sprintf("-ldflags=-X heatsink/internal/sys/level.newest=%d", feature-1)
+	return clustertest.Program(t, clustertest.Build{Name: fmt.Sprint("level-", feature-1), Flags: []string{flag}, Raced: clustertest.Raced()})
 }
 
 func start(t *testing.T, older string, cfg cluster.Config, partitions int) site {

@@ -2,20 +2,17 @@ package upgrade
 
 import (
 	"errors"
-	"os"
 	"testing"
 
 	"heatsink/internal/cli/cluster"
 	. "heatsink/internal/lab/e2etest"
+	"heatsink/internal/sys/level"
 )
 
-// The earlier release could read neither a request for a seal nor a sealed disk. The node keeps its mark instead.
+// A release without seals could read neither a request for a seal nor a sealed disk. The node keeps its mark instead.
 func TestANodeSealsNothingBeforeTheUpgradeIsFinished(t *testing.T) {
 	t.Parallel()
-	older := os.Getenv("HEATSINK_EARLIER")
-	if older == "" {
-		older = olderBuild(t)
-	}
+	older := buildWithout(t, level.Seals)
 	s, ctx := start(t, older, cluster.Config{Nodes: 3}, 4), Patiently(t)
 	ms, nodes := s.Machines, s.Machines.Members(cluster.Node)
 	Check(t, s.restart(ctx, s.newer, nodes[0]))

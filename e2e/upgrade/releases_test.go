@@ -38,6 +38,7 @@ var releases = []release{
 	{"8412c88", 7500, 1, true, 0},  // 0.2, with wire version 3
 	{"2ebfe65", 7550, 3, true, 0},  // the last build without levels
 	{"6f839f66", 7600, 1, true, 2},
+	{"abcc0f6f", 7650, 1, true, 3}, // 0.3
 }
 
 func (r release) fixture() string { return filepath.Join("testdata", r.commit+".zip") }

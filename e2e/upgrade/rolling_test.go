@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -34,16 +33,27 @@ func (s site) zone(n int) (members []*cluster.Member) {
 	return members
 }
 
-// HEATSINK_EARLIER may name the program of the last release, to take the place of the build that stands in for it.
 func TestAnUpgradeUnderLoadRefusesNothingAndCanBeTakenBack(t *testing.T) {
 	t.Parallel()
-	older := os.Getenv("HEATSINK_EARLIER")
-	if older == "" {
-		older = olderBuild(t)
-	}
+	upgradeRefusingNothing(t, buildWithout(t, level.Transactions), site.wantFeatures)
+}
+
+// A finishCheck looks at a cluster whose members all run the newer build, before and after the upgrade is finished.
+type finishCheck func(s site, ctx context.Context, finished bool) error
+
+func upgradeRefusingNothing(t *testing.T, older string, check finishCheck) {
 	s := start(t, older, cluster.Config{Controls: 3, Nodes: 6, Backups: "file://" + t.TempDir()}, 12)
+	s.Under(t.Context(), Crowd(workload.Keys("player", 500), Size(100.0, 2000), workload.Sessions), func(ctx context.Context) error {
+		return s.rollThereAndBack(ctx, check)
+	})
+	Verdict(t, s.Rig)
+	wantAllServed(t, s.History())
+}
+
+// rollThereAndBack upgrades one zone at a time, with a crash on the way, and takes that back. Then it upgrades for good.
+func (s site) rollThereAndBack(ctx context.Context, check finishCheck) error {
 	splits := 0
-	roll := func(ctx context.Context, program string, zones ...int) error {
+	roll := func(program string, zones ...int) error {
 		for _, n := range zones {
 			splits++ // so that logs hold more than writes
 			if err := errors.Join(s.restart(ctx, program, s.zone(n)...), Split(ctx, s.Rig, client.Hash(splits)<<60+1)); err != nil {
@@ -52,27 +62,23 @@ func TestAnUpgradeUnderLoadRefusesNothingAndCanBeTakenBack(t *testing.T) {
 		}
 		return nil
 	}
-	s.Under(t.Context(), Crowd(workload.Keys("player", 500), Size(100.0, 2000), workload.Sessions), func(ctx context.Context) error {
-		for i, step := range []func() error{
-			func() error { return roll(ctx, s.newer, 0, 1) },
-			func() error { return s.wantObstacle(ctx, "upgrade it") },
-			func() error { return s.killLeader(ctx) },
-			func() error { return roll(ctx, s.newer, 2) },
-			func() error { return s.wantFeatures(ctx, false) },
-			func() error { return roll(ctx, s.older, 2, 1, 0) },
-			func() error { return roll(ctx, s.newer, 0, 1, 2) },
-			func() error { return s.finish(ctx) },
-			func() error { return s.wantFeatures(ctx, true) },
-		} {
-			if err := step(); err != nil {
-				return fmt.Errorf("step %d: %w", i+1, err)
-			}
+	for i, step := range []func() error{
+		func() error { return roll(s.newer, 0, 1) },
+		func() error { return s.wantObstacle(ctx, "upgrade it") },
+		func() error { return s.killLeader(ctx) },
+		func() error { return roll(s.newer, 2) },
+		func() error { return check(s, ctx, false) },
+		func() error { return roll(s.older, 2, 1, 0) },
+		func() error { return roll(s.newer, 0, 1, 2) },
+		func() error { return s.finish(ctx) },
+		func() error { return check(s, ctx, true) },
+	} {
+		if err := step(); err != nil {
+			return fmt.Errorf("step %d: %w", i+1, err)
 		}
-		wait.For(ctx, time.Second)
-		return nil
-	})
-	Verdict(t, s.Rig)
-	wantAllServed(t, s.History())
+	}
+	wait.For(ctx, time.Second)
+	return nil
 }
 
 // killLeader crashes a node that leads, and starts it again on the build that it had.
@@ -97,7 +103,7 @@ func wantAllServed(t *testing.T, h *history.History) {
 	}
 }
 
-// features are calls that need the newest level.
+// features are calls that need level 3.
 var features = map[string]Fields{
 	client.Dynamo + "TagResource": {"ResourceArn": "arn:aws:dynamodb:local:000000000000:table/" + Table, "Tags": []Fields{{"Key": "heatsink:combine-writes", "Value": "on"}}},
 	client.Dynamo + "UpdateTable": client.Index{Name: "by-guild", PartitionKey: "guild"}.Creation(Table, 100, 100),
@@ -118,8 +124,12 @@ func (s site) wantFeatures(ctx context.Context, on bool) error {
 			return fmt.Errorf("%s, with the upgrade finished: %t: %v", target, on, err)
 		}
 	}
+	return s.wantFinished(ctx, on)
+}
+
+func (s site) wantFinished(_ context.Context, finished bool) error {
 	u, err := s.describe()
-	if err == nil && (level.Level(u.Level) == level.Newest) != on {
+	if err == nil && (level.Level(u.Level) == level.Newest) != finished {
 		err = fmt.Errorf("the cluster is at level %d", u.Level)
 	}
 	return err

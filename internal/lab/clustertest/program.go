@@ -27,6 +27,8 @@ type Build struct {
 	Flags []string // for go build
 	Env   []string
 	Raced bool
+
+	commit string // whose source is built, if not the present one
 }
 
 // Binary returns the heatsink program, with the race detector if the tests have it.
@@ -63,6 +65,13 @@ func (b Build) In(folder string) (string, error) {
 	args := append([]string{"build", "-buildvcs=false", fmt.Sprint("-race=", b.Raced), "-o", draft}, b.Flags...)
 	build := exec.Command("go", append(args, mainPackage)...)
 	build.Env = append(os.Environ(), b.Env...)
+	if b.commit != "" {
+		build.Dir = draft + ".source"
+		defer os.RemoveAll(build.Dir)
+		if err := checkOut(b.commit, build.Dir); err != nil {
+			return "", err
+		}
+	}
 	if out, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building heatsink: %w\n%s", err, out)
 	}
