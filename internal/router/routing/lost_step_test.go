@@ -18,7 +18,7 @@ type stepStory struct {
 func beginStepStory(t *testing.T) *stepStory {
 	s := &stepStory{bench: newBench(0), t: t}
 	requests := []*wire.Request{{Kind: wire.Request_WRITE}, {Kind: wire.Request_WRITE}}
-	s.Transactions.Run(s.time, []*Table{s.table(1), s.table(2)}, requests, s.time+4*time.Second, nil, func(r *wire.Reply) { s.answer = r })
+	s.Transactions.Run(s.time, []*Table{s.table(1), s.table(2)}, requests, 1, s.time+4*time.Second, nil, func(r *wire.Reply) { s.answer = r })
 	return s
 }
 
