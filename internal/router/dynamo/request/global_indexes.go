@@ -149,7 +149,10 @@ func (r *UpdateTable) indexUpdate(table *wire.Table, billing *wire.Billing) (upd
 }
 
 // attributesOf returns the request's definitions. As in DynamoDB, an attribute that the table has defined keeps its type.
+// An index that is being deleted doesn't count, since control adds another only once that has gone.
 func (r *UpdateTable) attributesOf(table *wire.Table) []AttributeDefinition {
+	table = table.CloneVT()
+	table.GlobalIndexes = slices.DeleteFunc(table.GlobalIndexes, func(g *wire.GlobalIndex) bool { return g.Stage == wire.GlobalIndex_DROPPING })
 	definitions := slices.Clone(r.AttributeDefinitions)
 	for _, stored := range AttributeDefinitions(table) {
 		if i := slices.IndexFunc(definitions, stored.sameAttribute); i >= 0 {
