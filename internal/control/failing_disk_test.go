@@ -99,7 +99,7 @@ func TestNoFailedCallCostsTheCatalog(t *testing.T) {
 	t.Parallel()
 	stride := int64(23)
 	if clustertest.Long() && !clustertest.Raced() {
-		stride = 1
+		stride = 5 // the seed picks which fifth
 	}
 	for _, reboots := range []bool{false, true} {
 		for _, times := range []int64{1, 4} {

@@ -120,9 +120,13 @@ func (m *Member) awaitAgreement(ctx context.Context, e *etcd) error {
 
 // awaitOutvoting returns errOutvoted once that has happened, or nil as the context ends.
 func (m *Member) awaitOutvoting(ctx context.Context, e *etcd) error {
-	for wait.For(ctx, compareEvery) {
-		if err := m.compare(ctx, e); errors.Is(err, errOutvoted) {
+	for pause := lookEvery; wait.For(ctx, pause); {
+		switch err := m.compare(ctx, e); {
+		case errors.Is(err, errOutvoted):
 			return err
+		case err == nil:
+			e.confirmed.Store(true)
+			pause = compareEvery
 		}
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -45,7 +46,8 @@ type etcd struct {
 	marker *marker
 	peers  *http.Server
 
-	cannotShrink bool // a try has failed; only stay uses it
+	confirmed    atomic.Bool // a majority have had the same database, since it started
+	cannotShrink bool        // a try has failed; only stay uses it
 }
 
 func (m *Member) startFounder(best log, founding uint64) (*etcd, error) {

@@ -235,6 +235,8 @@ func (m *Member) Ready() error {
 		return errors.New(noLeader)
 	case !m.redundant(e):
 		return errors.New(tooFew)
+	case !e.confirmed.Load():
+		return errUnconfirmed
 	}
 	return nil
 }
