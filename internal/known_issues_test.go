@@ -22,7 +22,7 @@ func marks(t *testing.T) map[string][]string {
 	for _, source := range read(t, "_test.go") {
 		for _, function := range strings.Split(source, "\nfunc ")[1:] {
 			name, _, _ := strings.Cut(function, "(")
-			bugs[name] = append(bugs[name], matches(`knownbug\.Fails\w*\(t, "`+label+`"\)`, function)...)
+			bugs[name] = append(bugs[name], matches(`knownbug\.Fails\w*\(t, "`+label+`",`, function)...)
 			bugs["a scenario of "+name] = append(bugs["a scenario of "+name], matches(`OpenBug\("`+label+`"`, function)...)
 		}
 		for _, seeds := range matches(`(?s)\nvar knownSeeds = (.*?)}\n\n`, source) {

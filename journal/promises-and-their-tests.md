@@ -102,7 +102,7 @@ The rest are in no history. They have their authors' own tests.
 | A copy of a write spares a table that was made again or restored under its name, which still serves a client whose clock is slow. [D10](bug-d10-a-late-copy-of-a-write.md) has the exceptions. | `TestACapturedWriteDoesNotApplyToATableMadeAgain`, `TestALateCopyOfAWriteSparesTheRestoredTable`, `TestATableMadeAgainServesEveryClockAtOnce` |
 | A change to a table, backup or key takes effect at most once. | `TestALateCopyOfAChangeUndoesNoLaterOne`, `TestALateCopyOfDeleteTableSparesTheNextTable`, `TestACapturedCreateAccessKeyMakesNoSecondKey`, `TestNoCopyOfAChangeIsMadeHoweverLateItComes` |
 | Where a write can be captured, it needs a signed ID. | `TestACapturedWriteWithAnUnsignedIDAppliesOnce` |
-| A write that is captured or delayed never applies twice to its table, whatever the clocks say. | `TestALateCopyNeverApplies`, on a fake clock; `TestMisuse`; `TestALateCopyOfAWriteNeverApplies`, which takes half an hour and runs only with `HEATSINK_HALF_HOUR_TESTS=1` |
+| A write that is captured or delayed never applies twice to its table, whatever the clocks say. | `TestALateCopyNeverApplies`, on a fake clock; `TestMisuse`; `TestALateCopyOfAWriteNeverApplies`, which takes half an hour and runs only in `.ci/explore` |
 | A key has only its rights, a revoked one stops working for good, and the last administrator's can't be revoked. A signature lasts 15 minutes. | `internal/router/dynamo`, `internal/rpc/sigv4`, `TestAccessKeys`, `TestARevokedKeyDoesNotComeBackWithAnOldCatalog` |
 | A member's certificate opens only its role's calls and ports, so a stolen node can't read or make access keys. | `TestEachRoleGetsOnlyThroughItsOwnDoors`, `TestNoRoleCanPoseAsAnother`, `TestANodeIsGivenNothingButItsOwn` |
 | Rotating the authority, members' certificates and a router's TLS certificate fails no request, and shuts out the old certificates, even on open connections. | `TestEveryCertificateIsRotatedWithoutAFailedRequest` |

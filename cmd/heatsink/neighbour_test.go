@@ -10,7 +10,7 @@ import (
 
 // Their p99 may rise 1.2 times. The simulation can't show this, since no request there waits for a router's cores.
 func TestAnotherTablesBatchesDoNotSlowQuietTables(t *testing.T) {
-	if knownbug.FailsSlowly(t, "F13") {
+	if knownbug.FailsSlowly(t, "F13", `their p99 rose at least`) {
 		return
 	}
 	out := start(t, nil, "bench", "neighbour", "--preset=batches", "--runs=1").mustSucceed(t)

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +13,7 @@ import (
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 	. "heatsink/internal/lab/e2etest"
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/rpc/sigv4"
 )
@@ -22,11 +22,8 @@ import (
 // One wakes while its signature is still good. The other wakes when the ID has been forgotten,
 // to find that every clock in the cluster has been set back, so that its signature is good too.
 func TestALateCopyOfAWriteNeverApplies(t *testing.T) {
-	// This checks on real processes what other tests check on a fake clock, a gain that was not measured. It is off by default because
-	// it takes half an hour. Turn it on after a change to how IDs are forgotten. See journal/request-ids.md.
-	if os.Getenv("HEATSINK_HALF_HOUR_TESTS") == "" {
-		t.Skip("it waits for an ID to be forgotten: set HEATSINK_HALF_HOUR_TESTS=1, and -timeout 40m")
-	}
+	// This checks on real processes what other tests check on a fake clock, and takes half an hour. See journal/request-ids.md.
+	knownbug.OnlyWhenExploring(t)
 	t.Parallel()
 	rig, traps := startWithClocks(t)
 	routers, began := rig.Machines.Members(cluster.Router), time.Now()

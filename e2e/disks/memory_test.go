@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"strconv"
 	"sync"
 	"testing"
@@ -63,7 +64,8 @@ func wantPeakMemoryUnder(t *testing.T, rig *torture.Rig, mib uint64) {
 		Check(t, err)
 		status, err := proc.NewStatus()
 		Check(t, err)
-		if t.Logf("%s has had %d MiB resident", m.Name, status.VmHWM>>20); status.VmHWM>>20 >= mib {
+		fmt.Fprintf(t.Output(), "%s has had %d MiB resident\n", m.Name, status.VmHWM>>20)
+		if status.VmHWM>>20 >= mib {
 			t.Errorf("%s should stay under %d MiB", m.Name, mib)
 		}
 	}
@@ -85,7 +87,7 @@ func TestAReleasedNodeThatServesReadsTakesUnderTwiceItsCache(t *testing.T) {
 // Each partition that catches up holds entries in memory, on its leader and on its follower, so their sum must be bounded.
 // It is marked because it passes only narrowly.
 func TestACatchUpOfManyPartitionsTakesUnderThreeTimesTheCache(t *testing.T) {
-	if knownbug.FailsSlowly(t, "H9") {
+	if knownbug.FailsSlowly(t, "H9", `should stay under \d+ MiB`) {
 		return
 	}
 	const cacheMiB, partitions = 256, 192

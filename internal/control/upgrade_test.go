@@ -57,7 +57,7 @@ func TestTwoOfThreeServeAfterAnUpgradeAndTheThirdJoinsLater(t *testing.T) {
 
 // Its pledge has ended release 0.2's mark, and it gets no other until the new cluster has a majority.
 func TestTwoOfThreeServeAfterAnUpgradeThoughOneIsRestartedDuringTheFounding(t *testing.T) {
-	if knownbug.FailsSlowly(t, "D36") {
+	if knownbug.FailsSlowly(t, "D36", `two of three are up`) {
 		return
 	}
 	r := start(t, cluster.Config{Controls: 3})

@@ -180,7 +180,7 @@ func TestAListingThatAlwaysTakesTooLongDoesNotHangTheDeletion(t *testing.T) {
 }
 
 func TestABusyTablesSuccessorServesASlowClock(t *testing.T) {
-	if knownbug.Fails(t, "D10") {
+	if knownbug.Fails(t, "D10", `from a clock that is .* slow.*barred to be false`) {
 		return
 	}
 	w := writtenWorld(t, maxListedWrites)

@@ -135,7 +135,7 @@ func TestWorkFollowsTraffic(t *testing.T) {
 
 // The test above passes by its seed: about one in six sends too many.
 func TestACooledKeyCostsFewMessagesWithAnySeed(t *testing.T) {
-	if knownbug.Fails(t, "F20") {
+	if knownbug.Fails(t, "F20", `1\d\d messages a second served`) {
 		return
 	}
 	for seed := range uint64(40) {

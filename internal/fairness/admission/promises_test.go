@@ -212,7 +212,7 @@ func TestHardlyAnyBystanderWaitsInAnyPreset(t *testing.T) {
 
 // The runs all have the preset's own traffic, with which about one in sixteen keeps to this bound.
 func TestHardlyAnyBystanderWaitsInASmallTable(t *testing.T) {
-	if knownbug.Fails(t, "F9") {
+	if knownbug.Fails(t, "F9", `\d+ of \d+ waited`) {
 		return
 	}
 	for _, o := range sim.Presets() {

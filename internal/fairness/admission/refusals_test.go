@@ -13,7 +13,7 @@ import (
 
 // Thirty keys each send a burst of four a second, which cold keys push over the budget. Their bursts then grow to forty, and none is a retry.
 func TestKeysWhoseBurstsGrowDuringAnOverloadAreRefusedAsHot(t *testing.T) {
-	if knownbug.Fails(t, "F2") {
+	if knownbug.Fails(t, "F2", `they were refused as .*TABLE_BUDGET`) {
 		return
 	}
 	const keys, growsAt, countedFrom, end = 30, 8000, 12_000, 20_000
@@ -96,7 +96,7 @@ func TestAHotKeyIsNotKeptWaitingByALeaderThatRegainsItsLease(t *testing.T) {
 
 // The key has had 3 s of calm, which earns it a baseline, so routers are never told of it.
 func TestAFloodThatBeganInCalmIsNotKeptWaitingBehindABacklog(t *testing.T) {
-	if knownbug.Fails(t, "F10") {
+	if knownbug.Fails(t, "F10", `it waited up to`) {
 		return
 	}
 	for seed := range uint64(10) {

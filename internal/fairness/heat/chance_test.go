@@ -11,7 +11,7 @@ import (
 
 // Each of 2,000 players comes every 3.5 s on average, for as many visits as forty runs of the torture. A limit is always near, so none earns a baseline.
 func TestPlayersWhoComeAtRandomAreHardlyEverHot(t *testing.T) {
-	if knownbug.Fails(t, "F9") {
+	if knownbug.Fails(t, "F9", `players were hot at some time`) {
 		return
 	}
 	t.Parallel()

@@ -51,8 +51,13 @@ type job struct {
 // simulation is the package that plays seeds.
 const simulation = "internal/lab/sim"
 
-// hung is when a test gives up and prints its goroutines. The slowest takes under half of it.
-const hung = "20m"
+// hung is when a test gives up and prints its goroutines. The slowest takes about half of it.
+func (p *part) hung() string {
+	if p == known {
+		return "1h"
+	}
+	return "20m"
+}
 
 // plan lists every job, the most important first. The steps are those of .ci/run.
 func plan(steps []string, sources []source, measured costs) (jobs []*job) {
@@ -68,7 +73,7 @@ func plan(steps []string, sources []source, measured costs) (jobs []*job) {
 	for _, p := range []*part{tests, race, long, known, raceSim} {
 		for _, s := range sources {
 			if slices.Contains(runWhole(s), p) {
-				argv := []string{"go", "test", fmt.Sprint("-race=", p.raced), "-count=1", "-vet=off", "-timeout=" + hung, "./" + s.dir}
+				argv := []string{"go", "test", fmt.Sprint("-race=", p.raced), "-count=1", "-vet=off", "-timeout=" + p.hung(), "./" + s.dir}
 				if s.dir == simulation {
 					argv = append(argv, fmt.Sprint("-first=", clustertest.Seed()))
 				}
@@ -77,7 +82,7 @@ func plan(steps []string, sources []source, measured costs) (jobs []*job) {
 			}
 			for _, test := range s.tests {
 				if slices.Contains(runApart(s, test, apart), p) {
-					argv := []string{path.Base(s.dir) + ".test", "-test.v", "-test.paniconexit0", "-test.timeout=" + hung, "-test.run=^" + test + "$"}
+					argv := []string{path.Base(s.dir) + ".test", "-test.v", "-test.paniconexit0", "-test.timeout=" + p.hung(), "-test.run=^" + test + "$"}
 					add(p, path.Join(s.dir, test), job{dir: s.dir, binary: true, argv: argv})
 				}
 			}

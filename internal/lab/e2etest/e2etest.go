@@ -48,7 +48,7 @@ func Evidence(t *testing.T) string {
 	Check(t, err)
 	t.Cleanup(func() {
 		if t.Failed() || os.Getenv("HEATSINK_KEEP") != "" {
-			t.Logf("the history and the logs are in %s", dir)
+			fmt.Fprintln(t.Output(), "the history and the logs are in", dir)
 		} else {
 			os.RemoveAll(dir)
 		}

@@ -1,9 +1,12 @@
 // Package knownbug marks tests that show a bug which is still open, so that they run without failing the build.
 // docs/known-issues.md describes each bug under the label that its tests give. A marked test begins:
 //
-//	if knownbug.Fails(t, "X1") {
+//	if knownbug.Fails(t, "X1", `it waited for \d+ ms`) {
 //		return
 //	}
+//
+// The last argument is a regular expression for the failure that the bug causes. Any other failure fails the test. Errors can't be
+// told from lines of the log, so it must match those too: a marked test writes its figures to t.Output().
 //
 // Package testing has no way to take a failure back, and some bugs end the process. So a marked test runs in a
 // copy of the test binary, and the original judges how that ended.
@@ -14,6 +17,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -34,32 +38,37 @@ const (
 
 // Fails runs a deterministic test that the bug makes fail, and reports whether the caller is to return.
 // If the test passes, that is an error, so that a mark can't outlive its bug.
-func Fails(t *testing.T, bug string) (ran bool) {
+func Fails(t *testing.T, bug, expected string) (ran bool) {
 	t.Helper()
 	if os.Getenv(Variable) == Unmarked {
 		return false
 	}
-	if !failsApart(t, bug) {
+	if !failsApart(t, bug, expected) {
 		t.Errorf("this passes, though it is marked as failing for %s: take the mark off, and the bug out of docs/known-issues.md", bug)
 	}
 	return true
 }
 
-// FailsSlowly is Fails for a test that depends on real time, or on real processes. Such a test waits long for what
-// never comes and can take gigabytes, so it runs only under All. It may miss its bug, so a pass is only logged.
-func FailsSlowly(t *testing.T, bug string) (ran bool) {
+// FailsSometimes is Fails for a test that may miss its bug, so a pass is only logged. That also suits
+// a simulation that shows its bug in few seeds, since any change to the store reshuffles those.
+func FailsSometimes(t *testing.T, bug, expected string) (ran bool) {
 	t.Helper()
-	switch os.Getenv(Variable) {
-	case Unmarked:
+	if os.Getenv(Variable) == Unmarked {
 		return false
-	case All:
-		if !failsApart(t, bug) {
-			t.Logf("this run did not show %s", bug)
-		}
-	default:
-		t.Skipf("it shows the open bug %s, slowly: run it with %s=%s", bug, Variable, All)
+	}
+	if !failsApart(t, bug, expected) {
+		t.Logf("this run did not show %s", bug)
 	}
 	return true
+}
+
+// FailsSlowly is FailsSometimes for a test that waits long for what never comes, or takes gigabytes. It runs only under All.
+func FailsSlowly(t *testing.T, bug, expected string) (ran bool) {
+	t.Helper()
+	if mode := os.Getenv(Variable); mode != Unmarked && mode != All {
+		t.Skipf("it shows the open bug %s, slowly: run it with %s=%s", bug, Variable, All)
+	}
+	return FailsSometimes(t, bug, expected)
 }
 
 // OnlyWhenExploring skips a test that must pass, but takes too long for .ci/run. It runs with the slow tests of open bugs.
@@ -71,7 +80,7 @@ func OnlyWhenExploring(t *testing.T) {
 }
 
 // failsApart runs the test alone in another process, and reports whether it failed there.
-func failsApart(t *testing.T, bug string) bool {
+func failsApart(t *testing.T, bug, expected string) bool {
 	t.Helper()
 	t.Parallel()
 	levels := strings.Split(t.Name(), "/")
@@ -97,8 +106,26 @@ func failsApart(t *testing.T, bug string) bool {
 	case broken:
 		t.Fatalf("this did not fail in a way that %s explains (%v):\n%s", bug, err, output)
 	}
+	if others := unexpected(string(output), regexp.MustCompile(expected)); len(others) > 0 {
+		t.Logf("it said:\n%s", output)
+		t.Fatalf("%s explains only %#q, and not %q", bug, expected, others)
+	}
 	t.Logf("this fails as expected, for %s:\n%s", bug, output)
 	return true
+}
+
+// finding matches the first line of each message of a test, each promise that a report calls broken, and a crash.
+var finding = regexp.MustCompile(`(?m)^(?: +\S+\.go:\d+: | +BROKEN, |panic: |fatal error: ).*`)
+
+// unexpected returns what a failed test's output holds beside the expected failure.
+func unexpected(output string, expected *regexp.Regexp) []string {
+	findings := finding.FindAllString(output, -1)
+	if findings == nil {
+		return []string{"a failure with no message"}
+	}
+	return slices.DeleteFunc(findings, func(line string) bool {
+		return expected.MatchString(line) || strings.HasSuffix(line, " broke promises:") // which only heads a report
+	})
 }
 
 type end int

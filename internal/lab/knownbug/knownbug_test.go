@@ -1,6 +1,7 @@
 package knownbug
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"strings"
@@ -9,23 +10,32 @@ import (
 
 const (
 	subjectEnds = "KNOWNBUG_SUBJECT_ENDS"
-	subjectSlow = "KNOWNBUG_SUBJECT_IS_SLOW"
+	subjectMark = "KNOWNBUG_SUBJECT_MARK"
 )
 
 // TestSubject is the marked test on which the next one tries the marks. By itself it does nothing.
 func TestSubject(t *testing.T) {
-	mark := Fails
-	if os.Getenv(subjectSlow) != "" {
-		mark = FailsSlowly
-	}
+	mark := map[string]func(*testing.T, string, string) bool{"": Fails, "slowly": FailsSlowly, "sometimes": FailsSometimes}[os.Getenv(subjectMark)]
 	how := os.Getenv(subjectEnds)
-	if how == "" || mark(t, "X1") {
+	if how == "" || mark(t, "X1", "the bug") {
 		return
 	}
-	t.Log("the body ran")
+	fmt.Fprintln(t.Output(), "the body ran")
 	switch how {
 	case "fail":
 		t.Error("the bug")
+	case "fail twice":
+		t.Error("the bug")
+		t.Error("another")
+	case "fail silently":
+		t.Fail()
+	case "break a promise":
+		t.Error("seed 1 broke promises:\nBROKEN, 1 times: the bug")
+	case "break two":
+		t.Error("seed 1 broke promises:\nBROKEN, 1 times: the bug\nBROKEN, 1 times: another")
+	case "fail and panic":
+		t.Error("the bug")
+		panic("another")
 	case "panic":
 		panic("the bug")
 	case "race":
@@ -35,23 +45,30 @@ func TestSubject(t *testing.T) {
 
 func TestAMarkExcusesOnlyTheFailureOfATestThatRan(t *testing.T) {
 	for _, c := range []struct {
-		name, ends, slow, mode string
+		name, ends, mark, mode string
 		passes                 bool
 		says                   string
 	}{
 		{"a failure is expected", "fail", "", "", true, "the body ran"},
 		{"so is a crash", "panic", "", "", true, "fails as expected, for X1"},
 		{"a race is not", "race", "", "", false, "did not fail in a way that X1 explains"},
+		{"nor is a second failure", "fail twice", "", "", false, "X1 explains only"},
+		{"nor one with no message", "fail silently", "", "", false, "X1 explains only"},
+		{"nor another crash", "fail and panic", "", "", false, "X1 explains only"},
+		{"a promise may be expected to break", "break a promise", "", "", true, "fails as expected"},
+		{"which excuses no other", "break two", "", "", false, "X1 explains only"},
+		{"a bug may show only sometimes", "pass", "sometimes", "", true, "did not show X1"},
+		{"and still excuses nothing else", "fail twice", "sometimes", "", false, "X1 explains only"},
 		{"a mark can't outlive its bug", "pass", "", "", false, "take the mark off"},
 		{"unmarked, it fails", "fail", "", Unmarked, false, "the bug"},
-		{"a slow one waits to be asked for", "fail", "yes", "", true, "--- SKIP"},
-		{"and then runs", "fail", "yes", All, true, "the body ran"},
-		{"and may miss its bug", "pass", "yes", All, true, "did not show X1"},
+		{"a slow one waits to be asked for", "fail", "slowly", "", true, "--- SKIP"},
+		{"and then runs", "fail", "slowly", All, true, "the body ran"},
+		{"and may miss its bug", "pass", "slowly", All, true, "did not show X1"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			subject := exec.Command(os.Args[0], "-test.v", "-test.run=^TestSubject$")
-			subject.Env = append(os.Environ(), subjectEnds+"="+c.ends, subjectSlow+"="+c.slow, Variable+"="+c.mode)
+			subject.Env = append(os.Environ(), subjectEnds+"="+c.ends, subjectMark+"="+c.mark, Variable+"="+c.mode)
 			output, err := subject.CombinedOutput()
 			if (err == nil) != c.passes || !strings.Contains(string(output), c.says) {
 				t.Errorf("it ended with %v, and said:\n%s", err, output)

@@ -12,7 +12,7 @@ import (
 // Promise 6, with no fault. A player who comes three times in quick succession, just as the surge's keys do, waits among them.
 // About one seed in twelve has such a player, and any change to the store reshuffles which, so this goes on until it meets one.
 func TestNoReturningPlayerWaitsASecondAsASurgeCramsItsPartition(t *testing.T) {
-	if knownbug.Fails(t, "F9") {
+	if knownbug.Fails(t, "F9", `a bystander waited for`) {
 		return
 	}
 	t.Parallel()

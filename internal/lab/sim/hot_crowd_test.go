@@ -98,7 +98,7 @@ func playPlayersWhoReturn(t *testing.T, seed uint64, excuse Excuse) *Record {
 }
 
 func TestNoPlayerWhoReturnsIsRefusedBesideACrowdOfHotKeysThatFillsTheLinks(t *testing.T) {
-	if knownbug.Fails(t, "F1") {
+	if knownbug.Fails(t, "F1", `a bystander is not refused`) {
 		return
 	}
 	t.Parallel()
@@ -139,7 +139,7 @@ func TestAQuietTablesBusyKeysKeepItsTurnBesideAnotherTablesOverload(t *testing.T
 
 // Promise 6. As the surge begins, and before its keys are found, nobody else may be refused or kept waiting for a second.
 func TestNoBystanderSuffersAsACrowdOfHotKeysBeginsToFillTheLinks(t *testing.T) {
-	if knownbug.Fails(t, "F1") {
+	if knownbug.Fails(t, "F1", `a bystander does not wait long|a bystander is not refused|bystanders were refused`) {
 		return
 	}
 	t.Parallel()

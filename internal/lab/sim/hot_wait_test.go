@@ -110,7 +110,7 @@ func TestTheSlowKeysOfACrowdAreNotKeptWaitingForARefusal(t *testing.T) {
 
 // These keys have each been asked for 30 times a second, and none refused, when their partition loses its majority.
 func TestAHotKeyThatDoesNotFloodIsNotKeptWaitingForAMajority(t *testing.T) {
-	if knownbug.Fails(t, "F10") {
+	if knownbug.Fails(t, "F10", `waited over 500ms and were not served`) {
 		return
 	}
 	t.Parallel()
@@ -177,7 +177,7 @@ func keptWaiting(r *Record, from time.Duration) (late int, longest time.Duration
 
 // Twenty keys are each sent 100 KiB twice a second, which is four times the budget. Some come too seldom to stay hot.
 func TestHotKeysWithLargeItemsAreNotKeptWaitingForARefusal(t *testing.T) {
-	if knownbug.Fails(t, "F10") {
+	if knownbug.Fails(t, "F10", `waited up to .* to be refused`) {
 		return
 	}
 	t.Parallel()
@@ -195,7 +195,7 @@ func TestHotKeysWithLargeItemsAreNotKeptWaitingForARefusal(t *testing.T) {
 
 // Ten keys come 45 times a second each, within every limit, so routers have been told of none when their leader stops.
 func TestHotKeysThatRoutersDoNotKnowAreNotKeptWaitingThroughAFailover(t *testing.T) {
-	if knownbug.Fails(t, "F10") {
+	if knownbug.Fails(t, "F10", `waited up to .* to be refused`) {
 		return
 	}
 	t.Parallel()

@@ -331,7 +331,7 @@ func TestALargeItemIsServedAmidHandoversSplitsAndMerges(t *testing.T) {
 
 // The same item, while one node after another is killed. A leader that dies can't pass on its savings.
 func TestALargeItemIsServedThoughLeadersKeepCrashing(t *testing.T) {
-	if knownbug.Fails(t, "F4") {
+	if knownbug.Fails(t, "F4", `none was served`) {
 		return
 	}
 	t.Parallel()

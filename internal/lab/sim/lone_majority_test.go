@@ -30,7 +30,7 @@ func TestAPartitionWithAMajorityServesWhileTheRestOfItsTableHasNone(t *testing.T
 
 // The same, but a write costs more than the survivors mint in ten seconds. The table is asked for less than a tenth of its budget.
 func TestAPartitionWithAMajorityServesMoreThanItsOwnSlice(t *testing.T) {
-	if knownbug.Fails(t, "H14") {
+	if knownbug.Fails(t, "H14", `a bystander is not refused|none was served`) {
 		return
 	}
 	t.Parallel()

@@ -32,7 +32,7 @@ func bystandersOfOnePartition(t *testing.T, from time.Duration, traffic Traffic,
 
 // Bystanders ask for half of the ceiling, and hot keys for twice all of it. The old leader kept enough for the bystanders.
 func TestBystandersDoNotWaitAgainOnceTheyHaveANewLeader(t *testing.T) {
-	if knownbug.Fails(t, "F9") {
+	if knownbug.Fails(t, "F9", `for the new leader's ceiling`) {
 		return
 	}
 	t.Parallel()
@@ -49,7 +49,7 @@ func TestBystandersDoNotWaitAgainOnceTheyHaveANewLeader(t *testing.T) {
 
 // The next leader starts with an empty ceiling, and the backlog has no time to spare.
 func TestMovingALeaderThatHoldsABacklogRefusesNoMoreOfIt(t *testing.T) {
-	if knownbug.Fails(t, "F9") {
+	if knownbug.Fails(t, "F9", `were refused, and \d+ if the leader stayed`) {
 		return
 	}
 	t.Parallel()
@@ -68,7 +68,7 @@ func TestMovingALeaderThatHoldsABacklogRefusesNoMoreOfIt(t *testing.T) {
 
 // One fault should stop no key for 1.5 s. This one is written evenly, ten times a second. Its partition has always been at its ceiling, so it has no baseline.
 func TestASteadyKeyWithoutABaselineIsSoonServedByANewLeader(t *testing.T) {
-	if knownbug.Fails(t, "F9") {
+	if knownbug.Fails(t, "F9", `it was next served`) {
 		return
 	}
 	t.Parallel()

@@ -16,7 +16,7 @@ func TestTheOnsetOfAPlateauLeavesNoWriteInDoubt(t *testing.T) {
 
 // About one seed in 300 fails, and which ones changes with the code. So it takes many to be sure of showing it.
 func TestNoOnsetOfAPlateauLeavesAWriteInDoubt(t *testing.T) {
-	if knownbug.FailsSlowly(t, "F15") {
+	if knownbug.FailsSlowly(t, "F15", `writes ended unknown, and there were`) {
 		return
 	}
 	playOnsets(t, 1000)

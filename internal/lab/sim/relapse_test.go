@@ -133,7 +133,7 @@ func TestAFollowerThatWasLeftBehindIsCaughtUpOnceItIsNeeded(t *testing.T) {
 
 // Promise 9. All links are narrowed, and show for 4 s that they still carry the load. So there is no excess.
 func TestLinksThatBarelySufficeRefuseNothing(t *testing.T) {
-	if knownbug.Fails(t, "F11") {
+	if knownbug.Fails(t, "F11", ` \d\.\d% were refused or took over a second`) {
 		return
 	}
 	t.Parallel()
@@ -162,7 +162,7 @@ func TestThoseWhoComeAfterALongOutageAreNotRefusedForItsBacklog(t *testing.T) {
 // Every node is paused for 11 s, and one stays so. The others must elect leaders for its partitions, which takes longer than routers allow for
 // when they tell the backlog from what came after it. The load is half of the budget, and clients try twice.
 func TestThoseWhoComeJustAsALongOutageEndsAreNotRefusedWithItsBacklog(t *testing.T) {
-	if knownbug.Fails(t, "F9") {
+	if knownbug.Fails(t, "F9", `after the outage was refused`) {
 		return
 	}
 	t.Parallel()

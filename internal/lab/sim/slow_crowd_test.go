@@ -43,7 +43,7 @@ func TestACrowdOfKeysThatComeOnceASecondGetsNoPlayerRefused(t *testing.T) {
 
 // Bystanders use four fifths of the budget, so the crowd's first visits alone take seconds to serve.
 func TestACrowdOfSlowKeysKeepsNoPlayerWaitingThoughTheBudgetWasNearlySpent(t *testing.T) {
-	if knownbug.Fails(t, "F17") {
+	if knownbug.Fails(t, "F17", `a bystander does not wait long|a bystander is not refused|requests were refused`) {
 		return
 	}
 	t.Parallel()

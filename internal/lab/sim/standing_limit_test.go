@@ -121,7 +121,7 @@ func TestAnOverloadThatComesInSlowTicksIsRefusedAtOnce(t *testing.T) {
 
 // The same, with ticks so far apart that the demand has faded to within the budget by the next.
 func TestAnOverloadThatComesEveryThreeSecondsIsRefusedAtOnce(t *testing.T) {
-	if knownbug.Fails(t, "F2") {
+	if knownbug.Fails(t, "F2", `answers took over 250 ms`) {
 		return
 	}
 	t.Parallel()

@@ -271,7 +271,7 @@ const ticksAt = 3 * time.Second
 
 // The keys ask for 1.7 times the budget. By their fourth tick they should be known.
 func TestKeysThatAreHotInTicksAreNotKeptWaitingForARefusal(t *testing.T) {
-	if knownbug.Fails(t, "F10") {
+	if knownbug.Fails(t, "F10", `waited over 500ms and were not served`) {
 		return
 	}
 	t.Parallel()
@@ -289,7 +289,7 @@ func TestKeysThatAreHotInTicksAreNotKeptWaitingForARefusal(t *testing.T) {
 
 // All ticks fall at one moment, and ask for twice the ceiling.
 func TestKeysThatTickTogetherGetTheRoomThatOthersLeave(t *testing.T) {
-	if knownbug.Fails(t, "F3") {
+	if knownbug.Fails(t, "F3", `they got \d\d% of it`) {
 		return
 	}
 	t.Parallel()

@@ -49,7 +49,7 @@ func TestTransactionalReadsThatHaveBegunDoNotDisplaceNewKeys(t *testing.T) {
 }
 
 func TestTransactionsOfManyItemsOverTheBudgetStillGetMostOfIt(t *testing.T) {
-	if knownbug.Fails(t, "F44") {
+	if knownbug.Fails(t, "F44", `the budget has room for`) {
 		return
 	}
 	const budget, seconds, stored, items, price = 200, 20, 600, 60, 4
@@ -85,7 +85,7 @@ func TestSharedReadsWithinTheBudgetAreNotRefusedForADeadRoutersLock(t *testing.T
 }
 
 func TestNoRouterTakesTheWaitForALockForOverload(t *testing.T) {
-	if knownbug.Fails(t, "F45") {
+	if knownbug.Fails(t, "F45", `done: map\[DONE:\d+ HOT_KEY:\d+\]`) {
 		return
 	}
 	for seed := range uint64(100) {

@@ -149,8 +149,9 @@ func (m market) until(happened func() bool) {
 
 func (m market) wantAllDone(name string, b *tab, count int) {
 	m.t.Helper()
-	if m.t.Logf("%s: %v", name, b); b.outcomes["DONE"] != count {
-		m.t.Errorf("want all %d %s done", count, name)
+	fmt.Fprintf(m.t.Output(), "%s: %v\n", name, b)
+	if b.outcomes["DONE"] != count {
+		m.t.Errorf("want all %d %s done: %v", count, name, b.outcomes)
 	}
 }
 

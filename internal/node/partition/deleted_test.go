@@ -19,7 +19,7 @@ func TestAQueryBehindDeletedItemsTakesNoMoreWorkThanItPaysFor(t *testing.T) {
 
 // A fix may make the Query cheaper or dearer.
 func TestAQueryAcrossDeletedItemsTakesNoMoreWorkThanItPaysFor(t *testing.T) {
-	if knownbug.FailsSlowly(t, "F21") {
+	if knownbug.FailsSlowly(t, "F21", `behind \d+ deleted items`) {
 		return
 	}
 	queryPastDeletedItems(t, 1)

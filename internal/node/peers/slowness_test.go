@@ -177,7 +177,7 @@ func TestALateNodeIsSlowOnlyIfItIsFarLaterForTheWorkThatItDoes(t *testing.T) {
 }
 
 func TestANodeThatLacksCoresStaysSlowBesideAnEarlierRelease(t *testing.T) {
-	if knownbug.Fails(t, "F48") {
+	if knownbug.Fails(t, "F48", `it passed a probe`) {
 		return
 	}
 	c := newTrio()

@@ -419,7 +419,7 @@ func TestABacklogIsJudgedByItsOwnSize(t *testing.T) {
 
 // The entry that would free it is behind others that would take its reserve.
 func TestADiskThatAloneIsFullForgetsRequestIDsThoughItsPartitionHasGrown(t *testing.T) {
-	if knownbug.Fails(t, "H31") {
+	if knownbug.Fails(t, "H31", `it keeps 10 records`) {
 		return
 	}
 	st := newStage(t, "a", "b", "c")
@@ -433,7 +433,7 @@ func TestADiskThatAloneIsFullForgetsRequestIDsThoughItsPartitionHasGrown(t *test
 
 // The full disks have cut what the old copy lacks, and it has no room for a snapshot.
 func TestDeletesGoOnThoughAFullDiskHasBeenPutBackFromACopy(t *testing.T) {
-	if knownbug.Fails(t, "H31") {
+	if knownbug.Fails(t, "H31", `no node would serve hash 1`) {
 		return
 	}
 	st := newStage(t, "a", "b", "c")

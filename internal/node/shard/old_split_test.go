@@ -143,7 +143,7 @@ func TestAMajorityWithASplitOfRelease02TakesWritesWithoutControl(t *testing.T) {
 
 // As if control and every replica of the second piece's hashes were down.
 func TestAMajorityWithASplitOfRelease02TakesWritesWithNoWordOfItsPieces(t *testing.T) {
-	if knownbug.Fails(t, "H4") {
+	if knownbug.Fails(t, "H4", `no node would serve hash 1`) {
 		return
 	}
 	st := returnWithASplitOfRelease02(t, false)

@@ -209,7 +209,7 @@ func TestARestartedFollowerShowsOnlyWhatItsLeaderHadSynced(t *testing.T) {
 
 // a has acknowledged the write, and c can't tell that from one that a never logged, and that a later leader may overwrite.
 func TestTheLastItemWrittenIsReadThoughTheDiskHadOnlyJustFilled(t *testing.T) {
-	if knownbug.Fails(t, "H8") {
+	if knownbug.Fails(t, "H8", `no node would serve hash 2`) {
 		return
 	}
 	st := newStage(t, "a", "b", "c")
@@ -220,7 +220,7 @@ func TestTheLastItemWrittenIsReadThoughTheDiskHadOnlyJustFilled(t *testing.T) {
 
 // After its restart, a can't tell whether c had acknowledged that write before it died.
 func TestTheLastItemWrittenIsReadThoughTheLeaderHasRestartedBesideADeadFollower(t *testing.T) {
-	if knownbug.Fails(t, "H8") {
+	if knownbug.Fails(t, "H8", `no node would serve hash 2`) {
 		return
 	}
 	st := newStage(t, "a", "b", "c")
@@ -236,7 +236,7 @@ func TestTheLastItemWrittenIsReadThoughTheLeaderHasRestartedBesideADeadFollower(
 
 // An item that costs a second's worth of its budget or ceiling is served ahead of them, once the log has a pledge to make up for that.
 func TestALargeItemIsReadThoughNoFollowerHasRoom(t *testing.T) {
-	if knownbug.Fails(t, "H8") {
+	if knownbug.Fails(t, "H8", `no node would serve hash 7`) {
 		return
 	}
 	st := newStage(t, "a", "b", "c")

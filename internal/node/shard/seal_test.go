@@ -195,7 +195,7 @@ func TestAReplicaWithASplitInItsLogWritesNoSeal(t *testing.T) {
 
 // Control takes 3 s to learn of a death, and may order a move meanwhile.
 func TestASealedNodeCountsThoughARunningVoterWasOrderedToMoveBesideADeadOne(t *testing.T) {
-	if knownbug.Fails(t, "H44") {
+	if knownbug.Fails(t, "H44", `no node would serve hash 1`) {
 		return
 	}
 	st := sealStage(t, "a")

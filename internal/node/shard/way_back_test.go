@@ -85,7 +85,7 @@ func TestStoresThatWereSetAsideAsARefillEndedGoBackLastFirst(t *testing.T) {
 }
 
 func TestStoresThatWereSetAsideAsARefillEndedGoBackInTheOtherOrderToo(t *testing.T) {
-	if knownbug.Fails(t, "H32") {
+	if knownbug.Fails(t, "H32", `hash 1 has no healthy leader`) {
 		return
 	}
 	st, putBackB, putBackC := setAsideAsARefillEnds(t)

@@ -335,7 +335,7 @@ func TestARouterAcceptsNoOldDateAfterAllMachinesWereFrozen(t *testing.T) {
 
 // A bad time server can do this, with nothing restarted.
 func TestARouterKnowsTheDateAfterEveryMembersClockHasSteppedBack(t *testing.T) {
-	if knownbug.Fails(t, "H25") {
+	if knownbug.Fails(t, "H25", `its dates are off by -1h`) {
 		return
 	}
 	f := newFleet(t, 3)
@@ -352,7 +352,7 @@ func TestARouterKnowsTheDateAfterEveryMembersClockHasSteppedBack(t *testing.T) {
 
 // The outage was short, and the clocks are wrong. A signature is accepted if it fits either of a router's two dates, and the clients' clocks are right.
 func TestARouterKnowsTheDateAfterAllHaveRestartedWithTheirClocksAhead(t *testing.T) {
-	if knownbug.Fails(t, "H25") {
+	if knownbug.Fails(t, "H25", `its dates are off by 720h`) {
 		return
 	}
 	f := newFleet(t, 3)
