@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"math/bits"
 	"path/filepath"
 
@@ -89,6 +90,7 @@ func (e blobs) checkSizes() error {
 
 // A blobReader checks what Pebble reads from a blob file, which is always one block or the footer.
 // Pebble checks it too, but on some paths it then panics instead of reporting the damage, so every start would meet it again.
+// It does the same at a failed read, so none returns.
 type blobReader struct {
 	readFile
 	ahead readAhead
@@ -96,7 +98,12 @@ type blobReader struct {
 
 func (f *blobReader) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := f.readFile.ReadAt(p, offset)
-	if n == len(p) && !isSoundBlock(p) && !isSoundFooter(p) {
+	switch {
+	case n < len(p) && errors.Is(err, io.EOF):
+		f.engine.fail(fmt.Errorf("%w: %s has been cut short", errDamaged, f.name))
+	case n < len(p):
+		f.engine.fail(fmt.Errorf("a read failed: %w", err))
+	case !isSoundBlock(p) && !isSoundFooter(p):
 		f.engine.fail(fmt.Errorf("%w: %s has a wrong checksum at %d", errDamaged, f.name, offset))
 	}
 	if from, length := f.ahead.after(offset, offset+int64(n)); length > 0 {

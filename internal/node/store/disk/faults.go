@@ -6,10 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
-	"path/filepath"
-	"strings"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,17 +20,30 @@ func (e *Engine) check(err error) {
 	}
 }
 
-// fail ends the process. Only evidence in the bytes tells the next run not to use the files. An error from
+// fail ends the process. That takes a moment, in which the store changes no file and confirms no sync ([Engine.haltIfFailed]).
+func (e *Engine) fail(err error) {
+	e.failure.CompareAndSwap(nil, new(err))
+	e.haltIfFailed()
+}
+
+// haltIfFailed doesn't return once any goroutine has met a fatal error.
+func (e *Engine) haltIfFailed() {
+	if first := e.failure.Load(); first != nil {
+		e.reported.Do(func() { e.report(*first) })
+		e.options.exit()
+	}
+}
+
+// report tells the next run not to use the files, but only on evidence in their bytes. An error from
 // the system, be it a failed read, a failed sync or too many open files, says nothing about them, and can strike
 // all three replicas at once. Pebble reports some failed reads as corruption, so after one its word doesn't count.
-func (e *Engine) fail(err error) {
+func (e *Engine) report(err error) {
 	if isDamage(err) && !e.readFailed.Load() {
 		slog.Error("the store is damaged; when restarted, this node will set it aside and be refilled", "dir", e.path(), "err", err)
 		e.leaveNote(damagedNote, err.Error())
 	} else {
 		slog.Error("the store can't go on", "dir", e.path(), "err", err)
 	}
-	e.options.exit()
 }
 
 func isDamage(err error) bool {
@@ -110,172 +120,10 @@ func (l logger) Fatalf(format string, args ...any) {
 
 // synced never lets a failed sync return. The kernel has marked the lost pages clean, so a second try would
 // succeed without writing them. Nothing that was acknowledged is among them, and the next start makes
-// durable whatever it still sees of them ([Engine.adopt]).
+// durable whatever it still sees of them ([Engine.secureManifest], [ring.Ring.Resume]).
 func (e *Engine) synced(err error) error {
 	if err != nil {
 		e.fail(fmt.Errorf("a sync failed: %w", err))
 	}
 	return nil
-}
-
-// A guardedFS stands under Pebble, and decides what a lack of room, a failed sync or a failed read means for each file.
-type guardedFS struct {
-	vfs.FS
-	engine *Engine
-}
-
-func (g guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	switch h := &g.engine.history; {
-	case category == logCategory && h.ring.Load() != nil:
-		return newRetiredLog(h), nil
-	case category == flushCategory:
-		g.engine.syncRing() // or a crash could keep a batch's other writes, and lose its entries
-	}
-	create := func() (vfs.File, error) {
-		return g.guard(category, func() (vfs.File, error) { return g.FS.Create(name, category) })
-	}
-	if isBlob(name) && isAbandonable(category) {
-		file, err := create()
-		if err != nil {
-			return nil, err
-		}
-		return &abandonableBlob{guardedFile: file.(guardedFile), remove: func() error { return g.FS.Remove(name) }}, nil
-	}
-	if !strings.HasPrefix(filepath.Base(name), "marker.") {
-		return create()
-	}
-	// Pebble makes a manifest, makes a marker that names it, and removes the old marker, with no sync of
-	// the folder between. A power cut must not keep a later step without the one before it.
-	if err := g.engine.syncDir(filepath.Dir(name)); err != nil {
-		return nil, err
-	}
-	marker, err := create()
-	if err != nil {
-		return nil, err
-	}
-	if err := g.engine.syncDir(filepath.Dir(name)); err != nil {
-		return nil, errors.Join(err, marker.Close())
-	}
-	return marker, nil
-}
-
-func (g guardedFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if h := &g.engine.history; h.ring.Load() != nil { // Pebble reuses only its logs
-		_ = g.FS.Remove(old) // it seldom exists, and whatever stays goes at the next start
-		return newRetiredLog(h), nil
-	}
-	return g.guard(category, func() (vfs.File, error) { return g.FS.ReuseForWrite(old, name, category) })
-}
-
-func (g guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	// Pebble reads its last options only to compare them with the present ones, which the label's format
-	// already settles. The file has no checksum, so a flipped bit would pass for a mismatch at every start.
-	if strings.HasPrefix(filepath.Base(name), "OPTIONS-") {
-		return vfs.NewMemFile(nil), nil
-	}
-	reads := &g.engine.reads
-	defer reads.End(reads.Begin())
-	file, err := g.FS.Open(name, options...)
-	if isBlob(name) && errors.Is(err, fs.ErrNotExist) { // Pebble would panic
-		g.engine.fail(fmt.Errorf("%w: %w", errDamaged, err))
-	}
-	if err != nil {
-		return nil, g.engine.noteRead(name, err)
-	}
-	if isBlob(name) {
-		return &blobReader{readFile: readFile{file, g.engine, name}}, nil
-	}
-	return readFile{file, g.engine, name}, nil
-}
-
-func (g guardedFS) List(dir string) ([]string, error) {
-	names, err := g.FS.List(dir)
-	return names, g.engine.noteRead(dir, err)
-}
-
-func (g guardedFS) Stat(name string) (vfs.FileInfo, error) {
-	info, err := g.FS.Stat(name)
-	return info, g.engine.noteRead(name, err)
-}
-
-func (g guardedFS) OpenDir(name string) (vfs.File, error) {
-	return g.guard(vfs.WriteCategoryUnspecified, func() (vfs.File, error) { return g.FS.OpenDir(name) })
-}
-
-func (g guardedFS) Unwrap() vfs.FS { return g.FS }
-
-func (g guardedFS) guard(category vfs.DiskWriteCategory, open func() (vfs.File, error)) (file vfs.File, err error) {
-	if err := g.engine.write(category, func() error { file, err = open(); return err }); err != nil {
-		return nil, err
-	}
-	if category == logCategory {
-		file = logFile{g.engine.room.newLog(file), &g.engine.logCall}
-		return retiredLog{guardedFile{file, g.engine, category}, &g.engine.history}, nil
-	}
-	return guardedFile{file, g.engine, category}, nil
-}
-
-// compactionCategory is how Pebble marks the output of compactions, but not of flushes.
-const compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
-
-// isAbandonable reports whether a file is a spare or only replaces others, so that nothing is lost if it is never finished.
-func isAbandonable(category vfs.DiskWriteCategory) bool {
-	return category == compactionCategory || category == rewriteCategory || category == ringCategory
-}
-
-var errCramped = fmt.Errorf("what room is left is for the log: %w", syscall.ENOSPC)
-
-// write waits for room, unless it is for a compaction. That holds its output and its input
-// at once, so it may well be what took the room, and abandoning it gives the room back.
-func (e *Engine) write(category vfs.DiskWriteCategory, write func() error) error {
-	switch {
-	case !isAbandonable(category):
-		return e.room.patiently(write)
-	case !e.room.mayCompact():
-		return errCramped
-	}
-	return write()
-}
-
-type guardedFile struct {
-	vfs.File
-	engine   *Engine
-	category vfs.DiskWriteCategory
-}
-
-func (f guardedFile) Write(p []byte) (written int, err error) {
-	err = f.engine.write(f.category, func() error {
-		n, err := f.File.Write(p[written:])
-		written += n
-		return err
-	})
-	f.engine.room.wrote(written)
-	return written, err
-}
-
-// Preallocate only makes the log's syncs quicker, which is not worth a full disk's room. It keeps a little (roomAhead).
-func (f guardedFile) Preallocate(offset, length int64) error {
-	room := f.engine.room
-	if room.look(); room.full.Load() {
-		return nil
-	}
-	defer room.wrote(int(length))
-	return f.File.Preallocate(offset, length)
-}
-
-func (f guardedFile) Sync() error     { return f.sync(f.File.Sync) }
-func (f guardedFile) SyncData() error { return f.sync(f.File.SyncData) }
-
-func (f guardedFile) sync(sync func() error) error {
-	began := time.Now()
-	err := sync()
-	if time.Since(began) > slowSync {
-		f.engine.plodded.Store(true)
-	}
-	return f.engine.synced(err)
-}
-
-func (f guardedFile) SyncTo(length int64) (bool, error) {
-	full, err := f.File.SyncTo(length)
-	return full, f.engine.synced(err)
 }

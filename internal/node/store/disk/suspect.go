@@ -16,8 +16,8 @@ import (
 
 // A failed read may come from a bad sector, which lasts, or from a path to the disk that was lost for a while.
 // The first must cost the store, or the node would exit for ever. The second must not. So a run that fails to read
-// a file only names it, and the next start tells the two apart: a sector is bad if its file stays
-// unreadable for all of these tries, while the disk works between each and the next.
+// a file only names it, and the next start tells the two apart: a sector is bad if the same place in the file
+// fails at all of these tries, while the disk works between each and the next.
 const suspectTries, suspectPause = 11, time.Second
 
 // suspectName is what the note can say. It is written on a failing disk, and may come back as zeros. The system
@@ -54,40 +54,52 @@ func (e *Engine) retrySuspect() error {
 	if !suspectName.MatchString(name) {
 		return nil
 	}
-	for try := 1; ; try++ {
-		err := e.readWhole(e.path(name))
-		if !isDiskError(err) {
+	for bad, tries := atStat, 0; ; {
+		at, err := e.readFrom(e.path(name), bad)
+		switch {
+		case !isDiskError(err):
 			return e.fs.RemoveAll(e.path(suspectNote))
+		case at < bad:
+			return fmt.Errorf("the disk fails now and then: %w", err)
+		case at > bad:
+			bad, tries = at, 0
+			continue
 		}
 		if err := e.probe(); err != nil {
 			return fmt.Errorf("the disk doesn't work: %w", err)
 		}
-		if try == suspectTries {
+		if tries++; tries == suspectTries {
 			return fmt.Errorf("%w: %s stays unreadable on a disk that otherwise works: %w", errDamaged, name, err)
 		}
-		slog.Warn("a file still can't be read", "file", e.path(name), "err", err)
+		slog.Warn("a file still can't be read", "file", e.path(name), "offset", max(bad, 0), "err", err)
 		e.options.sleep(suspectPause)
 	}
 }
 
-func (e *Engine) readWhole(path string) error {
+// A place is how far the reading of a file has got: an offset, or one of the steps before.
+type place int64
+
+const atStat, atOpen place = -2, -1
+
+// readFrom reads a file to its end, past the kernel's cache, and returns where that failed.
+func (e *Engine) readFrom(path string, from place) (place, error) {
 	disk := e.options.fs
 	if path == e.path("data") {
 		_, err := disk.List(path)
-		return err
+		return atOpen, err
 	}
 	info, err := disk.Stat(path)
 	if err != nil {
-		return err
+		return atStat, err
 	}
 	file, err := disk.Open(path)
 	if err != nil {
-		return err
+		return atOpen, err
 	}
-	defer file.Close()
 	pagecache.Drop(file.Fd())
-	_, err = io.Copy(io.Discard, io.NewSectionReader(file, 0, max(info.Size(), 1)))
-	return err
+	start := int64(max(from, 0))
+	read, err := io.Copy(io.Discard, io.NewSectionReader(file, start, max(info.Size()-start, 1)))
+	return place(start + read), errors.Join(err, file.Close())
 }
 
 // probe writes a new file to the disk, and reads it back from there.
@@ -96,5 +108,6 @@ func (e *Engine) probe() error {
 	if err := e.writeSynced(path, "probe"); err != nil {
 		return err
 	}
-	return errors.Join(e.readWhole(path), e.options.fs.Remove(path))
+	_, err := e.readFrom(path, 0)
+	return errors.Join(err, e.options.fs.Remove(path))
 }

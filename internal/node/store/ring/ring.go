@@ -29,7 +29,7 @@ type Config struct {
 	Patiently func(write func() error) error
 }
 
-// A Ring is an open log. It is safe for concurrent use. After an error from Sync it must not be used again.
+// A Ring is an open log. It is safe for concurrent use.
 type Ring struct {
 	files *files
 
@@ -39,6 +39,7 @@ type Ring struct {
 
 	syncing sync.Mutex
 	sum     uint32 // of the last block written
+	failed  error  // of a write or sync. A later block would vouch for those that it lost
 
 	doubtful uint64 // the first block that Open found and that may not have been synced
 }
@@ -74,11 +75,14 @@ func (r *Ring) Append(parts ...[]byte) (at Position, unsynced int) {
 	return at, len(r.open.bytes)
 }
 
-// Sync returns once every record that was appended before the call is durable.
+// Sync returns once every record that was appended before the call is durable. Once it has failed, it writes nothing more, and fails for ever.
 func (r *Ring) Sync() error {
 	const maxIdleBuffer = 8 << 20
 	r.syncing.Lock()
 	defer r.syncing.Unlock()
+	if r.failed != nil {
+		return r.failed
+	}
 
 	r.mu.Lock()
 	if len(r.open.bytes) == 0 {
@@ -91,8 +95,8 @@ func (r *Ring) Sync() error {
 	r.mu.Unlock()
 
 	r.sum = write.seal(r.sum, padding)
-	if err := r.files.store(write); err != nil {
-		return err
+	if r.failed = r.files.store(write); r.failed != nil {
+		return r.failed
 	}
 
 	r.mu.Lock()

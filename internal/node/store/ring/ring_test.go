@@ -292,3 +292,30 @@ func TestWhatAFailedSyncLeftInTheCacheIsMadeDurable(t *testing.T) {
 		t.Errorf("the disk has %d of the %d records that the last run saw: %v", found, len(m.records), err)
 	}
 }
+
+// A later write would say that the failed one had been synced, and the hole would then pass for damage.
+func TestNothingIsWrittenAfterAFailedWrite(t *testing.T) {
+	fs, rng, broken := vfs.NewMem(), rand.New(rand.NewPCG(1, 0)), false
+	r, m := begin(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(errorfs.Op) error {
+		if broken {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})), rng)
+	m.append(r, rng)
+	broken = true
+	if r.Sync() == nil {
+		t.Fatal("a failed write passed for a good one")
+	}
+	broken = false
+	if r.Sync() == nil {
+		t.Error("the next sync vouched for the record that was lost")
+	}
+	m.append(r, rng)
+	if r.Sync() == nil {
+		t.Error("a record was synced beyond the hole")
+	}
+	if _, found, err := m.open(t, fs); err != nil || found != m.synced {
+		t.Errorf("%d records were synced, and %d were found: %v", m.synced, found, err)
+	}
+}
