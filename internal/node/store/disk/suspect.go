@@ -48,8 +48,11 @@ func (e *Engine) noteRead(path string, err error) error {
 	return err
 }
 
-// retrySuspect reads the file that an earlier run could not.
-func (e *Engine) retrySuspect() error {
+// suspects is an engine as the judge of files that failed to be read.
+type suspects struct{ *Engine }
+
+// retry reads the file that an earlier run could not.
+func (e suspects) retry() error {
 	name, _ := e.readNote(suspectNote)
 	if !suspectName.MatchString(name) {
 		return nil
@@ -82,7 +85,7 @@ type place int64
 const atStat, atOpen place = -2, -1
 
 // readFrom reads a file to its end, past the kernel's cache, and returns where that failed.
-func (e *Engine) readFrom(path string, from place) (place, error) {
+func (e suspects) readFrom(path string, from place) (place, error) {
 	disk := e.options.fs
 	if path == e.path("data") {
 		_, err := disk.List(path)
@@ -103,7 +106,7 @@ func (e *Engine) readFrom(path string, from place) (place, error) {
 }
 
 // probe writes a new file to the disk, and reads it back from there.
-func (e *Engine) probe() error {
+func (e suspects) probe() error {
 	path := e.path("staging", "probe")
 	if err := e.writeSynced(path, "probe"); err != nil {
 		return err
