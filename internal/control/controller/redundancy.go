@@ -50,14 +50,50 @@ func repeats(zones []string) bool {
 	return len(slices.Compact(zones)) < len(zones)
 }
 
-// shortfalls lists the nodes that are members of an unhealthy partition. Finding them
-// takes a look at every partition, so one look serves all the nodes that ask for a while.
+// shortfalls says who lacks replicas. Finding that takes a look at every partition, so one look serves all the nodes that ask for a while.
 type shortfalls struct {
 	at    time.Duration
-	nodes map[string]bool
+	nodes map[string]bool // the members of unhealthy partitions
+	// A zone's replicas are rebuilt in the others while it is away, so that no partition names its nodes as they return.
+	inOneZone int            // partitions with a majority in one zone
+	hosted    map[string]int // for each zone, how many of those have a voter there
 }
 
-// Replicated reports whether every partition that names the node has been seen healthy since the node began to ask.
+func (s *Controller) findShortfalls(now time.Duration) shortfalls {
+	found, spreads := shortfalls{at: now, nodes: map[string]bool{}, hosted: map[string]int{}}, s.nodes.zones() >= zonesForSafety
+	for _, t := range s.tables.byID {
+		for p := range t.all() {
+			if !s.nodes.healthy(now, p) {
+				for _, m := range p.route.Desc.Members {
+					found.nodes[m.Address] = true
+				}
+			}
+			if spreads && s.nodes.majorityInOneZone(p.route.Desc) {
+				found.inOneZone++
+				for zone := range s.nodes.zonesOfVoters(p.route.Desc) {
+					found.hosted[zone]++
+				}
+			}
+		}
+	}
+	return found
+}
+
+func (ns *nodeSet) zonesOfVoters(desc *wire.Descriptor) map[string]bool {
+	zones := map[string]bool{}
+	for _, m := range desc.Members {
+		if n := ns.byAddress[m.Address]; n != nil && m.Role == wire.Member_VOTER {
+			zones[n.record.Zone] = true
+		}
+	}
+	return zones
+}
+
+func (f shortfalls) concern(address, zone string) bool {
+	return f.nodes[address] || zone != "" && f.hosted[zone] < f.inOneZone
+}
+
+// Replicated reports whether the node has been seen to lack no replica since it began to ask.
 // That must have been long enough after for leaders to have told of what the node lacks.
 func (s *Controller) Replicated(now time.Duration, address string) bool {
 	n := s.nodes.byAddress[address]
@@ -65,18 +101,9 @@ func (s *Controller) Replicated(now time.Duration, address string) bool {
 		return false
 	}
 	if now-s.shortfalls.at >= time.Second {
-		s.shortfalls = shortfalls{now, map[string]bool{}}
-		for _, t := range s.tables.byID {
-			for p := range t.all() {
-				if !s.nodes.healthy(now, p) {
-					for _, m := range p.route.Desc.Members {
-						s.shortfalls.nodes[m.Address] = true
-					}
-				}
-			}
-		}
+		s.shortfalls = s.findShortfalls(now)
 	}
-	return s.shortfalls.at >= n.askingSince+silence && !s.shortfalls.nodes[address]
+	return s.shortfalls.at >= n.askingSince+silence && !s.shortfalls.concern(address, n.record.Zone)
 }
 
 // refillNotice lets peers dial a node that has come back as another store, log its refill and report that.

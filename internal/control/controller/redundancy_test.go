@@ -115,3 +115,27 @@ func TestANewStoreIsToldOfRefillsThatHaveYetToBegin(t *testing.T) {
 		}
 	}
 }
+
+// The replicas of zone c were rebuilt in zone a while it was away, so no partition names its node.
+func TestAZoneThatReturnsIsNotReplicatedWhileAnotherHoldsItsReplicas(t *testing.T) {
+	for third, want := range map[string]bool{"a": false, "d": true} {
+		w := newWorld(t, 3)
+		for i, zone := range []string{"a", "b", third} {
+			w.hosts[i].zone = zone
+		}
+		w.activeTable("players", 1000)
+		returned := &wire.NodeReport{Node: &wire.Identity{Address: "n3", Store: 1, Boot: 1}, Zone: "c", AsksIfReplicated: true}
+		for end := w.clock + time.Minute; w.clock < end; w.clock += time.Second {
+			for _, h := range w.hosts {
+				w.Report(w.clock, &wire.NodeReport{Node: h.id, Zone: h.zone, AsksIfReplicated: true})
+			}
+			w.Report(w.clock, returned)
+		}
+		if got := w.Replicated(w.clock, "n3"); got != want {
+			t.Errorf("with replicas in zones a, b and %s, the node of zone c passes: %v", third, got)
+		}
+		if !w.Replicated(w.clock, "n1") {
+			t.Error("a node that can't mend that waits for it")
+		}
+	}
+}
