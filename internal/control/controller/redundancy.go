@@ -59,18 +59,18 @@ type shortfalls struct {
 	hosted    map[string]int // for each zone, how many of those have a voter there
 }
 
-func (s *Controller) findShortfalls(now time.Duration) shortfalls {
-	found, spreads := shortfalls{at: now, nodes: map[string]bool{}, hosted: map[string]int{}}, s.nodes.zones() >= zonesForSafety
-	for _, t := range s.tables.byID {
+func (ns *nodeSet) findShortfalls(now time.Duration, tables map[uint64]*table) shortfalls {
+	found, spreads := shortfalls{at: now, nodes: map[string]bool{}, hosted: map[string]int{}}, ns.zones() >= zonesForSafety
+	for _, t := range tables {
 		for p := range t.all() {
-			if !s.nodes.healthy(now, p) {
+			if !ns.healthy(now, p) {
 				for _, m := range p.route.Desc.Members {
 					found.nodes[m.Address] = true
 				}
 			}
-			if spreads && s.nodes.majorityInOneZone(p.route.Desc) {
+			if spreads && ns.majorityInOneZone(p.route.Desc) {
 				found.inOneZone++
-				for zone := range s.nodes.zonesOfVoters(p.route.Desc) {
+				for zone := range ns.zonesOfVoters(p.route.Desc) {
 					found.hosted[zone]++
 				}
 			}
@@ -101,7 +101,7 @@ func (s *Controller) Replicated(now time.Duration, address string) bool {
 		return false
 	}
 	if now-s.shortfalls.at >= time.Second {
-		s.shortfalls = s.findShortfalls(now)
+		s.shortfalls = s.nodes.findShortfalls(now, s.tables.byID)
 	}
 	return s.shortfalls.at >= n.askingSince+silence && !s.shortfalls.concern(address, n.record.Zone)
 }
