@@ -1,0 +1,15 @@
+# D107: a flipped bit in control's log took the catalog back, or emptied it
+
+**Found by** an independent tester of the libraries that hold data, at `abcc0f6f`.
+
+**How it showed.** A stale log outranked two sound ones, with a term of 17920201037545162727. A lone process founded an empty catalog, and deleted its database.
+
+**Cause.** etcd's checksums cover neither a record's type nor its length. A state that is read as an entry gives a member's ID for a term, and a length beyond the file passes for the log's end.
+
+**Fix.** A log is damaged unless its terms never fall, none is above its state's, and it reaches both its own commit index and its database's last entry. etcd's panics at a record of the wrong type count as damage too.
+
+**What it doesn't cover.** A flipped length in a record that the database has yet to apply, in the last 100 ms before a crash, can look just like a torn write. A lone process would then lose those changes. We only reasoned this.
+
+**Tests.** `TestALogWithARecordOfTheWrongTypeOutranksNoOther`, and `TestALogThatSeemsToEndBeforeItsDatabaseIsDamaged`.
+
+The mode `--lone` of the tester's script waited for control to serve from its damaged only copy. It now wants control to wait and say why, and then to serve every key once the bit is mended.

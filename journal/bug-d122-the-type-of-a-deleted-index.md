@@ -1,0 +1,13 @@
+# D122: a new index got its key's type from one that had been deleted
+
+**Found by** an independent tester of clients, at `abcc0f6f`.
+
+**How it showed.** A client deleted an index on a string, and repeated a `Create` on a number until that was accepted. In 5 tries of 20 the new index was on a string.
+
+**Cause.** As in DynamoDB, an attribute that is defined keeps its type. The router saw the index that was being deleted, and that had gone by the time control got the update.
+
+**Fix.** Such an index defines nothing for a new one. Control accepts the new one only once it has gone, so that is right in either order.
+
+**What it doesn't cover.** Another client's deletion could begin and end while the update is on its way to control. We only reasoned this.
+
+**Test.** `TestANewIndexTakesNoTypeFromOneThatIsBeingDeleted`.
