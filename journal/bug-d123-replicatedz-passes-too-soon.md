@@ -8,4 +8,8 @@
 
 **Fix.** A node also waits while any such partition has no voter in its zone. Having every node wait for every such partition would be simpler, but with one zone down for good, no restarted node would ever pass.
 
-**Test.** `TestAZoneThatReturnsIsNotReplicatedWhileAnotherHoldsItsReplicas`.
+That mended one case, and the tester had found another meanwhile: a dead node's replacement at a new address passed before any repair had begun. So every node that has just started now waits while any partition has a dead or emptied member.
+
+**Cost.** A rolling restart that follows this probe pauses until a dead node's replicas have been rebuilt.
+
+**Tests.** `TestAZoneThatReturnsIsNotReplicatedWhileAnotherHoldsItsReplicas`, and `TestAReplacementIsNotReplicatedWhileTheDeadNodeHasReplicas`.

@@ -54,6 +54,8 @@ func repeats(zones []string) bool {
 type shortfalls struct {
 	at    time.Duration
 	nodes map[string]bool // the members of unhealthy partitions
+	// A node that replaces a dead one is named by no partition at first, and may be any node.
+	repairs bool // some partition has lost a member
 	// A zone's replicas are rebuilt in the others while it is away, so that no partition names its nodes as they return.
 	inOneZone int            // partitions with a majority in one zone
 	hosted    map[string]int // for each zone, how many of those have a voter there
@@ -64,6 +66,7 @@ func (ns *nodeSet) findShortfalls(now time.Duration, tables map[uint64]*table) s
 	for _, t := range tables {
 		for p := range t.all() {
 			if !ns.healthy(now, p) {
+				found.repairs = found.repairs || ns.hasLostMember(now, p)
 				for _, m := range p.route.Desc.Members {
 					found.nodes[m.Address] = true
 				}
@@ -90,7 +93,7 @@ func (ns *nodeSet) zonesOfVoters(desc *wire.Descriptor) map[string]bool {
 }
 
 func (f shortfalls) concern(address, zone string) bool {
-	return f.nodes[address] || zone != "" && f.hosted[zone] < f.inOneZone
+	return f.nodes[address] || f.repairs || zone != "" && f.hosted[zone] < f.inOneZone
 }
 
 // Replicated reports whether the node has been seen to lack no replica since it began to ask.
@@ -130,6 +133,10 @@ func (s *Controller) RefillsToBegin(now time.Duration, address string) bool {
 // healthy reports whether the partition has three replicas that are up and caught up.
 func (ns *nodeSet) healthy(now time.Duration, p *partition) bool {
 	// Its leader's word may be out of date, so it isn't enough.
+	return ns.led(now, p) && p.healthy && !ns.hasLostMember(now, p)
+}
+
+func (ns *nodeSet) hasLostMember(now time.Duration, p *partition) bool {
 	failed := func(m *wire.Member) bool { return ns.emptied(m) || m.Votes() && !ns.byAddress[m.Address].up(now) }
-	return ns.led(now, p) && p.healthy && !slices.ContainsFunc(p.route.Desc.Members, failed)
+	return slices.ContainsFunc(p.route.Desc.Members, failed)
 }

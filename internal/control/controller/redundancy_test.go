@@ -139,3 +139,18 @@ func TestAZoneThatReturnsIsNotReplicatedWhileAnotherHoldsItsReplicas(t *testing.
 		}
 	}
 }
+
+// No partition names a dead node's replacement either, if that has another address.
+func TestAReplacementIsNotReplicatedWhileTheDeadNodeHasReplicas(t *testing.T) {
+	w := newWorld(t, 3)
+	w.activeTable("players", 1000)
+	for end := w.clock + time.Minute; w.clock < end; w.clock += time.Second {
+		for _, h := range w.hosts[1:] {
+			w.Report(w.clock, &wire.NodeReport{Node: h.id})
+		}
+		w.Report(w.clock, &wire.NodeReport{Node: &wire.Identity{Address: "n3", Store: 1, Boot: 1}, AsksIfReplicated: true})
+		if w.Replicated(w.clock, "n3") {
+			t.Fatalf("it passes with %v to go", end-w.clock)
+		}
+	}
+}
