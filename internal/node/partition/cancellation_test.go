@@ -61,3 +61,17 @@ func TestACancellationsEntryIsBounded(t *testing.T) {
 		t.Errorf("the entry has %d bytes, and the reasons %v", size, result.Reasons)
 	}
 }
+
+// The lock's attempt may have committed at an anchor that can no longer be asked.
+func TestABarWaitsForALockUnderItsID(t *testing.T) {
+	p := newTable().parts[0]
+	basis, prepare := BasisOf(p.state, 0), increment(keyOf(1, 1)).as("token").request()
+	prepare.Step = &wire.Step{Role: wire.Step_PREPARE, Attempt: 1}
+	locked := Item{}.After(basis.EvaluateOn(p.disk, prepare, Item{}, unlimited, unlimited).Command)
+	for id, waits := range map[string]bool{"token": true, "another": false} {
+		bar := &wire.Request{Kind: wire.Request_PROBE, Hash: prepare.Hash, Key: prepare.Key, RequestId: []byte(id), Bar: wire.Refusal_BUSY}
+		if e := basis.EvaluateOn(p.disk, bar, locked, 0, unlimited); e.Waits != waits || (e.Command == nil) != waits {
+			t.Errorf("a bar of %q: %+v", id, e)
+		}
+	}
+}

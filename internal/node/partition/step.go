@@ -27,10 +27,11 @@ func (it Item) After(cmd *wire.WriteCommand) Item {
 }
 
 // EvaluateOn is Evaluate for an item that may be locked, and a request that may be a step of a transaction.
+// A bar waits only for a lock under its own ID, which it would be too late to stop.
 func (b *Basis) EvaluateOn(disk store.Reader, req *wire.Request, it Item, paid uint32, maxEffort int) Evaluation {
 	step := req.Step
 	switch {
-	case step == nil && (it.Lock == nil || req.Bar != 0):
+	case step == nil && (it.Lock == nil || req.Bar != 0 && !bytes.Equal(preparedIn(it.Lock).RequestId, req.RequestId)):
 		return b.Evaluate(disk, req, it.Row, paid, maxEffort)
 	case it.Lock != nil && step != nil && it.Lock.Attempt == step.Attempt:
 		return b.evaluateOwnLock(req, it, maxEffort)
@@ -151,14 +152,20 @@ func (b *Basis) locking(req *wire.Request, write *wire.WriteCommand) *wire.Write
 	return write
 }
 
+// preparedIn returns the command that would commit a lock.
+func preparedIn(lock *wire.Lock) *wire.WriteCommand {
+	prepared := new(wire.WriteCommand)
+	invariant.Hold(prepared.UnmarshalVTUnsafe(lock.Write) == nil, "a lock holds a command")
+	return prepared
+}
+
 // evaluateOwnLock works out a step on an item that its attempt has locked. None can fail.
 func (b *Basis) evaluateOwnLock(req *wire.Request, it Item, maxEffort int) Evaluation {
 	e := Evaluation{Effort: lookupEffort + (len(it.Row)+len(it.Lock.Write))*(1+len(b.layout.indexes)+len(b.layout.globals))/bytesPerEffort}
 	if e.Effort > maxEffort {
 		return e
 	}
-	prepared := new(wire.WriteCommand)
-	invariant.Hold(prepared.UnmarshalVTUnsafe(it.Lock.Write) == nil, "a lock holds a command")
+	prepared := preparedIn(it.Lock)
 	e.Command = b.inert(req)
 	switch req.Step.Role {
 	case wire.Step_COMMIT:

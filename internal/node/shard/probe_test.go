@@ -119,7 +119,7 @@ func TestALeaderWhoseDisksAreFullLogsOnlySoManyBarsASecond(t *testing.T) {
 	st.tell(Conditions{Disk: wire.Fullness_FULL}, st.names...)
 	st.run(time.Second)
 	leader := st.leader(1)
-	for i := range maxReserveBars {
+	for i := range maxRationedBars {
 		if r := st.ask(leader, barFor(st.increment(1))); r.GetStatus() != wire.Reply_DONE {
 			t.Fatalf("bar %d got %v", i, r)
 		}
@@ -129,4 +129,20 @@ func TestALeaderWhoseDisksAreFullLogsOnlySoManyBarsASecond(t *testing.T) {
 	}
 	st.run(time.Second)
 	st.do(barFor(st.increment(1)))
+}
+
+// A client that goes on naming a deleted table has its other items barred at every call, and pays for none.
+func TestALeaderLogsOnlySoManyUnpaidBarsASecond(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.do(st.increment(1))
+	for i := range maxRationedBars + 1 {
+		bar := barFor(st.increment(1))
+		bar.BarUnpaid = true
+		if r := st.ask(st.leader(1), bar); (r.GetStatus() == wire.Reply_DONE) != (i < maxRationedBars) {
+			t.Fatalf("bar %d got %v", i, r)
+		}
+	}
+	if r := st.ask(st.leader(1), barFor(st.increment(1))); r.GetStatus() != wire.Reply_DONE {
+		t.Errorf("the bar of a batch that has paid got %v", r)
+	}
 }

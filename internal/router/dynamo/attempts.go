@@ -47,10 +47,12 @@ func attemptOf(header *httpd.Header) attempt {
 	return anyAttempt
 }
 
-// mayRepeat reports whether the client of a write may have made an earlier attempt. Whoever sets its own ID doesn't tell.
-func mayRepeat(c *call) bool {
-	attempt := attemptOf(&c.http.Header)
-	return attempt == laterAttempt || attempt == anyAttempt
+// attempt can't go by an SDK's count if there is a token: an application that sends its own again does so in a new call, which counts from 1.
+func (c *call) attempt() attempt {
+	if c.hasToken {
+		return anyAttempt
+	}
+	return attemptOf(&c.http.Header)
 }
 
 // placeAttempt gives a write its date and count. Under an application's own ID an SDK's count begins again with each call, and so tells nothing.
@@ -72,48 +74,4 @@ func sendFor(c *call, t *table, req *wire.Request, answer func(*wire.Reply)) {
 		tellAge(c, placeAttempt(c, req))
 	}
 	t.Send(req, c.deadline(), c.clientGone, answer)
-}
-
-// refuseUnlessSeen ends a call for one item with c.shed, which is a refusal over a limit. If it is a write
-// that may be a retry, it first asks the leader about its ID, having decoded only the key.
-func refuseUnlessSeen(c *call, keyParam string) error {
-	if !c.shed.write || !mayRepeat(c) {
-		return &c.shed
-	}
-	key := c.params.PrimaryKey(keyParam, c.table.schema)
-	id, err := c.requestID()
-	if key == nil || err != nil { // no attempt can have been valid
-		return &c.shed
-	}
-	c.leaveLane()
-	c.mayWait = false
-	inquiry := &wire.Request{Kind: wire.Request_INQUIRY, Hash: c.table.hash(key), Key: key, RequestId: id}
-	c.table.Send(placeAttempt(c, inquiry), c.deadline(), nil, func(reply *wire.Reply) {
-		c.resume(func(c *call) error {
-			if c.seen = reply.Status == wire.Reply_DONE; c.seen {
-				return errMustWait // and so it begins again
-			} else if reply.Refusal.OverALimit() {
-				return &c.shed
-			}
-			return c.undone(&c.table, reply, false)
-		})
-	})
-	return errSent
-}
-
-// refuseWriteUnlessSeen is the same for an entry of a batch.
-func refuseWriteUnlessSeen(c *call, t *table, write *wire.Request, refusal *wire.Reply, answer func(*wire.Reply)) {
-	if !write.MayRepeat {
-		answer(refusal)
-		return
-	}
-	t.Send(wire.InquiryAbout(placeAttempt(c, write)), c.deadline(), nil, func(reply *wire.Reply) {
-		if write.Retry = reply.Status == wire.Reply_DONE; write.Retry {
-			sendFor(c, t, write, answer)
-		} else if reply.Refusal.OverALimit() {
-			answer(refusal)
-		} else {
-			answer(reply)
-		}
-	})
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"heatsink/internal/router/dynamo/request"
@@ -18,14 +17,20 @@ const (
 	maxBatchJSON = 2 * maxBatchBytes
 	// entryBytes is the JSON that takes as long as decoding and sending an entry.
 	entryBytes = 512
-	// A bar that is refused is sent again after this long: see batchWrite.
-	insistencePause = 100 * time.Millisecond
 )
+
+// A multiCall is a call for many items, which may lie in several tables: a batch or a transaction.
+type multiCall struct {
+	*call
+	parts    []*part // one for each table
+	obstacle error   // the first, if any: see isObstacle
+	digest   uint64  // of a transaction, whose items record it in place of their own
+}
 
 // A part is what a batch asks of one table, and what came of it.
 type part struct {
 	request.Part
-	table   table
+	table   table // empty if an obstacle has kept it from being sent
 	entries []*entry
 	cost    price
 }
@@ -39,31 +44,42 @@ type entry struct {
 }
 
 // prepare finds everything that is wrong with a batch before any of it is sent.
-func (c *call) prepare(batch request.Batch, right Right, id []byte) ([]*part, error) {
-	var parts []*part
+func (c *multiCall) prepare(batch request.Batch, right Right, id []byte) error {
 	for _, asked := range batch.Parts {
-		t, err := c.open(asked.Table, right)
-		if err != nil {
-			return nil, err
+		p := &part{Part: asked}
+		for _, text := range asked.Entries {
+			p.entries = append(p.entries, &entry{text: text})
 		}
-		requests, err := asked.Compile(t.schema, t.indexes())
-		if err != nil {
-			_, err = asked.Compile(t.schema, t.indexesToBlame())
-			return nil, c.misfit(&t, err)
+		c.parts = append(c.parts, p)
+		if err := c.compilePart(p, right); right == Write && isObstacle(err) {
+			c.obstruct(p, err)
+			continue
+		} else if err != nil {
+			return err
 		}
-		p := &part{Part: asked, table: t}
-		for i, compiled := range requests {
-			compiled.Hash = t.hash(compiled.Key)
-			if right == Write {
-				if err := identifyWrite(c, &t, compiled, id, mayRepeat(c)); err != nil {
-					return nil, err
-				}
+		for i := 0; right == Write && i < len(p.entries); i++ {
+			if err := identifyWrite(c.call, &p.table, p.entries[i].compiled, id); err != nil {
+				return err
 			}
-			p.entries = append(p.entries, &entry{text: asked.Entries[i], compiled: compiled})
 		}
-		parts = append(parts, p)
 	}
-	return parts, nil
+	return nil
+}
+
+func (c *multiCall) compilePart(p *part, right Right) (err error) {
+	if p.table, err = c.open(p.Table, right); err != nil {
+		return err
+	}
+	t := &p.table
+	requests, err := p.Compile(t.schema, t.indexes())
+	if err != nil {
+		_, err = p.Compile(t.schema, t.indexesToBlame())
+		return c.misfit(t, err)
+	}
+	for i, compiled := range requests {
+		compiled.Hash, p.entries[i].compiled = t.hash(compiled.Key), compiled
+	}
+	return nil
 }
 
 // sendAll sends the entries side by side, so that none waits for another.
@@ -150,10 +166,11 @@ func (c *call) batchGet() error {
 	if err != nil {
 		return err
 	}
-	parts, err := c.prepare(batch, Read, nil)
-	if err != nil {
+	gets := multiCall{call: c}
+	if err := gets.prepare(batch, Read, nil); err != nil {
 		return err
 	}
+	parts := gets.parts
 	c.sendAll(parts)
 	if err := c.prepareResponse(parts[0].table.flow(), replyBytes(parts)); err != nil {
 		return err
@@ -192,7 +209,7 @@ func (c *call) batchGet() error {
 // A client sends unprocessed items in a new call, under a new ID, so an item is
 // called unprocessed only if it is sure never to have been written under this one.
 // If any item's outcome is unknown, so is the call's. A refusal isn't enough either, since another attempt may write the item,
-// so the refused items' leaders must bar every earlier one, or say that it has been written.
+// so that is ruled out first (noeffect.go).
 // The call is refused if all of its items are, and as over a limit only if all of them are that.
 //
 // An item may not fit a global index of which the router has yet to hear. If others have been written, it is
@@ -209,15 +226,28 @@ func (c *call) batchWrite() error {
 	if err != nil {
 		return err
 	}
-	parts, err := c.prepare(batch, Write, id)
-	if err != nil {
+	writes := multiCall{call: c}
+	c.writesTables = len(batch.Parts)
+	if err := writes.prepare(batch, Write, id); err != nil {
 		return err
 	}
-	if err := sendWrites(c, parts); err != nil {
-		return err
+	if writes.obstacle == nil {
+		err = writes.writeEntries()
+	} else {
+		err = writes.rejectUnlessDecided()
 	}
-	attempt := attemptOf(&c.http.Header)
+	if err == nil {
+		writes.putWritten(batch)
+	}
+	return err
+}
 
+// writeEntries returns nil if some are written, and the rest may be called unprocessed.
+func (c *multiCall) writeEntries() error {
+	parts := c.parts
+	if err := sendWrites(c.call, parts); err != nil {
+		return err
+	}
 	var rejected, misfit, unavailable error
 	unsure := false
 	for _, p := range parts {
@@ -230,23 +260,27 @@ func (c *call) batchWrite() error {
 				misfit = cmp.Or(misfit, e.err)
 			} else if e.err != nil && e.reply.Status == wire.Reply_DONE {
 				rejected = cmp.Or(rejected, e.err)
-			} else if e.reply.Status == wire.Reply_REFUSED && !e.reply.Refusal.OverALimit() && e.reply != heldBack && mayRepeat(c) {
+			} else if e.reply.Status == wire.Reply_REFUSED && !e.reply.Refusal.OverALimit() && e.reply != heldBack && mayRepeat(c.call) {
 				unavailable = e.err
 			}
 		}
 	}
-	// Nobody retries a call that has succeeded or been rejected, so what such an answer says must hold for every attempt.
 	processed, firstError := tally(parts)
 	final := processed && rejected == nil || !processed && (rejected != nil || misfit != nil && unavailable == nil)
-	if unsure || final && firstError != nil && attempt != onlyAttempt && !barRefused(parts, attempt != anyAttempt, c.deadline()) {
+	if unsure || final && c.ruleOut() != nil {
 		return errWriteUnknown
 	}
-	switch processed, firstError := tally(parts); { // again, since a bar may have found its item written
-	case !processed:
+	switch {
+	case !anyProcessed(parts): // a bar may have found its item written
 		return cmp.Or(rejected, unavailable, misfit, firstError)
 	case rejected != nil: // a rejection would promise that nothing was written
 		return errUnknown("Some items of the batch were written, and at least one was rejected. For that item: " + rejected.Error())
 	}
+	return nil
+}
+
+func (c *multiCall) putWritten(batch request.Batch) {
+	parts := c.parts
 	for _, p := range parts {
 		for _, e := range p.entries {
 			if e.err == nil {
@@ -257,44 +291,11 @@ func (c *call) batchWrite() error {
 	}
 	c.put("{")
 	c.putUnprocessed("UnprocessedItems", parts, func(*part) { c.put("[") }, "],")
+	parts = slices.DeleteFunc(parts, (*part).obstructed)
 	if batch.Metrics {
 		c.out = appendCollections(c.out, parts)
 	}
 	c.finishBatch(batch.Capacity, parts)
-	return nil
-}
-
-// barRefused reports whether no attempt so far has written, or ever will write, any item that is left unprocessed.
-// One that an earlier attempt has written counts as processed, since its replay could be refused for as long as its SDK retries.
-// An attempt may still be on its way, so each other item's leader must both find no result and log a bar up to this attempt's date.
-// An SDK's dates can go back, since it sets its clock by the answers that it gets. But it takes a new ID for what is unprocessed, so any date can be barred.
-func barRefused(parts []*part, anyDate bool, deadline time.Time) bool {
-	var asking sync.WaitGroup
-	var doubt atomic.Bool
-	for _, p := range parts {
-		for _, e := range p.entries {
-			if e.reply.Status == wire.Reply_DONE {
-				continue
-			} else if e.reply.Status != wire.Reply_REFUSED {
-				doubt.Store(true) // its table is gone, and one that has taken the name may have the item
-				continue
-			}
-			asking.Add(1)
-			probe := &wire.Request{Kind: wire.Request_PROBE, Hash: e.compiled.Hash, Key: e.compiled.Key, RequestId: e.compiled.RequestId}
-			probe.SignedMs, probe.RandomId, probe.Bar = e.compiled.SignedMs, e.compiled.RandomId, barFor(e.reply.Refusal)
-			probe.BarAnyDate, probe.Digest = anyDate, wire.WriteDigest(e.compiled.Body)
-			sendBar(&p.table, probe, deadline, func(reply *wire.Reply) {
-				if result := resultIn(reply); result.Status == wire.WriteResult_WRITTEN {
-					e.reply, e.err = reply, nil
-				} else if reply.Status != wire.Reply_DONE || len(reply.Body) > 0 && !result.Misfit {
-					doubt.Store(true)
-				}
-				asking.Done()
-			})
-		}
-	}
-	asking.Wait()
-	return !doubt.Load()
 }
 
 // resultIn returns an empty result if the reply has none.
@@ -306,26 +307,6 @@ func resultIn(reply *wire.Reply) *wire.WriteResult {
 	return result
 }
 
-// sendBar insists for as long as the call may last. A hot key's bar is turned away as its other requests are, and giving up
-// would spare nobody: the client would have to send the whole batch again.
-func sendBar(t *table, probe *wire.Request, deadline time.Time, answer func(*wire.Reply)) {
-	t.Send(probe.CloneVT(), deadline, nil, func(reply *wire.Reply) {
-		if reply.Status == wire.Reply_REFUSED && time.Until(deadline) >= 2*insistencePause {
-			time.AfterFunc(insistencePause, func() { sendBar(t, probe, deadline, answer) })
-		} else {
-			answer(reply)
-		}
-	})
-}
-
-// barFor returns what a barred attempt is to be told. A router that hears "unreachable" from a leader looks for another until its time is up.
-func barFor(cause wire.Refusal) wire.Refusal {
-	if cause == wire.Refusal_UNREACHABLE {
-		return wire.Refusal_BUSY
-	}
-	return cmp.Or(cause, wire.Refusal_BUSY)
-}
-
 // tally reports whether any entry was processed, and why the first one that wasn't, wasn't.
 func tally(parts []*part) (processed bool, firstError error) {
 	for _, p := range parts {
@@ -334,6 +315,11 @@ func tally(parts []*part) (processed bool, firstError error) {
 		}
 	}
 	return processed, firstError
+}
+
+func anyProcessed(parts []*part) bool {
+	processed, _ := tally(parts)
+	return processed
 }
 
 // putUnprocessed hands entries back in the form in which they can be sent again.

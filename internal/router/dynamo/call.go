@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,7 +23,7 @@ import (
 // given to the Backend may point into one.
 //
 // It goes in steps, each of which returns the call's error, or nil once it has written
-// the response to out, or one of the three errors below.
+// the response to out, or errMustWait, errSent or a tableGone.
 type call struct {
 	server *Server
 	http   *httpd.Exchange
@@ -39,13 +40,17 @@ type call struct {
 	pause   time.Duration // from its start, before which its response is not sent
 
 	// What a call that begins again needn't repeat, or mustn't.
-	auth      sigv4.Authorization
-	caller    *wire.AccessKey // once the signature has been checked
-	charged   int             // the bytes of its body, once they count against the caller
-	signedMs  int64           // the signature's date
-	screened  bool
-	seen      bool // its leader knows of an earlier attempt
-	tableGone bool
+	auth     sigv4.Authorization
+	caller   *wire.AccessKey // once the signature has been checked
+	charged  int             // the bytes of its body, once they count against the caller
+	signedMs int64           // the signature's date
+	screened bool
+	seen     bool // its leader knows of an earlier attempt
+	gone     []tableGone
+
+	// Of a write of many items, for noeffect.go.
+	writesTables int
+	hasToken     bool
 
 	// A call for one item keeps these for its second step.
 	table      table
@@ -73,10 +78,13 @@ var (
 	errMustWait = errors.New("the call needs a goroutine")
 	// errSent ends a step that has given the call away. It may have been finished and reused already.
 	errSent = errors.New("the call awaits its reply")
-	// errTableGone means that the table was deleted, and that the call had no effect.
-	// The name may already belong to another, so the call is made once more.
-	errTableGone = errors.New("the table was deleted")
 )
+
+// A tableGone is the ID of a table that was deleted, and means that this attempt had no effect.
+// The name may already belong to another, so the call is made once more.
+type tableGone uint64
+
+func (tableGone) Error() string { return "the table was deleted" }
 
 var calls sync.Pool
 
@@ -100,12 +108,14 @@ func (c *call) run(step func(*call) error) (answered bool) {
 	case errMustWait:
 		c.runAside((*call).begin)
 		return false
-	case errTableGone:
-		if err = errNoTable; !c.tableGone {
-			c.tableGone, c.screened, c.seen, c.out = true, false, false, c.out[:0]
+	}
+	if gone, ok := err.(tableGone); ok {
+		if !slices.Contains(c.gone, gone) {
+			c.gone, c.screened, c.seen, c.out = append(c.gone, gone), false, false, c.out[:0]
 			c.runAside((*call).begin)
 			return false
 		}
+		err = c.stillGone()
 	}
 	if rejected, ok := err.(*failure); ok {
 		c.server.auditor.rejected(c, rejected)

@@ -92,7 +92,7 @@ func holdBack(c *call, parts []*part, misfit *entry) {
 				e.reply = heldBack
 			} else if e != misfit {
 				asking.Add(1)
-				e.compiled.MayRepeat = attemptOf(&c.http.Header) != onlyAttempt
+				e.compiled.MayRepeat = c.attempt() != onlyAttempt
 				refuseWriteUnlessSeen(c, &p.table, e.compiled, misfit.reply, func(reply *wire.Reply) {
 					e.reply = reply
 					asking.Done()

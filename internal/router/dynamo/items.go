@@ -150,7 +150,7 @@ func (c *call) undone(t *table, reply *wire.Reply, write bool) error {
 		return nil
 	case reply.Status == wire.Reply_NO_TABLE:
 		c.server.backend.Forget(t.name, t.id)
-		return errTableGone
+		return tableGone(t.id)
 	case reply.Status != wire.Reply_REFUSED && write:
 		return errWriteUnknown
 	}
@@ -270,7 +270,7 @@ func (c *call) writeItem(kind wire.Write_Kind) error {
 		return err
 	}
 	c.capacity, compiled.Retry = write.Capacity, c.seen
-	if err := identifyWrite(c, &c.table, compiled, id, mayRepeat(c)); err != nil {
+	if err := identifyWrite(c, &c.table, compiled, id); err != nil {
 		return err
 	}
 	return c.send(compiled, (*call).wroteItem)

@@ -43,8 +43,8 @@ var errEarlierTable = &refusal{
 }
 
 // identifyWrite gives a write all that its attempts are told apart by. It fails for what may be a late copy.
-func identifyWrite(c *call, t *table, write *wire.Request, id []byte, mayRepeat bool) error {
-	write.RequestId, write.SignedMs, write.RandomId, write.MayRepeat = id, c.signedMs, isRandomID(c, id), mayRepeat
+func identifyWrite(c *call, t *table, write *wire.Request, id []byte) error {
+	write.RequestId, write.SignedMs, write.RandomId, write.MayRepeat = id, c.signedMs, isRandomID(c, id), mayRepeat(c)
 	return checkEarlier(c, t.EarlierWrites(), write)
 }
 

@@ -15,10 +15,9 @@ import (
 // The first step finds all that can be wrong with it, so that nothing is locked for a request that will be rejected. The Backend then
 // sheds it or sees it through, and the second step words the result.
 type transaction struct {
-	*call
+	multiCall
 	request.Transaction
 	right   Right    // Read or Write
-	parts   []*part  // one for each table
 	actions []action // in the request's order
 }
 
@@ -31,13 +30,14 @@ type action struct {
 var errUnfinishedUpgrade = item.Invalidf(`Transactions need cluster level %d: an operator must finish the upgrade, with "heatsink upgrade --finish"`, level.Transactions)
 
 func transacting(right Right) func(*call) error {
-	return func(c *call) error { return (&transaction{call: c, right: right}).begin() }
+	return func(c *call) error { return (&transaction{multiCall: multiCall{call: c}, right: right}).begin() }
 }
 
 func (t *transaction) begin() (err error) {
 	if err := t.checkLevel(); err != nil {
 		return err
 	}
+	t.hasToken = t.params.HasToken()
 	first, actions := t.params.TransactionOutline()
 	if err := enterMany(t.call, t.right, first, actions, t.mayRepeat()); err != nil {
 		return err
@@ -55,6 +55,9 @@ func (t *transaction) begin() (err error) {
 			return err
 		}
 	}
+	if t.obstacle != nil {
+		return t.recall()
+	}
 	return t.send()
 }
 
@@ -71,10 +74,7 @@ func (t *transaction) checkLevel() error {
 	return nil
 }
 
-// mayRepeat can't go by an SDK's count if there is a token: an application that sends its own again does so in a new call, which counts from 1.
-func (t *transaction) mayRepeat() bool {
-	return t.right == Write && (t.params.HasToken() || mayRepeat(t.call))
-}
+func (t *transaction) mayRepeat() bool { return t.right == Write && mayRepeat(t.call) }
 
 // openTables checks every right before it looks up any table. A ConditionCheck needs the right to write, since it locks its item and spends the write budget.
 func (t *transaction) openTables() error {
@@ -92,7 +92,9 @@ func (t *transaction) openTables() error {
 		at := slices.IndexFunc(t.parts, func(p *part) bool { return p.Table == a.Table })
 		if at < 0 {
 			opened, err := t.open(a.Table, t.right)
-			if err != nil {
+			if t.right == Write && isObstacle(err) {
+				t.obstacle = err
+			} else if err != nil {
 				return err
 			}
 			at, t.parts = len(t.parts), append(t.parts, &part{Part: request.Part{Table: a.Table}, table: opened})
@@ -100,8 +102,14 @@ func (t *transaction) openTables() error {
 		p := t.parts[at]
 		p.entries, t.actions = append(p.entries, &entries[i]), append(t.actions, action{&entries[i], p})
 	}
+	if t.right == Write {
+		t.writesTables = len(t.parts)
+	}
 	work := t.work + t.Work
 	for _, p := range t.parts {
+		if p.obstructed() {
+			continue
+		}
 		if err := weighMany(t.call, &p.table, t.right, work, t.mayRepeat()); err != nil {
 			return err
 		}
@@ -109,30 +117,43 @@ func (t *transaction) openTables() error {
 	return nil
 }
 
+// compile sets aside the parts that have an item which doesn't fit their table.
 func (t *transaction) compile() error {
 	var reasons cancellation
-	var unfit *table
+	var invalid error
+	var unfit []*part
 	for i, a := range t.actions {
+		if a.part.obstructed() {
+			continue
+		}
 		on := &a.part.table
 		var err error
 		if a.compiled, err = t.Actions[i].Compile(on.schema, on.indexes()); err == nil {
 			a.compiled.Hash = on.hash(a.compiled.Key)
-			if slices.ContainsFunc(t.actions[:i], a.sameItem) {
-				return item.Invalid("Transaction request cannot include multiple operations on one item")
+			if !slices.ContainsFunc(t.actions[:i], a.sameItem) {
+				continue
 			}
-			continue
+			err = item.Invalid("Transaction request cannot include multiple operations on one item")
+		} else {
+			_, err = t.Actions[i].Compile(on.schema, on.indexesToBlame())
 		}
-		_, err = t.Actions[i].Compile(on.schema, on.indexesToBlame())
+		if !slices.Contains(unfit, a.part) {
+			unfit = append(unfit, a.part)
+		}
 		if !isKeyMismatch(err.Error()) {
-			return t.misfit(on, err)
+			invalid = cmp.Or(invalid, err)
 		}
 		if reasons == nil {
-			reasons, unfit = make(cancellation, len(t.actions)), on
+			reasons = make(cancellation, len(t.actions))
 		}
 		reasons[i] = reason{code: codeInvalid, message: err.Error()}
 	}
-	if reasons != nil {
-		return t.misfit(unfit, reasons.failure())
+	for _, p := range unfit {
+		err := t.misfit(&p.table, cmp.Or(invalid, error(reasons.failure())))
+		if t.right == Read || !isObstacle(err) {
+			return err
+		}
+		t.obstruct(p, err)
 	}
 	return nil
 }
@@ -146,14 +167,18 @@ func (t *transaction) identify() (err error) {
 	if t.right == Read {
 		return nil
 	}
-	id, repeats := t.Token, t.mayRepeat()
+	t.digest = t.Digest()
+	id := t.Token
 	if id == nil {
 		if id, err = t.requestID(); err != nil {
 			return err
 		}
 	}
 	for _, a := range t.actions {
-		if err := identifyWrite(t.call, &a.part.table, a.compiled, id, repeats); err != nil {
+		if a.part.obstructed() {
+			continue
+		}
+		if err := identifyWrite(t.call, &a.part.table, a.compiled, id); err != nil {
 			return err
 		}
 		tellAge(t.call, placeAttempt(t.call, a.compiled))
@@ -165,6 +190,28 @@ func (t *transaction) identify() (err error) {
 	return nil
 }
 
+// recall answers a transaction that an obstacle keeps from being sent: with an earlier attempt's outcome, if any of its items has one.
+func (t *transaction) recall() error {
+	if err := t.rejectUnlessDecided(); err != nil {
+		return err
+	}
+	decided := t.actions[slices.IndexFunc(t.actions, func(a action) bool { return a.reply != nil })]
+	switch reasons := wire.ReasonsIn(decided.reply.Body); len(reasons) {
+	case 0:
+		t.parts = slices.DeleteFunc(t.parts, (*part).obstructed)
+		t.actions = slices.DeleteFunc(t.actions, func(a action) bool { return a.reply == nil })
+		t.putCommit(true)
+		return nil
+	case len(t.actions):
+		result := &wire.TransactionResult{Status: wire.TransactionResult_CANCELLED}
+		for i, a := range t.actions {
+			result.Parts = append(result.Parts, &wire.TransactionResult_Part{Body: reasons.Explain(i, a.reply.GetBody())})
+		}
+		return cmp.Or(t.prepareResponse(decided.part.table.writtenFlow(), result.SizeVT()), whyCancelled(result, true))
+	}
+	return errOtherRecord
+}
+
 func (t *transaction) send() error {
 	tables, requests := make([]Table, len(t.actions)), make([]*wire.Request, len(t.actions))
 	for i, a := range t.actions {
@@ -172,7 +219,7 @@ func (t *transaction) send() error {
 	}
 	t.leaveLane()
 	t.mayWait, t.table, t.call.conclude = false, t.parts[0].table, t.conclude
-	t.server.backend.Transact(tables, requests, t.Digest(), t.deadline(), t.clientGone, t.replied)
+	t.server.backend.Transact(tables, requests, t.digest, t.deadline(), t.clientGone, t.replied)
 	return errSent
 }
 

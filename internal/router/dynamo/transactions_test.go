@@ -38,18 +38,24 @@ func (f *fakeCluster) Transact(tables []Table, requests []*wire.Request, digest 
 		state, _ := tables[i].(*fakeTable).partitions.Get(r.Hash)
 		stored, _ := f.disk.Get(partition.Place(state.Desc.Table, r.Hash, r.Key))
 		e := partition.Evaluation{Outcome: partition.Get(stored)}
+		e.Units *= wire.TransactionPrice
 		var write wire.Write
 		var written wire.WriteResult
 		if r.Kind == wire.Request_WRITE {
+			r.Step = &wire.Step{Digest: digest}
 			e = partition.BasisOf(state, 0).Evaluate(f.disk, r, stored, math.MaxUint32, math.MaxInt32)
 			_, _, result.Replayed = write.UnmarshalVT(r.Body), written.UnmarshalVT(e.Body), e.Command == nil
+		}
+		if e.Refusal != 0 {
+			go answer(&wire.Reply{Status: wire.Reply_REFUSED, Refusal: e.Refusal})
+			return
 		}
 		if written.Status != wire.WriteResult_OK {
 			result.Status = wire.TransactionResult_CANCELLED
 		} else if e.Command != nil && write.Kind != wire.Write_CHECK {
 			partition.Apply(batch, state, &wire.Command{Kind: &wire.Command_Write{Write: e.Command}})
 		}
-		result.Parts = append(result.Parts, &wire.TransactionResult_Part{Body: e.Body, Units: wire.TransactionPrice * e.Units})
+		result.Parts = append(result.Parts, &wire.TransactionResult_Part{Body: e.Body, Units: e.Units})
 	}
 	if result.Status == wire.TransactionResult_COMMITTED {
 		batch.Commit()

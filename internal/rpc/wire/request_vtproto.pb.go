@@ -130,6 +130,7 @@ func (m *Request) CloneVT() *Request {
 	r.RandomId = m.RandomId
 	r.Bar = m.Bar
 	r.BarAnyDate = m.BarAnyDate
+	r.BarUnpaid = m.BarUnpaid
 	r.Digest = m.Digest
 	r.ExpectsLock = m.ExpectsLock
 	r.Step = m.Step.CloneVT()
@@ -592,6 +593,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.Hurried != that.Hurried {
+		return false
+	}
+	if this.BarUnpaid != that.BarUnpaid {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1076,6 +1080,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BarUnpaid {
+		i--
+		if m.BarUnpaid {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Hurried {
 		i--
@@ -2026,6 +2042,9 @@ func (m *Request) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Hurried {
+		n += 3
+	}
+	if m.BarUnpaid {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3718,6 +3737,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Hurried = bool(v != 0)
+		case 600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BarUnpaid", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BarUnpaid = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

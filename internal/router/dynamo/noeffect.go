@@ -1,0 +1,228 @@
+package dynamo
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"heatsink/internal/data/item"
+	"heatsink/internal/rpc/wire"
+)
+
+// An application sees only its last attempt at a write. This file decides what must be known of the others before it hears "no effect":
+//
+//	answer                            speaks for            needs
+//	503                               this attempt          nothing
+//	throttled                         the attempts so far   an inquiry, if the call mayRepeat
+//	rejected, cancelled, unprocessed  all: nobody retries   a result on record under the ID, or else ruleOut
+//
+// Input that no table would take needs nothing either, since every attempt has the same. Package routing makes the
+// inquiries for the refusals that it meets, when a request has MayRepeat. See journal/bug-d96-rejected-after-an-effect.md.
+
+// insistencePause is how long a probe that was refused waits to be sent again.
+const insistencePause = 100 * time.Millisecond
+
+// mayRepeat reports whether the client of a write may have made an earlier attempt. Whoever sets its own ID doesn't tell.
+func mayRepeat(c *call) bool {
+	attempt := c.attempt()
+	return attempt == laterAttempt || attempt == anyAttempt
+}
+
+// refuseUnlessSeen ends a call for one item with c.shed, which is a refusal over a limit. If it is a write
+// that may be a retry, it first asks the leader about its ID, having decoded only the key.
+func refuseUnlessSeen(c *call, keyParam string) error {
+	if !c.shed.write || !mayRepeat(c) {
+		return &c.shed
+	}
+	key := c.params.PrimaryKey(keyParam, c.table.schema)
+	id, err := c.requestID()
+	if key == nil || err != nil { // no attempt can have been valid
+		return &c.shed
+	}
+	c.leaveLane()
+	c.mayWait = false
+	inquiry := &wire.Request{Kind: wire.Request_INQUIRY, Hash: c.table.hash(key), Key: key, RequestId: id}
+	c.table.Send(placeAttempt(c, inquiry), c.deadline(), nil, func(reply *wire.Reply) {
+		c.resume(func(c *call) error {
+			if c.seen = reply.Status == wire.Reply_DONE; c.seen {
+				return errMustWait // and so it begins again
+			} else if reply.Refusal.OverALimit() {
+				return &c.shed
+			}
+			return c.undone(&c.table, reply, false)
+		})
+	})
+	return errSent
+}
+
+// refuseWriteUnlessSeen is the same for an entry of a batch.
+func refuseWriteUnlessSeen(c *call, t *table, write *wire.Request, refusal *wire.Reply, answer func(*wire.Reply)) {
+	if !write.MayRepeat {
+		answer(refusal)
+		return
+	}
+	t.Send(wire.InquiryAbout(placeAttempt(c, write)), c.deadline(), nil, func(reply *wire.Reply) {
+		if write.Retry = reply.Status == wire.Reply_DONE; write.Retry {
+			sendFor(c, t, write, answer)
+		} else if reply.Refusal.OverALimit() {
+			answer(refusal)
+		} else {
+			answer(reply)
+		}
+	})
+}
+
+// isObstacle takes the error of opening a table, or of fitting items to it. An obstacle is a reason for a rejection that other
+// attempts may not meet: a table can be deleted, or made again with other keys, while the call's effects last in its other tables.
+func isObstacle(err error) bool {
+	if f, ok := err.(*failure); ok {
+		return f == errNoTable || f.kind == kindCancelled
+	}
+	_, misfit := err.(item.Invalid)
+	return misfit
+}
+
+// obstruct sets a part aside. No attempt can have written to whatever table has its name now, so none is asked about it.
+func (c *multiCall) obstruct(p *part, obstacle error) {
+	p.table, c.obstacle = table{}, cmp.Or(c.obstacle, obstacle)
+}
+
+func (p *part) obstructed() bool { return p.table.Table == nil }
+
+// rejectUnlessDecided takes a call of which nothing has been sent. It returns the obstacle, once no attempt can have had an effect.
+// If it returns nil, an earlier attempt was decided, and some entries have that one's results for their replies.
+func (c *multiCall) rejectUnlessDecided() error {
+	var entries []*entry
+	for _, p := range c.parts {
+		for _, e := range p.entries {
+			e.err, entries = c.obstacle, append(entries, e)
+		}
+	}
+	if err := c.ruleOut(); err != nil || slices.ContainsFunc(entries, func(e *entry) bool { return e.reply != nil }) {
+		return err
+	}
+	return c.obstacle
+}
+
+// stillGone is the answer to a call whose table's nodes say that it was deleted, though control still has it.
+func (c *call) stillGone() error {
+	if c.writesTables > 1 && c.attempt() != onlyAttempt {
+		return errChangingTable
+	}
+	return errNoTable
+}
+
+var (
+	errChangingTable = &refusal{reason: wire.Refusal_UNREACHABLE, detail: "One of the call's tables is being deleted or replaced just now"}
+	errOtherRecord   = errUnknown("The call can't be made now, and one of its items has another result under its request ID. An earlier attempt may have taken effect")
+)
+
+// ruleOut returns nil once every entry's fate holds for all attempts. Each that has no result, whether it was refused or never sent,
+// is barred at its leader: no attempt that is still on its way will write it. If the leader has the ID's result instead,
+// that becomes the entry's reply, and an entry that was written loses its error.
+//
+// Its error is fit to be the answer if this attempt has sent nothing.
+func (c *multiCall) ruleOut() error {
+	if c.attempt() == onlyAttempt {
+		return nil
+	}
+	c.leaveLane()
+	type question struct {
+		*entry
+		table  *table
+		answer *wire.Reply
+	}
+	var questions []*question
+	var asking sync.WaitGroup
+	for _, p := range c.parts {
+		for _, e := range p.entries {
+			if p.obstructed() || e.reply.GetStatus() == wire.Reply_DONE {
+				continue
+			}
+			q := &question{e, &p.table, e.reply}
+			questions = append(questions, q)
+			if e.reply.GetStatus() != wire.Reply_NO_TABLE {
+				asking.Add(1)
+				sendBar(q.table, c.bar(e), c.deadline(), func(reply *wire.Reply) {
+					q.answer = reply
+					asking.Done()
+				})
+			}
+		}
+	}
+	asking.Wait()
+	var gone *table
+	for _, q := range questions {
+		var err error
+		switch {
+		case q.answer.Status != wire.Reply_NO_TABLE:
+			err = cmp.Or(c.undone(q.table, q.answer, false), q.learn(q.answer))
+		case q.table != gone:
+			gone, err = q.table, c.ruleOutSuccessor(q.table)
+		}
+		if refused, ok := err.(*refusal); ok && refused.reason.OverALimit() { // which would say that nothing was written
+			return &refusal{reason: wire.Refusal_BUSY}
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// bar returns the probe that stops an entry's attempts up to this one's date. An SDK's dates can go back, since it sets
+// its clock by the answers that it gets. But it takes a new ID for each call, so under its ID any date can be barred.
+func (c *multiCall) bar(e *entry) *wire.Request {
+	write := e.compiled
+	return &wire.Request{
+		Kind: wire.Request_PROBE, Hash: write.Hash, Key: write.Key, RequestId: write.RequestId, SignedMs: write.SignedMs, RandomId: write.RandomId,
+		Bar: barFor(e.reply.GetRefusal()), BarAnyDate: c.attempt() != anyAttempt, BarUnpaid: e.reply == nil,
+		Digest: cmp.Or(c.digest, wire.WriteDigest(write.Body)),
+	}
+}
+
+// learn takes the answer to an entry's bar, which is empty if the bar was logged.
+func (e *entry) learn(answer *wire.Reply) error {
+	switch result := resultIn(answer); {
+	case len(answer.Body) == 0:
+	case result.Status == wire.WriteResult_WRITTEN:
+		e.reply, e.err = answer, nil
+	case len(result.Reasons) > 0:
+		e.reply = answer
+	case result.Misfit:
+	case result.Status == wire.WriteResult_INVALID: // its ID or its date can't be used, and the message says what that leaves open
+		return rejection(kindValidation, result.Message)
+	default:
+		return errOtherRecord
+	}
+	return nil
+}
+
+// ruleOutSuccessor takes a table that has been deleted. If another has taken its name, an attempt may have written to that one.
+func (c *multiCall) ruleOutSuccessor(gone *table) error {
+	c.server.backend.Forget(gone.name, gone.id)
+	if _, err := c.open(gone.name, Write); err != error(errNoTable) {
+		return cmp.Or(err, error(errChangingTable))
+	}
+	return nil
+}
+
+// sendBar insists for as long as the call may last. A hot key's bar is turned away as its other requests are, and giving up
+// would spare nobody: the client would have to send the whole batch again. An unpaid bar is refused only in a flood, whose calls must not wait.
+func sendBar(t *table, probe *wire.Request, deadline time.Time, answer func(*wire.Reply)) {
+	t.Send(probe.CloneVT(), deadline, nil, func(reply *wire.Reply) {
+		if reply.Status == wire.Reply_REFUSED && !probe.BarUnpaid && time.Until(deadline) >= 2*insistencePause {
+			time.AfterFunc(insistencePause, func() { sendBar(t, probe, deadline, answer) })
+		} else {
+			answer(reply)
+		}
+	})
+}
+
+// barFor returns what a barred attempt is to be told. A router that hears "unreachable" from a leader looks for another until its time is up.
+func barFor(cause wire.Refusal) wire.Refusal {
+	if cause == wire.Refusal_UNREACHABLE {
+		return wire.Refusal_BUSY
+	}
+	return cmp.Or(cause, wire.Refusal_BUSY)
+}

@@ -1,0 +1,105 @@
+package dynamo
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"heatsink/internal/rpc/wire"
+)
+
+const (
+	putSwordEntry = `{'PutRequest':{'Item':{'pk':{'S':'bob'},'sk':{'N':'1'}}}}`
+	twoTables     = `{'ReturnItemCollectionMetrics':'SIZE','RequestItems':{'bags':[` + putSwordEntry + `],'players':[` + putAnnEntry + `]}}`
+	firstPurchase = `{'ClientRequestToken':'first','ReturnItemCollectionMetrics':'SIZE',` + purchase + `}`
+)
+
+// withObstacles runs a test for each way in which "bags" can come to reject a call. Obstruct returns a function that undoes that.
+func withObstacles(t *testing.T, test func(d *door, obstruct func() (undo func()))) {
+	for name, change := range map[string]func(*door){
+		"deleted":                  func(d *door) { delete(d.tables, "bags") },
+		"made again with new keys": func(d *door) { d.addTable(3, "bags", &wire.KeyAttribute{Name: "slot", Type: "S"}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := openDoor(t)
+			bags := d.tables["bags"]
+			test(d, func() func() {
+				d.with(func() { change(d) })
+				return func() { d.with(func() { d.tables["bags"] = bags }) }
+			})
+		})
+	}
+}
+
+func TestABatchThatHasWrittenIsNotRejectedForAnotherTable(t *testing.T) {
+	withObstacles(t, func(d *door, obstruct func() func()) {
+		d.call("BatchWriteItem", twoTables, ownIDHeader, "mine").is(`{'UnprocessedItems':{}}`)
+		obstruct()
+		d.call("BatchWriteItem", twoTables, ownIDHeader, "mine").is(`{'UnprocessedItems':{'bags':[` + putSwordEntry + `]}}`)
+	})
+}
+
+func TestATableThatIsDeletedDuringABatchLeavesItsItemsUnprocessed(t *testing.T) {
+	d := openDoor(t)
+	d.interceptWith(func(r *wire.Request) *wire.Reply {
+		if r.Hash != hashOf("bob") {
+			return nil
+		}
+		delete(d.tables, "bags")
+		return &wire.Reply{Status: wire.Reply_NO_TABLE}
+	})
+	d.call("BatchWriteItem", twoTables, ownIDHeader, "mine").is(`{'UnprocessedItems':{'bags':[` + putSwordEntry + `]}}`)
+}
+
+func TestACommitOutlastsOneOfItsTables(t *testing.T) {
+	withObstacles(t, func(d *door, obstruct func() func()) {
+		d.call("PutItem", putAnn).is(`{}`)
+		d.call("TransactWriteItems", firstPurchase).is(`{}`)
+		obstruct()
+		d.call("TransactWriteItems", firstPurchase).is(`{}`)
+		d.call("TransactWriteItems", `{'ClientRequestToken':'first','TransactItems':[{'Delete':{`+sword+`}},`+takeGold+`]}`).
+			fails(500, "InternalServerError", "another result")
+	})
+}
+
+func TestACancellationOutlastsOneOfItsTables(t *testing.T) {
+	withObstacles(t, func(d *door, obstruct func() func()) {
+		obstruct()
+		d.interceptWith(func(*wire.Request) *wire.Reply {
+			return &wire.Reply{Status: wire.Reply_DONE, Body: wire.Reasons{byte(wire.WriteResult_CONDITION_FAILED), 0}.Record(nil)}
+		})
+		d.call("TransactWriteItems", firstPurchase).fails(400, "TransactionCanceledException", "[ConditionalCheckFailed, None]")
+	})
+}
+
+func TestNoDelayedAttemptAppliesAfterARejection(t *testing.T) {
+	for call, body := range map[string]string{"BatchWriteItem": twoTables, "TransactWriteItems": firstPurchase} {
+		t.Run(call, func(t *testing.T) {
+			withObstacles(t, func(d *door, obstruct func() func()) {
+				d.call("PutItem", putAnn).is(`{}`)
+				undo := obstruct()
+				if rejected := d.call(call, body, ownIDHeader, "mine"); rejected.status != http.StatusBadRequest {
+					d.t.Errorf("got %d %s", rejected.status, rejected.body)
+				}
+				undo()
+				d.skew = -time.Minute
+				d.call(call, body, ownIDHeader, "mine")
+				d.call("GetItem", getAnn).is(`{'Item':{'pk':{'S':'ann'},'gold':{'N':'1'}}}`)
+			})
+		})
+	}
+}
+
+func TestACallIsNotRejectedWhileItsOtherItemsCannotBeAsked(t *testing.T) {
+	withObstacles(t, func(d *door, obstruct func() func()) {
+		obstruct()
+		d.interceptWith(func(r *wire.Request) *wire.Reply {
+			if r.Bar == 0 {
+				return nil
+			}
+			return hotKeyReply
+		})
+		d.call("BatchWriteItem", twoTables, ownIDHeader, "mine").fails(503, "ServiceUnavailable", "")
+		d.call("TransactWriteItems", firstPurchase).fails(503, "ServiceUnavailable", "")
+	})
+}
