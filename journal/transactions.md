@@ -19,7 +19,7 @@ An *attempt* is one run of it. It has a random number and an *epoch*, which is t
 3. **Commit** gives each lock its effect and removes it. **Abort** only removes it. Neither passes admission, and both may use the disks' reserves.
 4. **Forget.** Once every commit has been acknowledged, the anchor deletes the commitment.
 
-A transaction within one partition is step 2 alone. If a prepared item's condition is false, step 2 only looks at its items, and the aborts record the failure.
+A transaction within one partition is step 2 alone. If a condition is false, step 2 [decides a cancellation](cancellations.md) in the same way.
 
 If a lock is a second old, its leader asks the anchor ([later, for a large transaction that nobody waits for](checking-transactions.md#large-transactions-could-never-commit)). The anchor answers *committed* if it has the commitment. Otherwise it first logs an epoch above the attempt's, and then answers *aborted*.
 If a commitment is two seconds old, the anchor asks each lock's leader whether the lock has gone. Nodes find each other by the addresses in the lock, or else by asking around. Control has no part.

@@ -82,7 +82,7 @@ func (c *multiCall) compilePart(p *part, right Right) (err error) {
 	return nil
 }
 
-// sendAll sends the entries side by side, so that none waits for another.
+// sendAll sends the entries side by side, so that none waits for another. None is sent twice, or a refusal could replace its result.
 func (c *call) sendAll(parts []*part) {
 	if c.costly() {
 		entries := 0
@@ -95,8 +95,10 @@ func (c *call) sendAll(parts []*part) {
 	var sending sync.WaitGroup
 	for _, p := range parts {
 		for _, e := range p.entries {
-			sending.Add(1)
-			c.sendEntry(&p.table, e, sending.Done)
+			if e.reply == nil {
+				sending.Add(1)
+				c.sendEntry(&p.table, e, sending.Done)
+			}
 		}
 	}
 	c.leaveLane()

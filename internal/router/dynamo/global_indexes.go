@@ -60,7 +60,7 @@ func (p *pager) openIndex() (err error) {
 
 // sendWrites has a batch rejected whole if one of its items doesn't fit a global index. The router's list of those
 // may be out of date, so it doesn't decide that itself: it sends the item ahead of the others, and lets its leader judge.
-// If that takes it after all, the batch goes on, and the item's request ID keeps it from being written twice.
+// If that takes it after all, the rest of the batch follows.
 func sendWrites(c *call, parts []*part) error {
 	for _, p := range parts {
 		e := firstMisfit(p)

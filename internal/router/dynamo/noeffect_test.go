@@ -103,3 +103,19 @@ func TestACallIsNotRejectedWhileItsOtherItemsCannotBeAsked(t *testing.T) {
 		d.call("TransactWriteItems", firstPurchase).fails(503, "ServiceUnavailable", "")
 	})
 }
+
+// The router still lists an index that the item doesn't fit, so it sends that item first. Its leader writes it, and then has no tokens left.
+func TestAnItemThatWasWrittenAheadOfItsBatchIsNotCalledThrottled(t *testing.T) {
+	d, writes := openGuilds(t, false), 0
+	d.interceptWith(func(r *wire.Request) *wire.Reply {
+		if r.Kind == wire.Request_WRITE {
+			writes++
+		}
+		if r.Kind == wire.Request_WRITE && writes > 1 {
+			return hotKeyReply
+		}
+		return nil
+	})
+	d.call("BatchWriteItem", `{'RequestItems':{'players':[`+putAnnEntry+`,{'PutRequest':{'Item':{'pk':{'S':'bob'},'guild':{'N':'7'}}}}]}}`, ownIDHeader, "mine").
+		is(`{'UnprocessedItems':{'players':[` + putAnnEntry + `]}}`)
+}
