@@ -54,3 +54,14 @@ func TestTheTestsOfKnownIssuesAreMarked(t *testing.T) {
 		}
 	}
 }
+
+func TestTheReadmeListsJustTheKnownIssues(t *testing.T) {
+	_, section, _ := strings.Cut(read(t, "README.md")["README.md"], "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	named, listed := matches(`\b([DFHK]\d+|S\d\d)\b`, section), labelsOf(strings.Join(knownIssues(t), "\n")) // S3 is no bug
+	for _, bug := range slices.Concat(named, listed) {
+		if !slices.Contains(named, bug) || !slices.Contains(listed, bug) {
+			t.Errorf("%s is in only one of README.md and docs/known-issues.md", bug)
+		}
+	}
+}

@@ -297,6 +297,104 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [F29](bug-f29-just-over-the-budget.md) | steady keys that stay just over a budget wait for seconds | **open** |
 | [F44](bug-f44-wasted-budgets.md) | transactions over the budget were served a small part of it | **partly open** |
 
+**Found in 0.3**
+
+These pages number the promises as [the independent check](../experiments/README.md) does.
+
+| | what happened | state |
+|---|---|---|
+| [D105](bug-d105-a-failed-listing.md) | control took a folder that it failed to list for an empty one | fixed |
+| [D106](bug-d106-a-member-that-skips-changes.md) | a damaged control process skipped every change, and later served an old catalog | fixed |
+| [D107](bug-d107-a-flipped-bit-in-the-log.md) | a flipped bit in control's log took the catalog back, or emptied it | fixed |
+| [D120](bug-d120-throttled-batch-is-stored.md) | a throttled batch was stored | fixed |
+| [D122](bug-d122-the-type-of-a-deleted-index.md) | a new index got its key's type from one that had been deleted | fixed |
+| [D123](bug-d123-replicatedz-passes-too-soon.md) | `/replicatedz` let the next zone go too soon | fixed |
+| [D92](bug-d92-a-failed-read-is-an-absent-item.md) | one failed read made an item absent, and the next write destroyed it | fixed |
+| [D93](bug-d93-a-write-past-a-hole.md) | after one failed write, a node wrote past the hole and then gave up its store | fixed |
+| [D94](bug-d94-an-unsynced-manifest.md) | a restart deleted files that the manifest on the disk still needed | fixed |
+| [D95](bug-d95-cancellation-recorded-in-part.md) | a cancellation was recorded only at the items that failed | fixed |
+| [D96](bug-d96-rejected-after-an-effect.md) | a call was rejected for one table, after its effect on another | fixed |
+| [D97](bug-d97-rejected-transaction-commits-later.md) | a transaction that was rejected as too large committed later | fixed |
+| [D98](bug-d98-unprojected-attributes.md) | a global index took attributes that it lacks for missing ones | fixed |
+| [H51](bug-h51-a-first-write-and-a-deleted-index.md) | deleting a global index crashed a partition's nodes, at every restart | fixed |
+| [H52 in control](bug-h52-control-and-a-passing-fault.md) | a failed read passed for damage | fixed |
+| [H52](bug-h52-flaky-reads-cost-the-store.md) | a spell of failing reads made nodes give up intact stores | fixed |
+| [H67](bug-h67-a-failed-read-in-a-rewrite.md) | a failed read in the rewrite of a blob file panicked the node | fixed |
+| [S13](bug-s13-invalid-expressions.md) | invalid expressions took a router's memory and lanes | fixed |
+| [K2](bug-k2-old-catalog-undoes-a-change.md) | an old catalog can undo an acknowledged change to a table | open |
+| [K6](bug-k6-old-catalog-loses-an-access-key.md) | an old catalog loses later access keys, drains and unfinished backups | open |
+| [K17](bug-k17-late-delete-table-deletes-its-successor.md) | after an old catalog, a late `DeleteTable` can delete the next table of that name | open |
+| [K9](bug-k9-an-absent-control-processs-old-catalog.md) | an absent control process's old catalog can win | open |
+| [K4](bug-k4-lost-table-undoes-transactions-elsewhere.md) | deleting a table that has lost its disks undoes acknowledged transactions in other tables | open |
+| [K5](bug-k5-trust-disks-loses-a-write.md) | `trust-disks` and `declare-lost` lose writes if a waiting disk is an old copy | open |
+| [K3](bug-k3-a-sealed-old-disk-can-vote.md) | a sealed old disk can vote after either command | open |
+| [K8](bug-k8-old-disk-with-its-mark-loses-a-write.md) | an old disk passes for the latest if it returns with its mark | open |
+| [K13](bug-k13-no-command-recovers-a-partition-from.md) | no command recovers a partition from its one surviving replica | open |
+| [K7](bug-k7-items-expire-early-if-most-machines.md) | items expire early if most machines reboot with their clocks ahead while the routers are down | open |
+| [K10](bug-k10-a-node-doesnt-notice-a-data.md) | a node doesn't notice a data file that was swapped for a valid one of the same size | open |
+| [D124](bug-d124-schedule-deletes-set-being-restored.md) | a schedule can delete a set that another cluster is restoring | open |
+| [D125](bug-d125-set-deleted-during-restore.md) | a set can be deleted while another cluster restores it | open |
+| [D126](bug-d126-complete-set-lacks-a-table.md) | a complete set can lack a table that was made again during `backup-all` | open |
+| [K12](bug-k12-a-schedule-can-delete-the-sets.md) | a schedule can delete the sets of a cluster whose control folders were copied | open |
+| [K11](bug-k11-an-import-that-is-begun-afresh.md) | an import that is begun afresh can be overwritten by a late batch of the stopped one | open |
+| [D127](bug-d127-resumed-import-skips-verifying.md) | a resumed `import --from` can call a stale copy verified | open |
+| [D132](bug-d132-export-file-escapes-manifest.md) | an import doesn't check a file that has the name of a listed one, in another folder | open |
+| [D99](bug-d99-import-drops-protection-and-tags.md) | `import --from` drops deletion protection and tags if the target table exists | open |
+| [K15](bug-k15-retry-without-id-applies-twice.md) | a retry applies twice if its SDK sends no request ID | open |
+| [K16](bug-k16-repeated-first-attempt-throttled-but-stored.md) | a proxy's repeat of an SDK's first attempt can be throttled, though the write is stored | open |
+| [K18](bug-k18-unprocessed-item-is-written.md) | an item that a batch returned as unprocessed can be written | open |
+| [K21](bug-k21-token-on-other-items-runs-again.md) | a token that is reused on wholly other items runs a second transaction | open |
+| [K32](bug-k32-a-very-late-attempt-can-apply.md) | a very late attempt can apply twice | open |
+| [K19](bug-k19-a-retry-can-apply-twice-across.md) | a retry can apply twice across the upgrade from 0.2 | open |
+| [D102](bug-d102-retries-refused-after-restore.md) | after a restore under the same name, retries get a 503 for ten minutes in place of their results | open |
+| [K14](bug-k14-an-old-catalog-can-briefly-show.md) | an old catalog can briefly show old tags, or a deleted table | open |
+| [D100](bug-d100-empty-s3-listing.md) | one empty listing from S3 gets a whole backup called damaged | open |
+| [D101](bug-d101-deleted-backup-is-written-again.md) | an old catalog writes a deleted backup again, and nothing can delete it | open |
+| [K20](bug-k20-strong-scan-gets-an-old-page.md) | a strong `Scan` can get an old page if its client reuses an invocation ID | open |
+| [K22](bug-k22-botos-resume-token-can-repeat-items.md) | boto's resume token can repeat items if the data changes | open |
+| [D103](bug-d103-valid-transaction-rejected-for-indexes.md) | a sound transaction of 3 MB is rejected on a table with five projecting indexes | open |
+| [D130](bug-d130-wide-transaction-is-rejected.md) | a transaction with over 16,384 placeholders in all is rejected | open |
+| [D104](bug-d104-hashed-tokens-are-rejected.md) | one token in 64 that is made by hashing is rejected for good | open |
+| [D131](bug-d131-repeated-delete-table-is-dated-1970.md) | a repeated `DeleteTable` describes a table of 1970, with no keys | open |
+| [H58](bug-h58-node-cut-from-control-keeps-leading.md) | a node that is cut off from control keeps leading | open |
+| [H54](bug-h54-transactions-on-stored-items-never-finish.md) | a transaction that updates about a dozen stored items of 8 KB is never served | open |
+| [H55](bug-h55-large-transaction-voids-itself.md) | a transaction of about 500 KB can void itself at every attempt | open |
+| [H53](bug-h53-large-transact-get-breaks-link.md) | a transaction on very large items can make a message that no link carries | open |
+| [H56](bug-h56-one-cut-link-stalls-index.md) | one cut link stops a global index, and then its table's writes | open |
+| [H57](bug-h57-lock-outlives-router-across-one-cut-link.md) | one cut link keeps a dead router's lock | open |
+| [H59](bug-h59-node-cut-from-peers-is-never-replaced.md) | a node that its peers can't reach is never replaced, and stops other repairs | open |
+| [H60](bug-h60-one-control-process-empties-a-healthy-zone.md) | a control process that can't reach a healthy zone empties it | open |
+| [H61](bug-h61-slow-reads-keep-the-lead.md) | a node whose disk reads slowly keeps leading, and refuses most requests | open |
+| [H68](bug-h68-stalled-control-keeps-the-lead.md) | a stalled disk under the elected control process can stop control for 32 s or more | open |
+| [H62](bug-h62-no-inodes-no-way-out.md) | with no inodes left, deletes fail and restarts hang | open |
+| [K30](bug-k30-control-cant-recover-from-a-power.md) | control can't recover from a power cut while its best log is on a full disk | open |
+| [H80](bug-h80-full-store-cannot-be-freed.md) | a full store of backups can't be freed while a set is under way | open |
+| [H63](bug-h63-restore-stuck-after-lost-catalog.md) | a restore that an old catalog has missed never resumes, and `status` shows nothing | open |
+| [K31](bug-k31-a-creation-that-an-old-catalog.md) | a creation that an old catalog cuts short stays stuck too | open |
+| [H64](bug-h64-restore-all-hangs-on-a-limit.md) | `restore-all` retries a permanent rejection without end | open |
+| [H69](bug-h69-failed-snapshots-repeat-in-silence.md) | on a file system without hard links, a refill fails again and again in silence | open |
+| [H65](bug-h65-index-backlogs-take-memory.md) | lagging global indexes can take gigabytes of a node's memory | open |
+| [H66](bug-h66-stop-on-stalled-disk-hangs.md) | stopping a node hangs on a stalled disk | open |
+| [K28](bug-k28-a-partition-without-a-majority-keeps.md) | a partition without a majority keeps its transactions' items locked in healthy ones | open |
+| [K23](bug-k23-after-a-reboot-a-majority-with.md) | after a reboot, a majority with intact disks can wait for the others | open |
+| [K29](bug-k29-a-router-that-restarts-while-control.md) | a router that restarts while control is down can't serve | open |
+| [H81](bug-h81-keys-create-tries-one-router.md) | `heatsink keys create` tries only the first of its endpoints | open |
+| [K24](bug-k24-old-catalog-revives-a-revoked-key.md) | after an old catalog, a revoked key can work until control hears from the nodes | open |
+| [S14](bug-s14-one-create-table-fills-the-nodes.md) | one `CreateTable` with 20 global indexes can make 210,000 partitions, and stop other tables | open |
+| [K25](bug-k25-one-nodes-certificate-passes-for-any.md) | one node's certificate passes for any node's | open |
+| [S15](bug-s15-revoked-key-splits-partitions.md) | a revoked key can split partitions until its router hears from control | open |
+| [K26](bug-k26-on-plain-http-a-captured-read.md) | on plain HTTP, a captured read can be replayed for 15 minutes | open |
+| [K27](bug-k27-controls-folder-and-backups-arent-encrypted.md) | control's folder and backups aren't encrypted, and metrics need no key | open |
+| [S16](bug-s16-console-denials-not-audited.md) | denials at the console leave no audit line | open |
+| [F67](bug-f67-a-crowd-of-hot-index-keys.md) | hundreds of hot keys in a global index get half of all other writers refused | open |
+| [F70](bug-f70-a-table-over-both-its-budgets.md) | a table over both its budgets can keep its clients' other tables waiting for 9 s | open |
+| [F68](bug-f68-one-batch-makes-a-player-hot.md) | in a surge, one batch for many items of one key makes that key hot | open |
+| [F69](bug-f69-many-hot-items-in-one-key.md) | with 16 hot items in a key, half of the writes to its quiet items are refused | open |
+| [F62](bug-f62-expiry-spends-index-budget.md) | expiry can spend a global index's budget, so that writes are refused for minutes | open |
+| [F63](bug-f63-conflict-comes-early-after-a-routers-pause.md) | after a router's pause, transactions are cancelled for conflicts without their wait | open |
+| [F65](bug-f65-dearest-page-starves-on-a-tiny-budget.md) | on a tiny budget, a large page can be throttled for over a minute | open |
+| [F64](bug-f64-expiry-rests-too-long.md) | after large items have expired, expiry can rest for two minutes | open |
+
 **Tools**
 
 | | what happened | state |

@@ -45,7 +45,7 @@ spec:
         - {topologyKey: topology.kubernetes.io/zone, maxSkew: 1, whenUnsatisfiable: DoNotSchedule, labelSelector: {matchLabels: {app: heatsink, role: control}}}
       containers:
         - name: control
-          image: heatsink:0.3.0
+          image: heatsink:0.4.0
           args: [control]
           envFrom: [{configMapRef: {name: heatsink}}]
           env:
@@ -106,7 +106,7 @@ spec:
         - {topologyKey: topology.kubernetes.io/zone, maxSkew: 1, whenUnsatisfiable: DoNotSchedule, labelSelector: {matchLabels: {app: heatsink, role: node}}}
       containers:
         - name: node
-          image: heatsink:0.3.0
+          image: heatsink:0.4.0
           args: [node]
           envFrom: [{configMapRef: {name: heatsink}}]
           env:
@@ -165,7 +165,7 @@ spec:
         - {topologyKey: topology.kubernetes.io/zone, maxSkew: 1, whenUnsatisfiable: DoNotSchedule, labelSelector: {matchLabels: {app: heatsink, role: router}}}
       containers:
         - name: router
-          image: heatsink:0.3.0
+          image: heatsink:0.4.0
           args: [router]
           envFrom: [{configMapRef: {name: heatsink}}]
           env:

@@ -1,0 +1,334 @@
+package scripts
+
+import (
+	"testing"
+
+	"heatsink/internal/lab/knownbug"
+)
+
+func TestAnOldCatalogUndoesNoChange(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "K2", shown) {
+		play(t, "bugs/promises/old-catalog-undoes-a-change/run")
+	}
+}
+
+func TestAnOldCatalogLosesNoAccessKey(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "K6", shown) {
+		play(t, "bugs/promises/old-catalog-loses-an-access-key/run")
+	}
+}
+
+func TestALateDeleteTableSparesItsSuccessorAfterAnOldCatalog(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "K17", shown) {
+		play(t, "bugs/promises/late-delete-table-deletes-its-successor/run")
+	}
+}
+
+func TestALostTableUndoesNoTransactionElsewhere(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "K4", shown) {
+		play(t, "bugs/promises/lost-table-undoes-transactions-elsewhere/run")
+	}
+}
+
+func TestTrustDisksLosesNoWrite(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "K5", shown) {
+		play(t, "bugs/promises/trust-disks-loses-a-write/run")
+	}
+}
+
+func TestAnOldDiskWithItsMarkLosesNoWrite(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "K8", shown) {
+		play(t, "bugs/promises/old-disk-with-its-mark-loses-a-write/run")
+	}
+}
+
+func TestAScheduleSparesASetThatIsBeingRestored(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "D124", shown) {
+		play(t, "operator/schedule_deletes_set_being_restored.py")
+	}
+}
+
+func TestASetIsNotDeletedDuringItsRestore(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "D125", shown) {
+		play(t, "operator/set_deleted_during_restore.py")
+	}
+}
+
+func TestACompleteSetLacksNoTable(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "D126", shown) {
+		play(t, "operator/complete_set_lacks_a_table.py")
+	}
+}
+
+func TestAResumedCopyIsVerified(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "D127", shown) {
+		play(t, "operator/resumed_import_skips_verifying.py")
+	}
+}
+
+func TestEveryFileOfAnExportIsChecked(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "D132", shown) {
+		play(t, "operator/export_file_escapes_manifest.py")
+	}
+}
+
+func TestACopyKeepsProtectionAndTags(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "D99", shown) {
+		play(t, "bugs/ops/import-drops-protection-and-tags/run")
+	}
+}
+
+func TestARetryWithoutAnIDDoesNotApplyTwice(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "K15", shown) {
+		play(t, "bugs/promises/retry-without-id-applies-twice/run")
+	}
+}
+
+func TestARepeatedFirstAttemptIsNotThrottledIfStored(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "K16", shown) {
+		play(t, "bugs/promises/repeated-first-attempt-throttled-but-stored/run")
+	}
+}
+
+func TestNoLateAttemptOfAThrottledWriteIsStored(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "D52", shown) {
+		play(t, "bugs/promises/late-attempt-throttled-but-stored/run")
+	}
+}
+
+func TestNoUnprocessedItemIsWritten(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "K18", shown) {
+		play(t, "bugs/promises/unprocessed-item-is-written/run")
+	}
+}
+
+func TestATokenOnOtherItemsIsAMismatch(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "K21", shown) {
+		play(t, "bugs/promises/token-on-other-items-runs-again/run")
+	}
+}
+
+func TestRetriesGetTheirResultsAfterARestore(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "D102", shown) {
+		play(t, "bugs/ops/retries-refused-after-restore/run")
+		play(t, "bugs/promises/retry-after-restore-is-refused/run")
+	}
+}
+
+func TestAnEmptyListingIsNotBelieved(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "D100", shown) {
+		play(t, "bugs/ops/empty-s3-listing/run")
+	}
+}
+
+func TestADeletedBackupIsNotWrittenAgain(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "D101", shown) {
+		play(t, "bugs/ops/deleted-backup-is-written-again/run")
+	}
+}
+
+func TestAStrongScanGetsNoOldPage(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "K20", shown) {
+		play(t, "bugs/promises/strong-scan-gets-an-old-page/run")
+	}
+}
+
+func TestATransactionIsNotRejectedForItsIndexes(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "D103", shown) {
+		play(t, "bugs/access/valid-transaction-rejected-for-indexes/run")
+	}
+}
+
+func TestAWideTransactionIsServed(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "D130", shown) {
+		play(t, "clients/wide_transaction_is_rejected.py")
+	}
+}
+
+func TestHashedTokensAreAccepted(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "D104", shown) {
+		play(t, "bugs/clients/hashed-tokens-are-rejected/run")
+	}
+}
+
+func TestARepeatedDeleteTableDescribesItsTable(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "D131", shown) {
+		play(t, "clients/repeated_delete_table_is_dated_1970.py")
+	}
+}
+
+func TestANodeThatIsCutFromControlStopsLeading(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "H58", shown) {
+		play(t, "bugs/control/node-cut-from-control-keeps-leading/run")
+	}
+}
+
+func TestTransactionsOnStoredItemsFinish(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "H54", shown) {
+		play(t, "bugs/clients/transactions-on-stored-items-never-finish/run")
+		play(t, "bugs/txn/updates-of-larger-items-never-commit/run")
+	}
+}
+
+func TestALargeTransactionDoesNotVoidItself(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "H55", shown) {
+		play(t, "bugs/txn/large-transaction-voids-itself/run")
+	}
+}
+
+func TestNoTransactionOutgrowsALink(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "H53", shown) {
+		play(t, "bugs/access/large-transact-get-breaks-link/run")
+	}
+}
+
+func TestOneCutLinkStallsNoIndex(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "H56", shown) {
+		play(t, "bugs/index/one-cut-link-stalls-index/run")
+	}
+}
+
+func TestNoLockOutlivesItsRouterAcrossOneCutLink(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "H57", shown) {
+		play(t, "bugs/txn/lock-outlives-router-across-one-cut-link/run")
+	}
+}
+
+func TestANodeThatIsCutFromItsPeersIsReplacedAndAvoided(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "H59", shown) {
+		play(t, "bugs/control/node-cut-from-peers-is-never-replaced/run")
+		play(t, "bugs/control/repairs-stick-on-an-unreachable-node/run")
+	}
+}
+
+func TestControlEmptiesNoHealthyZone(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "H60", shown) {
+		play(t, "bugs/control/one-control-process-empties-a-healthy-zone/run")
+	}
+}
+
+func TestANodeWithSlowReadsHandsOver(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "H61", shown) {
+		play(t, "bugs/disk/slow-reads-keep-the-lead/run")
+	}
+}
+
+func TestAStalledControlProcessHandsOver(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "H68", shown) {
+		play(t, "bugs/libraries/stalled-control-keeps-the-lead/run")
+	}
+}
+
+func TestADiskWithNoInodesCanBeFreed(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "H62", shown) {
+		play(t, "bugs/disk/no-inodes-no-way-out/run")
+	}
+}
+
+func TestAFullStoreOfBackupsCanBeFreed(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "H80", shown) {
+		play(t, "operator/full_store_cannot_be_freed.py")
+	}
+}
+
+func TestARestoreResumesAfterALostCatalog(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "H63", shown) {
+		play(t, "bugs/ops/restore-stuck-after-lost-catalog/run")
+	}
+}
+
+func TestRestoreAllEndsAtALimit(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "H64", shown) {
+		play(t, "bugs/ops/restore-all-hangs-on-a-limit/run")
+	}
+}
+
+func TestARefillNeedsNoHardLinks(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "H69", shown) {
+		play(t, "bugs/libraries/failed-snapshots-repeat-in-silence/run")
+	}
+}
+
+func TestBacklogsOfIndexesTakeBoundedMemory(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "H65", shown) {
+		play(t, "bugs/index/index-backlogs-take-memory/run")
+	}
+}
+
+func TestAStopEndsOnAStalledDisk(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "H66", shown) {
+		play(t, "bugs/disk/stop-on-stalled-disk-hangs/run")
+	}
+}
+
+func TestKeysCreateTriesEveryRouter(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "H81", shown) {
+		play(t, "operator/keys_create_tries_one_router.py")
+	}
+}
+
+func TestAnOldCatalogRevivesNoRevokedKey(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "K24", shown) {
+		play(t, "bugs/promises/old-catalog-revives-a-revoked-key/run")
+	}
+}
+
+func TestOneCreateTableCannotFillTheNodes(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "S14", shown) {
+		play(t, "bugs/access/one-create-table-fills-the-nodes/run")
+	}
+}
+
+func TestARevokedKeySplitsNothing(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "S15", shown) {
+		play(t, "bugs/access/revoked-key-splits-partitions/run")
+	}
+}
+
+func TestDenialsAtTheConsoleAreAudited(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "S16", shown) {
+		play(t, "bugs/access/console-denials-not-audited/run")
+	}
+}
+
+func TestACrowdOfHotIndexKeysCostsOnlyItself(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "F67", shown) {
+		play(t, "bugs/heat/a-crowd-of-hot-index-keys/run")
+	}
+}
+
+func TestOneBatchMakesNoPlayerHot(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "F68", shown) {
+		play(t, "bugs/heat/one-batch-makes-a-player-hot/run")
+	}
+}
+
+func TestHotItemsSpareTheQuietOnesOfTheirKey(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "F69", shown) {
+		play(t, "bugs/heat/many-hot-items-in-one-key/run")
+	}
+}
+
+func TestExpirySparesAnIndexsBudget(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "F62", shown) {
+		play(t, "bugs/index/expiry-spends-index-budget/run")
+	}
+}
+
+func TestAConflictWaitsAfterARoutersPause(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "F63", shown) {
+		play(t, "bugs/promises/conflict-comes-early-after-a-routers-pause/run")
+	}
+}
+
+func TestTheDearestPageIsServedOnATinyBudget(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "F65", shown) {
+		play(t, "bugs/clients/dearest-page-starves-on-a-tiny-budget/run")
+	}
+}
+
+func TestExpiryDoesNotRestTooLong(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "F64", shown) {
+		play(t, "bugs/index/expiry-rests-too-long/run")
+	}
+}

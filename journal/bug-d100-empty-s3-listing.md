@@ -1,0 +1,24 @@
+# D100: one empty listing from S3 gets a whole backup called damaged
+
+**Found by** an independent tester of the operator's tools, at `abcc0f6f`. Lines of code are of that commit.
+
+This reproduces lead 3 of the review.
+
+**Kind:** wrong answer.
+
+**Promise:** P24, and `docs/backups.md`, where that `ValidationException` means that a file is missing or cut short.
+
+**Takes:** a store, or a proxy before it, that answers one `ListObjectsV2` with a 200 and an empty body.
+
+**Expected:** the listing is tried again, as after a 500.
+
+**Got:**
+
+- `RestoreTableFromBackup` of a whole backup is rejected with a 400, "the backup is damaged: … is missing", which tells the caller not to retry.
+- `DeleteBackup` succeeds and the backup leaves the list, but all its files stay in the bucket, where no call reaches them.
+
+**Runs:** 3 of 3, on a mock store. The control, with a 500 instead, passed (1 run).
+
+**Cause:** `s3Bucket.List` (`internal/backup/bucket/s3.go:112`) takes a missing `IsTruncated` for false. `checkWhole` and `deleteData` (`internal/backup/archive/archive.go`) act on what is absent.
+
+**It is open.** No fix has been tried. `TestAnEmptyListingIsNotBelieved` shows it.

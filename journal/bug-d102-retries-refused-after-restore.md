@@ -1,0 +1,19 @@
+# D102: after a restore under the same name, retries get a 503 for ten minutes in place of their results
+
+**Found by** an independent tester of the operator's tools, at `abcc0f6f`. Lines of code are of that commit.
+
+**Kind:** broken promise. Nothing applies twice unless the client gives up and takes a new ID.
+
+**Promise:** `docs/reference.md`: a write that is sent again under its ID "gets the first result". `journal/backups.md`: "a restored table knows the request IDs of the backup's last 26 to 52 minutes, and refuses late copies of *other* writes". `docs/backups.md` and the changelog admit refused retries only for backups of 0.2. See P93.
+
+**Takes:** plain use, all on 0.3. Write under an ID, back up, delete the table, restore it under its name in the same cluster, and retry the write with a fresh signature.
+
+**Expected:** the first result, which the restored table has on record.
+
+**Got:** 503, "The write may be a late copy … or a retry of one that this table was restored with", on every attempt. In the one long run (`WAIT=900`) that lasted 600 s, which is all the time for which an ID is promised. New IDs are served.
+
+**Runs:** 3 of 3. The control, which restores into a new cluster, gave the first result at once (1 run).
+
+**Cause:** `barredIn` (`internal/control/controller/earlier_writes.go:160-161`) extends the bar on the deleted table's listed writes by `RetrySpanMs` for every restored table. Its comment gives 0.2's backups as the reason, but it doesn't test for one. The router refuses (`internal/router/dynamo/origin.go:41`) before the partition can look up the record.
+
+**It is open.** No fix has been tried. `TestRetriesGetTheirResultsAfterARestore` shows it.

@@ -1,0 +1,19 @@
+# K2: an old catalog can undo an acknowledged change to a table
+
+The documents had called this a limit. **Shown on real processes by** an independent tester of the promises, at `abcc0f6f`. Lines of code are of that commit.
+
+**Kind:** lost data.
+
+**Promise:** P62 and P41.
+
+**What it takes:** nodes are cut from control, `UpdateTable` raises the budgets from 10 to 99 and gets a 200, and control's folders go back to a copy.
+
+**Expected:** budgets of 99, or no 200.
+
+**Got:** the table is `ACTIVE` with budgets of 10.
+
+**Runs:** 3 of 3. The control, in which there is no cut, passed 2 of 2.
+
+**Cause:** control answers after `settleWait` (`internal/control/service.go:32`), whether or not any partition has logged the change.
+
+**It is open.** No fix has been tried. `TestAnOldCatalogUndoesNoChange` shows it.
