@@ -191,7 +191,7 @@ The [changelog](../CHANGELOG.md) says what a user gains and must do. This is the
 
 | for operators | what to do |
 |---|---|
-| [More reboots cause a wait](../docs/known-issues.md#waits-that-are-deliberate): after a power cut nodes serve only once control does, and an empty node at a dead one's address no longer counts as `declare-lost`. | Start control, or run `trust-disks`. |
+| [More reboots cause a wait](../docs/promises.md#waits): after a power cut nodes serve only once control does, and an empty node at a dead one's address no longer counts as `declare-lost`. | Start control, or run `trust-disks`. |
 | `trust-disks` covers only running processes, and exits 1 if it may have missed a node. | Run it again once they are up. |
 | After control's machines have rebooted, no table can be created while two nodes or more are down. | Bring them back, or `remove` or `declare-lost` them. |
 | `status --check` also fails while a backup or restore is held up, or a partition has two replicas in one zone of three or more. | Expect to wait longer between zones. |
