@@ -16,6 +16,8 @@ A bad sector lasts, and must not keep the cluster down. The options:
 | Give the log up after some seconds | A fault of shared storage can outlast any limit, and the first process to recover would then found. |
 | **After 5 s, do without the log if a majority can read theirs** | Chosen. The folder is kept. |
 
+Failing each of about 300 calls in turn then found one more case. If etcd's start fails midway it leaves its database locked, and our wait for that lock passed for damage. The process now starts afresh (`TestAStartThatFailsMidwayLeavesTheCatalogUsable`).
+
 **Cost.** One unreadable log delays control's return from a power cut by 5 s.
 
 **Tests.** `TestALogThatCannotBeReadIsDoneWithoutOnlyBesideASoundMajority`, and `TestNoFailedCallCostsTheCatalog`.

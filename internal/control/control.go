@@ -90,7 +90,7 @@ func Run(ctx context.Context, cfg Config) error {
 	server := link.NewServer(link.AsOneOf(cfg.Control, cfg.Advertise, keys.TLS(secrets.Roles...)), grpc.UnaryInterceptor(relay.intercept))
 	member, err := catalog.New(catalog.Config{
 		Dir: cfg.Dir, Listen: cfg.Listen, Advertise: cfg.Advertise, Controls: cfg.Control, Secrets: keys, TrustDisk: cfg.TrustDisk,
-		Mark: cfg.Mark.Path(keys.ClusterID, cfg.Advertise), Remedy: func() string { return link.Remedy(secrets.OperatorFolder(cfg.Secrets), cfg.Advertise) }, OutOfRoom: outOfRoom,
+		Mark: cfg.Mark.Path(keys.ClusterID, cfg.Advertise), Remedy: func() string { return link.Remedy(secrets.OperatorFolder(cfg.Secrets), cfg.Advertise) }, StartAfresh: abandonEtcd,
 	}, server)
 	if err != nil {
 		return err
@@ -149,9 +149,9 @@ func awaitRotation(ctx context.Context, cfg Config, keys *secrets.Secrets) bool 
 	return keys.Next(ctx) && wait.For(ctx, time.Duration(turn)*restartGap)
 }
 
-// outOfRoom starts afresh, to wait for room and then resume.
-func outOfRoom() {
-	slog.Error("the disk is full; starting afresh, to resume when there is room")
+// abandonEtcd starts afresh, to resume once the disk allows.
+func abandonEtcd(why string) {
+	slog.Error(why + "; starting afresh")
 	time.Sleep(time.Second) // a disk can seem to have room and still refuse writes
 	slog.Error("could not start afresh", "err", startAfresh())
 }

@@ -191,3 +191,19 @@ func TestALogThatCannotBeReadIsDoneWithoutOnlyBesideASoundMajority(t *testing.T)
 		t.Errorf("the log that stays unreadable isn't kept: %v", err)
 	}
 }
+
+// After that failure etcd keeps its database locked.
+func TestAStartThatFailsMidwayLeavesTheCatalogUsable(t *testing.T) {
+	t.Parallel()
+	r, disks := startOnFailingDisks(t, 1)
+	m := r.controls[0]
+	r.addKeys(3)
+	m.Kill()
+	var failed atomic.Bool
+	disks[m].fail(func(path string) bool { return strings.HasSuffix(path, "wal/.touch") && !failed.Swap(true) })
+	r.supervise()
+	r.wantAllKeys()
+	if !failed.Load() {
+		t.Error("etcd never tried whether it may write its log")
+	}
+}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -95,7 +96,9 @@ func viewDatabase(path string, read func(*bbolt.Tx) error) (err error) {
 			go func() { _ = db.Close() }() // it never returns if the panic has left one of bbolt's locks held
 		}
 	}()
-	if db, err = bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: time.Second}); err != nil {
+	if db, err = bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: time.Second}); errors.Is(err, bolterrors.ErrTimeout) {
+		return &fs.PathError{Op: "lock", Path: path, Err: syscall.EWOULDBLOCK}
+	} else if err != nil {
 		return err
 	}
 	return cmp.Or(db.View(read), db.Close())

@@ -63,15 +63,15 @@ func checkRoom(root string, old log) error {
 
 // lastRites sees the errors that etcd can't live with, before they end the process.
 type lastRites struct {
-	outOfRoom func()
-	marker    *marker
-	otherwise zapcore.CheckWriteHook
+	startAfresh func(why string)
+	marker      *marker
+	otherwise   zapcore.CheckWriteHook
 }
 
 func (l lastRites) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field) {
 	for _, field := range fields {
-		if err, ok := field.Interface.(error); ok && l.outOfRoom != nil && isNoRoom(err) {
-			l.outOfRoom()
+		if err, ok := field.Interface.(error); ok && l.startAfresh != nil && isNoRoom(err) {
+			l.startAfresh("the disk is full")
 		}
 	}
 	l.marker.withdraw() // resuming would only meet the same error
@@ -86,6 +86,6 @@ func isNoRoom(err error) bool {
 
 func etcdLogger(cfg Config, marker *marker) *zap.Logger {
 	return zap.New(logBridge{},
-		zap.WithFatalHook(lastRites{cfg.OutOfRoom, marker, zapcore.WriteThenFatal}),
-		zap.WithPanicHook(lastRites{cfg.OutOfRoom, marker, zapcore.WriteThenPanic}))
+		zap.WithFatalHook(lastRites{cfg.StartAfresh, marker, zapcore.WriteThenFatal}),
+		zap.WithPanicHook(lastRites{cfg.StartAfresh, marker, zapcore.WriteThenPanic}))
 }

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 
 	"heatsink/internal/sys/secrets"
@@ -58,6 +59,9 @@ func (m *Member) awaitLogs(ctx context.Context) (holdings, error) {
 		h, err := m.readLogs()
 		if err != nil || h.unread == nil || time.Since(began) > readPatience && m.look(ctx).hasSoundMajority() {
 			return h, err
+		}
+		if errors.Is(h.unread, syscall.EWOULDBLOCK) && m.cfg.StartAfresh != nil {
+			m.cfg.StartAfresh("a database is locked, as etcd leaves it if its start fails midway")
 		}
 		m.waitsFor(fmt.Sprintf("waiting until its copy of the catalog can be read: %v", h.unread))
 		if !wait.For(ctx, retryAfter) {

@@ -72,9 +72,8 @@ type Config struct {
 	Remedy    func() string // tells an operator how to end a wait for a process that is down
 	// TrustDisk vouches for every process that takes part in its first wait, whenever that is started, and even for empty disks.
 	TrustDisk bool
-	// OutOfRoom is called when a write of etcd's finds the disk full. etcd can neither
-	// go on nor be stopped, so if this is nil or returns, the process exits.
-	OutOfRoom func()
+	// StartAfresh replaces the process, when etcd can neither go on nor be stopped. It may be nil, and returns only if it fails.
+	StartAfresh func(why string)
 }
 
 // A Member is one control process's part in the catalog.
