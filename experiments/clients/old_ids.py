@@ -1,4 +1,4 @@
-"""Repeats writes under their IDs until those are forgotten, from clients whose clocks are almost 15 minutes wrong.
+"""Repeats writes under their IDs for half an hour, from clients whose clocks are almost 15 minutes wrong.
 
 No write may apply twice within 10 minutes, a UUIDv7 never may, and no new write may be rejected.
 It takes 31 minutes, or $SECONDS_TO_RUN. --plant changes the ID of each repeat, to show that the check can fail.
@@ -28,7 +28,7 @@ def case(_):
         start = time.time()
         with Faults(cluster, [{"TableName": t} for t in skews], 15):
             while (now := time.time() - start) < int(os.environ.get("SECONDS_TO_RUN", 1860)):
-                # The silence lets the first minute's IDs be forgotten as early as can be.
+                # The silence is meant to have the first IDs forgotten early.
                 if new := not writes or (now < 40 or now > 780) and random.random() < 0.3:
                     table = random.choice(list(skews))
                     skew = random.choice(skews[table] if now < 40 else [0, -880, 240, 880])
