@@ -66,15 +66,44 @@ def check_keys():
 def backup():
     began = time.monotonic(); amid("backup-all"); ended = time.monotonic(); id = c.sets()[-1]["SetId"]
     p = d.spawn("restore-all", id); time.sleep(rnd.random()); p.kill(); n = rnd.choice(["n0", "c0"]); d.kill(n); d.start(n)
-    must("restore-all", id, on=d); bad.extend(load.check_table(d, "src", began, ended)); d.drop("src"); must("backup-sets", "delete", id)
+    must("restore-all", id, on=d); bad.extend(load.check_table(d, "src", began, ended)); pmap(d.drop, d.call("ListTables")["TableNames"]); must("backup-sets", "delete", id)
+def trust_disks():
+    """A power cut, after which a node and a control process stay away."""
+    away = [rnd.choice(NODES), rnd.choice(CONTROLS)]; back = [n for n in c.argv if n not in away]; pmap(c.kill, list(c.argv))
+    for n in back: c.reboot(n)
+    time.sleep(2); until(lambda: c.cli("trust-disks", "--secrets", c.dir + "/secrets", c.addr[back[0]], c.addr[back[3]])[0] == 0, 90, "trust-disks"); time.sleep(5)
+    for n in away: c.reboot(n)
+def declare_lost():
+    n = rnd.choice(NODES); c.kill(n); until(lambda: c.cli("declare-lost", c.addr[n], "--yes")[0] == 0, 30, "declare-lost")
+    if rnd.random() < .5: until(lambda: c.cli("remove", c.addr[n])[0] == 0, 90, "remove")
+    c.start(n)
+def rebuild_map(): amid("rebuild-map", "src")
+def copy_catalog():
+    pmap(c.stop, CONTROLS)
+    for n in CONTROLS: shutil.rmtree(f"{c.dir}/{n}.old", True); shutil.copytree(f"{c.dir}/{n}", f"{c.dir}/{n}.old"); c.start(n)
+def old_catalog():
+    pmap(c.kill, CONTROLS); empty = rnd.random() < .4
+    for n in CONTROLS: c.wipe(n); empty or shutil.copytree(f"{c.dir}/{n}.old", f"{c.dir}/{n}"); c.reboot(n)
+    for k in [k for k in KEYS if KEYS[k]]: del KEYS[k]  # the runbook says that these are lost
+    fault(rnd.choice(NODES)); c.check(); until(lambda: "Waiting" not in must("status"), 60, "no Waiting line")
+TABLES = {}
+def tables():
+    for t in rnd.sample(["one", "two", "three"], 2):
+        if TABLES.pop(t, None): c.drop(t)
+        if rnd.random() < .8: c.create(t); TABLES[t] = [dict(pk=S(uuid.uuid4()))]; c.fill(t, TABLES[t])
+def check_tables():
+    if (names := set(c.call("ListTables")["TableNames"])) != {"src", *TABLES}: bad.append(("tables", names))
+    bad.extend(("table", t) for t in TABLES if c.scan(t) != TABLES[t][PLANT == "table":])
+CONTROLS = ["c0", "c1", "c2"]
+STEPS = [retire, zones, rotate, power_cut, reboot, control_disk, keys, backup, trust_disks, declare_lost, rebuild_map, copy_catalog, old_catalog, old_catalog, tables, tables]
 def run():
     global c, d, NODES, load
     c = Machines(6, 3, 2, zones=3, cflags=["--ceiling", "4000", "--grace", "20s", "--merge-after", "5s"]); NODES = [f"n{i}" for i in range(6)]
-    d = Cluster(backups=c.backups, cflags=["--ceiling", "4000"]); load = Load(c); load.start(); steps = [keys] if PLANT else []
+    d = Cluster(backups=c.backups, cflags=["--ceiling", "4000"]); load = Load(c); load.start(); steps = [keys, tables] if PLANT else [copy_catalog]
     try:
         while time.time() - T0 < secs and not bad:
-            steps = steps or rnd.sample([retire, retire, zones, rotate, power_cut, reboot, control_disk, keys, backup, backup], 10)
-            step = steps.pop(); log(step.__name__); step(); c.check(); check_keys()
+            steps = steps or rnd.sample(STEPS, len(STEPS))
+            step = steps.pop(); log(step.__name__); step(); c.check(); check_keys(); check_tables()
     except Exception:
         log(c.cli("status")[1], [(n, c.logs(n)[-1500:]) for n in c.argv if c.p[n].poll() is not None]); raise
     bad.extend(load.finish()); log(bad[:5]); return bad
