@@ -1,6 +1,4 @@
 """Deleting an old set must make room in a store that has no inodes left. A backup-all has met the full store first; --control leaves that out."""
-import os, sys
-if not os.environ.get("IN_NAMESPACE"): os.execvpe("unshare", ["unshare", "-m", sys.executable] + sys.argv, dict(os.environ, IN_NAMESPACE="1"))
 from hs import *
 def run():
     store = tempfile.mkdtemp(prefix="store-"); atexit.register(os.rmdir, store)

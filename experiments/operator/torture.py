@@ -1,8 +1,5 @@
 """torture.py SEED SECONDS [--plant=WHAT]: the runbooks, one after another and with faults in their midst, under recorded load.
-It runs in a network namespace of its own. --plant changes the record or the table, to show that a check can fail."""
-import os, sys
-if not os.environ.get("IN_NAMESPACE"):
-    os.execvpe("unshare", ["unshare", "-n", "sh", "-c", 'ip link set lo up && exec "$@"', "-", sys.executable] + sys.argv, dict(os.environ, IN_NAMESPACE="1"))
+--plant changes the record or the table, to show that a check can fail."""
 from hs import *
 from load import Load
 import random
