@@ -25,6 +25,9 @@ type complaint struct {
 	onlyBadLink bool
 }
 
+// ReaderBehind says for how long the router has had more to read on the stream than it could. Call it before [Router.Receive].
+func (s *Stream) ReaderBehind(length time.Duration) { s.node.link.Unread(length) }
+
 // complains reports whether a probe is to tell a follower that its leader is of no use to this router. The hold may be nil.
 // A router that has heard nobody can't blame any one: its complaints would all arrive as the network came back.
 func (r *Router) complains(h *hold, leader, follower *node) (complains, onlyBadLink bool) {

@@ -1,6 +1,10 @@
 package link
 
-import "heatsink/internal/sys/evloop"
+import (
+	"time"
+
+	"heatsink/internal/sys/evloop"
+)
 
 // Adopt moves a stream's socket to the event loops, so that [Send] and [Receive] run on those and wake no other thread. Nobody may be using the stream meanwhile.
 // With no loops, or a stream that isn't this package's, it does nothing, and those two work all the same.
@@ -46,4 +50,13 @@ func Receive[Out, In any](stream Stream[Out, In], take func(*evloop.Task, *In) e
 			}
 		}
 	})
+}
+
+// Behind returns for how long the stream's reader has been unable to empty its socket. It is for the function that
+// [Receive] calls, and is zero unless the stream has been adopted.
+func Behind[Out, In any](stream Stream[Out, In]) time.Duration {
+	if _, socket := onLoops(stream); socket != nil && !socket.backlog.IsZero() {
+		return time.Since(socket.backlog)
+	}
+	return 0
 }

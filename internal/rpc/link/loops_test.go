@@ -142,3 +142,41 @@ func TestAnAdoptedStreamTellsWhyItEnded(t *testing.T) {
 		t.Errorf("it ended before it was cancelled: %v", err)
 	}
 }
+
+func TestASlowReaderIsBehindUntilItHasEmptiedItsSocket(t *testing.T) {
+	const backlog, pause = 100, 2 * time.Millisecond
+	loops, open := loopedEcho(t)
+	if loops == evloop.None {
+		t.Skip("no socket is adopted here")
+	}
+	stream := open(t.Context())
+	send := func(bytes int) error {
+		return stream.Send(&wire.RequestBatch{Requests: []*wire.Request{{Body: make([]byte, bytes)}}})
+	}
+	errCaughtUp := errors.New("it has caught up")
+	awaited, rounds, wasBehind := 1, 0, false
+	err := errors.Join(send(1), Receive(stream, func(task *evloop.Task, _ *wire.ReplyBatch) (err error) {
+		task.Aside()
+		time.Sleep(pause)
+		wasBehind = wasBehind || Behind(stream) >= 10*pause
+		if awaited--; awaited > 0 {
+			return nil
+		}
+		switch rounds++; {
+		case rounds > 20:
+			return fmt.Errorf("it has been behind: %t, and is now by %v", wasBehind, Behind(stream))
+		case !wasBehind:
+			for ; awaited < backlog && err == nil; awaited++ {
+				err = send(500)
+			}
+			return err
+		case Behind(stream) > 0:
+			awaited = 1
+			return send(1)
+		}
+		return errCaughtUp
+	}))
+	if !errors.Is(err, errCaughtUp) {
+		t.Error(err)
+	}
+}

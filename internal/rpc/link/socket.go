@@ -102,7 +102,8 @@ type adopted struct {
 	reader   atomic.Pointer[evloop.Task]
 	hungUp   atomic.Bool
 	writable chan struct{}
-	mayRead  int // the reader's: so many more bytes before it waits
+	mayRead  int       // the reader's: so many more bytes before it waits
+	backlog  time.Time // the reader's: since when every read has left more, or zero
 
 	open   sync.RWMutex // held for reading while the descriptor is in use
 	socket evloop.Socket
@@ -150,10 +151,15 @@ func (a *adopted) read(p []byte) (n int, err error) {
 			a.mayRead = readAtOnce
 		}
 		n, err = a.transfer(evloop.Read, p)
-		switch a.mayRead -= n; {
-		case err == evloop.ErrWouldWait || n < len(p) && err == nil && !a.hungUp.Load():
-			a.mayRead = 0
-		case a.mayRead <= 0:
+		a.mayRead -= n
+		if err == evloop.ErrWouldWait || n < len(p) && err == nil && !a.hungUp.Load() {
+			a.mayRead, a.backlog = 0, time.Time{}
+			continue
+		}
+		if a.backlog.IsZero() {
+			a.backlog = time.Now()
+		}
+		if a.mayRead <= 0 {
 			reader.Wake() // no event will tell of the rest
 		}
 	}

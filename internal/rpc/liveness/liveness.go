@@ -245,6 +245,14 @@ func (l *Link) Time(now, roundTrip time.Duration) {
 	}
 }
 
+// Unread takes the news that this process has been behind in reading the link for so long. One that is short of CPU
+// is then late on its busiest link alone, for a queue of its own, so the round trips until now are no evidence of a bad link.
+func (l *Link) Unread(length time.Duration) {
+	if length >= strainAt {
+		l.slowSince = 0
+	}
+}
+
 // Delayed takes news of something that has arrived so much later than it would in calm.
 func (l *Link) Delayed(now, by time.Duration) {
 	if by >= strainAt || l.Pace() > 0 {

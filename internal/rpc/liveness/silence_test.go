@@ -37,6 +37,25 @@ func TestTheEndOfACutPutsNoElectionOff(t *testing.T) {
 	}
 }
 
+// A router that is short of CPU reads its busiest link late. If it blamed the link, the leader would be replaced for nothing.
+func TestAReaderThatIsBehindDoesNotCallItsLinkBad(t *testing.T) {
+	for behind, bad := range map[time.Duration]bool{0: true, 5 * ms: true, 400 * ms: false} {
+		p, called := newProcess(), false
+		for range 100 {
+			p.peers[0].Unread(behind)
+			p.run(PingInterval, first(1, 400*ms))
+			called = called || p.peers[0].Bad(p.now)
+		}
+		if called != bad {
+			t.Errorf("%v behind, it called the link bad: %t", behind, called)
+		}
+		p.run(time.Second, first(1, 400*ms))
+		if !p.peers[0].Bad(p.now) {
+			t.Errorf("it is no longer %v behind, and the link is still late, but not bad", behind)
+		}
+	}
+}
+
 func TestALinkIsBadOnlyIfItAloneStaysLate(t *testing.T) {
 	for name, c := range map[string]struct {
 		story func(*process)
