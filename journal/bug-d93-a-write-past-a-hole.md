@@ -11,4 +11,4 @@ A failed write is now fatal where it happens, unless it is for lack of room.
 
 **Cost.** One atomic load for each of those calls. A node whose disk fails a write of an incoming snapshot exits, where it used to refuse the snapshot in silence.
 
-**Test.** `TestNothingIsWrittenAfterAFailedWrite`.
+**Tests.** `TestNothingIsWrittenAfterAFailedWrite` and `TestNothingIsChangedOrConfirmedWhileTheProcessEnds`.

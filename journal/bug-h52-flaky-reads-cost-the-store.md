@@ -8,4 +8,16 @@ An independent tester of disks found it. This is the nodes' part.
 
 **Fix.** A try goes on from where the last one failed. A sector is bad only if the same place fails every time.
 
-**Test.** `TestReadsThatFailAtRandomDoNotCostTheStore`, with 2%, 10% and 50%.
+That ended the tester's case, but not its kind. If part of a shared volume is away for 20 s, the same place fails every time and the probe passes. No test on one machine can tell that from a bad sector.
+
+| option | outcome |
+|---|---|
+| Try for longer | Not built: it only moves the limit. |
+| Never give up an unreadable store | Not built: each bad sector would need an operator. |
+| **Give it up only if the cluster can do without it** | Chosen. Being wrong then costs one refill. |
+
+So the node goes on trying, and asks control each second (`ConfirmSpare`). Control agrees if the node is down and every partition that it may hold has its leader and a majority up, on the stores that its map names. Two nodes of one partition are both refused, and serve again when their files can be read.
+
+**Cost.** A node with a bad sector stays out while control is down or still runs 0.3, or while one of its partitions lacks a majority. The call changes nothing and a refusal is safe, so it needs no level.
+
+**Tests.** `TestReadsThatFailAtRandomDoNotCostTheStore`, with 2%, 10% and 50%; `TestAStoreIsSpareOnlyWhileEveryPartitionHasAMajorityWithoutIt`; and on real processes, `TestAnUnreadableStoreIsKeptUntilTheClusterCanDoWithoutIt`.

@@ -68,6 +68,7 @@ func TestEachRoleGetsOnlyThroughItsOwnDoors(t *testing.T) {
 
 var exceptions = map[string][]secrets.Role{
 	"Report":       {secrets.Node},
+	"ConfirmSpare": {secrets.Node},
 	"Admin":        {secrets.Control, secrets.Router},
 	"ReportMember": {secrets.Control, secrets.Router},
 }

@@ -79,7 +79,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	defer listener.Close()
+	defer func() { _ = listener.Close() }() // the server may have closed it
 	if err := catalog.Claim(keys, cfg.Dir); err != nil {
 		return err
 	}
@@ -99,12 +99,12 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	defer obs.Close()
+	defer func() { _ = obs.Close() }() // it holds only sockets
 	elected, err := client.Dial(cfg.Control, keys.TLS(secrets.Control))
 	if err != nil {
 		return err
 	}
-	defer elected.Close()
+	defer func() { _ = elected.Close() }() // likewise
 
 	s := &service{cfg: cfg, secrets: keys, member: member, backups: store, level: client.KeepLevel(keys.Folder(cfg.Dir))}
 	relay.service, relay.peers = s, elected

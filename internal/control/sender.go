@@ -163,7 +163,7 @@ func (s *sender) heard(node *wire.Identity) {
 	s.boots[node.Address] = node.Boot
 	if conn := s.conns[node.Address]; conn != nil && known && last != node.Boot {
 		delete(s.conns, node.Address)
-		go conn.Close() // which can wait for its peer
+		go func() { _ = conn.Close() }() // which can wait for its peer
 	}
 }
 
@@ -178,6 +178,6 @@ func (s *sender) close() {
 	s.mu.Lock() // a last report may still be heard
 	defer s.mu.Unlock()
 	for _, conn := range s.conns {
-		conn.Close()
+		_ = conn.Close() // it fails only if it was closed already
 	}
 }

@@ -189,7 +189,7 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 		ack.WantFull, ack.LostStores = st.Report(now, report), l.lost
 		ack.Replicated = st.Replicated(now, report.Node.Address)
 		ack.RefillsToBegin = st.RefillsToBegin(now, report.Node.Address)
-		ack.SetAsideUnneeded = report.CrowdedBySetAside && st.EarlierStoresUnneeded(now, report.Node)
+		ack.SetAsideUnneeded = report.CrowdedBySetAside && st.SpareStores().EarlierStoresUnneeded(now, report.Node)
 		voters = st.NodesInService()
 		ack.Nodes = st.NodeListFor(report)
 	})
@@ -198,6 +198,13 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 	s.metrics.reports.Inc()
 	s.metrics.reported.Add(float64(len(report.Led) + len(report.Leaderless)))
 	return ack, nil
+}
+
+// ConfirmSpare answers a node that can't read its store, and would set it aside.
+func (s *service) ConfirmSpare(ctx context.Context, node *wire.Identity) (*wire.Empty, error) {
+	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.Empty, error) {
+		return &wire.Empty{}, st.SpareStores().ConfirmSpare(now, node.GetAddress())
+	})
 }
 
 // ReportMember doesn't wait for a commit either.

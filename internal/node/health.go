@@ -29,6 +29,7 @@ const (
 
 // watchStalls notices a disk that stalls. A worker that hangs can only be waiting for the disk too.
 // But a job may take seconds for want of a core, so it is the reads that are watched, and not the jobs.
+// It outlives the node's tasks, since a stop waits for the disk too.
 func (n *node) watchStalls() {
 	writers := []*stall.Activity{&n.syncer.busy}
 	for _, w := range n.workers {
@@ -37,6 +38,14 @@ func (n *node) watchStalls() {
 	for ok := true; ok; ok = wait.For(n.life, stall.LookEvery) {
 		if stalled := lookForStall(n.disk.Reads(), writers, n.disk.Plodded(), n.disk.WaitingForRoom()); n.stalled.Swap(stalled) != stalled {
 			slog.Warn("the disk's state has changed", "stalled", stalled)
+		}
+	}
+	for {
+		select {
+		case <-n.closed:
+			return
+		case <-time.After(stall.LookEvery):
+			stall.Look(n.disk.WaitingForRoom(), &n.syncer.busy, n.disk.Reads(), n.disk.Changes())
 		}
 	}
 }

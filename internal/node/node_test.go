@@ -80,7 +80,7 @@ func newTrio(t *testing.T) *trio {
 }
 
 func (c *trio) start(i int, address, dir string) {
-	n := must(open(Config{Listen: address, Dir: dir, Cache: 16, SnapshotRate: 32, BackupRate: 32, Shards: 2, Mark: mark.Config{MarkDir: c.marks}}, c.keys, nil))
+	n := must(open(context.Background(), Config{Listen: address, Dir: dir, Cache: 16, SnapshotRate: 32, BackupRate: 32, Shards: 2, Mark: mark.Config{MarkDir: c.marks}}, c.keys, nil))
 	ctx, cancel := context.WithCancel(context.Background())
 	ended, obs := make(chan error), must(observe.Start(observe.Config{}))
 	var over atomic.Bool

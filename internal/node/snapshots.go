@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -199,6 +201,9 @@ func (s *snapshots) receive(ctx context.Context, stream snapshotStream, progress
 		return err
 	}
 	if err := s.stage(ctx, stream, header, data, progress); err != nil {
+		if _, local := errors.AsType[*fs.PathError](err); local {
+			slog.Warn("a snapshot could not be stored", "err", err)
+		}
 		data.Discard()
 		return err
 	}

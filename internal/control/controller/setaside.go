@@ -4,8 +4,20 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"heatsink/internal/rpc/wire"
 )
+
+// SpareStores says which of the nodes' stores the cluster can do without. It only reads.
+type SpareStores struct {
+	tables map[uint64]*table
+	nodes  *nodeSet
+}
+
+// SpareStores is valid until the controller's next change.
+func (s *Controller) SpareStores() SpareStores { return SpareStores{s.tables.byID, s.nodes} }
 
 // EarlierStoresUnneeded reports whether all that a node held before its present store is safe on other nodes.
 //
@@ -13,9 +25,9 @@ import (
 // without the earlier store, and so has every entry before it. Since nobody knows what a damaged store held, and the
 // map may lag, every partition of the cluster must have its majority too, and none may have moved to the node
 // unreported: the majority that the map shows would then be one that it has left. It looks at them all.
-func (s *Controller) EarlierStoresUnneeded(now time.Duration, present *wire.Identity) bool {
+func (s SpareStores) EarlierStoresUnneeded(now time.Duration, present *wire.Identity) bool {
 	refilling := false // a catalog that knows nothing of the node's data can't vouch for it
-	for _, t := range s.tables.byID {
+	for _, t := range s.tables {
 		for p := range t.all() {
 			desc := p.route.Desc
 			newcomer := desc.MemberOn(present.Store)
@@ -30,6 +42,23 @@ func (s *Controller) EarlierStoresUnneeded(now time.Duration, present *wire.Iden
 		}
 	}
 	return refilling && s.nodes.warm(now)
+}
+
+// ConfirmSpare returns nil if a node is down, and every partition that it may hold has a majority without it.
+// Two nodes of one partition can't both be told so, and nor can the second while the first is being refilled.
+func (s SpareStores) ConfirmSpare(now time.Duration, address string) error {
+	if s.nodes.byAddress[address].up(now) || !s.nodes.warm(now) {
+		return status.Error(codes.FailedPrecondition, "control has yet to see how the cluster does without this node")
+	}
+	for _, t := range s.tables {
+		for p := range t.all() {
+			isThere := slices.ContainsFunc(p.route.Desc.Members, func(m *wire.Member) bool { return m.Address == address })
+			if p.isPlaceholder() || (isThere || slices.Contains(p.invited, address)) && !s.nodes.hasMajority(now, p.route) {
+				return status.Error(codes.FailedPrecondition, "a partition has no majority without this node")
+			}
+		}
+	}
+	return nil
 }
 
 // hasMajority reports whether a partition's leader and most of its voters are up, on the stores that it names.

@@ -12,7 +12,7 @@ func TestAnEarlierStoreIsNeededUntilEveryPartitionHasGoneOnWithoutIt(t *testing.
 	h, present := w.hosts[0], &wire.Identity{Address: "n0", Store: 7, Boot: 7}
 	want := func(unneeded bool, when string) {
 		t.Helper()
-		if w.run(silence + time.Second); w.EarlierStoresUnneeded(w.clock, present) != unneeded {
+		if w.run(silence + time.Second); w.SpareStores().EarlierStoresUnneeded(w.clock, present) != unneeded {
 			t.Errorf("%s, unneeded is %v", when, !unneeded)
 		}
 	}
@@ -50,7 +50,7 @@ func TestAnEarlierStoreIsNeededWhileAPartitionMayHaveMovedToIt(t *testing.T) {
 			d.NextReplica++
 		}
 	}
-	if w.run(silence + time.Second); !w.EarlierStoresUnneeded(w.clock, present) {
+	if w.run(silence + time.Second); !w.SpareStores().EarlierStoresUnneeded(w.clock, present) {
 		t.Fatal("it is needed before any move")
 	}
 	for _, table := range w.tables.byID {
@@ -60,7 +60,7 @@ func TestAnEarlierStoreIsNeededWhileAPartitionMayHaveMovedToIt(t *testing.T) {
 			}
 		}
 	}
-	if w.EarlierStoresUnneeded(w.clock, present) {
+	if w.SpareStores().EarlierStoresUnneeded(w.clock, present) {
 		t.Error("it is unneeded, though it may hold a partition that the map doesn't show there")
 	}
 }
@@ -103,4 +103,24 @@ func TestALeaderThatHasComeBackOnAnOldCopyLeadsNothing(t *testing.T) {
 	if status.LeaderlessPartitions+status.UnhealthyPartitions != 0 {
 		t.Errorf("once all are back, %d partitions are leaderless and %d unhealthy", status.LeaderlessPartitions, status.UnhealthyPartitions)
 	}
+}
+
+func TestAStoreIsSpareOnlyWhileEveryPartitionHasAMajorityWithoutIt(t *testing.T) {
+	w := newWorld(t, 3)
+	w.activeTable("players", 2000)
+	const follower, other = 0, 1
+	want := func(spare bool, when string) {
+		t.Helper()
+		w.run(silence + time.Second)
+		if err := w.SpareStores().ConfirmSpare(w.clock, w.hosts[follower].id.Address); (err == nil) != spare {
+			t.Errorf("%s, the answer is %v", when, err)
+		}
+	}
+	want(false, "while it counts as up")
+	w.hosts[follower].down = true
+	want(true, "with the other two up")
+	w.hosts[other].down = true
+	want(false, "with a second node down")
+	w.hosts[other].down, w.hosts[other].id = false, &wire.Identity{Address: w.hosts[other].id.Address, Store: 8, Boot: 8}
+	want(false, "with a second node emptied")
 }

@@ -30,6 +30,7 @@ var callers = map[string][]secrets.Role{
 	Snapshot.name: {secrets.Node},
 
 	wire.Control_Report_FullMethodName:       {secrets.Node},
+	wire.Control_ConfirmSpare_FullMethodName: {secrets.Node},
 	wire.Control_ReportMember_FullMethodName: {secrets.Control, secrets.Router},
 	wire.Control_ServiceDesc.ServiceName:     {secrets.Router},
 	wire.Relay_ServiceDesc.ServiceName:       {secrets.Control},

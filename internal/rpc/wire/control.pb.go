@@ -4330,10 +4330,11 @@ const file_control_proto_rawDesc = "" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\"+\n" +
 	"\rRelayedAnswer\x12\x1a\n" +
-	"\bresponse\x18\x01 \x01(\fR\bresponse2\x92\x10\n" +
+	"\bresponse\x18\x01 \x01(\fR\bresponse2\xcd\x10\n" +
 	"\aControl\x12=\n" +
 	"\x06Report\x12\x17.heatsink.v1.NodeReport\x1a\x1a.heatsink.v1.NodeReportAck\x12D\n" +
-	"\fReportMember\x12\x19.heatsink.v1.MemberReport\x1a\x19.heatsink.v1.ClusterLevel\x125\n" +
+	"\fReportMember\x12\x19.heatsink.v1.MemberReport\x1a\x19.heatsink.v1.ClusterLevel\x129\n" +
+	"\fConfirmSpare\x12\x15.heatsink.v1.Identity\x1a\x12.heatsink.v1.Empty\x125\n" +
 	"\vCreateTable\x12\x12.heatsink.v1.Table\x1a\x12.heatsink.v1.Table\x12;\n" +
 	"\vUpdateTable\x12\x18.heatsink.v1.TableUpdate\x1a\x12.heatsink.v1.Table\x129\n" +
 	"\vDeleteTable\x12\x16.heatsink.v1.TableName\x1a\x12.heatsink.v1.Table\x12;\n" +
@@ -4532,70 +4533,72 @@ var file_control_proto_depIdxs = []int32{
 	4,  // 65: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
 	65, // 66: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
 	66, // 67: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
-	7,  // 68: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
-	18, // 69: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
-	17, // 70: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
-	17, // 71: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
-	19, // 72: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
-	21, // 73: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	17, // 74: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	26, // 75: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	37, // 76: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	67, // 77: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	39, // 78: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	29, // 79: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	30, // 80: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	33, // 81: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	31, // 82: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	35, // 83: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	68, // 84: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	68, // 85: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	68, // 86: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
-	68, // 87: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	67, // 88: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	69, // 89: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	70, // 90: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
-	43, // 91: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	44, // 92: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	45, // 93: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	17, // 94: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	45, // 95: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	46, // 96: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
-	47, // 97: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	71, // 98: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	72, // 99: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
-	7,  // 100: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	7,  // 101: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	7,  // 102: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	7,  // 103: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	20, // 104: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	22, // 105: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	25, // 106: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	27, // 107: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	37, // 108: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	40, // 109: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	67, // 110: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	32, // 111: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	32, // 112: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	34, // 113: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	32, // 114: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	7,  // 115: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	73, // 116: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
-	74, // 117: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
-	75, // 118: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
-	73, // 119: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
-	41, // 120: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	76, // 121: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	77, // 122: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
-	42, // 123: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	67, // 124: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	67, // 125: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	7,  // 126: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	67, // 127: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	67, // 128: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
-	48, // 129: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	98, // [98:130] is the sub-list for method output_type
-	66, // [66:98] is the sub-list for method input_type
+	64, // 68: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
+	7,  // 69: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
+	18, // 70: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
+	17, // 71: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
+	17, // 72: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
+	19, // 73: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
+	21, // 74: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
+	17, // 75: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	26, // 76: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	37, // 77: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	67, // 78: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	39, // 79: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	29, // 80: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	30, // 81: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	33, // 82: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	31, // 83: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	35, // 84: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	68, // 85: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	68, // 86: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	68, // 87: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
+	68, // 88: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	67, // 89: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	69, // 90: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	70, // 91: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
+	43, // 92: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	44, // 93: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	45, // 94: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	17, // 95: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	45, // 96: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	46, // 97: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
+	47, // 98: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	71, // 99: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	72, // 100: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
+	67, // 101: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
+	7,  // 102: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	7,  // 103: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	7,  // 104: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	7,  // 105: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	20, // 106: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	22, // 107: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	25, // 108: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	27, // 109: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	37, // 110: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	40, // 111: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	67, // 112: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	32, // 113: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	32, // 114: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	34, // 115: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	32, // 116: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	7,  // 117: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	73, // 118: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
+	74, // 119: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
+	75, // 120: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
+	73, // 121: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
+	41, // 122: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	76, // 123: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	77, // 124: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
+	42, // 125: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	67, // 126: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	67, // 127: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	7,  // 128: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	67, // 129: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	67, // 130: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
+	48, // 131: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	99, // [99:132] is the sub-list for method output_type
+	66, // [66:99] is the sub-list for method input_type
 	66, // [66:66] is the sub-list for extension type_name
 	66, // [66:66] is the sub-list for extension extendee
 	0,  // [0:66] is the sub-list for field type_name

@@ -33,6 +33,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Control_Report_FullMethodName             = "/heatsink.v1.Control/Report"
 	Control_ReportMember_FullMethodName       = "/heatsink.v1.Control/ReportMember"
+	Control_ConfirmSpare_FullMethodName       = "/heatsink.v1.Control/ConfirmSpare"
 	Control_CreateTable_FullMethodName        = "/heatsink.v1.Control/CreateTable"
 	Control_UpdateTable_FullMethodName        = "/heatsink.v1.Control/UpdateTable"
 	Control_DeleteTable_FullMethodName        = "/heatsink.v1.Control/DeleteTable"
@@ -70,6 +71,9 @@ const (
 type ControlClient interface {
 	Report(ctx context.Context, in *NodeReport, opts ...grpc.CallOption) (*NodeReportAck, error)
 	ReportMember(ctx context.Context, in *MemberReport, opts ...grpc.CallOption) (*ClusterLevel, error)
+	// ConfirmSpare fails unless every partition has a majority without the node at that address. It changes nothing.
+	// A control process of 0.3 doesn't know it, which counts as a refusal.
+	ConfirmSpare(ctx context.Context, in *Identity, opts ...grpc.CallOption) (*Empty, error)
 	// These three wait a moment for every partition to follow, and return the table
 	// as it was when the change was accepted: CREATING, UPDATING or DELETING.
 	CreateTable(ctx context.Context, in *Table, opts ...grpc.CallOption) (*Table, error)
@@ -135,6 +139,16 @@ func (c *controlClient) ReportMember(ctx context.Context, in *MemberReport, opts
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ClusterLevel)
 	err := c.cc.Invoke(ctx, Control_ReportMember_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) ConfirmSpare(ctx context.Context, in *Identity, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Control_ConfirmSpare_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -437,6 +451,9 @@ func (c *controlClient) RejectSplit(ctx context.Context, in *SplitCall, opts ...
 type ControlServer interface {
 	Report(context.Context, *NodeReport) (*NodeReportAck, error)
 	ReportMember(context.Context, *MemberReport) (*ClusterLevel, error)
+	// ConfirmSpare fails unless every partition has a majority without the node at that address. It changes nothing.
+	// A control process of 0.3 doesn't know it, which counts as a refusal.
+	ConfirmSpare(context.Context, *Identity) (*Empty, error)
 	// These three wait a moment for every partition to follow, and return the table
 	// as it was when the change was accepted: CREATING, UPDATING or DELETING.
 	CreateTable(context.Context, *Table) (*Table, error)
@@ -493,6 +510,9 @@ func (UnimplementedControlServer) Report(context.Context, *NodeReport) (*NodeRep
 }
 func (UnimplementedControlServer) ReportMember(context.Context, *MemberReport) (*ClusterLevel, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportMember not implemented")
+}
+func (UnimplementedControlServer) ConfirmSpare(context.Context, *Identity) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConfirmSpare not implemented")
 }
 func (UnimplementedControlServer) CreateTable(context.Context, *Table) (*Table, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateTable not implemented")
@@ -634,6 +654,24 @@ func _Control_ReportMember_Handler(srv interface{}, ctx context.Context, dec fun
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ControlServer).ReportMember(ctx, req.(*MemberReport))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Control_ConfirmSpare_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Identity)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).ConfirmSpare(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_ConfirmSpare_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).ConfirmSpare(ctx, req.(*Identity))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1174,6 +1212,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReportMember",
 			Handler:    _Control_ReportMember_Handler,
+		},
+		{
+			MethodName: "ConfirmSpare",
+			Handler:    _Control_ConfirmSpare_Handler,
 		},
 		{
 			MethodName: "CreateTable",

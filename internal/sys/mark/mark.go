@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -92,15 +93,14 @@ type File struct {
 func Open(path string) (_ *File, mark []byte, err error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
 	if err != nil {
-		if _, absent := os.Lstat(path); absent != nil {
+		if _, absent := os.Lstat(path); errors.Is(absent, fs.ErrNotExist) { // any other error may hide a mark that this run would leave out of date
 			slog.Warn("no mark can be kept, so after a restart this process will wait for any peer that is down; see --mark-dir", "err", err)
 			return &File{}, nil, nil
 		}
 		return nil, nil, fmt.Errorf("--mark-dir: %w; it is safe to remove that file", err)
 	}
 	if err := claim(file); err != nil {
-		file.Close()
-		return nil, nil, err
+		return nil, nil, errors.Join(err, file.Close())
 	}
 	f, text := &File{file, machineBoot(path)}, make([]byte, size)
 	if n, _ := file.ReadAt(text, 0); n == size && f.boot != nil {
@@ -142,6 +142,6 @@ func (f *File) Set(mark []byte) {
 // Close leaves the mark for the next process.
 func (f *File) Close() {
 	if f.file != nil {
-		f.file.Close()
+		_ = f.file.Close() // each Set has been checked, and nothing waits to be written
 	}
 }

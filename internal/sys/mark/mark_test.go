@@ -45,6 +45,14 @@ func TestAProcessRunsWithoutAMarkButNotBesideOneThatItCannotReplace(t *testing.T
 	if _, _, err := Open(link); err == nil {
 		t.Error("a link was accepted")
 	}
+
+	loop := filepath.Join(t.TempDir(), "loop")
+	if err := os.Symlink(loop, loop); err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := Open(filepath.Join(loop, "mark")); err == nil {
+		t.Error("a folder that can't be searched was taken to have no mark")
+	}
 }
 
 func TestAPlaceThatIsCopiedWithTheDataIsRefused(t *testing.T) {

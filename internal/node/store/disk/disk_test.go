@@ -31,7 +31,8 @@ func TestMain(m *testing.M) {
 
 func options(fs vfs.FS) Options {
 	return Options{Dir: "/node", Address: "here:1", Cache: 8 << 20, fs: fs, sleep: func(time.Duration) {},
-		exit: func() { panic("the engine ended the process") }}
+		ConfirmSpare: func() error { return nil },
+		exit:         func() { panic("the engine ended the process") }}
 }
 
 // raced says that the searches are to take only a sample. The race detector makes them twenty times slower, and the plain run makes them whole.

@@ -3,13 +3,11 @@ package disk
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"log/slog"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heatsink/internal/node/store/ring"
 )
@@ -40,7 +38,7 @@ func (e *Engine) haltIfFailed() {
 func (e *Engine) report(err error) {
 	if isDamage(err) && !e.readFailed.Load() {
 		slog.Error("the store is damaged; when restarted, this node will set it aside and be refilled", "dir", e.path(), "err", err)
-		e.leaveNote(damagedNote, err.Error())
+		notes{e}.leave(damagedNote, err.Error())
 	} else {
 		slog.Error("the store can't go on", "dir", e.path(), "err", err)
 	}
@@ -54,43 +52,6 @@ func isDamage(err error) bool {
 func isSystemError(err error) bool {
 	_, failed := errors.AsType[syscall.Errno](err)
 	return failed && !errors.Is(err, fs.ErrNotExist)
-}
-
-// The files by which a run tells the next what it met.
-const damagedNote, suspectNote = "DAMAGED", "SUSPECT"
-
-// leaveNote does its best on a disk that is failing. Should the note be lost, the next run meets the same fault.
-func (e *Engine) leaveNote(name, text string) {
-	if err := e.writeSynced(e.path(name), text); err != nil {
-		slog.Error("a note for the next start could not be written", "note", e.path(name), "err", err)
-	}
-}
-
-// writeSynced may take the ballast's room: without a note and a probe, every start would meet the same fault.
-func (e *Engine) writeSynced(path, text string) error {
-	write := func() error {
-		file, err := e.options.fs.Create(path, vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return err
-		}
-		_, err = io.WriteString(file, text)
-		return errors.Join(err, file.Sync(), file.Close())
-	}
-	if err := write(); !isNoRoom(err) {
-		return err
-	}
-	e.room.dropBallast()
-	return write()
-}
-
-func (e *Engine) readNote(name string) (text string, ok bool) {
-	note, err := e.options.fs.Open(e.path(name))
-	if err != nil {
-		return "", false
-	}
-	defer note.Close()
-	raw, _ := io.ReadAll(note) // that it is there says the most
-	return string(raw), true
 }
 
 // backgroundError hears of failed flushes and compactions, which Pebble would retry for ever.

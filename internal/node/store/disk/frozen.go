@@ -31,6 +31,9 @@ func (e *Engine) Plodded() bool { return e.plodded.Swap(false) }
 // Reads are the calls that open the store's files and read them.
 func (e *Engine) Reads() *stall.Calls { return &e.reads }
 
+// Changes are the calls that create, write, sync, rename and remove them.
+func (e *Engine) Changes() *stall.Calls { return &e.changes }
+
 var start = time.Now()
 
 func sinceStart() time.Duration { return max(time.Since(start), 1) }

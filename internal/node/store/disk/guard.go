@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heatsink/internal/sys/stall"
 )
 
 // A guardedFS stands under Pebble, and decides what a lack of room, a failed sync or a failed read means for each file.
@@ -18,6 +20,19 @@ type guardedFS struct {
 	vfs.FS
 	engine *Engine
 }
+
+// A diskChange is one call that changes the disk, while it is under way.
+type diskChange struct {
+	calls *stall.Calls
+	era   uint32
+}
+
+func beginChange(e *Engine) diskChange {
+	e.haltIfFailed()
+	return diskChange{&e.changes, e.changes.Begin()}
+}
+
+func (c diskChange) end() { c.calls.End(c.era) }
 
 func (g guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	switch h := &g.engine.history; {
@@ -98,24 +113,32 @@ func (g guardedFS) OpenDir(name string) (vfs.File, error) {
 }
 
 func (g guardedFS) Remove(name string) error {
-	g.engine.haltIfFailed()
+	defer beginChange(g.engine).end()
 	return g.FS.Remove(name)
 }
 
 func (g guardedFS) Rename(old, name string) error {
-	g.engine.haltIfFailed()
+	defer beginChange(g.engine).end()
 	return g.FS.Rename(old, name)
 }
 
+// Link rewords EPERM, by which Linux says that a file system has no hard links. Pebble copies the file after any other error.
 func (g guardedFS) Link(old, name string) error {
-	g.engine.haltIfFailed()
-	return g.FS.Link(old, name)
+	defer beginChange(g.engine).end()
+	err := g.FS.Link(old, name)
+	if errors.Is(err, syscall.EPERM) {
+		return fmt.Errorf("link %s: %w", name, syscall.ENOTSUP)
+	}
+	return err
 }
 
 func (g guardedFS) Unwrap() vfs.FS { return g.FS }
 
 func (g guardedFS) guard(category vfs.DiskWriteCategory, open func() (vfs.File, error)) (file vfs.File, err error) {
 	if err := g.engine.write(category, func() error { file, err = open(); return err }); err != nil {
+		if category == logCategory { // Pebble would panic
+			g.engine.fail(err)
+		}
 		return nil, err
 	}
 	if category == logCategory {
@@ -137,8 +160,11 @@ var errCramped = fmt.Errorf("what room is left is for the log: %w", syscall.ENOS
 
 // write waits for room, unless it is for a compaction. That holds its output and its input
 // at once, so it may well be what took the room, and abandoning it gives the room back.
-func (e *Engine) write(category vfs.DiskWriteCategory, write func() error) error {
-	e.haltIfFailed()
+func (e *Engine) write(category vfs.DiskWriteCategory, call func() error) error {
+	write := func() error {
+		defer beginChange(e).end()
+		return call()
+	}
 	switch {
 	case !isAbandonable(category):
 		return e.room.patiently(write)
@@ -166,7 +192,7 @@ func (f guardedFile) Write(p []byte) (written int, err error) {
 
 // WriteAt is the ring's, which waits for room by itself.
 func (f guardedFile) WriteAt(p []byte, offset int64) (int, error) {
-	f.engine.haltIfFailed()
+	defer beginChange(f.engine).end()
 	n, err := f.File.WriteAt(p, offset)
 	return n, f.written(err)
 }
@@ -193,7 +219,7 @@ func (f guardedFile) Sync() error     { return f.sync(f.File.Sync) }
 func (f guardedFile) SyncData() error { return f.sync(f.File.SyncData) }
 
 func (f guardedFile) sync(sync func() error) error {
-	f.engine.haltIfFailed()
+	defer beginChange(f.engine).end()
 	began := time.Now()
 	err := sync()
 	if time.Since(began) > slowSync {
@@ -203,6 +229,7 @@ func (f guardedFile) sync(sync func() error) error {
 }
 
 func (f guardedFile) SyncTo(length int64) (bool, error) {
+	defer beginChange(f.engine).end()
 	full, err := f.File.SyncTo(length)
 	return full, f.engine.synced(err)
 }

@@ -81,6 +81,13 @@ func (f retiredLog) Write(p []byte) (int, error) {
 	return f.File.Write(p)
 }
 
+// Stat is called for a log that is reused. Pebble would panic if it failed.
+func (f retiredLog) Stat() (vfs.FileInfo, error) {
+	info, err := f.File.Stat()
+	f.history.engine.check(err)
+	return info, nil
+}
+
 func (f retiredLog) Sync() error     { return f.unless(f.File.Sync) }
 func (f retiredLog) SyncData() error { return f.unless(f.File.SyncData) }
 

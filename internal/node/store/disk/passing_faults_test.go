@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"context"
 	"math/rand/v2"
 	"strings"
 	"sync/atomic"
@@ -9,6 +10,9 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"heatsink/internal/node/store"
 )
 
 // machineWith returns one whose store has the first version of so many items, all in blob files.
@@ -82,6 +86,33 @@ func TestAFailedReadInARewriteEndsTheProcess(t *testing.T) {
 	}
 }
 
+// Nothing is cached or open, so it is the compaction and the rewrite that meet the error. Pebble tries some of those again.
+func TestNoFailedCallOfACompactionCostsAnItem(t *testing.T) {
+	const items = 30
+	sound := machineWith(t, items)
+	for verb, errno := range map[string]syscall.Errno{"open": syscall.EMFILE, "stat": syscall.ENOMEM, "read": syscall.ENOMEM} {
+		for nth, struck := 1, true; struck; nth++ {
+			var compacting atomic.Bool
+			m, failing := sound.afterPowerCut(0), &nthCall{verbs: verb, errno: errno, left: nth}
+			run, ended := context.WithCancel(t.Context())
+			_ = m.run(nil, func(c call) error {
+				if !compacting.Load() {
+					return nil
+				}
+				return failing.fault(c)
+			}, func(e *Engine) {
+				writeEvery(e, 2, items, 1)
+				compacting.Store(true)
+				until(func() bool { return e.db.Compact(run, []byte{0}, []byte{0xff}, false) == nil || run.Err() != nil })
+				until(func() bool { return run.Err() != nil || e.Metrics().Compact.BlobFileRewriteCount > 0 })
+			})
+			ended()
+			m.mustHold(t, items, secondIfEven)
+			struck = failing.left <= 0
+		}
+	}
+}
+
 // The second run has nothing to flush, so Pebble writes no new manifest. Yet it deletes the compaction's inputs.
 func TestAStartDeletesNothingOnTheWordOfAnUnsyncedManifest(t *testing.T) {
 	const items = 30
@@ -121,5 +152,63 @@ func TestReadsThatFailAtRandomDoNotCostTheStore(t *testing.T) {
 			}, readAll)
 		}
 		m.mustHold(t, items, first)
+	}
+}
+
+func TestNothingIsChangedOrConfirmedWhileTheProcessEnds(t *testing.T) {
+	for name, use := range map[string]func(*Engine){
+		"a sync":    func(e *Engine) { writeEvery(e, 1, 1, 0) },
+		"a flush":   func(e *Engine) { fill(e, store.Items, 1, nil); e.check(e.db.Flush()) },
+		"a removal": func(e *Engine) { _ = e.fs.Remove(e.path("data", "LOCK")) },
+	} {
+		var ending atomic.Bool
+		e, ended := openMortal(t, options(failingIf(vfs.NewMem(), func(op errorfs.Op) bool {
+			if ending.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+				t.Errorf("%s changed %s", name, op.Path)
+			}
+			return false
+		})))
+		e.stop()
+		e.background.Wait()
+		go e.fail(syscall.EIO)
+		<-ended
+		ending.Store(true)
+		returned := make(chan struct{})
+		go func() { use(e); close(returned) }()
+		select {
+		case <-returned:
+			t.Errorf("%s returned", name)
+		case <-ended:
+		}
+	}
+}
+
+func TestANoteThatCanNotBeOpenedIsNotAbsent(t *testing.T) {
+	m := machineWith(t, 1)
+	_ = m.run(nil, noFault, func(e *Engine) { e.fail(errDamaged) })
+	_ = m.run(nil, func(c call) error {
+		if strings.HasSuffix(c.path, damagedNote) {
+			return syscall.EIO
+		}
+		return nil
+	}, func(*Engine) { t.Error("a store that was known to be damaged has served") })
+}
+
+func TestASnapshotIsInstalledWithoutHardLinks(t *testing.T) {
+	m, l := killedAtWork(0)
+	noLinks := func(c call) error {
+		if c.verb == "link" {
+			return syscall.EPERM
+		}
+		return nil
+	}
+	_ = m.run(nil, noLinks, func(e *Engine) {
+		l.write(e, 1, 0)
+		l.install(e, 2)
+		e.options.exit()
+	})
+	_, installed := l.latest()[string(store.Requests.Key(2))]
+	if err := m.afterPowerCut(0).run(nil, noLinks, l.resume); err != nil || !installed || l.wrong != nil {
+		t.Errorf("it was installed: %v; after a power cut: %v, %q", installed, err, l.wrong)
 	}
 }

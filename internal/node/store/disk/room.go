@@ -40,6 +40,7 @@ const (
 // Others may take the room too. So part of the last room is held by a file, the
 // ballast, until it is needed. It counts as free.
 // What the next flushes will write counts as taken, and so does what a compaction may need beyond the last room.
+// Inodes are shared out in the same proportions (inodes.go).
 type room struct {
 	fs                      vfs.FS
 	dir                     string
@@ -48,6 +49,7 @@ type room struct {
 	topFile                 int64 // the least size for files of the top level, which doubles with each level
 	stopping                <-chan struct{}
 	exit                    func()
+	inodes                  func(dir string) (free, all uint64)
 
 	free    atomic.Int64 // at the last look
 	owed    atomic.Int64 // to the flushes of what is in memtables, or somewhat less
@@ -65,7 +67,7 @@ type room struct {
 
 func newRoom(o Options) *room {
 	last := min(o.Reserve/2, maxLastRoom)
-	r := &room{fs: o.fs, dir: o.Dir, reserve: o.Reserve, last: last, margin: last / 8, stopping: o.Stopping, exit: o.exit, changed: make(chan struct{}, 1)}
+	r := &room{fs: o.fs, dir: o.Dir, reserve: o.Reserve, last: last, margin: last / 8, stopping: o.Stopping, exit: o.exit, inodes: o.inodes, changed: make(chan struct{}, 1)}
 	r.memTable, r.ballastWanted = sizeMemTableAndBallast(o.Cache, last)
 	r.topFile = usualTopFile
 	if last > 0 && !o.unstriped {
@@ -158,7 +160,8 @@ func (r *room) look() int64 {
 		r.credit.Store(lookEveryBytes)
 		return r.free.Load()
 	}
-	free, need := max(0, int64(usage.AvailBytes)+r.ballast-r.owed.Load()-r.kept.Load()), r.reserve
+	inInodes := r.roomInInodes()
+	free, need := min(max(0, int64(usage.AvailBytes)+r.ballast-r.owed.Load()-r.kept.Load()), inInodes), r.reserve
 	if r.full.Load() {
 		need += need / 4
 	}
@@ -166,7 +169,7 @@ func (r *room) look() int64 {
 	if r.full.Swap(full) != full || (free < r.last) != (was < r.last) || r.exhausted(free) != r.exhausted(was) {
 		wait.Wake(r.changed)
 	}
-	r.cramped.Store(int64(usage.AvailBytes) < r.margin)
+	r.cramped.Store(min(int64(usage.AvailBytes), inInodes) < r.margin)
 	r.credit.Store(max((free-r.reserve)/2, lookEveryBytes))
 	return free
 }

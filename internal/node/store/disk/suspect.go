@@ -18,6 +18,9 @@ import (
 // The first must cost the store, or the node would exit for ever. The second must not. So a run that fails to read
 // a file only names it, and the next start tells the two apart: a sector is bad if the same place in the file
 // fails at all of these tries, while the disk works between each and the next.
+//
+// Even that is no proof, since part of a shared volume can be away for a while, and for several nodes at once.
+// So the tries go on until the cluster has confirmed that it can do without the store.
 const suspectTries, suspectPause = 11, time.Second
 
 // suspectName is what the note can say. It is written on a failing disk, and may come back as zeros. The system
@@ -43,7 +46,7 @@ func (e *Engine) noteRead(path string, err error) error {
 	e.readFailed.Store(true)
 	name, _ := filepath.Rel(e.path(), path) // the folder may be mounted elsewhere next time
 	if isDiskError(err) && suspectName.MatchString(name) && !e.suspected.Swap(true) {
-		e.leaveNote(suspectNote, name)
+		notes{e}.leave(suspectNote, name)
 	}
 	return err
 }
@@ -53,9 +56,9 @@ type suspects struct{ *Engine }
 
 // retry reads the file that an earlier run could not.
 func (e suspects) retry() error {
-	name, _ := e.readNote(suspectNote)
-	if !suspectName.MatchString(name) {
-		return nil
+	name, _, err := notes(e).read(suspectNote)
+	if err != nil || !suspectName.MatchString(name) {
+		return err
 	}
 	for bad, tries := atStat, 0; ; {
 		at, err := e.readFrom(e.path(name), bad)
@@ -71,10 +74,19 @@ func (e suspects) retry() error {
 		if err := e.probe(); err != nil {
 			return fmt.Errorf("the disk doesn't work: %w", err)
 		}
-		if tries++; tries == suspectTries {
-			return fmt.Errorf("%w: %s stays unreadable on a disk that otherwise works: %w", errDamaged, name, err)
+		if tries++; tries >= suspectTries {
+			needed := e.options.ConfirmSpare()
+			if needed == nil {
+				return fmt.Errorf("%w: %s stays unreadable on a disk that otherwise works: %w", errDamaged, name, err)
+			}
+			err = fmt.Errorf("%w; the store is kept, since it may be needed: %w", err, needed)
 		}
 		slog.Warn("a file still can't be read", "file", e.path(name), "offset", max(bad, 0), "err", err)
+		select {
+		case <-e.options.Stopping:
+			return err
+		default:
+		}
 		e.options.sleep(suspectPause)
 	}
 }
@@ -108,7 +120,7 @@ func (e suspects) readFrom(path string, from place) (place, error) {
 // probe writes a new file to the disk, and reads it back from there.
 func (e suspects) probe() error {
 	path := e.path("staging", "probe")
-	if err := e.writeSynced(path, "probe"); err != nil {
+	if err := notes(e).writeSynced(path, "probe"); err != nil {
 		return err
 	}
 	_, err := e.readFrom(path, 0)
