@@ -68,6 +68,9 @@ type room struct {
 func newRoom(o Options) *room {
 	last := min(o.Reserve/2, maxLastRoom)
 	r := &room{fs: o.fs, dir: o.Dir, reserve: o.Reserve, last: last, margin: last / 8, stopping: o.Stopping, exit: o.exit, inodes: o.inodes, changed: make(chan struct{}, 1)}
+	if r.inodes == nil {
+		r.inodes = countInodes
+	}
 	r.memTable, r.ballastWanted = sizeMemTableAndBallast(o.Cache, last)
 	r.topFile = usualTopFile
 	if last > 0 && !o.unstriped {
