@@ -27,16 +27,17 @@ func (it Item) After(cmd *wire.WriteCommand) Item {
 }
 
 // EvaluateOn is Evaluate for an item that may be locked, and a request that may be a step of a transaction.
+// A bar waits only for a lock under its own ID, which it would be too late to stop.
 func (b *Basis) EvaluateOn(disk store.Reader, req *wire.Request, it Item, paid uint32, maxEffort int) Evaluation {
 	step := req.Step
 	switch {
-	case step == nil && (it.Lock == nil || req.Bar != 0):
+	case step == nil && (it.Lock == nil || req.Bar != 0 && !bytes.Equal(preparedIn(it.Lock).RequestId, req.RequestId)):
 		return b.Evaluate(disk, req, it.Row, paid, maxEffort)
 	case it.Lock != nil && step != nil && it.Lock.Attempt == step.Attempt:
 		return b.evaluateOwnLock(req, it, maxEffort)
 	case step.Releases(): // it is logged all the same, since only that shows that no later leader has the lock
 		return Evaluation{Command: b.inert(req), Effort: lookupEffort}
-	case it.Lock != nil:
+	case it.Lock != nil || CutAwaited(b.cuts, step) != nil:
 		return Evaluation{Outcome: Outcome{Waits: true}, Effort: visitEffort}
 	}
 	var e Evaluation
@@ -93,7 +94,7 @@ func (b *Basis) evaluateRead(req *wire.Request, stored []byte, paid uint32) Eval
 // statusOf takes what a step would have come to as a lone write.
 func (b *Basis) statusOf(disk store.Reader, req *wire.Request, o Outcome, logged bool) wire.StepResult_Status {
 	step := req.Step
-	void := step.Role != wire.Step_PREPARE && step.Epoch < b.epoch
+	void := step.Role != wire.Step_PREPARE && step.Epoch < b.epoch || b.missesCut(step)
 	if len(step.Locked) > 0 && (o.Replayed || void) {
 		if _, decided := disk.Get(commitmentPlace(b.table, req.Hash, step.Attempt)); decided {
 			return wire.StepResult_DECIDED
@@ -122,7 +123,7 @@ func hasFailed(body []byte) bool {
 // stepOutcome wraps an item's outcome in a wire.StepResult.
 func (b *Basis) stepOutcome(status wire.StepResult_Status, o Outcome) Outcome {
 	o.Body = marshal(&wire.StepResult{
-		Status: status, Epoch: b.epoch, InLock: o.inLock && status == wire.StepResult_FAILED, Reasons: o.reasons,
+		Status: status, Epoch: b.epoch, Cuts: b.cutsToTell(status), InLock: o.inLock && status == wire.StepResult_FAILED, Reasons: o.reasons,
 		Parts: []*wire.TransactionResult_Part{{Body: o.Body, Units: o.Units}},
 	})
 	o.status = status
@@ -146,9 +147,17 @@ func (b *Basis) locking(req *wire.Request, write *wire.WriteCommand) *wire.Write
 		write.Change = &wire.Change{Row: write.Change.Row}
 	}
 	lock := &wire.Lock{Attempt: req.Step.Attempt, Epoch: req.Step.Epoch, Anchor: req.Step.Anchor, Write: marshal(write), Slow: req.PageStep == wire.PageStep_LATER_READ}
+	lock.Cuts = req.Step.Cuts
 	write = b.inert(req)
 	write.Lock = lock
 	return write
+}
+
+// preparedIn returns the command that would commit a lock.
+func preparedIn(lock *wire.Lock) *wire.WriteCommand {
+	prepared := new(wire.WriteCommand)
+	invariant.Hold(prepared.UnmarshalVTUnsafe(lock.Write) == nil, "a lock holds a command")
+	return prepared
 }
 
 // evaluateOwnLock works out a step on an item that its attempt has locked. None can fail.
@@ -157,8 +166,7 @@ func (b *Basis) evaluateOwnLock(req *wire.Request, it Item, maxEffort int) Evalu
 	if e.Effort > maxEffort {
 		return e
 	}
-	prepared := new(wire.WriteCommand)
-	invariant.Hold(prepared.UnmarshalVTUnsafe(it.Lock.Write) == nil, "a lock holds a command")
+	prepared := preparedIn(it.Lock)
 	e.Command = b.inert(req)
 	switch req.Step.Role {
 	case wire.Step_COMMIT:

@@ -850,6 +850,7 @@ type BackupJob struct {
 	By              string                 `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"`                                                      // the access key that started it
 	KeepsName       bool                   `protobuf:"varint,45,opt,name=keeps_name,json=keepsName,proto3" json:"keeps_name,omitempty"`                     // a restore under the name that was backed up, which retries of the old table's writes can reach
 	ForgottenUuidMs uint64                 `protobuf:"varint,46,opt,name=forgotten_uuid_ms,json=forgottenUuidMs,proto3" json:"forgotten_uuid_ms,omitempty"` // for a restore without request IDs: the latest date of a UUIDv7 whose write the backup may hold
+	Cut             *Cut                   `protobuf:"bytes,610,opt,name=cut,proto3" json:"cut,omitempty"`                                                  // at which it is WRITING, once it has one
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -931,6 +932,13 @@ func (x *BackupJob) GetForgottenUuidMs() uint64 {
 		return x.ForgottenUuidMs
 	}
 	return 0
+}
+
+func (x *BackupJob) GetCut() *Cut {
+	if x != nil {
+		return x.Cut
+	}
+	return nil
 }
 
 type NodeRecord struct {
@@ -1422,7 +1430,7 @@ var File_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\rcatalog.proto\x12\vheatsink.v1\x1a\rcontrol.proto\x1a\n" +
+	"\rcatalog.proto\x12\vheatsink.v1\x1a\rcontrol.proto\x1a\tcut.proto\x1a\n" +
 	"node.proto\x1a\x0fpartition.proto\"\x83\x01\n" +
 	"\x0eCatalogSummary\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12#\n" +
@@ -1488,7 +1496,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\achanged\x18\x03 \x01(\x04R\achanged\x12\x1d\n" +
 	"\n" +
 	"deleted_by\x18\x04 \x01(\x06R\tdeletedBy\x12#\n" +
-	"\rwrites_listed\x18\x05 \x01(\bR\fwritesListed\"\xb9\x02\n" +
+	"\rwrites_listed\x18\x05 \x01(\bR\fwritesListed\"\xde\x02\n" +
 	"\tBackupJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x122\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x1c.heatsink.v1.BackupJob.StageR\x05stage\x12+\n" +
@@ -1498,7 +1506,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\x02by\x18\x05 \x01(\tR\x02by\x12\x1d\n" +
 	"\n" +
 	"keeps_name\x18- \x01(\bR\tkeepsName\x12*\n" +
-	"\x11forgotten_uuid_ms\x18. \x01(\x04R\x0fforgottenUuidMs\"A\n" +
+	"\x11forgotten_uuid_ms\x18. \x01(\x04R\x0fforgottenUuidMs\x12#\n" +
+	"\x03cut\x18\xe2\x04 \x01(\v2\x10.heatsink.v1.CutR\x03cut\"A\n" +
 	"\x05Stage\x12\v\n" +
 	"\aWRITING\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1593,13 +1602,14 @@ var file_catalog_proto_goTypes = []any{
 	(*Directory)(nil),       // 22: heatsink.v1.Directory
 	(*Usage)(nil),           // 23: heatsink.v1.Usage
 	(*Backup)(nil),          // 24: heatsink.v1.Backup
-	(*Identity)(nil),        // 25: heatsink.v1.Identity
-	(*Membership)(nil),      // 26: heatsink.v1.Membership
-	(*AccessKey)(nil),       // 27: heatsink.v1.AccessKey
-	(*Revocations)(nil),     // 28: heatsink.v1.Revocations
-	(*Rejection)(nil),       // 29: heatsink.v1.Rejection
-	(*DateRange)(nil),       // 30: heatsink.v1.DateRange
-	(*Empty)(nil),           // 31: heatsink.v1.Empty
+	(*Cut)(nil),             // 25: heatsink.v1.Cut
+	(*Identity)(nil),        // 26: heatsink.v1.Identity
+	(*Membership)(nil),      // 27: heatsink.v1.Membership
+	(*AccessKey)(nil),       // 28: heatsink.v1.AccessKey
+	(*Revocations)(nil),     // 29: heatsink.v1.Revocations
+	(*Rejection)(nil),       // 30: heatsink.v1.Rejection
+	(*DateRange)(nil),       // 31: heatsink.v1.DateRange
+	(*Empty)(nil),           // 32: heatsink.v1.Empty
 }
 var file_catalog_proto_depIdxs = []int32{
 	0,  // 0: heatsink.v1.CatalogStanding.vouched:type_name -> heatsink.v1.Vouched
@@ -1612,31 +1622,32 @@ var file_catalog_proto_depIdxs = []int32{
 	22, // 7: heatsink.v1.StrayTable.directory:type_name -> heatsink.v1.Directory
 	1,  // 8: heatsink.v1.BackupJob.stage:type_name -> heatsink.v1.BackupJob.Stage
 	24, // 9: heatsink.v1.BackupJob.backup:type_name -> heatsink.v1.Backup
-	25, // 10: heatsink.v1.NodeRecord.node:type_name -> heatsink.v1.Identity
-	26, // 11: heatsink.v1.NodeRecord.membership:type_name -> heatsink.v1.Membership
-	27, // 12: heatsink.v1.Keyring.keys:type_name -> heatsink.v1.AccessKey
-	14, // 13: heatsink.v1.Keyring.calls:type_name -> heatsink.v1.KeyCall
-	28, // 14: heatsink.v1.Keyring.revocations:type_name -> heatsink.v1.Revocations
-	29, // 15: heatsink.v1.Decision.rejection:type_name -> heatsink.v1.Rejection
-	15, // 16: heatsink.v1.DecisionBatch.decisions:type_name -> heatsink.v1.Decision
-	30, // 17: heatsink.v1.ForgottenDates.signed:type_name -> heatsink.v1.DateRange
-	31, // 18: heatsink.v1.Catalog.Standing:input_type -> heatsink.v1.Empty
-	5,  // 19: heatsink.v1.Catalog.Join:input_type -> heatsink.v1.CatalogJoin
-	6,  // 20: heatsink.v1.Catalog.Promote:input_type -> heatsink.v1.CatalogMember
-	31, // 21: heatsink.v1.Catalog.Verify:input_type -> heatsink.v1.Empty
-	4,  // 22: heatsink.v1.Catalog.Pledge:input_type -> heatsink.v1.CatalogPledge
-	31, // 23: heatsink.v1.Catalog.Summarize:input_type -> heatsink.v1.Empty
-	3,  // 24: heatsink.v1.Catalog.Standing:output_type -> heatsink.v1.CatalogStanding
-	7,  // 25: heatsink.v1.Catalog.Join:output_type -> heatsink.v1.CatalogRoster
-	31, // 26: heatsink.v1.Catalog.Promote:output_type -> heatsink.v1.Empty
-	31, // 27: heatsink.v1.Catalog.Verify:output_type -> heatsink.v1.Empty
-	31, // 28: heatsink.v1.Catalog.Pledge:output_type -> heatsink.v1.Empty
-	2,  // 29: heatsink.v1.Catalog.Summarize:output_type -> heatsink.v1.CatalogSummary
-	24, // [24:30] is the sub-list for method output_type
-	18, // [18:24] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	25, // 10: heatsink.v1.BackupJob.cut:type_name -> heatsink.v1.Cut
+	26, // 11: heatsink.v1.NodeRecord.node:type_name -> heatsink.v1.Identity
+	27, // 12: heatsink.v1.NodeRecord.membership:type_name -> heatsink.v1.Membership
+	28, // 13: heatsink.v1.Keyring.keys:type_name -> heatsink.v1.AccessKey
+	14, // 14: heatsink.v1.Keyring.calls:type_name -> heatsink.v1.KeyCall
+	29, // 15: heatsink.v1.Keyring.revocations:type_name -> heatsink.v1.Revocations
+	30, // 16: heatsink.v1.Decision.rejection:type_name -> heatsink.v1.Rejection
+	15, // 17: heatsink.v1.DecisionBatch.decisions:type_name -> heatsink.v1.Decision
+	31, // 18: heatsink.v1.ForgottenDates.signed:type_name -> heatsink.v1.DateRange
+	32, // 19: heatsink.v1.Catalog.Standing:input_type -> heatsink.v1.Empty
+	5,  // 20: heatsink.v1.Catalog.Join:input_type -> heatsink.v1.CatalogJoin
+	6,  // 21: heatsink.v1.Catalog.Promote:input_type -> heatsink.v1.CatalogMember
+	32, // 22: heatsink.v1.Catalog.Verify:input_type -> heatsink.v1.Empty
+	4,  // 23: heatsink.v1.Catalog.Pledge:input_type -> heatsink.v1.CatalogPledge
+	32, // 24: heatsink.v1.Catalog.Summarize:input_type -> heatsink.v1.Empty
+	3,  // 25: heatsink.v1.Catalog.Standing:output_type -> heatsink.v1.CatalogStanding
+	7,  // 26: heatsink.v1.Catalog.Join:output_type -> heatsink.v1.CatalogRoster
+	32, // 27: heatsink.v1.Catalog.Promote:output_type -> heatsink.v1.Empty
+	32, // 28: heatsink.v1.Catalog.Verify:output_type -> heatsink.v1.Empty
+	32, // 29: heatsink.v1.Catalog.Pledge:output_type -> heatsink.v1.Empty
+	2,  // 30: heatsink.v1.Catalog.Summarize:output_type -> heatsink.v1.CatalogSummary
+	25, // [25:31] is the sub-list for method output_type
+	19, // [19:25] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -1645,6 +1656,7 @@ func file_catalog_proto_init() {
 		return
 	}
 	file_control_proto_init()
+	file_cut_proto_init()
 	file_node_proto_init()
 	file_partition_proto_init()
 	type x struct{}
