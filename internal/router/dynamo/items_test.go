@@ -354,9 +354,10 @@ func TestAWriteCostsAtLeastItsOwnRequest(t *testing.T) {
 		is(`{'ConsumedCapacity':{'TableName':'players','CapacityUnits':11}}`)
 }
 
-// The SDK for Java fills all 128 bits of its IDs at random, so one in 64 looks like a UUIDv7, most often of the far future.
+// The SDK for Java fills all 128 bits of its IDs at random, so one in 64 looks like a UUIDv7, and a few like one of this year.
 func TestAnIDOfTheSDKForJavaHasNoDate(t *testing.T) {
-	const own, sdks, id = "X-Heatsink-Request-Id", "amz-sdk-invocation-id", "dd2742e0-106b-7444-bc1a-3e888e5923c1"
+	const own, sdks = "X-Heatsink-Request-Id", "amz-sdk-invocation-id"
+	id := uuidDated(time.Now().AddDate(0, 6, 0))
 	const agent, java = "User-Agent", "game/1.0, aws-sdk-java/2.25.0 Linux"
 	d := openDoor(t)
 	d.call("UpdateItem", payAnn, sdks, id).fails(400, "ValidationException", "UUIDv7")
@@ -370,4 +371,20 @@ func TestAnIDOfTheSDKForJavaHasNoDate(t *testing.T) {
 	putCy := strings.ReplaceAll(putAnnEntry, "ann", "cy")
 	d.call("BatchWriteItem", `{'RequestItems':{'players':[`+putBobEntry+`,`+putCy+`]}}`, sdks, id, agent, java).
 		is(`{'UnprocessedItems':{'players':[` + putCy + `]}}`)
+}
+
+func uuidDated(date time.Time) string {
+	return fmt.Sprintf("%08x-%04x-7444-bc1a-3e888e5923c1", date.UnixMilli()>>16, date.UnixMilli()&0xffff)
+}
+
+func TestAHashThatLooksLikeAUUIDv7IsAnOrdinaryID(t *testing.T) {
+	d := openDoor(t)
+	d.call("PutItem", putAnn).is(`{}`)
+	for i, date := range []time.Time{time.Date(2019, 12, 31, 0, 0, 0, 0, time.UTC), time.Now().AddDate(1, 0, 2), time.Now().AddDate(7000, 0, 0)} {
+		for range 2 {
+			d.call("UpdateItem", payAnn, ownIDHeader, uuidDated(date)).is(fmt.Sprintf(`{'Attributes':{'gold':{'N':'%d'}}}`, i+2))
+		}
+		d.call("TransactWriteItems", `{'ClientRequestToken':'`+uuidDated(date)+`','TransactItems':[`+giveSword+`]}`).is(`{}`)
+	}
+	d.call("UpdateItem", payAnn, ownIDHeader, uuidDated(time.Now().AddDate(0, 11, 0))).fails(400, "ValidationException", "UUIDv7")
 }

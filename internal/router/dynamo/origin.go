@@ -89,10 +89,11 @@ func clientsID(c *call) (id []byte, signed bool, _ error) {
 	return id, signed, nil
 }
 
-// isRandomID reports whether the ID is one that the AWS SDK for Java has made. That sets no version in its UUIDs, so one in 64 looks
+// isRandomID reports whether the ID has no date, whatever it looks like. The AWS SDK for Java sets no version in its UUIDs, so one in 64 looks
 // like a UUIDv7. Anybody can alter the header that tells so, but the ID stays the same, and the signature's date still bars late copies.
 func isRandomID(c *call, id []byte) bool {
-	return bytes.Equal(id, c.http.Header.Get(sdkIDHeader)) && bytes.Contains(c.http.Header.Get("user-agent"), []byte("aws-sdk-java"))
+	javas := bytes.Equal(id, c.http.Header.Get(sdkIDHeader)) && bytes.Contains(c.http.Header.Get("user-agent"), []byte("aws-sdk-java"))
+	return javas || latecopy.OnlyLooksDated(id, c.signedMs)
 }
 
 // originOf returns what control knows a change by. The same ID with other contents is another change.

@@ -2,6 +2,7 @@ package latecopy
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/google/uuid"
 )
@@ -17,4 +18,12 @@ func UUIDDate(text []byte, random bool) (ms uint64, ok bool) {
 		return 0, false
 	}
 	return max(1, binary.BigEndian.Uint64(id[:])>>16), true
+}
+
+// OnlyLooksDated reports whether an ID has the form of a UUIDv7, with a date that no clock gave it: before 2020, or over a year
+// after its request was signed. One in 64 hashes has that form, if it is written as a UUID.
+func OnlyLooksDated(text []byte, signedMs int64) bool {
+	ms, ok := UUIDDate(text, false)
+	date := time.UnixMilli(int64(ms)).UTC()
+	return ok && (date.Year() < 2020 || date.After(time.UnixMilli(signedMs).UTC().AddDate(1, 0, 0)))
 }
