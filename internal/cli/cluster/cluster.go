@@ -143,6 +143,9 @@ func (c *Cluster) newMember(role Role, i int) (*Member, error) {
 	if procs := c.cfg.MaxProcs[role]; procs > 0 {
 		m.Env = append(m.Env, "GOMAXPROCS="+strconv.Itoa(procs))
 	}
+	if role == Router { // not as a flag, since the binary may be of a release that lacks it
+		m.Env = append(m.Env, "HEATSINK_ACCEPT_WRITES_WITHOUT_ID=true")
+	}
 	m.Address = m.Listen
 	if err == nil && c.cfg.Customize != nil {
 		err = c.cfg.Customize(m)

@@ -84,7 +84,7 @@ func serve(ctx context.Context, cfg Config, binary string, temporary bool, out i
 	c, err := cluster.Start(starting, cluster.Config{
 		Binary: binary, Dir: cfg.Dir, Controls: cfg.Controls, Nodes: cfg.Nodes, Routers: cfg.Routers,
 		Ceiling: cfg.Ceiling, Port: cfg.Port, AccessKey: cfg.AccessKey, SecretKey: cfg.SecretKey, Backups: cfg.Backups,
-		Flags: map[cluster.Role][]string{cluster.Control: {"--merge-after", cfg.MergeAfter.String()}},
+		Flags: map[cluster.Role][]string{cluster.Control: {"--merge-after", cfg.MergeAfter.String()}, cluster.Router: {"--accept-writes-without-id"}},
 	})
 	if err != nil {
 		if ctx.Err() != nil {

@@ -268,7 +268,7 @@ func openDoorWith(t *testing.T, config Config, prepare func(*Server)) *door {
 
 // startDoor returns a door that takes writes without signed IDs, as call sends them.
 func startDoor(t testing.TB, config Config, prepare func(*Server)) *door {
-	config.PrivateNetwork = config.TLSCert == ""
+	config.PrivateNetwork, config.AcceptWritesWithoutID = config.TLSCert == "", true
 	return startDoorAsGiven(t, config, prepare)
 }
 

@@ -298,7 +298,7 @@ func (c *call) wroteItem() error {
 	return nil
 }
 
-// requestID returns the client's ID for a write, or else a new one, which covers only the router's own retries.
+// requestID returns the client's ID for a write, or if the operator allows, a new one, which covers only the router's own retries.
 func (c *call) requestID() ([]byte, error) {
 	id, signed, err := clientsID(c)
 	switch {
@@ -306,6 +306,8 @@ func (c *call) requestID() ([]byte, error) {
 		return nil, err
 	case !signed && !c.server.private:
 		return nil, errUnsignedID
+	case id == nil && c.server.needsID:
+		return nil, errNoID
 	case id == nil:
 		return []byte(rand.Text()), nil
 	}

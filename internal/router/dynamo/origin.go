@@ -35,6 +35,11 @@ var errUnsignedID = rejection(kindValidation, "This router has no TLS, so it tak
 	"lambda params, **_: params['headers'].update({'X-Heatsink-Request-Id': str(uuid.uuid4())}))); "+
 	"or, if nobody can capture requests on their way to the router, start it with --private-network")
 
+var errNoID = rejection(kindValidation, "This write has no request ID, so a retry of it would apply twice. "+
+	"Either use a current AWS SDK, which sends amz-sdk-invocation-id; "+
+	"or set the header X-Heatsink-Request-Id, to a value that is new for each write and the same for its retries; "+
+	"or, if your writes are safe to repeat, start the router with --accept-writes-without-id")
+
 // errEarlierTable is a refusal, since an honest client's retry is signed anew.
 var errEarlierTable = &refusal{
 	reason: wire.Refusal_UNREACHABLE, retryAfterMs: uint32(dateStep.Milliseconds()),

@@ -74,6 +74,10 @@ type Config struct {
 	// anywhere between clients and this router. See journal/bug-d14-a-write-without-a-signed-id.md.
 	PrivateNetwork bool `help:"Nobody can capture requests on their way to this router, so serve writes that have no signed request ID, such as boto3's, without TLS."`
 
+	// AcceptWritesWithoutID lets old SDKs and hand-made clients write. It is off by default because nothing tells their retry from a second
+	// write, so it applies twice. Turn it on if their writes are safe to repeat. See journal/bug-k15-write-without-an-id.md.
+	AcceptWritesWithoutID bool `name:"accept-writes-without-id" help:"Serve writes that have no request ID at all, such as older SDKs'. Their retries can apply twice."`
+
 	// ClientConnections keeps one client with a key from evicting others' idle connections. That gain was not measured. It is off by
 	// default because behind a load balancer all clients have one address, and would share the limit. Turn it on where routers see
 	// clients' own addresses. See journal/client-limits.md.
@@ -122,6 +126,7 @@ type Server struct {
 
 	certificate *reload.Value[tls.Certificate] // nil without TLS
 	private     bool                           // nobody can capture a request on its way here
+	needsID     bool                           // of every write
 }
 
 // A route is one kind of call.
@@ -139,7 +144,7 @@ func NewServer(config Config, backend Backend, registry prometheus.Registerer) (
 		backend: backend, lanes: newLanes(cores), pacer: newPacer(), metrics: newMetrics(registry),
 		callers: callers{byID: map[string]*caller{}}, bodies: bodies{byKey: map[string]int64{}},
 		routes: map[string]*route{}, views: map[string]func(*call) error{},
-		auditor: newAuditor(), private: config.PrivateNetwork || config.TLSCert != "",
+		auditor: newAuditor(), private: config.PrivateNetwork || config.TLSCert != "", needsID: !config.AcceptWritesWithoutID,
 	}
 	s.http = httpd.Server{Handler: s.handle, Screen: s.screen, Limits: limits, Loops: config.Loops}
 	s.http.Limits.Turns = cores / 4

@@ -54,9 +54,27 @@ func TestEveryKindOfWriteNeedsASignedIDWhereItCanBeCaptured(t *testing.T) {
 
 func TestAWriteWithoutASignedIDIsServedOnAPrivateNetwork(t *testing.T) {
 	t.Parallel()
-	d := startDoorAsGiven(t, Config{PrivateNetwork: true}, func(*Server) {})
+	d := startDoorAsGiven(t, Config{PrivateNetwork: true, AcceptWritesWithoutID: true}, func(*Server) {})
 	d.call("UpdateItem", payAnn).is(`{'Attributes':{'gold':{'N':'1'}}}`)
 	for range 2 {
 		d.call("UpdateItem", payAnn, "Amz-Sdk-Invocation-Id", "unsigned").is(`{'Attributes':{'gold':{'N':'2'}}}`)
 	}
+}
+
+func TestEveryKindOfWriteNeedsAnIDByDefault(t *testing.T) {
+	t.Parallel()
+	d := startDoorAsGiven(t, Config{PrivateNetwork: true}, func(*Server) {})
+	writes := map[string]string{
+		"PutItem": putAnn, "UpdateItem": payAnn, "DeleteItem": getAnn, "BatchWriteItem": putBoth, "TransactWriteItems": actions(`{'Put':` + putAnn + `}`),
+	}
+	for call, body := range writes {
+		d.call(call, body).fails(400, "ValidationException", "--accept-writes-without-id")
+		d.call("GetItem", getAnn).is(`{}`)
+	}
+	for call, body := range writes {
+		if got := d.call(call, body, sdkIDHeader, call); got.status != http.StatusOK {
+			t.Errorf("%s with an ID: %s", call, got.body)
+		}
+	}
+	d.call("TransactWriteItems", `{'ClientRequestToken':'only','TransactItems':[`+giveSword+`]}`).is(`{}`)
 }
