@@ -68,15 +68,15 @@ func (b *Basis) reasonsOnRecord(disk store.Reader, req *wire.Request, status wir
 // large items, and small conditions can return them. No response has room for more returned items, since their JSON is larger still.
 const maxChangeBytes, maxReturnedBytes = 16 << 20, 32 << 20
 
-// bound fails a step whose changes are too large, and leaves out the returned items that are too many.
+// bound fails a step whose new rows are too large, and leaves out the returned items that are too many.
 // Both depend on what is stored, so both go on record like any result.
 func (b *Basis) bound(each []*Evaluation) {
 	commits, size := !slices.ContainsFunc(each, (*Evaluation).falls), 0
 	for _, e := range each {
 		switch {
 		case commits && e.Command.GetChange() != nil:
-			if size += e.Command.SizeVT(); size > maxChangeBytes {
-				b.recordOnly(e, wire.StepResult_FAILED, marshal(invalid(item.Invalid(wire.TooMuchRewritten))))
+			if size += len(e.Command.Change.Row); size > maxChangeBytes {
+				b.recordOnly(e, wire.StepResult_FAILED, tooMuchRewritten)
 			}
 		case e.status == wire.StepResult_FAILED && !e.Replayed:
 			if size += len(e.Command.Result); size > maxReturnedBytes {
@@ -88,5 +88,25 @@ func (b *Basis) bound(each []*Evaluation) {
 		}
 	}
 }
+
+// sendBackIfTooLarge takes a step that would commit. Each index may add a copy of each row to its log entry.
+// Below level.WholeOutcomes, no router knows another way to send it, so it fails.
+func (b *Basis) sendBackIfTooLarge(step *wire.Step, each []*Evaluation) {
+	size := 0
+	for _, e := range each {
+		size += e.Command.SizeVT()
+	}
+	switch {
+	case size <= maxChangeBytes:
+	case len(step.Reasons) == 0:
+		b.recordOnly(each[0], wire.StepResult_FAILED, tooMuchRewritten)
+	default:
+		for _, e := range each {
+			*e = Evaluation{Outcome: b.stepOutcome(wire.StepResult_TOO_LARGE, Outcome{})}
+		}
+	}
+}
+
+var tooMuchRewritten = marshal(invalid(item.Invalid(wire.TooMuchRewritten)))
 
 func (e *Evaluation) falls() bool { return e.status != wire.StepResult_OK }

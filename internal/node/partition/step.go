@@ -2,6 +2,7 @@ package partition
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"heatsink/internal/node/store"
@@ -33,6 +34,8 @@ func (b *Basis) EvaluateOn(disk store.Reader, req *wire.Request, it Item, paid u
 	switch {
 	case step == nil && (it.Lock == nil || req.Bar != 0 && !bytes.Equal(preparedIn(it.Lock).RequestId, req.RequestId)):
 		return b.Evaluate(disk, req, it.Row, paid, maxEffort)
+	case step.Is(wire.Step_QUOTE):
+		return b.quote(disk, req, it.Row, maxEffort)
 	case it.Lock != nil && step != nil && it.Lock.Attempt == step.Attempt:
 		return b.evaluateOwnLock(req, it, maxEffort)
 	case step.Releases(): // it is logged all the same, since only that shows that no later leader has the lock
@@ -40,12 +43,7 @@ func (b *Basis) EvaluateOn(disk store.Reader, req *wire.Request, it Item, paid u
 	case it.Lock != nil:
 		return Evaluation{Outcome: Outcome{Waits: true}, Effort: visitEffort}
 	}
-	var e Evaluation
-	if step.Reads {
-		e = b.evaluateRead(req, it.Row, paid)
-	} else {
-		e = b.Evaluate(disk, req, it.Row, paid, maxEffort)
-	}
+	e := b.evaluateUnlocked(disk, req, it.Row, paid, maxEffort)
 	if e.Effort > maxEffort || !e.decided() {
 		return e
 	}
@@ -81,7 +79,11 @@ func (b *Basis) inert(req *wire.Request) *wire.WriteCommand {
 	return &wire.WriteCommand{Hash: req.Hash, Key: req.Key, Fence: b.Fence}
 }
 
-func (b *Basis) evaluateRead(req *wire.Request, stored []byte, paid uint32) Evaluation {
+// evaluateUnlocked returns what a step would come to as a lone write, or a lone read.
+func (b *Basis) evaluateUnlocked(disk store.Reader, req *wire.Request, stored []byte, paid uint32, maxEffort int) Evaluation {
+	if !req.Step.Reads {
+		return b.Evaluate(disk, req, stored, paid, maxEffort)
+	}
 	e := Evaluation{Outcome: Get(stored), Effort: lookupEffort + len(stored)/bytesPerEffort}
 	if e.Units *= wire.TransactionPrice; e.Units > paid {
 		e.Body, e.Underpaid = nil, true
@@ -89,6 +91,17 @@ func (b *Basis) evaluateRead(req *wire.Request, stored []byte, paid uint32) Eval
 		e.Command = b.inert(req)
 	}
 	return e
+}
+
+// quote answers with what a step would cost, and has no effect. A replay is free.
+func (b *Basis) quote(disk store.Reader, req *wire.Request, stored []byte, maxEffort int) Evaluation {
+	e := b.evaluateUnlocked(disk, req, stored, math.MaxUint32, maxEffort)
+	if e.Replayed {
+		e.Units = 0
+	}
+	quoted := b.stepOutcome(wire.StepResult_OK, Outcome{Units: e.Units})
+	quoted.Units = 1
+	return Evaluation{Outcome: quoted, Effort: e.Effort}
 }
 
 // statusOf takes what a step would have come to as a lone write.
@@ -146,7 +159,8 @@ func (b *Basis) locking(req *wire.Request, write *wire.WriteCommand) *wire.Write
 	if write.Change != nil { // the rest depends on the layout, which may change before the commit
 		write.Change = &wire.Change{Row: write.Change.Row}
 	}
-	lock := &wire.Lock{Attempt: req.Step.Attempt, Epoch: req.Step.Epoch, Anchor: req.Step.Anchor, Write: marshal(write), Slow: req.PageStep == wire.PageStep_LATER_READ}
+	slow := req.PageStep == wire.PageStep_LATER_READ || uint64(req.Step.WholePrice) > b.ceiling/2 // which is all that a ceiling saves up
+	lock := &wire.Lock{Attempt: req.Step.Attempt, Epoch: req.Step.Epoch, Anchor: req.Step.Anchor, Write: marshal(write), Slow: slow}
 	write = b.inert(req)
 	write.Lock = lock
 	return write
@@ -207,6 +221,9 @@ func (b *Basis) Together(requests []*wire.Request, each []*Evaluation) *wire.Wri
 		return nil
 	}
 	b.bound(each)
+	if !slices.ContainsFunc(each, (*Evaluation).falls) {
+		b.sendBackIfTooLarge(requests[0].Step, each)
+	}
 	// Below level.WholeOutcomes, each failure is recorded by itself. But none is once the transaction has an outcome.
 	overruled := slices.ContainsFunc(each, (*Evaluation).overrules)
 	falls := !b.cancel(requests[0].Step, each...) && slices.ContainsFunc(each, (*Evaluation).falls)

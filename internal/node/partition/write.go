@@ -24,6 +24,7 @@ type Basis struct {
 
 	table           uint64
 	epoch           uint64 // of transactions
+	ceiling         uint64
 	inUse           [volumes]bool
 	signed          [volumes]signedDates
 	forgottenUUIDMs uint64
@@ -38,7 +39,7 @@ type Basis struct {
 func BasisOf(st *wire.PartitionState, wallMs int64) Basis {
 	b := Basis{
 		Fence: st.Fence, table: st.Desc.Table, epoch: st.Transactions.GetEpoch(), forgottenUUIDMs: st.Dedup.GetForgottenUuidMs(),
-		forgottenSigned: st.Dedup.GetForgottenSigned(), denialsSpanMs: denialsSpanMs(st), layout: layoutOf(st), wallMs: wallMs,
+		forgottenSigned: st.Dedup.GetForgottenSigned(), denialsSpanMs: denialsSpanMs(st), layout: layoutOf(st), wallMs: wallMs, ceiling: st.Settings.GetCeiling(),
 	}
 	if b.layout.indexes != nil {
 		b.collection = collectionIn(st)

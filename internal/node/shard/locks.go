@@ -223,7 +223,9 @@ func (t *locks) await(place []byte, hashes keyspace.Range, until time.Duration, 
 			t.readers = append(t.readers, r)
 			t.wakeAt(until)
 		}
-		t.want(held)
+		if until == 0 || until > t.l.s.now+eventualPatience { // one that is about to leave would void the attempt for nothing
+			t.want(held)
+		}
 		r.locks, held.readers = r.locks+1, append(slices.DeleteFunc(held.readers, (*lockReader).ended), r)
 	}
 	if place != nil {

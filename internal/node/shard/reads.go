@@ -69,7 +69,7 @@ func (s *server) wasRead(c *call, r result) {
 		return
 	}
 	c.result = new(r)
-	s.decided(c, c.admitter.Reprice(s.now, &c.ticket, r.outcome.Units))
+	reprice(s, c, r.outcome.Units)
 }
 
 // A readJob reads a page, or an item that isn't cached.

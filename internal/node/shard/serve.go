@@ -344,7 +344,7 @@ func (s *server) written(c *call, took bool, r result) {
 	case r.outcome.Refusal != 0:
 		s.refuse(c, r.outcome.Refusal, barRetry)
 	case r.outcome.Underpaid:
-		s.decided(c, c.admitter.Reprice(s.now, &c.ticket, r.outcome.Units))
+		reprice(s, c, r.outcome.Units)
 	default:
 		s.answer(c, r)
 	}

@@ -46,19 +46,39 @@ func notePayer(s *server, c *call, price uint32) {
 
 // redirectsStep reports whether it has sent back a step that its router should take in another way.
 func redirectsStep(s *server, g *group, c *call) bool {
-	budget := g.replica.State().Settings.WriteBudget
-	if c.req.Kind == wire.Request_GET || c.req.Step.Reads {
-		budget = g.replica.State().Settings.ReadBudget
-	}
 	switch {
-	case uint64(c.req.Step.TablePrice) > budget/2 && !c.req.Retry: // about what is there at one time
-		s.reply(c, &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY, PayFirst: true}, 0)
+	case uint64(c.req.Step.TablePrice) > budgetFor(g, c.req)/2 && !c.req.Retry: // about what is there at one time
+		s.reply(c, payFirst(), 0)
 	case spoilsCrowd(s, g, c):
 		sendBack(s, g, c, wire.StepResult_CROWDED)
 	default:
 		return false
 	}
 	return true
+}
+
+func payFirst() *wire.Reply {
+	return &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY, PayFirst: true}
+}
+
+func budgetFor(g *group, step *wire.Request) uint64 {
+	if step.Kind == wire.Request_GET || step.Step.Reads {
+		return g.replica.State().Settings.ReadBudget
+	}
+	return g.replica.State().Settings.WriteBudget
+}
+
+// reprice carries on a call that costs more than it has paid. If all a transaction's items may be as dear as this one, and
+// could then not be paid for at once, its router must first learn their prices. One by one they would outlast its locks.
+func reprice(s *server, c *call, units uint32) {
+	if items := uint64(c.req.Step.GetUnquoted()); items > 1 && !c.req.Retry {
+		g := s.tables.holder(c.req.Table, c.req.Hash)
+		if g != nil && items*uint64(units) > min(budgetFor(g, c.req), g.replica.State().Settings.Ceiling)/2 {
+			s.reply(c, payFirst(), 0)
+			return
+		}
+	}
+	s.decided(c, c.admitter.Reprice(s.now, &c.ticket, units))
 }
 
 // spoilsCrowd reports whether a step would lock an item that many want, or keep a hot key's writes from sharing an entry.
@@ -86,7 +106,7 @@ func (c *call) inThrong() bool {
 
 // joinsNoCrowd reports whether a write is a step that needs a log entry of its own.
 func (c *call) joinsNoCrowd() bool {
-	return c.team != nil || c.req.Step.Is(wire.Step_PREPARE) || c.req.Step.GetReads()
+	return c.team != nil || c.req.Step.Is(wire.Step_PREPARE) || c.req.Step.Is(wire.Step_QUOTE) || c.req.Step.GetReads()
 }
 
 // asCharged returns the request as admission is to see it. A transaction of reads pays for reads, even where it takes locks.

@@ -37,7 +37,7 @@ func formTeam(s *server, g *group, from Client, req *wire.Request) {
 	}
 	t := &team{s: s, client: from, id: req.Id}
 	t.result.Parts = make([]*wire.TransactionResult_Part, 1+len(step.Others))
-	shared := &wire.Step{Role: step.Role, Attempt: step.Attempt, Epoch: step.Epoch, Digest: step.Digest, OtherDigest: step.OtherDigest, Reads: step.Reads, PatienceMs: step.PatienceMs, Insists: step.Insists}
+	shared := &wire.Step{Role: step.Role, Attempt: step.Attempt, Epoch: step.Epoch, Digest: step.Digest, OtherDigest: step.OtherDigest, Unquoted: step.Unquoted, Reads: step.Reads, PatienceMs: step.PatienceMs, Insists: step.Insists}
 	body := req.Body
 	req.Id, req.Body, req.Step = 0, nil, nil
 	for i, it := range step.Others {

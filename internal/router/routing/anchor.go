@@ -102,7 +102,7 @@ func (t *transaction) divide() (deciders, hot, cold []*part) {
 	for _, p := range t.parts {
 		switch {
 		case p == anchor:
-		case !crowd.combines && p.table == anchor.table && p.table.routes.at(p.req.Hash) == hashes:
+		case !crowd.combines && !t.tooLarge && p.table == anchor.table && p.table.routes.at(p.req.Hash) == hashes:
 			deciders = append(deciders, p)
 		case t.heat(p) > 0:
 			hot = append(hot, p)

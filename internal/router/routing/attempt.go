@@ -122,6 +122,7 @@ func (a *attempt) prepare() {
 	for _, p := range wave {
 		step := a.step(wire.Step_PREPARE, len(wave) == 1 && a.inTurn(wave))
 		step.Anchor, step.Insists = anchor, a.heat(p) > 0 || !a.writes || a.heat(a.deciders[0]) > 0
+		step.WholePrice = priceOf(a.parts)
 		req := a.request(p, wire.Request_WRITE, step)
 		// It is a hot key's load, and so gives way in windows and inboxes. Its leader still admits it by its own key.
 		req.Announced = req.Announced || a.deciders[0].req.PaysFirst()
@@ -182,6 +183,9 @@ func (a *attempt) learn(p *part, result *wire.StepResult) {
 		p.contended = true
 	case wire.StepResult_CROWDED:
 		p.sentBack = true
+	case wire.StepResult_TOO_LARGE:
+		a.tooLarge = true
+		return
 	default:
 		return
 	}

@@ -8,10 +8,8 @@ import "heatsink/internal/rpc/wire"
 // addUpPrices tells each part the least that its table's items cost together, if there are several.
 func addUpPrices(parts []*part) {
 	for len(parts) > 0 {
-		n, total := inFirstTable(parts), uint32(0)
-		for _, p := range parts[:n] {
-			total += p.leastPrice()
-		}
+		n := inFirstTable(parts)
+		total := priceOf(parts[:n])
 		for _, p := range parts[:n] {
 			if n > 1 {
 				p.tablePrice = total
@@ -19,6 +17,33 @@ func addUpPrices(parts []*part) {
 		}
 		parts = parts[n:]
 	}
+}
+
+func priceOf(parts []*part) (total uint32) {
+	for _, p := range parts {
+		total += p.leastPrice()
+	}
+	return total
+}
+
+// quote asks for every item's true price, which depends on what is stored, and begins the transaction again.
+// An item that gets no answer keeps its least price, and pays the rest by itself.
+func quote(t *transaction) {
+	t.mayQuote = false
+	ask := func(p *part) *wire.Request {
+		req := t.request(p, wire.Request_WRITE, &wire.Step{Role: wire.Step_QUOTE, Reads: !t.writes, Digest: t.digest, OtherDigest: t.otherDigest})
+		req.Units, req.Step.TablePrice, req.PageStep, req.PageAgeNs = 1, 0, wire.PageStep_LATER_READ, int64(t.r.now-t.arrived)
+		return req
+	}
+	t.each(t.parts, t.deadline-lastAttempt, ask, func(replies []*wire.Reply) {
+		for i, reply := range replies {
+			for _, quoted := range resultIn(reply).GetParts() {
+				t.parts[i].quote = quoted.Units
+			}
+		}
+		addUpPrices(t.parts)
+		t.begin()
+	})
 }
 
 // inFirstTable returns how many of some sorted parts share the first one's table.

@@ -44,6 +44,8 @@ type transaction struct {
 	gone     func() bool
 	answer   func(*wire.Reply) // nil once it has been called
 	attempts int
+	mayQuote bool // it has yet to ask for its items' true prices, and its leaders would understand
+	tooLarge bool // for one log entry to hold a partition's items
 
 	whole               bool         // the cluster is at level.WholeOutcomes
 	digest, otherDigest uint64       // see wire.Step
@@ -64,6 +66,7 @@ type part struct {
 	result *wire.TransactionResult_Part
 	stamp  []byte // that came with the result, if that was read without a lock
 
+	quote      uint32 // its true price, if its leader has been asked
 	tablePrice uint32 // see wire.Step
 	prepaid    bool   // that has been paid
 	follows    bool   // see wire.Step
@@ -107,6 +110,7 @@ func (co *Coordinator) Run(now time.Duration, tables []*Table, requests []*wire.
 	}
 	addUpPrices(t.parts)
 	t.whole, t.digest, t.otherDigest = co.Gate.Allows(level.WholeOutcomes), digest, keyedDigest(t.parts)
+	t.mayQuote = co.Gate.Allows(level.Quotes)
 	if !t.whole {
 		t.digest, t.otherDigest = t.otherDigest, t.digest
 	}
@@ -151,6 +155,9 @@ func (t *transaction) request(p *part, kind wire.Request_Kind, step *wire.Step) 
 	}
 	if step != nil && step.Role != wire.Step_PAY {
 		req.Noticed, p.visited = p.visited, true
+		if t.mayQuote {
+			step.Unquoted = uint32(len(t.parts))
+		}
 		step.Begun = p.begun && kind == wire.Request_GET // a step that locks must not wait longer, since its siblings hold their locks meanwhile
 		if step.Follows, step.TablePrice = p.follows, p.tablePrice; p.prepaid {
 			req.PageStep, req.PageAgeNs = wire.PageStep_LATER_READ, int64(t.r.now-t.arrived) // it pays only the ceiling
@@ -162,7 +169,7 @@ func (t *transaction) request(p *part, kind wire.Request_Kind, step *wire.Step) 
 	return req
 }
 
-func (p *part) leastPrice() uint32 { return wire.TransactionPrice * max(1, p.req.Units) }
+func (p *part) leastPrice() uint32 { return max(p.quote, wire.TransactionPrice*max(1, p.req.Units)) }
 
 // send starts a step, which takes the path of any request. Its transaction already has its share of the router's capacity.
 func (t *transaction) send(p *part, req *wire.Request, deadline time.Duration, then func(*wire.Reply)) *call {
@@ -250,7 +257,10 @@ func (t *transaction) conclude(status wire.StepResult_Status) {
 
 // refuse ends a transaction that has had no effect, with a part's reply.
 func (t *transaction) refuse(p *part, reply *wire.Reply) {
-	if reply.PayFirst {
+	if reply.PayFirst && t.mayQuote {
+		quote(t)
+		return
+	} else if reply.PayFirst {
 		prepay(t, p)
 		return
 	}

@@ -83,6 +83,7 @@ const (
 	Step_DECIDE  Step_Role = 1  // makes the writes, and so commits the attempt, unless one of them fails or a prepared one has
 	Step_REVIEW  Step_Role = 2  // evaluates them like a DECIDE, but changes no item
 	Step_RECALL  Step_Role = 60 // only asks for the item's record, once it has no lock. The answer is VOID if there is none
+	Step_QUOTE   Step_Role = 61 // only asks what the write would cost now, or the read. It pays the ceiling one unit
 	// Of a WRITE that has no body, ID or price:
 	Step_COMMIT Step_Role = 3 // gives the attempt's lock its effect, and removes it
 	Step_ABORT  Step_Role = 4 // removes it, and changes no item
@@ -101,6 +102,7 @@ var (
 		1:  "DECIDE",
 		2:  "REVIEW",
 		60: "RECALL",
+		61: "QUOTE",
 		3:  "COMMIT",
 		4:  "ABORT",
 		5:  "FORGET",
@@ -113,6 +115,7 @@ var (
 		"DECIDE":  1,
 		"REVIEW":  2,
 		"RECALL":  60,
+		"QUOTE":   61,
 		"COMMIT":  3,
 		"ABORT":   4,
 		"FORGET":  5,
@@ -161,33 +164,36 @@ const (
 	StepResult_REPLAYED StepResult_Status = 5 // the transaction has been decided, and this attempt has no lock that is a part of that
 	StepResult_DECIDED  StepResult_Status = 6 // this DECIDE has cancelled it, or an earlier try of it took effect
 	// These are given before anything is logged:
-	StepResult_CONFLICT StepResult_Status = 7 // its patience ran out
-	StepResult_CROWDED  StepResult_Status = 8 // many want the item, so it had better be the anchor
+	StepResult_CONFLICT  StepResult_Status = 7  // its patience ran out
+	StepResult_CROWDED   StepResult_Status = 8  // many want the item, so it had better be the anchor
+	StepResult_TOO_LARGE StepResult_Status = 60 // with their indexes' entries, its items don't fit one log entry. They had better be prepared one by one
 )
 
 // Enum value maps for StepResult_Status.
 var (
 	StepResult_Status_name = map[int32]string{
-		0: "OK",
-		1: "FAILED",
-		2: "VOID",
-		3: "REJECTED",
-		4: "MISMATCH",
-		5: "REPLAYED",
-		6: "DECIDED",
-		7: "CONFLICT",
-		8: "CROWDED",
+		0:  "OK",
+		1:  "FAILED",
+		2:  "VOID",
+		3:  "REJECTED",
+		4:  "MISMATCH",
+		5:  "REPLAYED",
+		6:  "DECIDED",
+		7:  "CONFLICT",
+		8:  "CROWDED",
+		60: "TOO_LARGE",
 	}
 	StepResult_Status_value = map[string]int32{
-		"OK":       0,
-		"FAILED":   1,
-		"VOID":     2,
-		"REJECTED": 3,
-		"MISMATCH": 4,
-		"REPLAYED": 5,
-		"DECIDED":  6,
-		"CONFLICT": 7,
-		"CROWDED":  8,
+		"OK":        0,
+		"FAILED":    1,
+		"VOID":      2,
+		"REJECTED":  3,
+		"MISMATCH":  4,
+		"REPLAYED":  5,
+		"DECIDED":   6,
+		"CONFLICT":  7,
+		"CROWDED":   8,
+		"TOO_LARGE": 60,
 	}
 )
 
@@ -294,6 +300,8 @@ type Step struct {
 	// Its table is short of tokens, and has admitted another item of its transaction. To refuse this one would waste that.
 	Begun          bool   `protobuf:"varint,500,opt,name=begun,proto3" json:"begun,omitempty"`
 	TablePrice     uint32 `protobuf:"varint,13,opt,name=table_price,json=tablePrice,proto3" json:"table_price,omitempty"`             // the least that the transaction has yet to pay this table, if it has several items there
+	WholePrice     uint32 `protobuf:"varint,603,opt,name=whole_price,json=wholePrice,proto3" json:"whole_price,omitempty"`            // of a PREPARE: the least that all the transaction's items cost
+	Unquoted       uint32 `protobuf:"varint,604,opt,name=unquoted,proto3" json:"unquoted,omitempty"`                                  // how many items the transaction has, if its router would ask for quotes. One that proves dear is then refused with pay_first
 	Refunds        bool   `protobuf:"varint,14,opt,name=refunds,proto3" json:"refunds,omitempty"`                                     // of an ABORT: the attempt has come to no result, so the budget gets back what the PREPARE paid
 	RecordsFailure bool   `protobuf:"varint,15,opt,name=records_failure,json=recordsFailure,proto3" json:"records_failure,omitempty"` // of an ABORT, below level 4: if the lock holds a failure, that goes on record, and is the body of the reply
 	// Of a DECIDE: the Reasons of the prepared items, and zeros for the rest. If any item fails, the step is the transaction's cancellation.
@@ -405,6 +413,20 @@ func (x *Step) GetBegun() bool {
 func (x *Step) GetTablePrice() uint32 {
 	if x != nil {
 		return x.TablePrice
+	}
+	return 0
+}
+
+func (x *Step) GetWholePrice() uint32 {
+	if x != nil {
+		return x.WholePrice
+	}
+	return 0
+}
+
+func (x *Step) GetUnquoted() uint32 {
+	if x != nil {
+		return x.Unquoted
 	}
 	return 0
 }
@@ -1048,7 +1070,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\tCOMMITTED\x10\x00\x12\r\n" +
 	"\tCANCELLED\x10\x01\x12\f\n" +
 	"\bMISMATCH\x10\x02\x12\f\n" +
-	"\bTOO_LATE\x10\x03\"\xf7\x06\n" +
+	"\bTOO_LATE\x10\x03\"\xc2\a\n" +
 	"\x04Step\x12*\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x16.heatsink.v1.Step.RoleR\x04role\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x06R\aattempt\x12\x14\n" +
@@ -1061,7 +1083,10 @@ const file_transaction_proto_rawDesc = "" +
 	"\afollows\x18\f \x01(\bR\afollows\x12\x15\n" +
 	"\x05begun\x18\xf4\x03 \x01(\bR\x05begun\x12\x1f\n" +
 	"\vtable_price\x18\r \x01(\rR\n" +
-	"tablePrice\x12\x18\n" +
+	"tablePrice\x12 \n" +
+	"\vwhole_price\x18\xdb\x04 \x01(\rR\n" +
+	"wholePrice\x12\x1b\n" +
+	"\bunquoted\x18\xdc\x04 \x01(\rR\bunquoted\x12\x18\n" +
 	"\arefunds\x18\x0e \x01(\bR\arefunds\x12'\n" +
 	"\x0frecords_failure\x18\x0f \x01(\bR\x0erecordsFailure\x12\x19\n" +
 	"\areasons\x18\xd8\x04 \x01(\fR\areasons\x12\x1d\n" +
@@ -1079,7 +1104,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\x05units\x18\x04 \x01(\rR\x05units\x12\x12\n" +
 	"\x04heat\x18\x05 \x01(\x02R\x04heat\x12\x12\n" +
 	"\x04shed\x18\x06 \x01(\x02R\x04shed\x12\x18\n" +
-	"\afollows\x18\a \x01(\bR\afollows\"x\n" +
+	"\afollows\x18\a \x01(\bR\afollows\"\x83\x01\n" +
 	"\x04Role\x12\v\n" +
 	"\aPREPARE\x10\x00\x12\n" +
 	"\n" +
@@ -1087,7 +1112,8 @@ const file_transaction_proto_rawDesc = "" +
 	"\n" +
 	"\x06REVIEW\x10\x02\x12\n" +
 	"\n" +
-	"\x06RECALL\x10<\x12\n" +
+	"\x06RECALL\x10<\x12\t\n" +
+	"\x05QUOTE\x10=\x12\n" +
 	"\n" +
 	"\x06COMMIT\x10\x03\x12\t\n" +
 	"\x05ABORT\x10\x04\x12\n" +
@@ -1099,7 +1125,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\x05Party\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x14\n" +
-	"\x05hosts\x18\x03 \x03(\tR\x05hosts\"\xf3\x02\n" +
+	"\x05hosts\x18\x03 \x03(\tR\x05hosts\"\x83\x03\n" +
 	"\n" +
 	"StepResult\x126\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1e.heatsink.v1.StepResult.StatusR\x06status\x129\n" +
@@ -1108,7 +1134,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\x04item\x18\x04 \x01(\rR\x04item\x12\x17\n" +
 	"\ain_lock\x18\x06 \x01(\bR\x06inLock\x12\x19\n" +
 	"\areasons\x18\xd8\x04 \x01(\fR\areasons\x12\x1a\n" +
-	"\bcombines\x18\x05 \x01(\bR\bcombines\"x\n" +
+	"\bcombines\x18\x05 \x01(\bR\bcombines\"\x87\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\n" +
 	"\n" +
@@ -1119,7 +1145,8 @@ const file_transaction_proto_rawDesc = "" +
 	"\bREPLAYED\x10\x05\x12\v\n" +
 	"\aDECIDED\x10\x06\x12\f\n" +
 	"\bCONFLICT\x10\a\x12\v\n" +
-	"\aCROWDED\x10\b\"\x8d\x01\n" +
+	"\aCROWDED\x10\b\x12\r\n" +
+	"\tTOO_LARGE\x10<\"\x8d\x01\n" +
 	"\x04Lock\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12*\n" +

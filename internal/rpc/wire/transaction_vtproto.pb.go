@@ -116,6 +116,8 @@ func (m *Step) CloneVT() *Step {
 	r.Follows = m.Follows
 	r.Begun = m.Begun
 	r.TablePrice = m.TablePrice
+	r.WholePrice = m.WholePrice
+	r.Unquoted = m.Unquoted
 	r.Refunds = m.Refunds
 	r.RecordsFailure = m.RecordsFailure
 	r.OtherDigest = m.OtherDigest
@@ -511,6 +513,12 @@ func (this *Step) EqualVT(that *Step) bool {
 		return false
 	}
 	if this.OtherDigest != that.OtherDigest {
+		return false
+	}
+	if this.WholePrice != that.WholePrice {
+		return false
+	}
+	if this.Unquoted != that.Unquoted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -958,6 +966,20 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unquoted != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unquoted))
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.WholePrice != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WholePrice))
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.OtherDigest != 0 {
 		i -= 8
@@ -1646,6 +1668,12 @@ func (m *Step) SizeVT() (n int) {
 	}
 	if m.OtherDigest != 0 {
 		n += 10
+	}
+	if m.WholePrice != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WholePrice))
+	}
+	if m.Unquoted != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Unquoted))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2710,6 +2738,44 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OtherDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 603:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WholePrice", wireType)
+			}
+			m.WholePrice = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WholePrice |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 604:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unquoted", wireType)
+			}
+			m.Unquoted = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Unquoted |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4515,6 +4581,44 @@ func (m *Step) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.OtherDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 603:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WholePrice", wireType)
+			}
+			m.WholePrice = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WholePrice |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 604:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unquoted", wireType)
+			}
+			m.Unquoted = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Unquoted |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -44,6 +44,7 @@ const (
 	BackupSets     Level = 3
 
 	WholeOutcomes Level = 4 // a cancelled transaction's outcome is recorded with every reason
+	Quotes        Level = 4 // a large transaction asks for its items' prices before it pays
 
 	BackupCuts Level = 4 // a backup holds each transaction whole or not at all
 
@@ -103,7 +104,7 @@ var introduced = map[Level][]string{
 	4: {
 		// Outcomes of transactions.
 		"Step.RECALL", "Step.reasons", "Step.positions", "StepResult.reasons", "Commitment.reasons", "Settlement.reasons",
-		"WriteResult.BLAMELESS", "WriteResult.reasons",
+		"WriteResult.BLAMELESS", "WriteResult.reasons", "StepResult.TOO_LARGE", "Step.QUOTE", "Step.unquoted",
 
 		// Backups that hold whole transactions.
 	},
