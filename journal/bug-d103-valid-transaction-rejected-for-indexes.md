@@ -1,15 +1,14 @@
-# D103: a sound transaction of 3 MB is rejected on a table with five projecting indexes
+# D103: a sound transaction of 3 MB was rejected for its table's indexes
 
-**Found by** an independent tester of access and limits, at `abcc0f6f`. Lines of code are of that commit.
+**Found by** an independent tester of access and limits, in 0.3.
 
-**Kind:** broken promise. **Promises:** P80 (100 items and 4 MB), P13 (a sound request is never rejected).
+**How it showed.** 100 puts of 30 KB under one key were rejected as too large, on a table with five indexes that project them. Under different keys they committed.
 
-**It takes** plain use at the examples' ceiling of 10,000. A table has five global indexes that `INCLUDE` its large attribute. A transaction puts 100 items of 30 KB under one partition key.
+**Cause.** The items of the deciding partition share a log entry, which holds a copy of each row for each such index. The bound on that entry was reported as a limit on the transaction.
 
-**Expected:** 200. **Got:** `ValidationException: Transaction size has exceeded the maximum allowed size`. `docs/transactions.md` and `docs/indexes.md` give no such limit.
+**Fix.** The leader sends such a step back, and the router prepares the items one by one, each in an entry of its own. Only the items' own rows count toward [the rejection](bug-d97-rejected-transaction-commits-later.md). It needs cluster level 4.
+Deriving the copies as the entry is applied would have spared the locks, but changed the format of every write to an indexed table. That was not tried.
 
-**Runs:** 2 of 2. The control spreads the same items over partition keys, and succeeds. So whether a request is "malformed" depends on where its items lie.
+**Cost.** Such a transaction is evaluated twice, and takes locks. The tester's took 1.1 s.
 
-**Cause:** `internal/node/partition/step.go:178` and `:194` bound a step's log entry at 16 MiB. `entryChanges` (`change.go`) copies the row into that entry for each index that doesn't project the whole item: 3 MB × 6 here. By the same arithmetic, 20 such indexes would allow about 0.8 MB.
-
-**It is open.** No fix has been tried. `TestATransactionIsNotRejectedForItsIndexes` shows it.
+**Tests.** `TestCopiesForIndexesGetNoTransactionRejected` and `TestItemsThatFitNoLogEntryTogetherArePreparedOneByOne`.

@@ -1,9 +1,11 @@
-# D130: a transaction with over 16,384 placeholders in all is rejected
+# D130: a transaction with over 16,384 placeholders in all was rejected
 
-**Found by** an independent tester of clients, at `abcc0f6f`.
+**Found by** an independent tester of clients, in 0.3.
 
 **How it showed.** A transaction of 100 updates of 170 attributes, in 0.5 MB of JSON, was rejected. With 160 it was served.
 
-**Cause**, from reading. `maxAllEntries` bounds a whole request's entries, below what the documented limits allow.
+**Cause.** `maxAllEntries` was sized for a call on one item, and bounded the whole request.
 
-**It is open.** No fix has been tried. `TestAWideTransactionIsServed` shows it.
+**Fix.** Each action has that allowance. Decoding still stops at the first invalid action, and a valid one uses every placeholder in expressions of at most 4 KB.
+
+**Test.** `TestEachActionMayHaveAsManyPlaceholdersAsALoneWrite`.

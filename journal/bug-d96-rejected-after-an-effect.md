@@ -17,8 +17,6 @@ Three things had to follow.
 - **A bar waits for a lock under its ID.** That attempt may have committed at an anchor in the deleted table.
 - **A limit.** A program that goes on naming a deleted table would log bars without paying for any item. A leader logs 256 of those a second, and the other calls get a 503 at once.
 
-A call also began again only once when a table turned out to be deleted, so with two replaced tables it was told that one didn't exist. It now does so for each.
-
 **Cost.** Such a rejection takes a log entry for each item in the call's other tables.
 
 **Tests.** `internal/router/dynamo/noeffect_test.go`, `TestABarWaitsForALockUnderItsID` and `TestALeaderLogsOnlySoManyUnpaidBarsASecond`.

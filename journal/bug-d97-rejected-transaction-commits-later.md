@@ -8,6 +8,4 @@
 
 **Fix.** The item that passes the bound fails like one with a false condition, so the outcome [goes on record](cancellations.md). The router still words it as a `ValidationException`.
 
-The same bound had skipped failed items, whose returned copies could make an entry too large for a link (one form of H53). Those past 32 MiB are now left out, as the response would anyway.
-
-**Tests.** `TestATransactionThatRewritesTooMuchStaysRejected` and `TestACancellationsEntryIsBounded`, in `internal/node/partition`.
+**Test.** `TestATransactionThatRewritesTooMuchStaysRejected`, in `internal/node/partition`.

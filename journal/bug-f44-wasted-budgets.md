@@ -52,5 +52,4 @@ Each column adds to the one before it.
 ## What is open
 
 A large item on a small budget waits up to 3 s for tokens to be gathered, which leaves a transaction's other items little of its time. The median such transaction ends after about 3 s.
-A transaction that costs over half a second of the budget pays its least price first, and has no scout. An item that turns out dearer then pays its whole price again, by itself.
-Both need the price to be known before the decision, which would take a round that only measures the items.
+A transaction that costs over half a second of the budget now [learns its true price first](bug-h54-transactions-on-stored-items-never-finish.md), which mended the case of 60 items in the simulation. The table above is from before that, and the other cases were not measured again.

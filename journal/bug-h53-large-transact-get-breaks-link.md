@@ -1,19 +1,13 @@
-# H53: a transaction on very large items can make a message that no link carries
+# H53: a transaction on very large items made a message that no link carries
 
-**Found by** an independent tester of access and limits, at `abcc0f6f`. Lines of code are of that commit.
+**Found by** independent testers of access and limits, and of transactions, in 0.3. Both forms took a high ceiling.
 
-**Kind:** broken promise. **Promises:** P13, P14.
+**How it showed.** 100 failed conditions that each returned a large item stopped their partition's writes. A `TransactGetItems` of 90 large items broke its router's link to the node, if another of its items was changing.
 
-**It takes** a key with only `read`, the examples' ceiling of 10,000, and no fault. It reads 92 items of one partition key. 90 have about 400 KB of tiny attributes, and two are small and are being written ten times a second.
+**Cause.** One step holds all the items of a partition, and only its changes were bounded. The first form made a log entry of 81 MB, and the second a reply of 73 MB. A link carries 64 MiB.
 
-**Expected:** `ValidationException`: over 4 MB.
+**Fix.** A step's failures return at most 32 MiB of items, which is more than a response has room for. A read whose first round has found over 16 MiB takes its locks one item at a time.
 
-**Got:** `503 unreachable` after 4 s, which SDKs retry. Each time the router logs `node is out of reach … a message of 72903084 bytes is too large to send`. All tables share that link. It came back quickly, and a light load on another table saw no failure.
+**What remains.** A read's items could grow from under 16 MiB to over 64 between its rounds. That was only reasoned, and the next attempt would see their size.
 
-**Runs:** 6 of 6 calls, in 2 runs. Without the writer, the call gets the `ValidationException`.
-
-**Cause (by reading):** a read that meets a change falls back to one step for all of a partition's items (`internal/router/routing/snapshot.go`, `tryAgain`). `team.Reply` (`internal/node/shard/team.go`) puts all their results in one reply, which passes `MaxMessageBytes` (`internal/rpc/link/stream.go:137`). `maxStepBytes` counts only commands, and the 4 MB are checked only at the router, afterwards (`internal/router/dynamo/transactions.go`, `putItems`).
-
-**The same mistake:** `cancelled-transaction-wedges-partition`.
-
-**It is open.** No fix has been tried. `TestNoTransactionOutgrowsALink` shows it.
+**Tests.** `TestACancellationsEntryIsBounded` and `TestItemsThatFitNoReplyTogetherAreReadOneByOne`.

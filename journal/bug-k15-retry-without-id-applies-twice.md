@@ -1,19 +1,13 @@
-# K15: a retry applies twice if its SDK sends no request ID
+# K15: a retry with no request ID applied twice
 
-The documents had called this a limit. **Shown on real processes by** an independent tester of the promises, at `abcc0f6f`. Lines of code are of that commit.
+**Found by** a review of 0.3's documents, which called it a limit. An independent tester of the promises then showed it.
 
-**Kind:** wrong answer.
+**How it showed.** A client with no `amz-sdk-invocation-id` sent an `ADD` again, as after a lost answer, and it counted twice.
 
-**Promise:** P4, as the brief gives it: a retried write takes effect at most once.
+**Cause.** The router made up an ID for such a write. Nothing else can tell a retry from a second write: a retry is signed anew, and two honest writes can be alike.
 
-**What it takes:** a router with `--private-network`, and a client that sends no `amz-sdk-invocation-id`, as older SDKs do. It ignores the first answer to an `ADD`, as if that were lost, and sends the write again. No real SDK is used.
+**Fix.** The router rejects it, and says what to do. `--accept-writes-without-id` brings the old way back, and `dev` sets it.
 
-**Expected:** 1.
+**Cost.** Older SDKs can't write until they set a header, or the operator sets that flag.
 
-**Got:** 2.
-
-**Runs:** 3 of 3. The control, in which the write has an ID, passed 2 of 2.
-
-**Cause:** a write with no ID counts as its only attempt (`internal/router/dynamo/attempts.go:42-43`). Nothing tells it from a second write, so only rejecting it would help.
-
-**It is open.** No fix has been tried. `TestARetryWithoutAnIDDoesNotApplyTwice` shows it.
+**Test.** `TestEveryKindOfWriteNeedsAnIDByDefault`, in `internal/router/dynamo`.

@@ -53,7 +53,7 @@ A change is logged when its call ends, so a router that crashes just then logs n
 |---|---|
 | a body of 16 MiB | rejected, with status 413 |
 | 16 KiB of headers, in 128 lines; no trailers | rejected |
-| 16,384 JSON values in a call that isn't for items, or as many entries in all the lists and maps of parameters in one that is | a `ValidationException` |
+| 16,384 JSON values in a call that isn't for items, or as many entries in all the lists and maps of parameters in one that is, or in one action of a transaction | a `ValidationException` |
 | 30 s to send a request | status 408, and the connection is closed |
 | 30 s to take a response; 5 minutes idle, or 30 s if it has sent no signed request | the connection is closed |
 | 512 MiB of bodies over 16 KiB, held at once | those that have held the most for the longest without arriving whole are refused as `busy`, and their connections closed |

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -53,5 +54,48 @@ func TestALargeTransactionsLocksAreFreedAsSoonAsAnyIfTheyAreWanted(t *testing.T)
 		if took < 500*ms || took > 2*time.Second {
 			t.Errorf("its items were read after %v; want a wait of at most 2 s", took)
 		}
+	})
+}
+
+// This budget holds its price at once, so it doesn't pay first. An eventual read gives up on a lock long before anybody could settle that.
+func TestALargeTransactionOutlastsItsCeilingsOnAnyBudgetAndAmidEventualReads(t *testing.T) {
+	for _, budget := range []float64{2000, 4000} {
+		t.Run(fmt.Sprint(budget), func(t *testing.T) {
+			playMarket(t, budget, func(m market) {
+				b, players := new(tab), m.w.control.named("players")
+				stored := m.storeLarge(b)
+				m.over(2*time.Second, 24, func(_ *tab, r *router, i int) {
+					key := stored[i%len(stored)].key
+					caller{router: r}.send(players, &wire.Request{Key: encoded(key), Hash: hashOf(players, key), Units: 1}, func(*wire.Reply) {})
+				})
+				m.w.runFor(requestTimeout)
+				m.wantAllDone("large transactions", b, 1)
+			})
+		})
+	}
+}
+
+// The update costs 5 s of the budget and the read 6 s, which is several times what their requests suggest.
+func TestATransactionOnStoredItemsMayCostSecondsOfItsBudget(t *testing.T) {
+	playMarket(t, 40, func(m market) {
+		b, r, players := new(tab), m.w.routers[0], m.w.control.named("players")
+		var stored []holding
+		for i := range 40 {
+			h := player("p", i)
+			it := with(with(nil, "pk", item.String(h.key)), "save", item.String(strings.Repeat("x", 8<<10)))
+			body, err := (&wire.Write{Item: it}).MarshalVT()
+			must(err)
+			put := &wire.Request{Kind: wire.Request_WRITE, Key: encoded(h.key), Hash: hashOf(players, h.key), Body: body, Units: 9, RequestId: []byte("put")}
+			caller{router: r}.send(players, put, b.answer(m.w))
+			stored = append(stored, h)
+			m.w.runFor(time.Second)
+		}
+		m.w.runFor(11 * time.Second)
+		m.pay(b, r, stored[:11]...)
+		m.w.runFor(requestTimeout)
+		tables, requests := m.w.clients.compile(m.readOf(stored))
+		caller{router: r}.transact(tables, requests, b.answer(m.w))
+		m.w.runFor(requestTimeout)
+		m.wantAllDone("puts and transactions", b, len(stored)+2)
 	})
 }

@@ -49,9 +49,6 @@ func TestTransactionalReadsThatHaveBegunDoNotDisplaceNewKeys(t *testing.T) {
 }
 
 func TestTransactionsOfManyItemsOverTheBudgetStillGetMostOfIt(t *testing.T) {
-	if knownbug.Fails(t, "F44", `the budget has room for`) {
-		return
-	}
 	const budget, seconds, stored, items, price = 200, 20, 600, 60, 4
 	playMarket(t, budget, func(m market) {
 		w, players := m.w, m.w.control.named("players")

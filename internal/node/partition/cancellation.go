@@ -64,9 +64,8 @@ func (b *Basis) reasonsOnRecord(disk store.Reader, req *wire.Request, status wir
 	return nil
 }
 
-// These keep a log entry well within what a link carries. Routers bound a transaction's request, but small updates can rewrite
-// large items, and small conditions can return them. No response has room for more returned items, since their JSON is larger still.
-const maxChangeBytes, maxReturnedBytes = 16 << 20, 32 << 20
+// maxReturnedBytes is wire.MaxStepBytes for the items that failed conditions return. No response has room for more, since their JSON is larger still.
+const maxReturnedBytes = 32 << 20
 
 // bound fails a step whose new rows are too large, and leaves out the returned items that are too many.
 // Both depend on what is stored, so both go on record like any result.
@@ -75,7 +74,7 @@ func (b *Basis) bound(each []*Evaluation) {
 	for _, e := range each {
 		switch {
 		case commits && e.Command.GetChange() != nil:
-			if size += len(e.Command.Change.Row); size > maxChangeBytes {
+			if size += len(e.Command.Change.Row); size > wire.MaxStepBytes {
 				b.recordOnly(e, wire.StepResult_FAILED, tooMuchRewritten)
 			}
 		case e.status == wire.StepResult_FAILED && !e.Replayed:
@@ -97,7 +96,7 @@ func (b *Basis) sendBackIfTooLarge(step *wire.Step, each []*Evaluation) {
 		size += e.Command.SizeVT()
 	}
 	switch {
-	case size <= maxChangeBytes:
+	case size <= wire.MaxStepBytes:
 	case len(step.Reasons) == 0:
 		b.recordOnly(each[0], wire.StepResult_FAILED, tooMuchRewritten)
 	default:

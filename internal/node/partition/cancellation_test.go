@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -73,5 +74,20 @@ func TestABarWaitsForALockUnderItsID(t *testing.T) {
 		if e := basis.EvaluateOn(p.disk, bar, locked, 0, unlimited); e.Waits != waits || (e.Command == nil) != waits {
 			t.Errorf("a bar of %q: %+v", id, e)
 		}
+	}
+}
+
+func TestCopiesForIndexesGetNoTransactionRejected(t *testing.T) {
+	tb, indexed := newTable(), &wire.Table{PartitionKey: &wire.KeyAttribute{Name: "p", Type: "N"}, SortKey: &wire.KeyAttribute{Name: "s", Type: "N"}}
+	for i := range 5 {
+		indexed.Indexes = append(indexed.Indexes, &wire.Index{Name: fmt.Sprint(i), SortKey: "n", SortType: "N", Projection: wire.Index_INCLUDE, Included: []string{"z"}})
+	}
+	tb.parts[0].state.Settings.Indexed = indexed.Indexed()
+	var writes []write
+	for i := range 100 {
+		writes = append(writes, put(keyOf(1, i), number("n", 1), number("other", 1), padding(30_000)))
+	}
+	if result, size := tb.decide("token", writes); result.Status != wire.StepResult_TOO_LARGE || size > 10_000 {
+		t.Errorf("got %v, and an entry of %d bytes", result.Status, size)
 	}
 }

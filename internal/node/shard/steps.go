@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"heatsink/internal/fairness/admission"
+	"heatsink/internal/fairness/budget"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/rpc/wire"
 )
@@ -46,9 +47,13 @@ func notePayer(s *server, c *call, price uint32) {
 
 // redirectsStep reports whether it has sent back a step that its router should take in another way.
 func redirectsStep(s *server, g *group, c *call) bool {
-	switch {
-	case uint64(c.req.Step.TablePrice) > budgetFor(g, c.req)/2 && !c.req.Retry: // about what is there at one time
-		s.reply(c, payFirst(), 0)
+	switch price, perSecond := c.req.Step.TablePrice, budgetFor(g, c.req); {
+	case uint64(price) > perSecond/2 && !c.req.Retry: // about what is there at one time
+		reply := payFirst()
+		if least := budget.LeastBudget(price); uint64(least) > perSecond {
+			reply.Least = least
+		}
+		s.reply(c, reply, 0)
 	case spoilsCrowd(s, g, c):
 		sendBack(s, g, c, wire.StepResult_CROWDED)
 	default:

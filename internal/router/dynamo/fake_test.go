@@ -59,6 +59,7 @@ type fakeTable struct {
 	earlier    *wire.EarlierWrites
 	partitions keyspace.Map[*wire.PartitionState]
 	splits     int
+	deleted    bool
 }
 
 func newFakeCluster() *fakeCluster {
@@ -178,10 +179,18 @@ func (t *fakeTable) do(r *wire.Request, deadline time.Time) *wire.Reply {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.deadline = deadline
-	if reply := t.intercept(r); reply != nil {
+	if reply := t.instead(r); reply != nil {
 		return reply
 	}
 	return t.serve(r)
+}
+
+// instead returns nil if the partition is to answer.
+func (t *fakeTable) instead(r *wire.Request) *wire.Reply {
+	if t.deleted {
+		return &wire.Reply{Status: wire.Reply_NO_TABLE}
+	}
+	return t.intercept(r)
 }
 
 func (t *fakeTable) serve(r *wire.Request) *wire.Reply {

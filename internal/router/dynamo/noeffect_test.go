@@ -2,6 +2,7 @@ package dynamo
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -118,4 +119,28 @@ func TestAnItemThatWasWrittenAheadOfItsBatchIsNotCalledThrottled(t *testing.T) {
 	})
 	d.call("BatchWriteItem", `{'RequestItems':{'players':[`+putAnnEntry+`,{'PutRequest':{'Item':{'pk':{'S':'bob'},'guild':{'N':'7'}}}}]}}`, ownIDHeader, "mine").
 		is(`{'UnprocessedItems':{'players':[` + putAnnEntry + `]}}`)
+}
+
+// staleTables has the nodes of these tables say that they were deleted, until the router forgets them and finds successors with a sort key.
+func staleTables(d *door, names ...string) {
+	d.with(func() {
+		for _, name := range names {
+			d.tables[name].deleted = true
+		}
+		d.forgotten = func(name string) {
+			d.addTable(d.tables[name].meta.Id+10, name, &wire.KeyAttribute{Name: "sk", Type: "N"})
+		}
+	})
+}
+
+func TestATransactionFindsTheSuccessorsOfAllItsTables(t *testing.T) {
+	d := openDoor(t)
+	staleTables(d, "players", "bags")
+	d.call("TransactWriteItems", actions(giveSword, strings.Replace(giveSword, "bags", "players", 1))).is(`{}`)
+}
+
+func TestTwoItemsAreNotTakenForOneByADeletedTablesKeys(t *testing.T) {
+	d := openDoor(t)
+	staleTables(d, "players")
+	d.call("TransactWriteItems", actions(numbered(`{'Put':{'TableName':'players','Item':{'pk':{'S':'ann'},'sk':{'N':'%d'}}}}`, 2))).is(`{}`)
 }

@@ -75,7 +75,7 @@ type Config struct {
 	PrivateNetwork bool `help:"Nobody can capture requests on their way to this router, so serve writes that have no signed request ID, such as boto3's, without TLS."`
 
 	// AcceptWritesWithoutID lets old SDKs and hand-made clients write. It is off by default because nothing tells their retry from a second
-	// write, so it applies twice. Turn it on if their writes are safe to repeat. See journal/bug-k15-write-without-an-id.md.
+	// write, so it applies twice. Turn it on if their writes are safe to repeat. See journal/bug-k15-retry-without-id-applies-twice.md.
 	AcceptWritesWithoutID bool `name:"accept-writes-without-id" help:"Serve writes that have no request ID at all, such as older SDKs'. Their retries can apply twice."`
 
 	// ClientConnections keeps one client with a key from evicting others' idle connections. That gain was not measured. It is off by

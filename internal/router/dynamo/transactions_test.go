@@ -30,7 +30,7 @@ func (f *fakeCluster) Transact(tables []Table, requests []*wire.Request, digest 
 	var result wire.TransactionResult
 	batch := f.disk.NewBatch()
 	for i, r := range requests {
-		if reply := f.intercept(r).CloneVT(); reply != nil {
+		if reply := tables[i].(*fakeTable).instead(r).CloneVT(); reply != nil {
 			reply.Part = uint32(i)
 			go answer(reply)
 			return
@@ -234,4 +234,10 @@ func TestAttemptsUnderATokenAreOrderedByCountAndByDate(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestEachActionMayHaveAsManyPlaceholdersAsALoneWrite(t *testing.T) {
+	update := `{'Update':{'TableName':'players','Key':{'pk':{'S':'%d'}},'UpdateExpression':'SET ` + numbered("#%d=:v", 400) +
+		`','ExpressionAttributeNames':{` + numbered(`'#%[1]d':'a%[1]d'`, 400) + `},'ExpressionAttributeValues':{':v':{'N':'0'}}}}`
+	openDoor(t).call("TransactWriteItems", actions(numbered(update, 45))).is(`{}`)
 }

@@ -25,6 +25,7 @@ func readTwice(t *transaction) {
 					}
 				}
 				if moved != nil {
+					t.tooLarge = bytesRead(t.parts) > wire.MaxStepBytes
 					t.tryAgain(moved)
 				} else {
 					t.conclude(wire.StepResult_OK)
@@ -32,6 +33,13 @@ func readTwice(t *transaction) {
 			})
 		})
 	})
+}
+
+func bytesRead(parts []*part) (total int) {
+	for _, p := range parts {
+		total += len(p.result.Body)
+	}
+	return total
 }
 
 // readScoutsFirst is the first round. As a rule it has no scouts, and takes one round trip.

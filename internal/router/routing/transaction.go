@@ -45,7 +45,7 @@ type transaction struct {
 	answer   func(*wire.Reply) // nil once it has been called
 	attempts int
 	mayQuote bool // it has yet to ask for its items' true prices, and its leaders would understand
-	tooLarge bool // for one log entry to hold a partition's items
+	tooLarge bool // for one step to hold a partition's items
 
 	whole               bool         // the cluster is at level.WholeOutcomes
 	digest, otherDigest uint64       // see wire.Step
@@ -257,7 +257,7 @@ func (t *transaction) conclude(status wire.StepResult_Status) {
 
 // refuse ends a transaction that has had no effect, with a part's reply.
 func (t *transaction) refuse(p *part, reply *wire.Reply) {
-	if reply.PayFirst && t.mayQuote {
+	if reply.PayFirst && t.mayQuote && reply.Least == 0 { // or else even its least price will be refused
 		quote(t)
 		return
 	} else if reply.PayFirst {

@@ -3,7 +3,11 @@ package wire
 // TransactionPrice is how many times as much an item costs in a transaction.
 const TransactionPrice = 2
 
-// TooMuchRewritten is the message of an item that is INVALID because its step's changes don't fit a log entry.
+// MaxStepBytes keeps a step's log entry, and its reply, well within what a link carries. Routers bound a
+// transaction's request, but a small request can read or rewrite large items.
+const MaxStepBytes = 16 << 20
+
+// TooMuchRewritten is the message of an item that is INVALID because its step's new rows pass MaxStepBytes.
 const TooMuchRewritten = "Transaction size has exceeded the maximum allowed size"
 
 // Is reports whether the step has the role. It accepts nil, as do the next two.

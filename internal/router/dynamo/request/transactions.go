@@ -127,6 +127,7 @@ func (t *Transaction) readActions(p *Params, read func(either *Params)) {
 	}
 	t.Actions = make([]Action, 0, len(elements))
 	for i := 0; i < len(elements) && p.err == nil; i++ {
+		p.entriesSeen = 0 // an action that is valid uses every entry, so its expressions' length bounds them
 		p.within(elements[i], read)
 	}
 }
