@@ -25,6 +25,7 @@ type Basis struct {
 	table           uint64
 	epoch           uint64 // of transactions
 	ceiling         uint64
+	cuts            wire.Cuts
 	inUse           [volumes]bool
 	signed          [volumes]signedDates
 	forgottenUUIDMs uint64
@@ -39,7 +40,8 @@ type Basis struct {
 func BasisOf(st *wire.PartitionState, wallMs int64) Basis {
 	b := Basis{
 		Fence: st.Fence, table: st.Desc.Table, epoch: st.Transactions.GetEpoch(), forgottenUUIDMs: st.Dedup.GetForgottenUuidMs(),
-		forgottenSigned: st.Dedup.GetForgottenSigned(), denialsSpanMs: denialsSpanMs(st), layout: layoutOf(st), wallMs: wallMs, ceiling: st.Settings.GetCeiling(),
+		forgottenSigned: st.Dedup.GetForgottenSigned(), denialsSpanMs: denialsSpanMs(st), layout: layoutOf(st), wallMs: wallMs, cuts: st.Cuts,
+		ceiling: st.Settings.GetCeiling(),
 	}
 	if b.layout.indexes != nil {
 		b.collection = collectionIn(st)
@@ -159,6 +161,7 @@ func applyWrite(w store.Writer, st *wire.PartitionState, cmd *wire.WriteCommand)
 			r.store(w, st)
 		}
 		applyStep(w, st, it)
+		applyUndo(w, st.Desc.Table, it.Hash, it.Key, it.Undo)
 	}
 	return true
 }
