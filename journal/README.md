@@ -303,12 +303,17 @@ These pages number the promises as [the independent check](../experiments/README
 
 | | what happened | state |
 |---|---|---|
+| [D103](bug-d103-valid-transaction-rejected-for-indexes.md) | a sound transaction of 3 MB was rejected for its table's indexes | fixed |
+| [D104](bug-d104-hashed-tokens-are-rejected.md) | one hashed token in 64 was rejected for good | fixed |
 | [D105](bug-d105-a-failed-listing.md) | control took a folder that it failed to list for an empty one | fixed |
 | [D106](bug-d106-a-member-that-skips-changes.md) | a damaged control process skipped every change, and later served an old catalog | fixed |
 | [D107](bug-d107-a-flipped-bit-in-the-log.md) | a flipped bit in control's log took the catalog back, or emptied it | fixed |
 | [D120](bug-d120-throttled-batch-is-stored.md) | a throttled batch was stored | fixed |
 | [D122](bug-d122-the-type-of-a-deleted-index.md) | a new index got its key's type from one that had been deleted | fixed |
 | [D123](bug-d123-replicatedz-passes-too-soon.md) | `/replicatedz` let the next zone go too soon | fixed |
+| [D128](bug-d128-remade-tables-are-not-found.md) | a transaction on two active tables was told that one didn't exist | fixed |
+| [D129](bug-d129-rejected-by-a-deleted-tables-keys.md) | a sound transaction was rejected by a deleted table's key schema | fixed |
+| [D130](bug-d130-wide-transaction-is-rejected.md) | a transaction with over 16,384 placeholders in all was rejected | fixed |
 | [D92](bug-d92-a-failed-read-is-an-absent-item.md) | one failed read made an item absent, and the next write destroyed it | fixed |
 | [D93](bug-d93-a-write-past-a-hole.md) | after one failed write, a node wrote past the hole and then gave up its store | fixed |
 | [D94](bug-d94-an-unsynced-manifest.md) | a restart deleted files that the manifest on the disk still needed | fixed |
@@ -319,7 +324,15 @@ These pages number the promises as [the independent check](../experiments/README
 | [H51](bug-h51-a-first-write-and-a-deleted-index.md) | deleting a global index crashed a partition's nodes, at every restart | fixed |
 | [H52 in control](bug-h52-control-and-a-passing-fault.md) | a failed read passed for damage | fixed |
 | [H52](bug-h52-flaky-reads-cost-the-store.md) | a spell of failing reads made nodes give up intact stores | fixed |
+| [H53](bug-h53-large-transact-get-breaks-link.md) | a transaction on very large items made a message that no link carries | fixed |
+| [H54](bug-h54-transactions-on-stored-items-never-finish.md) | a transaction on stored items was never served | fixed |
+| [H55](bug-h55-large-transaction-voids-itself.md) | a transaction of 480 KB voided itself at every attempt | fixed |
+| [H62](bug-h62-no-inodes.md) | with no inodes left, deleting freed nothing and a restart hung | fixed |
+| [H66](bug-h66-a-stop-on-a-stalled-disk.md) | a node that was told to stop on a stalled disk never exited | fixed |
 | [H67](bug-h67-a-failed-read-in-a-rewrite.md) | a failed read in the rewrite of a blob file panicked the node | fixed |
+| [H69](bug-h69-no-hard-links.md) | without hard links a node was never refilled, and no log said why | fixed |
+| [K1](bug-k1-half-a-transaction-in-a-backup.md) | a backup held half of a transaction | fixed |
+| [K15](bug-k15-retry-without-id-applies-twice.md) | a retry with no request ID applied twice | fixed |
 | [S13](bug-s13-invalid-expressions.md) | invalid expressions took a router's memory and lanes | fixed |
 | [K2](bug-k2-old-catalog-undoes-a-change.md) | an old catalog can undo an acknowledged change to a table | open |
 | [K6](bug-k6-old-catalog-loses-an-access-key.md) | an old catalog loses later access keys, drains and unfinished backups | open |
@@ -335,12 +348,12 @@ These pages number the promises as [the independent check](../experiments/README
 | [D124](bug-d124-schedule-deletes-set-being-restored.md) | a schedule can delete a set that another cluster is restoring | open |
 | [D125](bug-d125-set-deleted-during-restore.md) | a set can be deleted while another cluster restores it | open |
 | [D126](bug-d126-complete-set-lacks-a-table.md) | a complete set can lack a table that was made again during `backup-all` | open |
+| [D133](bug-d133-set-omits-a-table-not-taken-back.md) | after an old catalog and `declare-lost`, a schedule can delete every backup of a partly lost table | open |
 | [K12](bug-k12-a-schedule-can-delete-the-sets.md) | a schedule can delete the sets of a cluster whose control folders were copied | open |
 | [K11](bug-k11-an-import-that-is-begun-afresh.md) | an import that is begun afresh can be overwritten by a late batch of the stopped one | open |
 | [D127](bug-d127-resumed-import-skips-verifying.md) | a resumed `import --from` can call a stale copy verified | open |
 | [D132](bug-d132-export-file-escapes-manifest.md) | an import doesn't check a file that has the name of a listed one, in another folder | open |
 | [D99](bug-d99-import-drops-protection-and-tags.md) | `import --from` drops deletion protection and tags if the target table exists | open |
-| [K15](bug-k15-retry-without-id-applies-twice.md) | a retry applies twice if its SDK sends no request ID | open |
 | [K16](bug-k16-repeated-first-attempt-throttled-but-stored.md) | a proxy's repeat of an SDK's first attempt can be throttled, though the write is stored | open |
 | [K18](bug-k18-unprocessed-item-is-written.md) | an item that a batch returned as unprocessed can be written | open |
 | [K21](bug-k21-token-on-other-items-runs-again.md) | a token that is reused on wholly other items runs a second transaction | open |
@@ -352,29 +365,22 @@ These pages number the promises as [the independent check](../experiments/README
 | [D101](bug-d101-deleted-backup-is-written-again.md) | an old catalog writes a deleted backup again, and nothing can delete it | open |
 | [K20](bug-k20-strong-scan-gets-an-old-page.md) | a strong `Scan` can get an old page if its client reuses an invocation ID | open |
 | [K22](bug-k22-botos-resume-token-can-repeat-items.md) | boto's resume token can repeat items if the data changes | open |
-| [D103](bug-d103-valid-transaction-rejected-for-indexes.md) | a sound transaction of 3 MB is rejected on a table with five projecting indexes | open |
-| [D130](bug-d130-wide-transaction-is-rejected.md) | a transaction with over 16,384 placeholders in all is rejected | open |
-| [D104](bug-d104-hashed-tokens-are-rejected.md) | one token in 64 that is made by hashing is rejected for good | open |
 | [D131](bug-d131-repeated-delete-table-is-dated-1970.md) | a repeated `DeleteTable` describes a table of 1970, with no keys | open |
 | [H58](bug-h58-node-cut-from-control-keeps-leading.md) | a node that is cut off from control keeps leading | open |
-| [H54](bug-h54-transactions-on-stored-items-never-finish.md) | a transaction that updates about a dozen stored items of 8 KB is never served | open |
-| [H55](bug-h55-large-transaction-voids-itself.md) | a transaction of about 500 KB can void itself at every attempt | open |
-| [H53](bug-h53-large-transact-get-breaks-link.md) | a transaction on very large items can make a message that no link carries | open |
 | [H56](bug-h56-one-cut-link-stalls-index.md) | one cut link stops a global index, and then its table's writes | open |
 | [H57](bug-h57-lock-outlives-router-across-one-cut-link.md) | one cut link keeps a dead router's lock | open |
 | [H59](bug-h59-node-cut-from-peers-is-never-replaced.md) | a node that its peers can't reach is never replaced, and stops other repairs | open |
 | [H60](bug-h60-one-control-process-empties-a-healthy-zone.md) | a control process that can't reach a healthy zone empties it | open |
 | [H61](bug-h61-slow-reads-keep-the-lead.md) | a node whose disk reads slowly keeps leading, and refuses most requests | open |
 | [H68](bug-h68-stalled-control-keeps-the-lead.md) | a stalled disk under the elected control process can stop control for 32 s or more | open |
-| [H62](bug-h62-no-inodes-no-way-out.md) | with no inodes left, deletes fail and restarts hang | open |
 | [K30](bug-k30-control-cant-recover-from-a-power.md) | control can't recover from a power cut while its best log is on a full disk | open |
 | [H80](bug-h80-full-store-cannot-be-freed.md) | a full store of backups can't be freed while a set is under way | open |
+| [H83](bug-h83-set-stuck-publishing.md) | a backup whose file is lost just before it is published holds up its set for good | open |
 | [H63](bug-h63-restore-stuck-after-lost-catalog.md) | a restore that an old catalog has missed never resumes, and `status` shows nothing | open |
 | [K31](bug-k31-a-creation-that-an-old-catalog.md) | a creation that an old catalog cuts short stays stuck too | open |
 | [H64](bug-h64-restore-all-hangs-on-a-limit.md) | `restore-all` retries a permanent rejection without end | open |
-| [H69](bug-h69-failed-snapshots-repeat-in-silence.md) | on a file system without hard links, a refill fails again and again in silence | open |
+| [H82](bug-h82-run case-undeletable.md) | a large item that has gained entries in many local indexes can't be deleted | open |
 | [H65](bug-h65-index-backlogs-take-memory.md) | lagging global indexes can take gigabytes of a node's memory | open |
-| [H66](bug-h66-stop-on-stalled-disk-hangs.md) | stopping a node hangs on a stalled disk | open |
 | [K28](bug-k28-a-partition-without-a-majority-keeps.md) | a partition without a majority keeps its transactions' items locked in healthy ones | open |
 | [K23](bug-k23-after-a-reboot-a-majority-with.md) | after a reboot, a majority with intact disks can wait for the others | open |
 | [K29](bug-k29-a-router-that-restarts-while-control.md) | a router that restarts while control is down can't serve | open |

@@ -60,6 +60,12 @@ func TestACompleteSetLacksNoTable(t *testing.T) {
 	}
 }
 
+func TestAScheduleKeepsTheBackupsOfAPartlyLostTable(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "D133", shown) {
+		play(t, "operator/set_omits_a_table_not_taken_back.py")
+	}
+}
+
 func TestAResumedCopyIsVerified(t *testing.T) {
 	if !knownbug.FailsSlowly(t, "D127", shown) {
 		play(t, "operator/resumed_import_skips_verifying.py")
@@ -75,12 +81,6 @@ func TestEveryFileOfAnExportIsChecked(t *testing.T) {
 func TestACopyKeepsProtectionAndTags(t *testing.T) {
 	if !knownbug.FailsSlowly(t, "D99", shown) {
 		play(t, "bugs/ops/import-drops-protection-and-tags/run")
-	}
-}
-
-func TestARetryWithoutAnIDDoesNotApplyTwice(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "K15", shown) {
-		play(t, "bugs/promises/retry-without-id-applies-twice/run")
 	}
 }
 
@@ -133,24 +133,6 @@ func TestAStrongScanGetsNoOldPage(t *testing.T) {
 	}
 }
 
-func TestATransactionIsNotRejectedForItsIndexes(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "D103", shown) {
-		play(t, "bugs/access/valid-transaction-rejected-for-indexes/run")
-	}
-}
-
-func TestAWideTransactionIsServed(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "D130", shown) {
-		play(t, "clients/wide_transaction_is_rejected.py")
-	}
-}
-
-func TestHashedTokensAreAccepted(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "D104", shown) {
-		play(t, "bugs/clients/hashed-tokens-are-rejected/run")
-	}
-}
-
 func TestARepeatedDeleteTableDescribesItsTable(t *testing.T) {
 	if !knownbug.FailsSlowly(t, "D131", shown) {
 		play(t, "clients/repeated_delete_table_is_dated_1970.py")
@@ -160,25 +142,6 @@ func TestARepeatedDeleteTableDescribesItsTable(t *testing.T) {
 func TestANodeThatIsCutFromControlStopsLeading(t *testing.T) {
 	if !knownbug.FailsSlowly(t, "H58", shown) {
 		play(t, "bugs/control/node-cut-from-control-keeps-leading/run")
-	}
-}
-
-func TestTransactionsOnStoredItemsFinish(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H54", shown) {
-		play(t, "bugs/clients/transactions-on-stored-items-never-finish/run")
-		play(t, "bugs/txn/updates-of-larger-items-never-commit/run")
-	}
-}
-
-func TestALargeTransactionDoesNotVoidItself(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H55", shown) {
-		play(t, "bugs/txn/large-transaction-voids-itself/run")
-	}
-}
-
-func TestNoTransactionOutgrowsALink(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H53", shown) {
-		play(t, "bugs/access/large-transact-get-breaks-link/run")
 	}
 }
 
@@ -219,15 +182,15 @@ func TestAStalledControlProcessHandsOver(t *testing.T) {
 	}
 }
 
-func TestADiskWithNoInodesCanBeFreed(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H62", shown) {
-		play(t, "bugs/disk/no-inodes-no-way-out/run")
-	}
-}
-
 func TestAFullStoreOfBackupsCanBeFreed(t *testing.T) {
 	if !knownbug.FailsSlowly(t, "H80", shown) {
 		play(t, "operator/full_store_cannot_be_freed.py")
+	}
+}
+
+func TestNoBackupIsStuckPublishing(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "H83", shown) {
+		play(t, "operator/set_stuck_publishing.py")
 	}
 }
 
@@ -243,21 +206,15 @@ func TestRestoreAllEndsAtALimit(t *testing.T) {
 	}
 }
 
-func TestARefillNeedsNoHardLinks(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H69", shown) {
-		play(t, "bugs/libraries/failed-snapshots-repeat-in-silence/run")
+func TestAStoredItemCanBeDeleted(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "H82", shown) {
+		play(t, "promises/run", "case-undeletable")
 	}
 }
 
 func TestBacklogsOfIndexesTakeBoundedMemory(t *testing.T) {
 	if !knownbug.FailsSlowly(t, "H65", shown) {
 		play(t, "bugs/index/index-backlogs-take-memory/run")
-	}
-}
-
-func TestAStopEndsOnAStalledDisk(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H66", shown) {
-		play(t, "bugs/disk/stop-on-stalled-disk-hangs/run")
 	}
 }
 

@@ -1,0 +1,9 @@
+# H83: a backup whose file is lost just before it is published holds up its set for good
+
+**Found by** an independent tester of the operator's tools, at `abcc0f6f`.
+
+**How it showed.** The store lost one file between a backup's sealing and its publishing. `backup-all` was still waiting after 12 minutes.
+
+**Cause**, from reading. A set gives up only members that are being written, and one that is being published never starts over.
+
+**It is open.** No fix has been tried. `TestNoBackupIsStuckPublishing` shows it.
