@@ -52,7 +52,7 @@ func (r *Run) outliveIDs() {
 	t := r.table("counters", false, 1000, 1000, "partitions", "4", "reshape", "off")
 	r.reshape(t)
 	var writes []keptWrite
-	for minute := range unless(r, 36, 1) {
+	for minute := range unless(r, 44, 1) {
 		if minute%10 == 0 || minute > 30 {
 			writes = append(writes, r.keepWrites(t.Name)...)
 		}
@@ -87,5 +87,5 @@ func (r *Run) outliveIDs() {
 
 func init() {
 	scenarios = append(scenarios, &Scenario{Name: "forgotten-ids", Play: (*Run).outliveIDs, Nodes: 4,
-		About: "writes and transactions are sent again until their IDs are forgotten (37 minutes); control: under new IDs, which must fail"})
+		About: "writes and transactions are sent again until their IDs are forgotten (45 minutes); control: under new IDs, which must fail"})
 }

@@ -120,14 +120,31 @@ func init() {
 				r.stutter(append(r.routers[:1:1], r.nodes...)...)
 				r.inflict(8, 4, func() { r.kill(r.lasting(0, 2), r.leader(goods)) })
 			}},
-		&Scenario{Name: "crowds-stutter", About: "the same for hot keys with items of up to 60 KB", Nodes: 4, Ceiling: 20000,
+		&Scenario{Name: "tx-flutter", About: "the same with no faults, so no write may be unknown", Nodes: 4,
+			Play: func(r *Run) {
+				gold, goods := r.market(Trade{Rate: 120, Keys: 20, Lifetime: 2 * time.Second, Pool: r.record.Seed%2 == 0})
+				r.backfills(goods)
+				r.fidget(gold)
+				r.flutter(gold.Name, "")
+				r.flutter(goods.Name, "")
+				r.rest(45 * time.Second)
+			}},
+		&Scenario{Name: "tx-starved", About: "no faults: transactions on budgets of 10 to 40, so no write may be unknown, and no partition unreachable", Nodes: 3,
+			Play: func(r *Run) {
+				budget := unless(r, 10<<(r.record.Seed%3), 1000)
+				gold, goods := r.ledger("gold", budget, "partitions", "4"), r.ledger("goods", budget, "partitions", "4")
+				r.trade(Trade{Rate: 50, Keys: 15, Lifetime: 10 * time.Second}, gold, goods)
+				r.rest(30 * time.Second)
+				each([]*Table{gold, goods}, func(t *Table) { r.setBudget(t, 900, 900) })
+			}},
+		&Scenario{Name: "crowds-stutter", About: "like tx-stutter, for hot keys with items of up to 60 KB", Nodes: 4, Ceiling: 20000,
 			Play: func(r *Run) {
 				t := r.crowd(400, 60000)
 				r.fidget(t)
 				r.stutter(r.nodes...)
 				r.inflict(8, 4, func() { r.kill(r.lasting(0, 2), r.leader(t)) })
 			}},
-		&Scenario{Name: "expiry-stutter", About: "the same for items that expire, or are saved at the last moment, with all writes combined", Nodes: 4,
+		&Scenario{Name: "expiry-stutter", About: "like tx-stutter, for items that expire, or are saved at the last moment, with all writes combined", Nodes: 4,
 			Play: func(r *Run) {
 				t := r.indexed("sessions", 2500)
 				r.admin("Heatsink.PrepareTable", object{"TableName": t.Name, "KeyPrefixes": []string{""}, "Until": time.Now().Unix() + 25}, nil)

@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-// titles are the promises that this program can check, by their numbers in PROMISES.md.
+// titles are the promises that this program can check, by their numbers.
 var titles = map[int]string{
 	1: "acknowledged writes survive", 2: "strong reads and writes are linearizable", 3: "reads return only what was written",
 	4: "a write applies at most once", 5: "a replay gets the first result", 6: "a misused ID", 7: "old, captured and future IDs",
@@ -24,7 +24,7 @@ var titles = map[int]string{
 	44: "overload costs only the excess", 46: "a full disk", 47: "reboots, and trust-disks", 48: "the operator's calls agree",
 	31: "no bystander is slowed", 57: "a change to a table applies once", 59: "a revoked key stays revoked", 60: "unknown and throttled are true", 62: "an old catalog undoes nothing",
 	64: "announced keys cost others nothing", 65: "combined writes", 66: "indexes equal their tables", 67: "transactions are atomic and ordered",
-	69: "a dead router's locks go in 2 s", 74: "a spoiled disk is refilled", 76: "a global index never goes back", 77: "an added index is whole", 78: "an index is in order",
+	69: "a dead router's locks go in 2 s", 74: "a spoiled disk is refilled", 76: "a global index never goes back", 77: "an added index is whole", 78: "indexes behave as in DynamoDB",
 	81: "a cancellation has no effect", 82: "a token's retry gets its outcome", 83: "a conflict takes over a second", 84: "an announcement survives faults",
 	88: "a rare key is never refused", 93: "a backup holds what came before", 103: "an old disk never counts", 104: "control catches up",
 	49: "replicas are in three zones", 55: "status --check notices the dead", 61: "pages end at the same items", 71: "backup-all and restore-all",
