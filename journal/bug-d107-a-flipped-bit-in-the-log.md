@@ -8,6 +8,8 @@
 
 **Fix.** A log is damaged unless its terms never fall, none is above its state's, and it reaches both its own commit index and its database's last entry. etcd's panics at a record of the wrong type count as damage too.
 
+An independent tester of the fix found that a founder's unfinished folder then passed for damage. It now gets its name only once it is whole (`TestACrashDuringAFoundingLeavesNothingThatPassesForDamage`).
+
 **What it doesn't cover.** A flipped length in a record that the database has yet to apply, in the last 100 ms before a crash, can look just like a torn write. A lone process would then lose those changes. We only reasoned this.
 
 **Tests.** `TestALogWithARecordOfTheWrongTypeOutranksNoOther`, and `TestALogThatSeemsToEndBeforeItsDatabaseIsDamaged`.

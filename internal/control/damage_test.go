@@ -19,7 +19,11 @@ const (
 
 // misspell changes one bit of the newest table's name wherever the files have it. All else about them stays sound.
 func (r *rig) misspell(m *cluster.Member, pattern string) (changed int) {
-	name := []byte(r.tables[len(r.tables)-1])
+	return r.flip(m, pattern, []byte(r.tables[len(r.tables)-1]), 0)
+}
+
+// flip changes one bit at an offset from each place where the files have the text.
+func (r *rig) flip(m *cluster.Member, pattern string, text []byte, offset int) (changed int) {
 	paths, err := filepath.Glob(filepath.Join(m.Dir, pattern))
 	r.must(err)
 	for _, path := range paths {
@@ -27,10 +31,10 @@ func (r *rig) misspell(m *cluster.Member, pattern string) (changed int) {
 		r.must(err)
 		file, err := os.OpenFile(path, os.O_WRONLY, 0)
 		r.must(err)
-		for at := bytes.Index(data, name); at >= 0; at = bytes.Index(data, name) {
-			data[at] ^= 1
-			_, err = file.WriteAt(data[at:at+1], int64(at))
+		for at := bytes.Index(data, text); at >= 0; at = bytes.Index(data, text) {
+			_, err = file.WriteAt([]byte{data[at+offset] ^ 1}, int64(at+offset))
 			r.must(err)
+			data[at] ^= 1 // so that the search goes on
 			changed++
 		}
 		r.must(file.Close())

@@ -207,3 +207,34 @@ func TestAStartThatFailsMidwayLeavesTheCatalogUsable(t *testing.T) {
 		t.Error("etcd never tried whether it may write its log")
 	}
 }
+
+func TestACrashDuringAFoundingLeavesNothingThatPassesForDamage(t *testing.T) {
+	t.Parallel()
+	r, disks := startOnFailingDisks(t, 1)
+	m := r.controls[0]
+	r.addKeys(3)
+	r.must(m.Stop())
+	r.must(m.LoseMark())
+	reached, killed := make(chan struct{}), make(chan struct{})
+	disks[m].fail(func(path string) bool {
+		if strings.Contains(path, "wal.tmp") { // the new database is whole, and its log not begun
+			disks[m].mend()
+			close(reached)
+			<-killed
+		}
+		return false
+	})
+	r.must(m.Start())
+	select {
+	case <-reached:
+	case <-r.ctx.Done():
+		t.Fatal("it never began a log")
+	}
+	m.Kill()
+	close(killed)
+	r.supervise()
+	r.wantAllKeys()
+	if timesInWholeLog(m, "damaged") > 0 {
+		t.Error("it speaks of damage")
+	}
+}

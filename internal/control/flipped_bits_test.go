@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/server/v3/storage/wal"
 
@@ -75,7 +76,7 @@ func TestALogThatSeemsToEndBeforeItsDatabaseIsDamaged(t *testing.T) {
 }
 
 // Either bit makes every later commit fail on that member alone, whose old records then match their old digest.
-func TestAProcessThatSkipsChangesIsOutvoted(t *testing.T) {
+func TestAProcessThatWouldSkipChangesTakesAnothersCopy(t *testing.T) {
 	t.Parallel()
 	for name, bit := range map[string]struct {
 		near string
@@ -106,10 +107,32 @@ func TestAProcessThatSkipsChangesIsOutvoted(t *testing.T) {
 				r.supervise()
 				r.wantAllKeys()
 			}
-			r.await("it has set its copy aside", func() bool { return timesInWholeLog(victim, "differs from") > 0 })
+			r.await("it has set its copy aside", func() bool { return timesInWholeLog(victim, "setting aside") > 0 })
 			r.awaitReady(r.controls...)
 			r.setAside(victim, "damaged-*")
 			r.wantAllKeys()
 		})
 	}
+}
+
+// A process checks its own database only as it starts.
+func TestARunningProcessThatSkipsChangesIsOutvoted(t *testing.T) {
+	t.Parallel()
+	r := start(t, cluster.Config{Controls: 3})
+	_, others := r.elected()
+	victim := others[0]
+	beforeRevision := []byte("term\x10\x02\x18")
+	r.await("it is outvoted", func() bool {
+		if timesInWholeLog(victim, "differs from") > 0 {
+			return true
+		}
+		victim.Pause()
+		r.flip(victim, database, beforeRevision, len(beforeRevision))
+		victim.Resume()
+		r.addKeys(1)
+		time.Sleep(brief)
+		return false
+	})
+	r.awaitReady(r.controls...)
+	r.wantAllKeys()
 }

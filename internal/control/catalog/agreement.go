@@ -14,7 +14,7 @@ import (
 )
 
 // Each member decides by its own database whether a commit takes effect, and only the leader looks at the result. So damage can make
-// one skip every commit, and its old records still match their old digest. Nothing on its own disk shows that, but the others' do.
+// one skip every commit, and its old records still match their old digest. It checks its own database only as it starts, so the others must show that.
 
 // compareEvery bounds how long such a member passes for one of the catalog's copies.
 const compareEvery = time.Second

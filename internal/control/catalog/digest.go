@@ -126,7 +126,7 @@ func checkDatabase(path string) (p progress, err error) {
 			}
 		}
 		if revisions := tx.Bucket(schema.Key.Name()); revisions != nil {
-			return checkRevisions(revisions, &p)
+			return cmp.Or(checkRevisions(revisions, &p), checkCompactions(tx, revisions))
 		}
 		return nil
 	})
@@ -160,18 +160,31 @@ func checkOwnRecords(tx *bbolt.Tx) error {
 				}
 			case bytes.Equal(key, schema.MetaConfStateName):
 				err = json.Unmarshal(value, new(raftpb.ConfState))
-			case bytes.Equal(key, schema.ScheduledCompactKeyName), bytes.Equal(key, schema.FinishedCompactKeyName):
-				mvcc.BytesToRev(value)
 			}
 			return err
 		})
 	})
 }
 
+// checkCompactions fails if one is beyond the last write. etcd would go on from there, and so number its writes unlike the other members.
+func checkCompactions(tx *bbolt.Tx, revisions *bbolt.Bucket) error {
+	meta := tx.Bucket(schema.Meta.Name())
+	last, _ := revisions.Cursor().Last()
+	if meta == nil || last == nil {
+		return nil
+	}
+	for _, key := range [][]byte{schema.ScheduledCompactKeyName, schema.FinishedCompactKeyName} {
+		if at := meta.Get(key); at != nil && mvcc.BytesToRev(at).Main > mvcc.BytesToRev(last).Main {
+			return fmt.Errorf("its %s is beyond its last revision", key)
+		}
+	}
+	return nil
+}
+
 // checkRevisions also notes the last write.
 func checkRevisions(revisions *bbolt.Bucket, p *progress) error {
 	var d digest
-	var stored []byte
+	var stored, foreign []byte
 	err := revisions.ForEach(func(revision, raw []byte) error {
 		var kv mvccpb.KeyValue
 		err := proto.Unmarshal(raw, &kv)
@@ -187,9 +200,14 @@ func checkRevisions(revisions *bbolt.Bucket, p *progress) error {
 			stored, p.stamp = kv.Value, stampOf(kv.Key, kv.Value)
 		case name == termKey:
 			p.termRevision, p.stamp = kv.ModRevision, stampOf(kv.Key, kv.Value)
+		default:
+			foreign = present(kv.Key)
 		}
 		return err
 	})
+	if err == nil && (stored != nil || p.termRevision != 0) && (foreign != nil || p.termRevision == 0) {
+		err = fmt.Errorf("its key %q or %q is missing or misspelt", termKey, digestKey)
+	}
 	return errors.Join(err, d.check(stored))
 }
 

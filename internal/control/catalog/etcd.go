@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -51,9 +52,16 @@ type etcd struct {
 }
 
 func (m *Member) startFounder(best log, founding uint64) (*etcd, error) {
-	dir := newLogDir(m.cfg.Dir)
-	if err := transplant(best, dir, peerURL(m.cfg.Advertise), firstTerm(founding)); err != nil {
-		return nil, errors.Join(err, os.RemoveAll(dir))
+	// The folder gets its name only once it is whole, or what a crash left of it would pass for a damaged log.
+	draft, dir := filepath.Join(m.cfg.Dir, draftFolder), newLogDir(m.cfg.Dir)
+	if err := transplant(best, draft, peerURL(m.cfg.Advertise), firstTerm(founding)); err != nil {
+		return nil, err
+	}
+	if err := syncFolders(draft); err != nil {
+		return nil, err
+	}
+	if err := os.Rename(draft, dir); err != nil {
+		return nil, err
 	}
 	return m.start(etcdConfig(m.cfg, m.marker, dir))
 }

@@ -21,6 +21,9 @@ import (
 // Each etcd member that a process has run has a folder of its own. One that is set aside gets another prefix, which says why.
 const logPrefix, damagedPrefix, overruledPrefix = "etcd-", "damaged-", "overruled-"
 
+// draftFolder is a founder's while it is being made.
+const draftFolder = "unfinished"
+
 func newLogDir(root string) string { return filepath.Join(root, logPrefix+rand.Text()[:10]) }
 
 func logDirs(root string) (dirs []string, err error) {
@@ -73,7 +76,7 @@ func (m *Member) awaitLogs(ctx context.Context) (holdings, error) {
 // readLogs finds the most advanced of the sound logs, and discards those that it outranks.
 func (m *Member) readLogs() (h holdings, err error) {
 	dirs, err := logDirs(m.cfg.Dir)
-	if err != nil {
+	if err := errors.Join(err, os.RemoveAll(filepath.Join(m.cfg.Dir, draftFolder))); err != nil {
 		return h, err
 	}
 	for _, dir := range dirs {
