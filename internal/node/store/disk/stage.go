@@ -94,19 +94,28 @@ func (s *staged) file(span store.Span) error {
 	return err
 }
 
+// Finish is called again by Install, since the store may have moved to a ring in between.
 func (s *staged) Finish() error {
-	if s.tables.names == nil || s.sealed {
+	if s.tables.names == nil {
+		return nil
+	}
+	if err := s.seal(); err != nil || s.kept > 0 || s.engine.history.ring.Load() == nil {
+		return err
+	}
+	s.kept = len(s.tables.names)
+	return s.engine.installs.keep(s.id, s.kept)
+}
+
+// seal ends the last file, and adds the receipt's.
+func (s *staged) seal() error {
+	if s.sealed {
 		return nil
 	}
 	s.sealed = true
 	if err := s.tables.end(s.spans[s.current].End); err != nil {
 		return err
 	}
-	if err := s.tables.addAlone(s.receiptKey()); err != nil || s.engine.history.ring.Load() == nil {
-		return err
-	}
-	s.kept = len(s.tables.names)
-	return s.engine.installs.keep(s.id, s.kept)
+	return s.tables.addAlone(s.receiptKey())
 }
 
 func (s *staged) intentKey() []byte  { return []byte(intents + s.id) }
