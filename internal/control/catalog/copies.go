@@ -31,7 +31,7 @@ func verifiedCopy(dir string, write func(io.Writer) (int64, error)) (*os.File, e
 	if err != nil {
 		return nil, err
 	}
-	defer os.Remove(file.Name())
+	defer func() { _ = os.Remove(file.Name()) }()
 	if _, err := write(file); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
@@ -64,7 +64,7 @@ func receiveSnapshot(dir string, etcd http.Handler, w http.ResponseWriter, r *ht
 	if err != nil {
 		return err
 	}
-	defer database.Close()
+	defer func() { _ = database.Close() }() // it is a scratch copy
 	verified := r.Clone(r.Context())
 	verified.Body = io.NopCloser(io.MultiReader(&header, database))
 	etcd.ServeHTTP(w, verified)
@@ -85,7 +85,7 @@ func (m *Member) suspectLeader(cause error) {
 func (e *etcd) verify() error {
 	snapshot := e.Server.Backend().Snapshot()
 	database, err := verifiedCopy(e.dir, snapshot.WriteTo)
-	snapshot.Close()
+	_ = snapshot.Close() // it only ends a reading transaction
 	if err == nil {
 		return database.Close()
 	}

@@ -110,7 +110,7 @@ func checkDatabase(path string) (p progress, err error) {
 	if err != nil {
 		return p, err
 	}
-	defer file.Close()
+	defer func() { _ = file.Close() }() // it is only read
 	err = viewDatabase(path, func(tx *bbolt.Tx) error {
 		pageSize := tx.DB().Info().PageSize
 		tree := pageTree{file: file, pageSize: pageSize, seen: make([]bool, tx.Size()/int64(pageSize))}

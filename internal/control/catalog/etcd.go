@@ -76,7 +76,7 @@ func (m *Member) start(c *embed.Config) (*etcd, error) {
 	}
 	embedded, err := embed.StartEtcd(c)
 	if err != nil {
-		listener.Close()
+		_ = listener.Close() // the first error says more
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}
 	e := &etcd{Etcd: embedded, dir: c.Dir, marker: m.marker, peers: servePeers(listener, embedded, m.isAnother, m.marker.advance, m.suspectLeader)}
@@ -114,7 +114,7 @@ func (e *etcd) stop() {
 	impatience := time.AfterFunc(electionMs*time.Millisecond, e.Server.HardStop)
 	defer impatience.Stop()
 	e.Close()
-	e.peers.Close()
+	_ = e.peers.Close() // it holds only sockets
 }
 
 func (e *etcd) awaitReady(ctx context.Context) error {

@@ -75,7 +75,7 @@ func copyDatabase(old log, to string) error {
 	if err != nil {
 		return err
 	}
-	defer source.Close()
+	defer func() { _ = source.Close() }() // it is only read
 	target, err := os.OpenFile(datadir.ToBackendFileName(to), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err

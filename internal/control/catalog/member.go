@@ -190,13 +190,13 @@ func (m *Member) Run(ctx context.Context) {
 		}
 	}
 	for _, conn := range m.others {
-		conn.Close()
+		_ = conn.Close() // it fails only if it was closed already
 	}
 	watching.Wait()
 	m.pledges.mu.Lock() // a pledge that is being made still writes to the file
 	m.marker.file.Close()
 	m.pledges.mu.Unlock()
-	m.lock.Close()
+	_ = m.lock.Close() // nothing is written to it
 }
 
 // live is the life of one etcd member in this process. Only if the process is stopping may that member ever resume.

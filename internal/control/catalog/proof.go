@@ -141,7 +141,7 @@ func (m *marker) read(from logPosition, offset int64) (at logPosition, err error
 	if err != nil {
 		return at, err
 	}
-	defer file.Close()
+	defer func() { _ = file.Close() }() // it is only read
 	if _, err := file.Seek(from.Offset, io.SeekStart); err != nil {
 		return at, err
 	}

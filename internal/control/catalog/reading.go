@@ -101,7 +101,7 @@ func (l *log) readSegments() (err error) {
 	if err != nil {
 		return err
 	}
-	defer w.Close()
+	defer func() { _ = w.Close() }() // it is only read
 	metadata, state, entries, err := w.ReadAll()
 	var owner etcdserverpb.Metadata
 	if err := cmp.Or(err, proto.Unmarshal(metadata, &owner)); err != nil {
