@@ -6,4 +6,6 @@
 
 **Cause**, from reading. `tableCopy.run` skips verifying if its checkpoint says that an earlier run has.
 
-**It is open.** No fix has been tried. `TestAResumedCopyIsVerified` shows it.
+**Fix.** Every run that finishes a table verifies it first. The checkpoint's `Verified` now only spares the copying. That costs one more scan of both ends after such an interruption.
+
+**Test.** `TestACopyThatWasStoppedInItsLastStepIsVerifiedAgain` (`e2e/backup`).

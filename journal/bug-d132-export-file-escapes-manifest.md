@@ -6,4 +6,6 @@
 
 **Cause**, from reading. `Export.check` knows files by their base names.
 
-**It is open.** No fix has been tried. `TestEveryFileOfAnExportIsChecked` shows it.
+**Fix.** An export with a manifest is refused if two of its files have the same name.
+
+**Test.** The case "the name of another file" in `internal/cli/importer/importer_test.go`.

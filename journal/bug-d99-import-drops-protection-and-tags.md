@@ -16,4 +16,6 @@
 
 **Cause:** only `Table.create` (`internal/cli/importer/table.go`) sends the protection and the tags, and `open` calls it only if the table is missing (`copy.go:163`). `finish` adds the global indexes and time to live to an existing table, but not these two. A comment says that such a table keeps its budgets on purpose; the manual doesn't say so.
 
-**It is open.** No fix has been tried. `TestACopyKeepsProtectionAndTags` shows it.
+**Fix.** The last step adds the source's protection, and those of its tags that the target lacks. A tag that the target has keeps its value, as its budgets do.
+
+**Test.** `TestACopyIntoAnEmptyTableAddsTagsAndProtection` (`e2e/backup`).

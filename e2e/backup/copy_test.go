@@ -6,7 +6,9 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"reflect"
 	"strings"
 	"sync/atomic"
@@ -199,4 +201,35 @@ func TestACopyThatGoesOnOverwritesNothingThatWasWrittenMeanwhile(t *testing.T) {
 	maps.Copy(copied, to.fill("scores", early))
 	to.wantImport(from, false, "stop whatever writes to it")
 	sameItems(t, to.scan("scores"), copied)
+}
+
+func TestACopyIntoAnEmptyTableAddsTagsAndProtection(t *testing.T) {
+	t.Parallel()
+	from, to := twoSites(t)
+	from.createTable("scores", 1)
+	to.createTable("scores", 1)
+	_, err := from.db.TagResource(from.ctx, &dynamodb.TagResourceInput{ResourceArn: from.describe("scores").TableArn, Tags: []types.Tag{{Key: new("team"), Value: new("red")}}})
+	check(t, err)
+	_, err = from.db.UpdateTable(from.ctx, &dynamodb.UpdateTableInput{TableName: new("scores"), DeletionProtectionEnabled: new(true)})
+	check(t, err)
+	to.wantImport(from, true, "Copied and verified 1 tables")
+	if got, want := to.settings("scores"), from.settings("scores"); !reflect.DeepEqual(got, want) {
+		t.Errorf("its settings are %#v, not %#v", got, want)
+	}
+}
+
+func TestACopyThatWasStoppedInItsLastStepIsVerifiedAgain(t *testing.T) {
+	t.Parallel()
+	from, to := twoSites(t)
+	from.createTable("scores", 1)
+	from.fill("scores", scores(5))
+	for range 2 { // the second run finds nothing changed
+		to.wantImport(from, true, "Copied and verified 1 tables")
+		path := filepath.Join(to.Dir(), "import-progress", *to.describe("scores").TableId+".json")
+		saved, err := os.ReadFile(path)
+		check(t, err)
+		check(t, os.WriteFile(path, []byte(strings.Replace(string(saved), `"Finished":true`, `"Finished":false`, 1)), 0o600))
+	}
+	from.fill("scores", scores(6))
+	to.wantImport(from, false, "differ from the source's")
 }

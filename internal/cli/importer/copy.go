@@ -19,6 +19,7 @@ import (
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/data/item"
+	"heatsink/internal/router/dynamo/request"
 	"heatsink/internal/sys/secrets"
 )
 
@@ -211,8 +212,8 @@ func (t *tableCopy) begin(ctx context.Context, found description, made bool) err
 
 func (t *tableCopy) run(ctx context.Context) error {
 	steps := []func(context.Context) error{t.measure, t.raiseBudgets, t.fill, t.verify, t.finish}
-	if t.saved.Verified {
-		steps = steps[len(steps)-1:]
+	if t.saved.Verified { // but either end may have been written since
+		steps = []func(context.Context) error{t.raiseBudgets, t.verify, t.finish}
 	}
 	for _, step := range steps {
 		if err := step(ctx); err != nil {
@@ -335,6 +336,43 @@ func (t *tableCopy) verify(ctx context.Context) error {
 	return t.save()
 }
 
+// addTagsAndProtection is for a table that was there before the copy. It keeps its own tags, and their values.
+func (t *tableCopy) addTagsAndProtection(ctx context.Context) error {
+	found, err := t.stillThere(ctx)
+	if err != nil {
+		return err
+	}
+	if err := t.addTags(ctx, found.TableArn); err != nil {
+		return fmt.Errorf("tagging it: %w", err)
+	}
+	if !t.description.DeletionProtectionEnabled || found.DeletionProtectionEnabled {
+		return nil
+	}
+	if err := call(ctx, t.target(), "UpdateTable", object{"TableName": t.Name, "DeletionProtectionEnabled": true}, nil); err != nil {
+		return fmt.Errorf("turning on its deletion protection: %w", err)
+	}
+	_, err = t.stillThere(ctx)
+	return err
+}
+
+func (t *tableCopy) addTags(ctx context.Context, arn string) error {
+	if len(t.tags) == 0 {
+		return nil
+	}
+	own, err := listTags(ctx, t.target(), arn)
+	lacking := slices.DeleteFunc(slices.Clone(t.tags), func(tag request.Tag) bool {
+		return slices.ContainsFunc(own, func(other request.Tag) bool { return other.Key == tag.Key })
+	})
+	if err != nil || len(lacking) == 0 {
+		return err
+	}
+	if err := call(ctx, t.target(), "TagResource", object{"ResourceArn": arn, "Tags": lacking}, nil); err != nil {
+		return err
+	}
+	_, err = t.stillThere(ctx)
+	return err
+}
+
 // finish turns expiry on last, so that nothing was deleted here before it had been verified.
 func (t *tableCopy) finish(ctx context.Context) error {
 	for _, b := range []billing{t.saved.InForce, t.saved.Billing} { // merely removing a limit would lower no budget
@@ -343,6 +381,9 @@ func (t *tableCopy) finish(ctx context.Context) error {
 		}
 	}
 	if err := t.addIndexes(ctx); err != nil {
+		return err
+	}
+	if err := t.addTagsAndProtection(ctx); err != nil {
 		return err
 	}
 	if t.expiresBy != "" {

@@ -87,7 +87,11 @@ func measure(path string) (file, error) {
 func (e *Export) check(manifest string) error {
 	unlisted := map[string]string{}
 	for _, f := range e.files {
-		unlisted[filepath.Base(f.path)] = f.md5
+		name := filepath.Base(f.path)
+		if _, twice := unlisted[name]; twice {
+			return fmt.Errorf("%s has the name of another file, so one of them isn't part of this export", f.path)
+		}
+		unlisted[name] = f.md5
 	}
 	lines, err := os.Open(manifest)
 	if err != nil {

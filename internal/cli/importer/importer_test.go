@@ -154,6 +154,12 @@ func TestWhatIsNotAWholeExportIsRefused(t *testing.T) {
 		{"is missing", os.Remove},
 		{"checksum", func(path string) error { return os.Truncate(path, 100) }},
 		{"not listed", func(path string) error { return os.Link(path, path+".json.gz") }},
+		{"the name of another file", func(path string) error {
+			beside := filepath.Join(filepath.Dir(path), "!", filepath.Base(path)) // it sorts first
+			check(t, os.Mkdir(filepath.Dir(beside), 0o700))
+			writeGzip(t, beside, `{"Item":{"pk":{"S":"edited"}}}`)
+			return nil
+		}},
 		{"unexpected EOF", func(path string) error { return errors.Join(withoutManifest(path), os.Truncate(path, 100)) }},
 		{"line 1: it has no Item", func(path string) error {
 			writeGzip(t, path, `{"Keys":{},"NewImage":{}}`)
