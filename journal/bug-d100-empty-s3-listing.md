@@ -21,4 +21,9 @@ This reproduces lead 3 of the review.
 
 **Cause:** `s3Bucket.List` (`internal/backup/bucket/s3.go:112`) takes a missing `IsTruncated` for false. `checkWhole` and `deleteData` (`internal/backup/archive/archive.go`) act on what is absent.
 
-**It is open.** No fix has been tried. `TestAnEmptyListingIsNotBelieved` shows it.
+**Fix.** A page is a list only if it says whether it is truncated, and an object in it must have a name and a size. Anything else is an error of the store's, which is tried again.
+
+**The other calls.** An object is absent only on the code `NoSuchKey`, and a date must be present. A body that is cut short fails against its length. A file of items whose upload was acknowledged and not stored is missed by the listing before the backup is sealed.
+An empty 200 to a `GetObject` can't be told from an empty object without an `ETag`, which not every store sends. It is still believed: a summary or a manifest then fails its checksum, and a tombstone seems to be there.
+
+**Test.** `TestAListIsWholeOrAnError` (`internal/backup/bucket`).

@@ -103,13 +103,19 @@ func (b *s3Bucket) List(ctx context.Context, folder string) (map[string]int64, e
 		if err != nil {
 			return nil, err
 		}
+		if page.IsTruncated == nil { // the SDK takes an empty body, or any other XML, for an empty page
+			return nil, fmt.Errorf("%s: the store's answer is no list", *next.Prefix)
+		}
 		for _, object := range page.Contents {
+			if object.Key == nil || object.Size == nil && !strings.HasSuffix(*object.Key, "/") {
+				return nil, fmt.Errorf("%s: the store listed an object without its name or its size", *next.Prefix)
+			}
 			// Stores that are built on a file system list their folders too.
 			if key := aws.ToString(object.Key); !strings.HasSuffix(key, "/") {
 				sizes[strings.TrimPrefix(key, b.prefix)] = aws.ToInt64(object.Size)
 			}
 		}
-		if !aws.ToBool(page.IsTruncated) {
+		if !*page.IsTruncated {
 			return sizes, nil
 		}
 		// The SDK's paginator would take a missing token for the end, and a part of the list for the whole.

@@ -51,7 +51,7 @@ func TestNoCallFailsAfterTheStoresKeyIsRotated(t *testing.T) {
 			return
 		}
 		w.Header().Set("Last-Modified", "Mon, 04 Jan 2027 10:00:00 GMT")
-		fmt.Fprint(w, "<ListBucketResult/>")
+		fmt.Fprint(w, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>")
 	})
 	ctx := t.Context()
 	valid.Store("FIRST")
@@ -104,12 +104,15 @@ func TestOnlyTheStoresOwnWordShowsThatAnObjectIsMissing(t *testing.T) {
 
 func TestAListIsWholeOrAnError(t *testing.T) {
 	const first = "<IsTruncated>true</IsTruncated><Contents><Key>a/</Key></Contents><Contents><Key>a/1</Key><Size>1</Size></Contents>"
-	const token, last = "<NextContinuationToken>a b+c</NextContinuationToken>", "<Contents><Key>a/2</Key><Size>2</Size></Contents>"
+	const token, last = "<NextContinuationToken>a b+c</NextContinuationToken>", "<IsTruncated>false</IsTruncated><Contents><Key>a/2</Key><Size>2</Size></Contents>"
 	for name, c := range map[string]struct {
 		pages map[string]string // by continuation token
 		want  map[string]int64
 	}{
 		"two pages, and a folder": {map[string]string{"": first + token, "a b+c": last}, map[string]int64{"a/1": 1, "a/2": 2}},
+		"an empty answer":         {nil, nil},
+		"an empty second page":    {map[string]string{"": first + token}, nil},
+		"an object with no size":  {map[string]string{"": strings.Replace(last, "<Size>2</Size>", "", 1)}, nil},
 		"no token":                {map[string]string{"": first}, nil},
 		"a token that is ignored": {map[string]string{"": first + token, "a b+c": first + token}, nil},
 	} {
