@@ -18,4 +18,6 @@
 
 **Elsewhere:** sets check their own tombstone (`endedBefore`, `sets.go`), but by reading, their members' jobs take this same path. A schedule deletes those by itself.
 
-**It is open.** No fix has been tried. `TestADeletedBackupIsNotWrittenAgain` shows it.
+**Fix.** A job looks for its backup's tombstone before it writes and before it publishes, and ends if there is one. A set's members take the same path. `ListBackups` and `DescribeBackup` look too, so the backup doesn't show in the moment before that, unless the store fails or takes over 250 ms to answer.
+
+**Test.** `TestAnOldCatalogBringsBackNoDeletedBackup` (`internal/control/backups`).

@@ -16,4 +16,8 @@
 
 **Cause:** `barredIn` (`internal/control/controller/earlier_writes.go:160-161`) extends the bar on the deleted table's listed writes by `RetrySpanMs` for every restored table. Its comment gives 0.2's backups as the reason, but it doesn't test for one. The router refuses (`internal/router/dynamo/origin.go:41`) before the partition can look up the record.
 
-**It is open.** No fix has been tried. `TestRetriesGetTheirResultsAfterARestore` shows it.
+**Fix.** Only a table that was restored without request IDs refuses those retries: one from release 0.2, or from a backup of another name. In any other, a retry gets its first result if the backup holds the write, and is a new write if not. Copies that were signed before the deletion are still refused.
+
+Testing only for 0.2 would have been wrong. A table can be restored under a second name, backed up, and restored under the first again, and then has the effects without the IDs. A backup of that table lacks them too, so a table that is restored from it inherits the longer bar. A first try kept that bar at the deletion, and a test showed that an empty successor then refused retries too.
+
+**Test.** `TestOnlyATableThatWasRestoredWithoutRequestIDsRefusesRetries` (`internal/control/controller`).

@@ -6,4 +6,6 @@
 
 **Cause**, from reading. `markRestore` notes its mark as made before it is stored, and ignores a failure.
 
-**It is open.** No fix has been tried. `TestAScheduleSparesASetThatIsBeingRestored` shows it.
+**Fix.** A mark counts only once it is stored. Until then it is tried every second, and for ten minutes after the restore has ended. The restore still goes on without it, since a read-only or full store must be restorable. So the set is unprotected for as long as the store takes no writes from that cluster.
+
+**Test.** `TestAMarkThatCouldNotBeWrittenIsTriedAgain` (`internal/control/backups`).

@@ -6,4 +6,8 @@
 
 **Cause**, from reading. A deletion looks only at its own catalog's jobs. Restores leave marks only on scheduled backups, and only the schedule reads those.
 
-**It is open.** No fix has been tried. `TestASetIsNotDeletedDuringItsRestore` shows it.
+**Fix.** A restore keeps an empty file in `restores/`, writes it anew each minute, and removes it before its table opens. `DeleteBackup` and `backup-sets delete` are refused while another cluster has one that is under ten minutes old. The schedule's marks could not serve: they stand for a day, and a person must be able to delete a set as soon as it has been restored.
+
+**What is left.** The store has no locks. A deletion that comes in the instant before a restore is announced, or between two tables of a `restore-all` while none is loading, is accepted. The age is judged by the store's clock against control's.
+
+**Test.** `TestNothingIsDeletedWhileAnotherClusterRestoresIt` (`internal/control/backups`).

@@ -6,4 +6,6 @@
 
 **Cause**, from reading. `BackupSets.Gone` goes by the table's ID, and a table that is gone counts as done.
 
-**It is open.** No fix has been tried. `TestACompleteSetLacksNoTable` shows it.
+**Fix.** A set goes by names. A table that has taken a listed one's name is backed up in its place. If it comes only after that turn, the set ends as `INCOMPLETE` and names it. A member counts as gone only if control is sure that no table has the name.
+
+**Test.** `TestASetTakesATableThatHasReplacedAListedOne` (`internal/control/controller`).

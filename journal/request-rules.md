@@ -92,7 +92,7 @@ the old table remembered, which are those of its last 26 to 52 minutes. It can l
 
 | the old table | the new one refuses | and stays `CREATING` |
 |---|---|---|
-| could list its writes | Just those, if they were signed before the deletion. A restored table may hold their effects, so it also refuses their IDs for 10 minutes more. | no longer than any other |
+| could list its writes | Just those, if they were signed before the deletion. A table that was restored without request IDs may hold their effects, so it also refuses their IDs for 10 minutes more. | no longer than any other |
 | had too many, had lost a partition, was deleted before all its partitions were made, or is in another cluster | Every write that is dated before the deletion, so a client whose clock is over 2 s slow is refused until it has passed that date. Writes that were dated over 2 s ahead are still listed. | until 3 to 5 s after the deletion |
 | had too many even of those, or a partition with one of them among over two million, or took over 10 s to list them | Every write up to the date that the fastest of its writers' clocks showed at the deletion. | until 3 s after that date, which can be 15 minutes |
 

@@ -124,7 +124,22 @@ func (m *Manager) find(ctx context.Context, name *wire.BackupName, job *wire.Bac
 	}
 	backup := job.Backup.CloneVT()
 	backup.Status, backup.Problem = wire.Backup_CREATING, m.Problem(job.Id)
+	if backup.Problem == "" && m.hasTombstone(ctx, backup.Id) {
+		return nil, errNotFound
+	}
 	return backup, nil
+}
+
+// hasTombstone finds out a job that an old catalog has brought back, before its own work does. It reports false if the
+// store doesn't soon say, since a backup that is held up by its store must still be there to be described and deleted.
+func (m *Manager) hasTombstone(ctx context.Context, id string) bool {
+	if m.store == nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, firstPause)
+	defer cancel()
+	deleted, err := m.store.Deleted(ctx, id)
+	return deleted && err == nil
 }
 
 // Describe returns a backup.
@@ -205,6 +220,9 @@ func listed(request *wire.ListBackupsRequest, published []*wire.BackupName, jobs
 func (m *Manager) Delete(ctx context.Context, origin *wire.Origin, request *wire.BackupDeletion) (backup *wire.Backup, err error) {
 	name := &wire.BackupName{Table: request.Table, Id: request.Id}
 	found, problem := m.Describe(ctx, name)
+	if problem == nil && found.Status == wire.Backup_AVAILABLE {
+		problem = m.checkNotRestoredElsewhere(ctx, func(backup string) bool { return backup == name.Id })
+	}
 	err = m.change(ctx, func(c *controller.Controller, now time.Duration) error {
 		backup, err = controller.Once(c, now, origin, func() (*wire.Backup, error) {
 			if problem != nil {

@@ -34,9 +34,7 @@ func (m *Manager) work(ctx context.Context, job *wire.BackupJob) (err error) {
 			commit = func(b *controller.Backups) { b.Seal(job.Id, sealed) }
 		}
 	case wire.BackupJob_PUBLISHING:
-		if err = m.store.Publish(ctx, job.Backup); err == nil {
-			err = m.store.MarkUsed(ctx)
-		}
+		err = m.publish(ctx, job)
 		commit = func(b *controller.Backups) {
 			b.NotePublished(m.store.url)
 			b.Finish(job)
@@ -46,11 +44,7 @@ func (m *Manager) work(ctx context.Context, job *wire.BackupJob) (err error) {
 			err = m.store.Delete(ctx, job.Backup.FullName())
 		}
 	case wire.BackupJob_RESTORING:
-		if err = m.load(ctx, job); err != nil {
-			if _, gone := m.leaders(ctx, job, job.Id); status.Code(gone) == codes.NotFound {
-				err = nil // deleting the table is how a restore is given up. Or it had ended, and an old catalog didn't know
-			}
-		}
+		err = m.announcing(ctx, job, func() error { return m.restore(ctx, job) })
 	}
 	if err != nil {
 		return err
@@ -63,13 +57,27 @@ func (m *Manager) work(ctx context.Context, job *wire.BackupJob) (err error) {
 }
 
 // published reports whether the job has ended before, as one in an old copy of the catalog may have.
-// To publish again would put later items in place of the backup's.
+// To publish again would put later items in place of the backup's, or bring back one that was deleted.
 func (m *Manager) published(ctx context.Context, job *wire.BackupJob) (bool, error) {
 	_, err := m.store.Summary(ctx, job.Backup.FullName())
 	if errors.Is(err, fs.ErrNotExist) {
+		if deleted, err := m.store.Deleted(ctx, job.Backup.Id); deleted || err != nil {
+			return deleted, err
+		}
 		return false, m.checkMounted(ctx)
 	}
 	return err == nil, err
+}
+
+func (m *Manager) publish(ctx context.Context, job *wire.BackupJob) error {
+	deleted, err := m.store.Deleted(ctx, job.Backup.Id) // unknown to an old copy of the catalog
+	if err == nil && !deleted {
+		err = m.store.Publish(ctx, job.Backup)
+	}
+	if err != nil {
+		return err
+	}
+	return m.store.MarkUsed(ctx)
 }
 
 // write returns nil if the backup has been published already.
@@ -112,6 +120,16 @@ func (m *Manager) write(ctx context.Context, job *wire.BackupJob) (*wire.Backup,
 		return nil, m.startOver(ctx, job, err)
 	}
 	return sealed, err
+}
+
+func (m *Manager) restore(ctx context.Context, job *wire.BackupJob) error {
+	err := m.load(ctx, job)
+	if err != nil {
+		if _, gone := m.leaders(ctx, job, job.Id); status.Code(gone) == codes.NotFound {
+			return nil // deleting the table is how a restore is given up. Or it had ended, and an old catalog didn't know
+		}
+	}
+	return err
 }
 
 func (m *Manager) load(ctx context.Context, job *wire.BackupJob) error {

@@ -56,7 +56,7 @@ type Manager struct {
 	running map[uint64]*run // by job
 	// The restores that are looking at a backup, and have no job yet to keep it from being deleted.
 	starting map[backupKey]int
-	marked   map[string]time.Time // when markRestore last wrote, by a set's date
+	marks    map[string]*ownMark // by a set's date
 }
 
 type backupKey struct{ table, id string }
@@ -79,7 +79,7 @@ func (r *run) heldUpBy() string { return cmp.Or(r.problem, r.startedOver) }
 func NewManager(store *Store, decide Decide, dial func(address string) (wire.BackupAgentClient, error)) *Manager {
 	return &Manager{
 		store: store, decide: decide, dial: dial, wake: make(chan struct{}, 1), ended: make(chan struct{}, 1),
-		running: map[uint64]*run{}, starting: map[backupKey]int{}, marked: map[string]time.Time{},
+		running: map[uint64]*run{}, starting: map[backupKey]int{}, marks: map[string]*ownMark{},
 	}
 }
 

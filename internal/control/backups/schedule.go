@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -205,36 +204,4 @@ func (s *scheduler) checkWhole(ctx context.Context, set *wire.BackupSet) error {
 		}
 		return nil
 	})
-}
-
-// markRestores renews the marks of the restores that are under way.
-func (m *Manager) markRestores(ctx context.Context) {
-	m.mu.Lock()
-	runs := slices.Collect(maps.Values(m.running))
-	m.mu.Unlock()
-	for _, r := range runs {
-		if r.job.Stage == wire.BackupJob_RESTORING {
-			m.markRestore(ctx, r.job.Backup)
-		}
-	}
-}
-
-// markRestore tells whichever cluster's schedule made the backup to keep its set. A restore goes on without that, since the store may be read-only.
-func (m *Manager) markRestore(ctx context.Context, backup *wire.Backup) {
-	if backup.Name != scheduledName {
-		return
-	}
-	m.mu.Lock()
-	maps.DeleteFunc(m.marked, func(_ string, at time.Time) bool { return time.Since(at) >= markEvery })
-	_, fresh := m.marked[archive.DateOf(backup.Id)]
-	if !fresh {
-		m.marked[archive.DateOf(backup.Id)] = time.Now()
-	}
-	m.mu.Unlock()
-	if fresh {
-		return
-	}
-	if err := m.store.MarkRestoring(ctx, backup.Id); err != nil {
-		slog.Warn("can't mark a backup as being restored, so the cluster that made it may delete it when it expires", "backup", backup.Id, "err", err)
-	}
 }

@@ -34,6 +34,9 @@ func (s *Sets) Create(ctx context.Context, origin *wire.Origin, wallMs int64, na
 // Delete starts to delete a set and its tables' backups.
 func (s *Sets) Delete(ctx context.Context, origin *wire.Origin, id string) (*wire.BackupSet, error) {
 	set, problem := s.find(ctx, id)
+	if problem == nil && restorable(set) {
+		problem = s.m.checkNotRestoredElsewhere(ctx, func(backup string) bool { return archive.DateOf(backup) == archive.DateOf(id) })
+	}
 	return s.once(ctx, origin, &wire.BackupSet{Id: id}, func(sets *controller.BackupSets, now time.Duration) error {
 		switch {
 		case problem != nil:

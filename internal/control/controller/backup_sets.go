@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -22,6 +23,7 @@ type BackupSets struct {
 	cuts    *cutNumbers
 	backups *Backups
 	tables  *tableSet
+	strays  *strays
 	levels  *Levels
 	out     *outbox
 }
@@ -117,20 +119,26 @@ func (b *BackupSets) GiveUp(job *wire.BackupJob) {
 }
 
 // Tables lists those that a new set is to hold: all that have ever taken requests, and aren't being deleted.
-// A record that may be out of date can't rule its table out.
+// A record that may be out of date can't rule its table out. Nor can the lack of one, for a table that the nodes hold.
 func (b *BackupSets) Tables() (members []*wire.BackupSetMember) {
 	for _, name := range b.tables.names {
 		if t := b.tables.byName[name]; !t.Table.Hidden() && (t.takesRequests() || !t.current()) {
 			members = append(members, &wire.BackupSetMember{Table: name, TableId: t.Table.Id})
 		}
 	}
+	for name, all := range b.strays.byName {
+		if b.tables.byName[name] == nil && slices.ContainsFunc(all, func(s *stray) bool { return !s.meta.Hidden() }) {
+			members = append(members, &wire.BackupSetMember{Table: name})
+		}
+	}
+	slices.SortFunc(members, func(a, b *wire.BackupSetMember) int { return strings.Compare(a.Table, b.Table) })
 	return members
 }
 
-// Gone reports whether a member's table has been deleted since it was listed.
+// Gone reports whether a member's table has been deleted since it was listed. One that has taken its name takes its place.
 func (b *BackupSets) Gone(member *wire.BackupSetMember) bool {
-	t := b.tables.byID[member.TableId]
-	return t == nil || t.Table.Status == wire.Table_DELETING
+	t, err := b.tables.named(member.Table)
+	return status.Code(err) == codes.NotFound || err == nil && t.Table.Status == wire.Table_DELETING
 }
 
 // Start gives a member of the set a job with that ID. It is RESOURCE_EXHAUSTED while the set has its share of jobs.

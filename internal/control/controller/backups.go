@@ -236,6 +236,7 @@ func (b *Backups) beginRestore(now time.Duration, table *wire.Table) {
 	job := &wire.BackupJob{Id: table.Id, Stage: wire.BackupJob_RESTORING, Backup: backup, By: table.CreatedBy, KeepsName: backup.Table.Name == table.Name}
 	if job.KeepsName { // a table of another cluster, or of a catalog that was lost, has listed no writes here. Nor has one that release 0.2 deleted
 		job.ForgottenUuidMs = b.barRestoredWrites(now, table, b.tables.tombstones[backup.Table.Id].GetWritesListed())
+		b.earlier.inherit(table, backup.Table)
 	}
 	b.save(job)
 }

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -105,4 +106,56 @@ func TestABackupCanBeDeletedAsSoonAsItsRestoreHasBeenGivenUp(t *testing.T) {
 	wantCode(t, "with one restore left", w.Backups.Delete(w.call(), "", backup), codes.FailedPrecondition)
 	w.must(w.DeleteTable(w.clock, w.call(), "second"))
 	wantCode(t, "with none", w.Backups.Delete(w.call(), "", backup), codes.OK)
+}
+
+func TestOnlyATableThatWasRestoredWithoutRequestIDsRefusesRetries(t *testing.T) {
+	for _, c := range []struct {
+		from    []string // the tables whose backups are restored as "players", one after another
+		refuses bool
+	}{{[]string{"players"}, false}, {[]string{"copy"}, true}, {[]string{"copy", "players"}, true}} {
+		w := newWorld(t, 3)
+		w.cfg.Date = func() int64 { return 1e12 + w.clock.Milliseconds() }
+		w.failOver()
+		w.run(time.Second)
+		w.activeTable("players", 1)
+		retry := &wire.Request{Key: []byte("ada"), RequestId: []byte("match")}
+		w.groups[0].fingerprints, w.groups[0].signedMs = []uint64{wire.Fingerprint(wire.WriteName(retry.Key, retry.RequestId))}, w.date()
+		for _, name := range c.from {
+			w.must(w.DeleteTable(w.clock, w.call(), "players"))
+			w.run(2 * time.Second)
+			w.must(w.RestoreTable(w.clock, w.call(), w.date(), &wire.RestoreRequest{Table: "players"}, &wire.Backup{Table: spec(name, 1), HasRequestIds: true}))
+			w.run(10 * time.Second)
+			w.Backups.Finish(w.Backups.Jobs()[0])
+			w.run(10 * time.Second)
+		}
+		w.wantStatus("players", wire.Table_ACTIVE)
+		retry.SignedMs = w.date()
+		if latecopy.BarsCopy(w.Routes("players").Earlier, retry) != c.refuses {
+			t.Errorf("restored from %v, it refuses the retry: %t", c.from, !c.refuses)
+		}
+	}
+}
+
+func TestASetTakesATableThatHasReplacedAListedOne(t *testing.T) {
+	w := newWorld(t, 3)
+	w.activeTable("players", 1)
+	member := w.BackupSets.Tables()[0]
+	w.must(w.DeleteTable(w.clock, w.call(), "players"))
+	w.run(2 * time.Second)
+	if !w.BackupSets.Gone(member) {
+		t.Error("a deleted table is still wanted")
+	}
+	later := w.activeTable("players", 1)
+	wantCode(t, "starting its backup", w.BackupSets.Start(w.call(), new(wire.BackupSet), member), codes.OK)
+	if jobs := w.Backups.Jobs(); len(jobs) != 1 || jobs[0].Backup.Table.Id != later.Id {
+		t.Errorf("the jobs are %v", jobs)
+	}
+}
+
+func TestASetWantsATableThatOnlyTheNodesKnowOf(t *testing.T) {
+	w := newWorld(t, 3)
+	w.strays.byName["players"] = []*stray{{meta: spec("players", 1)}}
+	if members := w.BackupSets.Tables(); len(members) != 1 || members[0].Table != "players" {
+		t.Errorf("it lists %v", members)
+	}
 }

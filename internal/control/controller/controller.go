@@ -143,6 +143,7 @@ func newController(cfg Config) *Controller {
 		pending: map[*table]struct{}{}, due: map[*table]struct{}{}, policy: cfg.Policy, random: cfg.Rand, date: s.date,
 		tables: s.tables, nodes: s.nodes, lifecycle: s.lifecycle, strays: s.strays, directories: s.directories, log: cfg.Log, levels: s.Levels, limits: s.Limits, reconsider: s.reconsider,
 	}
+	s.BackupSets.strays = s.strays
 	s.lifecycle.advanced = s.indexes.consider
 	s.tables.checkFree, s.tables.checkAllKnown = s.strays.checkFree, s.strays.checkAllKnown
 	return s

@@ -145,8 +145,8 @@ func (e *earlierWrites) drop(name string) {
 	delete(e.byName, name)
 }
 
-// barredIn returns the writes that the table refuses. A restored one may hold their effects, and a backup of release 0.2 lacks their records,
-// so it also refuses retries of the listed ones that are signed after the deletion, for as long as an ID lasts.
+// barredIn returns the writes that the table refuses. One that may hold their effects without their records
+// also refuses retries of the listed ones that are signed after the deletion, for as long as an ID lasts.
 func (e *earlierWrites) barredIn(meta *wire.Table) *wire.EarlierWrites {
 	writes := e.byName[meta.Name]
 	forgotten := e.forgotten[shelfOf(meta.Name)]
@@ -157,13 +157,29 @@ func (e *earlierWrites) barredIn(meta *wire.Table) *wire.EarlierWrites {
 		AllUntilMs: writes.GetAllUntilMs(), ListedUntilMs: writes.GetListedUntilMs(), Fingerprints: writes.GetFingerprints(),
 		Signed: writes.GetSigned(), Forgotten: forgotten.GetSigned(),
 	}
-	if writes != nil && meta.Restore != nil {
+	if writes != nil && lacksRecords(meta) {
 		barred.ListedUntilMs += latecopy.RetrySpanMs
 	}
 	if meta.Restore.GetUnrecordedMs() != 0 {
 		barred.RetriesUntilMs, barred.CopiesUntilMs = writes.GetRetriesUntilMs(), writes.GetCopiesUntilMs()
 	}
 	return barred
+}
+
+// lacksRecords reports whether a table was restored without request IDs: by release 0.2, from one of its backups, or under another name.
+func lacksRecords(meta *wire.Table) bool {
+	r := meta.Restore
+	return r != nil && (!r.BarsSet || r.UnrecordedMs != 0 || r.Backup.GetTable() != meta.Name)
+}
+
+// inherit has a table that is being restored refuse the same retries as the one that was backed up, since it lacks the same records.
+func (e *earlierWrites) inherit(meta, source *wire.Table) {
+	if writes := e.byName[meta.Name]; writes != nil && lacksRecords(source) && !lacksRecords(meta) {
+		writes = writes.CloneVT()
+		writes.ListedUntilMs += latecopy.RetrySpanMs
+		e.byName[meta.Name] = writes
+		e.out.put(earlierWritesPrefix+meta.Name, writes)
+	}
 }
 
 // holdsBack reports whether a new table of that name would refuse an honest client's first writes.

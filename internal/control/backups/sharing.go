@@ -1,0 +1,125 @@
+package backups
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/backup/archive"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/wait"
+)
+
+// Clusters that share a store know of each other's restores only through it. A restore is announced there while it runs, which
+// holds off people's deletions. It also changes its set's mark, which holds off a schedule's for restoreGrace after it has ended.
+// It goes on without either, since the store may be read-only or full.
+
+// announcing runs a restore's work, and keeps it announced meanwhile.
+func (m *Manager) announcing(ctx context.Context, job *wire.BackupJob, work func() error) error {
+	restore := archive.Restore{Backup: job.Backup.Id, Job: job.Id}
+	working, stop := context.WithCancel(ctx)
+	var announcer sync.WaitGroup
+	announcer.Go(func() {
+		for pause := time.Duration(0); wait.For(working, pause); {
+			pause = markEvery
+			if m.store.Announce(ctx, restore) != nil { // it isn't cut short, or it might land after the withdrawal
+				pause = lookEvery
+			}
+		}
+	})
+	err := work()
+	stop()
+	announcer.Wait()
+	if err == nil {
+		_ = m.store.Withdraw(ctx, restore) // or else it lapses
+	}
+	return err
+}
+
+// checkNotRestoredElsewhere fails if another cluster is restoring one of the backups. One that has been silent for long is taken for lost.
+func (m *Manager) checkNotRestoredElsewhere(ctx context.Context, among func(backup string) bool) error {
+	own, err := m.jobs(ctx)
+	if err != nil {
+		return err
+	}
+	others, err := m.store.Restores(ctx, time.Now().Add(-patience), func(r archive.Restore) bool {
+		return among(r.Backup) && !slices.ContainsFunc(own, func(job *wire.BackupJob) bool { return job.Id == r.Job })
+	})
+	if len(others) > 0 {
+		return status.Errorf(codes.FailedPrecondition, "another cluster is restoring a table from backup %s: wait for that, or delete the table there. "+
+			"If that cluster is gone, try again in %v", others[0].Backup, patience)
+	}
+	return storeFailure(err)
+}
+
+// An ownMark is what this manager has done about one set's mark.
+type ownMark struct {
+	backup                 string // any of the set's
+	wanted, tried, written time.Time
+}
+
+// markRestores renews the marks of the restores that are under way. One that couldn't be written is tried again even if its restore has ended.
+func (m *Manager) markRestores(ctx context.Context) {
+	m.mu.Lock()
+	for _, r := range m.running {
+		if r.job.Stage == wire.BackupJob_RESTORING {
+			m.wantMark(r.job.Backup)
+		}
+	}
+	maps.DeleteFunc(m.marks, func(_ string, mark *ownMark) bool { return time.Since(mark.wanted) >= patience })
+	marks := slices.Collect(maps.Values(m.marks))
+	m.mu.Unlock()
+	for _, mark := range marks {
+		m.writeMark(ctx, mark)
+	}
+}
+
+// markRestore tells whichever cluster's schedule made the backup to keep its set.
+func (m *Manager) markRestore(ctx context.Context, backup *wire.Backup) {
+	m.mu.Lock()
+	mark := m.wantMark(backup)
+	m.mu.Unlock()
+	if mark != nil {
+		m.writeMark(ctx, mark)
+	}
+}
+
+// wantMark returns nil for a backup that no schedule has made. The caller holds the mutex.
+func (m *Manager) wantMark(backup *wire.Backup) *ownMark {
+	if backup.Name != scheduledName {
+		return nil
+	}
+	date := archive.DateOf(backup.Id)
+	if m.marks[date] == nil {
+		m.marks[date] = &ownMark{backup: backup.Id}
+	}
+	m.marks[date].wanted = time.Now()
+	return m.marks[date]
+}
+
+// writeMark does so if that is due.
+func (m *Manager) writeMark(ctx context.Context, mark *ownMark) {
+	now := time.Now()
+	m.mu.Lock()
+	due, failedBefore := mark.wanted.Sub(mark.written) >= markEvery && now.Sub(mark.tried) >= lookEvery, mark.tried.After(mark.written)
+	if due {
+		mark.tried = now
+	}
+	m.mu.Unlock()
+	if !due {
+		return
+	}
+	if err := m.store.MarkRestoring(ctx, mark.backup); err == nil {
+		m.mu.Lock()
+		mark.written = now
+		m.mu.Unlock()
+	} else if !failedBefore {
+		slog.Warn("can't mark a backup as being restored, so the cluster that made it may delete it when it expires", "backup", mark.backup, "err", err)
+	}
+}
