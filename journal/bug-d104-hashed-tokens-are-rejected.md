@@ -1,19 +1,13 @@
-# D104: one token in 64 that is made by hashing is rejected for good
+# D104: one hashed token in 64 was rejected for good
 
-**Found by** an independent tester of clients, at `abcc0f6f`. Lines of code are of that commit.
+**Found by** an independent tester of clients, in 0.3.
 
-**Kind:** broken promise (a sound request is rejected). Minor.
-**Promises:** P13, P15; `docs/transactions.md` says that the calls take what DynamoDB's do. P7's rule for UUIDv7s causes it, and no list of differences from DynamoDB has it.
+**How it showed.** A program wrote the MD5 of its order's name as a UUID, for a token. 12 of 640 were rejected as UUIDv7s of the future, at every try.
 
-**It takes:** plain use. A program derives `ClientRequestToken` from its order's name, as an MD5 written as a GUID (`str(uuid.UUID(bytes=digest))`). DynamoDB's token is any text of up to 36 characters.
+**Cause.** Six bits made an ID a UUIDv7, whatever its date.
 
-**Expected:** 640 new orders are stored.
-**Got:** 12 of 640 get `ValidationException: The request ID is a UUIDv7 dated more than 5 minutes ahead`. The token depends only on the order, so every retry of those orders fails too.
+**Fix.** The router takes an ID for an ordinary one if its date is before 2020, or over a year after the signature's. It says so in the flag that the Java SDK's IDs already had, so nodes of 0.3 need no change.
 
-**Runs:** 3 of 3. Control (the same digests without hyphens): 0 of 3.
+**What remains.** A hash whose date falls in those eight years or so, of 8,900, can't be told from a UUIDv7 that may have been forgotten. By arithmetic that is one in 70,000. A hash without hyphens, or a proper UUIDv3 or v5, is never affected.
 
-**Cause:** `internal/rpc/latecopy/uuid.go:10-19` takes any hyphenated ID with six particular bits for a UUIDv7, and `internal/node/partition/dedup.go:204` rejects its "date". `isRandomID` (`internal/router/dynamo/origin.go:94`) spares only the Java SDK's header, and never a token.
-
-**Elsewhere:** by reading, a token that is a true UUIDv7 of an older order is rejected as forgotten, even on its first use.
-
-**It is open.** No fix has been tried. `TestHashedTokensAreAccepted` shows it.
+**Test.** `TestAHashThatLooksLikeAUUIDv7IsAnOrdinaryID`, in `internal/router/dynamo`.
