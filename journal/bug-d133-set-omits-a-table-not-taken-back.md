@@ -6,4 +6,6 @@
 
 **Cause**, from reading. A set lists only the catalog's tables, and a table that can't be taken back holds nothing up.
 
-**It is open.** No fix has been tried. `TestAScheduleKeepsTheBackupsOfAPartlyLostTable` shows it.
+**Fix.** A set also lists the tables that only the nodes know of. It waits ten minutes for one, as for any table that is down, and then ends as `INCOMPLETE`. Such a set takes no older one's place, so the table's backups stay until it has been taken back or deleted.
+
+**Test.** `TestASetWantsATableThatOnlyTheNodesKnowOf` (`internal/control/controller`).
