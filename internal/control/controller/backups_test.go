@@ -121,9 +121,11 @@ func TestOnlyATableThatWasRestoredWithoutRequestIDsRefusesRetries(t *testing.T) 
 		retry := &wire.Request{Key: []byte("ada"), RequestId: []byte("match")}
 		w.groups[0].fingerprints, w.groups[0].signedMs = []uint64{wire.Fingerprint(wire.WriteName(retry.Key, retry.RequestId))}, w.date()
 		for _, name := range c.from {
+			source := w.must(w.DescribeTable("players")).CloneVT()
+			source.Name = name
 			w.must(w.DeleteTable(w.clock, w.call(), "players"))
 			w.run(2 * time.Second)
-			w.must(w.RestoreTable(w.clock, w.call(), w.date(), &wire.RestoreRequest{Table: "players"}, &wire.Backup{Table: spec(name, 1), HasRequestIds: true}))
+			w.must(w.RestoreTable(w.clock, w.call(), w.date(), &wire.RestoreRequest{Table: "players"}, &wire.Backup{Table: source, HasRequestIds: true}))
 			w.run(10 * time.Second)
 			w.Backups.Finish(w.Backups.Jobs()[0])
 			w.run(10 * time.Second)
