@@ -303,6 +303,10 @@ These pages number the promises as [the independent check](../experiments/README
 
 | | what happened | state |
 |---|---|---|
+| [a bug](bug-a-snapshot-across-the-move-to-the-ring.md) | A snapshot that straddled the move to the ring could cost the store | fixed |
+| [D100](bug-d100-empty-s3-listing.md) | one empty listing from S3 gets a whole backup called damaged | fixed |
+| [D101](bug-d101-deleted-backup-is-written-again.md) | an old catalog writes a deleted backup again, and nothing can delete it | fixed |
+| [D102](bug-d102-retries-refused-after-restore.md) | after a restore under the same name, retries get a 503 for ten minutes in place of their results | fixed |
 | [D103](bug-d103-valid-transaction-rejected-for-indexes.md) | a sound transaction of 3 MB was rejected for its table's indexes | fixed |
 | [D104](bug-d104-hashed-tokens-are-rejected.md) | one hashed token in 64 was rejected for good | fixed |
 | [D105](bug-d105-a-failed-listing.md) | control took a folder that it failed to list for an empty one | fixed |
@@ -311,9 +315,15 @@ These pages number the promises as [the independent check](../experiments/README
 | [D120](bug-d120-throttled-batch-is-stored.md) | a throttled batch was stored | fixed |
 | [D122](bug-d122-the-type-of-a-deleted-index.md) | a new index got its key's type from one that had been deleted | fixed |
 | [D123](bug-d123-replicatedz-passes-too-soon.md) | `/replicatedz` let the next zone go too soon | fixed |
+| [D124](bug-d124-schedule-deletes-set-being-restored.md) | a schedule can delete a set that another cluster is restoring | fixed |
+| [D125](bug-d125-set-deleted-during-restore.md) | a set can be deleted while another cluster restores it | fixed |
+| [D126](bug-d126-complete-set-lacks-a-table.md) | a complete set can lack a table that was made again during `backup-all` | fixed |
+| [D127](bug-d127-resumed-import-skips-verifying.md) | a resumed `import --from` can call a stale copy verified | fixed |
 | [D128](bug-d128-remade-tables-are-not-found.md) | a transaction on two active tables was told that one didn't exist | fixed |
 | [D129](bug-d129-rejected-by-a-deleted-tables-keys.md) | a sound transaction was rejected by a deleted table's key schema | fixed |
 | [D130](bug-d130-wide-transaction-is-rejected.md) | a transaction with over 16,384 placeholders in all was rejected | fixed |
+| [D132](bug-d132-export-file-escapes-manifest.md) | an import doesn't check a file that has the name of a listed one, in another folder | fixed |
+| [D133](bug-d133-set-omits-a-table-not-taken-back.md) | after an old catalog and `declare-lost`, a schedule can delete every backup of a partly lost table | fixed |
 | [D92](bug-d92-a-failed-read-is-an-absent-item.md) | one failed read made an item absent, and the next write destroyed it | fixed |
 | [D93](bug-d93-a-write-past-a-hole.md) | after one failed write, a node wrote past the hole and then gave up its store | fixed |
 | [D94](bug-d94-an-unsynced-manifest.md) | a restart deleted files that the manifest on the disk still needed | fixed |
@@ -321,6 +331,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [D96](bug-d96-rejected-after-an-effect.md) | a call was rejected for one table, after its effect on another | fixed |
 | [D97](bug-d97-rejected-transaction-commits-later.md) | a transaction that was rejected as too large committed later | fixed |
 | [D98](bug-d98-unprojected-attributes.md) | a global index took attributes that it lacks for missing ones | fixed |
+| [D99](bug-d99-import-drops-protection-and-tags.md) | `import --from` drops deletion protection and tags if the target table exists | fixed |
 | [H51](bug-h51-a-first-write-and-a-deleted-index.md) | deleting a global index crashed a partition's nodes, at every restart | fixed |
 | [H52 in control](bug-h52-control-and-a-passing-fault.md) | a failed read passed for damage | fixed |
 | [H52](bug-h52-flaky-reads-cost-the-store.md) | a spell of failing reads made nodes give up intact stores | fixed |
@@ -345,24 +356,14 @@ These pages number the promises as [the independent check](../experiments/README
 | [K13](bug-k13-no-command-recovers-a-partition-from.md) | no command recovers a partition from its one surviving replica | open |
 | [K7](bug-k7-items-expire-early-if-most-machines.md) | items expire early if most machines reboot with their clocks ahead while the routers are down | open |
 | [K10](bug-k10-a-node-doesnt-notice-a-data.md) | a node doesn't notice a data file that was swapped for a valid one of the same size | open |
-| [D124](bug-d124-schedule-deletes-set-being-restored.md) | a schedule can delete a set that another cluster is restoring | open |
-| [D125](bug-d125-set-deleted-during-restore.md) | a set can be deleted while another cluster restores it | open |
-| [D126](bug-d126-complete-set-lacks-a-table.md) | a complete set can lack a table that was made again during `backup-all` | open |
-| [D133](bug-d133-set-omits-a-table-not-taken-back.md) | after an old catalog and `declare-lost`, a schedule can delete every backup of a partly lost table | open |
 | [K12](bug-k12-a-schedule-can-delete-the-sets.md) | a schedule can delete the sets of a cluster whose control folders were copied | open |
 | [K11](bug-k11-an-import-that-is-begun-afresh.md) | an import that is begun afresh can be overwritten by a late batch of the stopped one | open |
-| [D127](bug-d127-resumed-import-skips-verifying.md) | a resumed `import --from` can call a stale copy verified | open |
-| [D132](bug-d132-export-file-escapes-manifest.md) | an import doesn't check a file that has the name of a listed one, in another folder | open |
-| [D99](bug-d99-import-drops-protection-and-tags.md) | `import --from` drops deletion protection and tags if the target table exists | open |
 | [K16](bug-k16-repeated-first-attempt-throttled-but-stored.md) | a proxy's repeat of an SDK's first attempt can be throttled, though the write is stored | open |
 | [K18](bug-k18-unprocessed-item-is-written.md) | an item that a batch returned as unprocessed can be written | open |
 | [K21](bug-k21-token-on-other-items-runs-again.md) | a token that is reused on wholly other items runs a second transaction | open |
 | [K32](bug-k32-a-very-late-attempt-can-apply.md) | a very late attempt can apply twice | open |
 | [K19](bug-k19-a-retry-can-apply-twice-across.md) | a retry can apply twice across the upgrade from 0.2 | open |
-| [D102](bug-d102-retries-refused-after-restore.md) | after a restore under the same name, retries get a 503 for ten minutes in place of their results | open |
 | [K14](bug-k14-an-old-catalog-can-briefly-show.md) | an old catalog can briefly show old tags, or a deleted table | open |
-| [D100](bug-d100-empty-s3-listing.md) | one empty listing from S3 gets a whole backup called damaged | open |
-| [D101](bug-d101-deleted-backup-is-written-again.md) | an old catalog writes a deleted backup again, and nothing can delete it | open |
 | [K20](bug-k20-strong-scan-gets-an-old-page.md) | a strong `Scan` can get an old page if its client reuses an invocation ID | open |
 | [K22](bug-k22-botos-resume-token-can-repeat-items.md) | boto's resume token can repeat items if the data changes | open |
 | [D131](bug-d131-repeated-delete-table-is-dated-1970.md) | a repeated `DeleteTable` describes a table of 1970, with no keys | open |

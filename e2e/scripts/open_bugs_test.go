@@ -42,48 +42,6 @@ func TestAnOldDiskWithItsMarkLosesNoWrite(t *testing.T) {
 	}
 }
 
-func TestAScheduleSparesASetThatIsBeingRestored(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "D124", shown) {
-		play(t, "operator/schedule_deletes_set_being_restored.py")
-	}
-}
-
-func TestASetIsNotDeletedDuringItsRestore(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "D125", shown) {
-		play(t, "operator/set_deleted_during_restore.py")
-	}
-}
-
-func TestACompleteSetLacksNoTable(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "D126", shown) {
-		play(t, "operator/complete_set_lacks_a_table.py")
-	}
-}
-
-func TestAScheduleKeepsTheBackupsOfAPartlyLostTable(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "D133", shown) {
-		play(t, "operator/set_omits_a_table_not_taken_back.py")
-	}
-}
-
-func TestAResumedCopyIsVerified(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "D127", shown) {
-		play(t, "operator/resumed_import_skips_verifying.py")
-	}
-}
-
-func TestEveryFileOfAnExportIsChecked(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "D132", shown) {
-		play(t, "operator/export_file_escapes_manifest.py")
-	}
-}
-
-func TestACopyKeepsProtectionAndTags(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "D99", shown) {
-		play(t, "bugs/ops/import-drops-protection-and-tags/run")
-	}
-}
-
 func TestARepeatedFirstAttemptIsNotThrottledIfStored(t *testing.T) {
 	if !knownbug.FailsSlowly(t, "K16", shown) {
 		play(t, "bugs/promises/repeated-first-attempt-throttled-but-stored/run")
@@ -105,25 +63,6 @@ func TestNoUnprocessedItemIsWritten(t *testing.T) {
 func TestATokenOnOtherItemsIsAMismatch(t *testing.T) {
 	if !knownbug.FailsSlowly(t, "K21", shown) {
 		play(t, "bugs/promises/token-on-other-items-runs-again/run")
-	}
-}
-
-func TestRetriesGetTheirResultsAfterARestore(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "D102", shown) {
-		play(t, "bugs/ops/retries-refused-after-restore/run")
-		play(t, "bugs/promises/retry-after-restore-is-refused/run")
-	}
-}
-
-func TestAnEmptyListingIsNotBelieved(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "D100", shown) {
-		play(t, "bugs/ops/empty-s3-listing/run")
-	}
-}
-
-func TestADeletedBackupIsNotWrittenAgain(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "D101", shown) {
-		play(t, "bugs/ops/deleted-backup-is-written-again/run")
 	}
 }
 
