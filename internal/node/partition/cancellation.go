@@ -88,16 +88,16 @@ func (b *Basis) bound(each []*Evaluation) {
 	}
 }
 
-// sendBackIfTooLarge takes a step that would commit. Each index may add a copy of each row to its log entry.
+// sendBackIfTooLarge takes a step that would commit. Each index may add a copy of each row to its log entry, and a backup the old rows.
 // Below level.WholeOutcomes, no router knows another way to send it, so it fails.
 func (b *Basis) sendBackIfTooLarge(step *wire.Step, each []*Evaluation) {
-	size := 0
+	size, undo := 0, 0
 	for _, e := range each {
-		size += e.Command.SizeVT()
+		size, undo = size+e.Command.SizeVT(), undo+e.undoBytes
 	}
 	switch {
-	case size <= wire.MaxStepBytes:
-	case len(step.Reasons) == 0:
+	case size+undo <= wire.MaxStepBytes:
+	case len(step.Reasons) == 0 && size > wire.MaxStepBytes:
 		b.recordOnly(each[0], wire.StepResult_FAILED, tooMuchRewritten)
 	default:
 		for _, e := range each {

@@ -52,12 +52,12 @@ func CutAwaited(cuts wire.Cuts, step *wire.Step) *wire.Cut {
 	return nil
 }
 
-// missesCut reports whether a step names a cut that the partition has left behind. An attempt that is all in one entry may fall on either side.
-func (b *Basis) missesCut(step *wire.Step) bool {
+// MissesCut reports whether a step names a cut that the partition has left behind. An attempt that is all in one entry may fall on either side.
+func MissesCut(cuts wire.Cuts, step *wire.Step) bool {
 	if !changesItems(step) || step.Role == wire.Step_DECIDE && len(step.Locked) == 0 && step.Cuts == nil {
 		return false
 	}
-	for _, at := range b.cuts {
+	for _, at := range cuts {
 		if step.Cuts.In(at.Scope) < at.Number {
 			return true
 		}

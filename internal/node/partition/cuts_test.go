@@ -126,3 +126,12 @@ func TestARetryAfterTheCutLeavesItsWritesIDInTheBackup(t *testing.T) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
+
+func TestAStepWhoseOldRowsWouldNotFitOneEntryIsSentBack(t *testing.T) {
+	tb := newTable()
+	deletes := tb.fill(60, 390<<10, func(w write) write { return remove(w.key) })
+	tb.moveTo(&wire.Cut{Number: 1, Stage: wire.Cut_KEPT})
+	if result, _ := tb.decide("token", deletes); result.Status != wire.StepResult_TOO_LARGE {
+		t.Errorf("it is %v", result.Status)
+	}
+}

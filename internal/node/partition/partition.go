@@ -51,9 +51,10 @@ type Outcome struct {
 	NoRoom    bool         // no effect and no Body; see Basis.DisksFull
 	Waits     bool         // no effect and no Body: it is to be evaluated again once its item has no lock, and CutAwaited is nil
 
-	reasons wire.Reasons           // see wire.StepResult
-	inLock  bool                   // see wire.StepResult
-	status  wire.StepResult_Status // if the Body is a StepResult
+	undoBytes int                    // the most that AddUndo will add to a step's command, besides a name
+	reasons   wire.Reasons           // see wire.StepResult
+	inLock    bool                   // see wire.StepResult
+	status    wire.StepResult_Status // if the Body is a StepResult
 }
 
 // Apply runs a command, changes the state in place, and reports whether the command took effect.

@@ -47,6 +47,7 @@ func (b *Basis) EvaluateOn(disk store.Reader, req *wire.Request, it Item, paid u
 	if e.Effort > maxEffort || !e.decided() {
 		return e
 	}
+	e.undoBytes = b.UndoBytes(it.Row)
 	status := b.statusOf(disk, req, e.Outcome, e.Command != nil)
 	e.reasons = b.reasonsOnRecord(disk, req, status, e.Body)
 	switch {
@@ -107,7 +108,7 @@ func (b *Basis) quote(disk store.Reader, req *wire.Request, stored []byte, maxEf
 // statusOf takes what a step would have come to as a lone write.
 func (b *Basis) statusOf(disk store.Reader, req *wire.Request, o Outcome, logged bool) wire.StepResult_Status {
 	step := req.Step
-	void := step.Role != wire.Step_PREPARE && step.Epoch < b.epoch || b.missesCut(step)
+	void := step.Role != wire.Step_PREPARE && step.Epoch < b.epoch || MissesCut(b.cuts, step)
 	if len(step.Locked) > 0 && (o.Replayed || void) {
 		if _, decided := disk.Get(commitmentPlace(b.table, req.Hash, step.Attempt)); decided {
 			return wire.StepResult_DECIDED

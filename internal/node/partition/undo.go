@@ -35,6 +35,14 @@ func splitUndoPlace(at []byte) (hash uint64, kind byte, key []byte) {
 // KeepsCut reports whether writes need [Basis.AddUndo].
 func (b *Basis) KeepsCut() bool { return slices.ContainsFunc(b.cuts, (*wire.Cut).IsKept) }
 
+// UndoBytes returns how much of a log entry to set aside for the old row of an item that may change.
+func (b *Basis) UndoBytes(row []byte) int {
+	if !b.KeepsCut() {
+		return 0
+	}
+	return len(row)
+}
+
 // AddUndo completes the commands of some writes to an item, each of which was evaluated on the result of the last.
 // Saved has the scopes in which writes that are logged, and perhaps not yet applied, have left its old row.
 func (b *Basis) AddUndo(disk store.Reader, it Item, saved uint32, writes []Evaluation) {

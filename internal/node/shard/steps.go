@@ -48,6 +48,8 @@ func notePayer(s *server, c *call, price uint32) {
 // redirectsStep reports whether it has sent back a step that its router should take in another way.
 func redirectsStep(s *server, g *group, c *call) bool {
 	switch price, perSecond := c.req.Step.TablePrice, budgetFor(g, c.req); {
+	case !c.req.Retry && partition.MissesCut(g.replica.State().Cuts, c.req.Step): // before it has paid
+		sendBack(s, g, c, wire.StepResult_VOID)
 	case uint64(price) > perSecond/2 && !c.req.Retry: // about what is there at one time
 		reply := payFirst()
 		if least := budget.LeastBudget(price); uint64(least) > perSecond {
@@ -131,7 +133,7 @@ func asCharged(req *wire.Request) *wire.Request {
 
 // sendBack ends a step of which nothing has been logged, so that its router can try in another way.
 func sendBack(s *server, g *group, c *call, why wire.StepResult_Status) {
-	result := &wire.StepResult{Status: why, Combines: combines(g, c)}
+	result := &wire.StepResult{Status: why, Combines: combines(g, c), Cuts: wire.Cuts(g.replica.State().Cuts).Numbers()}
 	s.reply(c, &wire.Reply{Status: wire.Reply_DONE, Body: encodeResult(result)}, 0)
 }
 

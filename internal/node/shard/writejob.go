@@ -144,6 +144,7 @@ func (it *itemWrites) evaluate(disk store.Reader, basis *partition.Basis, work *
 		return false
 	}
 	it.before = it.item.From(disk)
+	work.bytes -= basis.UndoBytes(it.before)
 	state, changeBytes := partition.Item{Row: it.before, Lock: it.lock}, 0
 	for i, c := range it.calls {
 		e := basis.EvaluateOn(disk, c.req, state, it.paid[i], work.next)

@@ -27,6 +27,7 @@ type attempt struct {
 	*transaction
 	id, epoch uint64
 	cuts      map[uint64]*wire.CutNumbers // by table
+	missedCut bool                        // a partition is at a later one
 	deciders  []*part
 	hot, cold []*part       // yet to be prepared
 	failing   []*part       // those of locked whose failures are not yet on record
@@ -186,7 +187,7 @@ func (a *attempt) prepared(p *part, reply *wire.Reply) {
 
 // learn takes the reason for which a step was sent back.
 func (a *attempt) learn(p *part, result *wire.StepResult) {
-	p.table.cuts.learn(result)
+	a.learnCuts(p, result)
 	switch result.Status {
 	case wire.StepResult_CONFLICT:
 		p.contended = true

@@ -10,6 +10,14 @@ func (k *knownCuts) learn(result *wire.StepResult) {
 	k.table, k.set = max(k.table, result.GetCuts().GetTable()), max(k.set, result.GetCuts().GetSet())
 }
 
+// learnCuts takes the result of a step that was sent back.
+func (a *attempt) learnCuts(p *part, result *wire.StepResult) {
+	p.table.cuts.learn(result)
+	for _, scope := range wire.CutScopes {
+		a.missedCut = a.missedCut || result.Cuts.In(scope) > a.cuts[p.table.id].In(scope)
+	}
+}
+
 // chooseCuts returns what all the steps of an attempt are to name, by table: the same cut of the set's for all, and each table's own.
 // That must not change during the attempt, whatever others learn.
 func chooseCuts(parts []*part) (cuts map[uint64]*wire.CutNumbers) {

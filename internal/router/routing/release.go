@@ -16,7 +16,8 @@ const (
 // abort removes the locks that the attempt may have.
 func (a *attempt) abort() {
 	for _, p := range a.locked {
-		a.finish(p.table, p.req.Hash, p.req.Key, &wire.Step{Role: wire.Step_ABORT, Attempt: a.id, Refunds: a.stopped != nil && !final(a.status)}, func(*wire.Reply) {})
+		p.prepaid = p.prepaid || a.missedCut && p.result != nil // a backup costs no budget, and a refund can't give back what a large item had saved up
+		a.finish(p.table, p.req.Hash, p.req.Key, &wire.Step{Role: wire.Step_ABORT, Attempt: a.id, Refunds: a.stopped != nil && !a.missedCut && !final(a.status)}, func(*wire.Reply) {})
 	}
 	a.locked = nil
 }
