@@ -57,16 +57,16 @@ While control is down nothing is released, so a partition that keeps a cut goes 
 ## What it costs
 
 - One log entry for each partition and backup, as before. Where there are transactions, up to two more. Each makes the writes in flight be evaluated again.
-- One void attempt for each router, table and cut.
+- One void attempt for each router, table and cut. It costs no budget, but what it has prepared pays the ceiling twice.
 - While a cut is kept: a lookup for each change, the old row once in the log and once on disk, and a name for each write.
 
 In the simulation, with three backups running back to back beside 500 transactions a second on one hot key, 100 between cold keys and 300 plain writes (`TestBackupsWithoutAPauseGetNobodyRefused`), nothing was refused:
 
 | | p99 before | p99 during |
 |---|---|---|
-| transactions on the hot key | 11.7 ms | 13.8 ms |
-| transactions between cold keys | 7.8 ms | 11.9 ms |
-| plain writes | 4.2 ms | 4.0 ms |
+| transactions on the hot key | 11.7 ms | 14.2 ms |
+| transactions between cold keys | 7.8 ms | 11.8 ms |
+| plain writes | 4.2 ms | 4.2 ms |
 
 The medians didn't move. It has not been measured on real disks, nor with 30,000 tables.
 
