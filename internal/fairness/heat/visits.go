@@ -49,10 +49,12 @@ type visits struct {
 	beyondChance    bool          // see Tracker.needed; it holds until asCold is zero again
 
 	// The baseline is the past's visits a second. Nothing is learned at a limit,
-	// so the baselines of all keys add up to no more than can be served.
+	// but what all keys' baselines excuse can still come to more than can be served: see Auditor.
 	// The latest moments of calm may be the start of a surge, so visits join it gradually, over shortPast.
 	past, latest span
 	watched      time.Duration // see Offer; as of when it last learned
+
+	overdrawnUntil time.Duration
 }
 
 // A span is some visits, and the time that they took.
@@ -139,12 +141,28 @@ func (v *visits) expected() float64 {
 	return min(max(coldRate, root*root/v.past.seconds), maxBaseline)
 }
 
+// overdrawn reports whether its baseline is set aside, because a limit has no room for all that it would excuse.
+func (v *visits) overdrawn(now time.Duration) bool { return now < v.overdrawnUntil }
+
 // evidence is the sum at this time, which falls while the key is quiet.
+func (v *visits) evidence(now time.Duration) float64 {
+	if v.overdrawn(now) {
+		return v.coldEvidence(now)
+	}
+	return v.excusedEvidence(now)
+}
+
+// coldEvidence is what there would be against a key with no past.
+func (v *visits) coldEvidence(now time.Duration) float64 {
+	return cusum(v.asCold, 0, now-v.visited, coldRate)
+}
+
+// excusedEvidence is what its baseline leaves of that.
 //
 // Keys that heat up slowly acquire baselines on the way. What gives them away is that they
 // weren't there a little earlier, so a baseline counts for less the shorter its past, and the longer its leader has been watching.
-func (v *visits) evidence(now time.Duration) float64 {
-	cold := cusum(v.asCold, 0, now-v.visited, coldRate)
+func (v *visits) excusedEvidence(now time.Duration) float64 {
+	cold := v.coldEvidence(now)
 	if cold == 0 || v.past.seconds <= 0 {
 		return cold
 	}

@@ -1,0 +1,75 @@
+package admission
+
+import (
+	"time"
+
+	"heatsink/internal/fairness/heat"
+	"heatsink/internal/rpc/wire"
+)
+
+// auditBaselines sees to it that baselines excuse no more than each limit has room for.
+func (t *Table) auditBaselines(now time.Duration) {
+	for kind := range heat.Kinds {
+		t.auditBudget(now, kind)
+	}
+	for _, p := range t.led {
+		t.auditCeiling(now, p)
+	}
+}
+
+// auditBudget holds this node's keys to its slice. If the table's keys don't fit the budget, some node's don't fit its slice, so no message is needed.
+func (t *Table) auditBudget(now time.Duration, kind heat.Kind) {
+	l := t.live
+	account, pressure := &l.accounts[kind], &l.pressure[kind]
+	if pressure.calm(now) || account.Level(now) >= heat.HotWatermark {
+		pressure.auditor = heat.Auditor{}
+		return
+	}
+	var census heat.Census
+	for _, p := range t.led {
+		census.AddCold(p.load[kind].demandCold)
+	}
+	for k := range l.keys.Keys() {
+		if _, led := t.partitions.Get(k.Hash); led {
+			census.Add(now, k, k.Demand(kind))
+		}
+	}
+	outage := now-l.waiting.backlogAt <= patience || now < l.impairedUntil[kind] || account.Unsaved > 0
+	overloaded := account.Excess().Present(now) || census.Unchecked() > account.Terms.Budget
+	pressure.auditor.Audit(now, &census, heat.Shortage{Rate: account.Slice, Passing: outage && !overloaded, Lowered: now < pressure.loweredUntil})
+}
+
+// auditCeiling sees all that is asked of its limit. So if that fits, something else has emptied the ceiling.
+func (t *Table) auditCeiling(now time.Duration, p *partition) {
+	if p.pressure.calm(now) || p.ceiling.Level(now) >= heat.HotWatermark {
+		p.pressure.auditor = heat.Auditor{}
+		return
+	}
+	var census heat.Census
+	census.AddCold(p.load[heat.Read].demandCold + p.load[heat.Write].demandCold)
+	for k := range t.live.keys.Keys() {
+		if p.desc.Range().Contains(k.Hash) {
+			census.Add(now, k, k.Demand(heat.Read)+k.Demand(heat.Write))
+		}
+	}
+	ceiling := float64(t.settings.Ceiling)
+	overloaded := p.ceiling.Excess().Present(now) || census.Unchecked() > ceiling
+	p.pressure.auditor.Audit(now, &census, heat.Shortage{Rate: ceiling, Passing: !overloaded, Lowered: now < p.pressure.loweredUntil})
+}
+
+// noteLowered takes settings that are about to replace the table's.
+func (t *Table) noteLowered(now time.Duration, s *wire.Settings) {
+	if t.live == nil {
+		return
+	}
+	for kind, rate := range [heat.Kinds]uint64{s.ReadBudget, s.WriteBudget} {
+		if float64(rate) < t.live.terms[kind].Budget {
+			t.live.pressure[kind].loweredUntil = now + patience
+		}
+	}
+	if s.Ceiling < t.settings.Ceiling {
+		for _, p := range t.led {
+			p.pressure.loweredUntil = now + patience
+		}
+	}
+}

@@ -1,0 +1,120 @@
+package heat
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// A baseline says that a key comes no more often than it did. It doesn't say that there is still room for the key: its visits may
+// have grown longer, its items dearer, or the limit smaller. So while a limit is short, what baselines excuse is added up in units.
+// If that doesn't fit beside the other keys, those that ask for more than an equal share of the room are overdrawn, and lose their excuse.
+// journal/overdrawn-baselines.md has the simpler rules that failed.
+
+const (
+	// Excused keys and the others may together fill this part of a limit. Nearer to all of it, a queue forms by chance.
+	usableShare = 0.9
+	// lastingAudits in a row take longer than a surge does to show itself as one, if there are about four a second.
+	lastingAudits = 8
+	// Other keys are a crowd if they pass the limit by themselves, and ask for crowdRatio times as much as the steady ones.
+	crowdRatio = 3
+	// A player who has happened to return a few times has a baseline too, but not one of more than steadyVisits.
+	steadyVisits = 7
+)
+
+// A Census is what the keys of one node ask of one limit, in units a second.
+type Census struct {
+	excused    []excusedKey
+	allExcused float64
+	unchanged  float64 // the part of that whose keys have nothing against them, and so go ahead of returning players
+	others     float64 // of keys that are neither excused nor hot
+	hot        float64
+	overdrawn  bool // some excused key already is
+}
+
+type excusedKey struct {
+	*Key
+	demand float64
+}
+
+// AddCold counts the demand of keys that aren't followed.
+func (c *Census) AddCold(demand float64) { c.others += demand }
+
+// Add counts one key's demand.
+func (c *Census) Add(now time.Duration, k *Key, demand float64) {
+	switch v := &k.visits; {
+	case k.hotDespiteBaseline(now):
+		c.hot += min(demand, maxBaseline) // so that a few floods don't pass for a crowd
+	case v.usual() > 2*coldRate && (v.beyondChance || v.past.visits > steadyVisits):
+		c.excused = append(c.excused, excusedKey{k, demand})
+		c.allExcused += demand
+		c.overdrawn = c.overdrawn || v.overdrawn(now)
+		if v.unusual() == 0 && v.excusedEvidence(now) < leastMild*suspicion {
+			c.unchanged += demand
+		}
+	default:
+		c.others += demand
+	}
+}
+
+// Unchecked is the demand of all keys but those that are hot despite any baseline.
+func (c *Census) Unchecked() float64 { return c.allExcused + c.others }
+
+// A Shortage is what is known of a limit that has no room for hot keys.
+type Shortage struct {
+	Rate    float64 // this node's part of the limit, in units a second
+	Passing bool    // an outage may be the cause, and nothing shows that too much is asked
+	Lowered bool    // a moment ago, so there is no surge to wait for
+}
+
+// An Auditor decides whether the keys that baselines excuse are why one limit is short. Replace it with a zero one when the limit has room.
+type Auditor struct {
+	misfits int // audits in a row that found no room for them, and no crowd to blame
+}
+
+// Audit marks the keys that are overdrawn.
+//
+// A crowd of other keys leaves no room for steady ones either, and it is then that they need their baselines. So they are blamed at once
+// only if they are most of the demand, and otherwise only when the other keys have gone on fitting the limit by themselves.
+func (a *Auditor) Audit(now time.Duration, c *Census, s Shortage) {
+	room, rest := usableShare*s.Rate-c.others, c.others+c.hot
+	crowd := rest > max(s.Rate, crowdRatio*c.unchanged)
+	if c.allExcused > room && !crowd {
+		a.misfits++
+	} else {
+		a.misfits = 0
+	}
+	if s.Passing && !c.overdrawn {
+		return
+	}
+	if c.unchanged > rest || !crowd && (c.overdrawn || s.Lowered || a.misfits >= lastingAudits) {
+		c.divide(now, room)
+	}
+}
+
+// divide gives the room to the excused keys, the most modest first. Those that ask for more than an equal share of what is left are overdrawn.
+func (c *Census) divide(now time.Duration, room float64) {
+	slices.SortStableFunc(c.excused, func(a, b excusedKey) int { return cmp.Compare(a.demand, b.demand) })
+	for i, k := range c.excused {
+		if k.demand > max(coldRate, room/float64(len(c.excused)-i)) {
+			for _, k := range c.excused[i:] {
+				k.visits.overdrawnUntil = now + acquittal
+			}
+			return
+		}
+		room -= k.demand
+	}
+}
+
+// hotDespiteBaseline reports whether the key is hot, and would be if it weren't overdrawn.
+func (k *Key) hotDespiteBaseline(now time.Duration) bool {
+	return k.announced || k.Proved(now) && k.withSize(now, k.visits.excusedEvidence(now)) >= conviction
+}
+
+// overdrawnClass puts a key behind the mild ones, and those that were served most last. All that its past still earns it is to go ahead of keys that are
+// hot anyway. So a node that is wrong about a budget, of which it sees only a part, takes nothing from a steady key while the table can serve any hot one.
+func (t *Tracker) overdrawnClass(now time.Duration, k *Key, kind Kind) Class {
+	mark := func(attained float64) float64 { return HotWatermark * (mostMild + (1-mostMild)*t.height(attained)) }
+	ceiling := mark(k.attained())
+	return Class{Hot: k.Hot(now), Busy: true, Rank: ceiling, Ceiling: ceiling, Budget: mark(k.flows[kind].attained)}
+}
