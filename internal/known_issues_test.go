@@ -22,7 +22,7 @@ func marks(t *testing.T) map[string][]string {
 	for _, source := range read(t, "_test.go") {
 		for _, function := range strings.Split(source, "\nfunc ")[1:] {
 			name, _, _ := strings.Cut(function, "(")
-			bugs[name] = append(bugs[name], matches(`knownbug\.Fails\w*\(t, "`+label+`"\)`, function)...)
+			bugs[name] = append(bugs[name], matches(`knownbug\.Fails\w*\(t, "`+label+`",`, function)...)
 			bugs["a scenario of "+name] = append(bugs["a scenario of "+name], matches(`OpenBug\("`+label+`"`, function)...)
 		}
 		for _, seeds := range matches(`(?s)\nvar knownSeeds = (.*?)}\n\n`, source) {
@@ -51,6 +51,17 @@ func TestTheTestsOfKnownIssuesAreMarked(t *testing.T) {
 			if !slices.ContainsFunc(marked[test], func(bug string) bool { return slices.Contains(labels, bug) }) {
 				t.Errorf("docs/known-issues.md names %s for %v, but it is marked for %v", test, labels, marked[test])
 			}
+		}
+	}
+}
+
+func TestTheReadmeListsJustTheKnownIssues(t *testing.T) {
+	_, section, _ := strings.Cut(read(t, "README.md")["README.md"], "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	named, listed := matches(`\b([DFHK]\d+|S\d\d)\b`, section), labelsOf(strings.Join(knownIssues(t), "\n")) // S3 is no bug
+	for _, bug := range slices.Concat(named, listed) {
+		if !slices.Contains(named, bug) || !slices.Contains(listed, bug) {
+			t.Errorf("%s is in only one of README.md and docs/known-issues.md", bug)
 		}
 	}
 }
