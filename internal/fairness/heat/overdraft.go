@@ -26,7 +26,7 @@ const (
 type Census struct {
 	excused    []excusedKey
 	allExcused float64
-	unchanged  float64 // the part of that whose keys have nothing against them, and so go ahead of returning players
+	entrenched float64 // part of that: see Key.entrenched
 	others     float64 // of keys that are neither excused nor hot
 	hot        float64
 	overdrawn  bool // some excused key already is
@@ -49,8 +49,8 @@ func (c *Census) Add(now time.Duration, k *Key, demand float64) {
 		c.excused = append(c.excused, excusedKey{k, demand})
 		c.allExcused += demand
 		c.overdrawn = c.overdrawn || v.overdrawn(now)
-		if v.unusual() == 0 && v.excusedEvidence(now) < leastMild*suspicion {
-			c.unchanged += demand
+		if k.entrenched(now) {
+			c.entrenched += demand
 		}
 	default:
 		c.others += demand
@@ -78,7 +78,7 @@ type Auditor struct {
 // only if they are most of the demand, and otherwise only when the other keys have gone on fitting the limit by themselves.
 func (a *Auditor) Audit(now time.Duration, c *Census, s Shortage) {
 	room, rest := usableShare*s.Rate-c.others, c.others+c.hot
-	crowd := rest > max(s.Rate, crowdRatio*c.unchanged)
+	crowd := rest > max(s.Rate, crowdRatio*c.entrenched)
 	if c.allExcused > room && !crowd {
 		a.misfits++
 	} else {
@@ -87,7 +87,7 @@ func (a *Auditor) Audit(now time.Duration, c *Census, s Shortage) {
 	if s.Passing && !c.overdrawn {
 		return
 	}
-	if c.unchanged > rest || !crowd && (c.overdrawn || s.Lowered || a.misfits >= lastingAudits) {
+	if c.entrenched > rest || !crowd && (c.overdrawn || s.Lowered || a.misfits >= lastingAudits) {
 		c.divide(now, room)
 	}
 }
@@ -104,6 +104,14 @@ func (c *Census) divide(now time.Duration, room float64) {
 		}
 		room -= k.demand
 	}
+}
+
+// entrenched reports whether an excused key is likely to stay so: it keeps to its baseline, or has long been asking for much without turning hot.
+// The other excused keys may be a surge's, whose visits are about to give them away.
+func (k *Key) entrenched(now time.Duration) bool {
+	v := &k.visits
+	keeps := v.unusual() == 0 && v.excusedEvidence(now) < leastMild*suspicion
+	return keeps || v.overdrawn(now) || k.Outpaces()
 }
 
 // hotDespiteBaseline reports whether the key is hot, and would be if it weren't overdrawn.

@@ -2,7 +2,14 @@ package sim
 
 import "time"
 
-// In these scenarios the keys that overload a limit have baselines, which they earned before it came near. Each player comes about every 5 s.
+// pastShapes overload a limit with keys that earned baselines before it came near. Each player comes about every 5 s.
+func pastShapes() []Opening {
+	return []Opening{
+		shapeOf("heating", heatingKeys(10, 6*second)),
+		shapeOf("heating100", heatingKeys(100, 20*second), atTheCeiling),
+		shapeOf("growing", growingItems(10)),
+	}
+}
 
 // heatingKeys has so many keys grow from nothing to twice a budget, over the ramp.
 func heatingKeys(keys int, ramp time.Duration) Scenario {
@@ -38,12 +45,5 @@ func growingItems(keys int) Scenario {
 		}
 		return script
 	}
-	return s
-}
-
-// fallingBudget leaves them this share of their budget.
-func fallingBudget(keys int, share float64) Scenario {
-	s := steadyMatches(keys)
-	s.Faults = []Fault{{Kind: BudgetCut, At: s.Traffic.SurgeAt, Share: share}}
 	return s
 }

@@ -8,7 +8,7 @@ import (
 
 // Shapes are the surges by which package scorecard judges the rules of fairness. Most are far harder than a tournament's opening.
 func Shapes() []Opening {
-	return slices.Concat(openingShapes(), crowdShapes(), burstShapes(), itemShapes(), largeItemShapes(), linkShapes(), faultShapes())
+	return slices.Concat(openingShapes(), crowdShapes(), pastShapes(), burstShapes(), itemShapes(), largeItemShapes(), linkShapes(), faultShapes())
 }
 
 const second = time.Second
