@@ -23,6 +23,10 @@ func TestSeedsWithTransactions(t *testing.T) {
 		"transactions committed", "items read in transactions", "attempts condition-failed", "locks settled by nodes", "writes combined", "hang-ups")
 }
 
+func TestSeedsWithBackupsOfTransactions(t *testing.T) {
+	runSeeds(t, firstBackupSeed+*first, (*seeds+9)/10, "transactions committed", "locks settled by nodes", "writes combined", "backups")
+}
+
 // A market is a calm cluster with production's settings, and two tables: "pools", which combines its writes, and "players".
 type market struct {
 	*bank
@@ -566,7 +570,7 @@ func TestABackupWaitsForWhatHasCommitted(t *testing.T) {
 		hash, items := hashOf(table, locked.key), -1
 		k := m.w.clients.claimants(table, hash)[0].process.workerOf(table.id)
 		k.post(func() {
-			k.shard.SnapshotItems(k.now(), table.id, keyspace.Range{First: hash, Last: hash}, func(s *partition.Snapshot, err error) {
+			k.shard.SnapshotItems(k.now(), table.id, keyspace.Range{First: hash, Last: hash}, nil, func(s *partition.Snapshot, err error) {
 				must(err)
 				defer s.Close()
 				items = 0
