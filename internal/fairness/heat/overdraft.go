@@ -1,7 +1,7 @@
 package heat
 
 import (
-	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -92,26 +92,47 @@ func (a *Auditor) Audit(now time.Duration, c *Census, s Shortage) {
 	}
 }
 
-// divide gives the room to the excused keys, the most modest first. Those that ask for more than an equal share of what is left are overdrawn.
+// divide marks the excused keys that ask for more than an equal share of the room. Here history breaks the tie:
+// a key that has clearly grown shares the room with all of them, and any other only with those that are unchanged.
 func (c *Census) divide(now time.Duration, room float64) {
-	slices.SortStableFunc(c.excused, func(a, b excusedKey) int { return cmp.Compare(a.demand, b.demand) })
-	for i, k := range c.excused {
-		if k.demand > max(coldRate, room/float64(len(c.excused)-i)) {
-			for _, k := range c.excused[i:] {
-				k.visits.overdrawnUntil = now + acquittal
-			}
-			return
+	var all, unchanged []float64
+	for _, k := range c.excused {
+		all = append(all, k.demand)
+		if k.keepsToBaseline(now) && !k.grown() {
+			unchanged = append(unchanged, k.demand)
 		}
-		room -= k.demand
+	}
+	amongAll, amongUnchanged := equalShare(room, all), equalShare(room, unchanged)
+	for _, k := range c.excused {
+		if k.demand > amongUnchanged || k.demand > amongAll && k.grown() {
+			k.visits.overdrawnUntil = now + acquittal
+		}
 	}
 }
+
+// equalShare is the most that any of the demands can have, if the smaller ones are met in full. It is infinite if all fit. It sorts them.
+func equalShare(room float64, demands []float64) float64 {
+	slices.Sort(demands)
+	for i, demand := range demands {
+		if share := room / float64(len(demands)-i); demand > share {
+			return max(share, coldRate) // or a key that only reads could be overdrawn on the budget for writes
+		}
+		room -= demand
+	}
+	return math.Inf(1)
+}
+
+func (k *Key) keepsToBaseline(now time.Duration) bool {
+	return k.visits.unusual() == 0 && k.visits.excusedEvidence(now) < leastMild*suspicion
+}
+
+// grown reports whether it is clearly past its baseline. Requests that come fast enough run together, and make no more visits.
+func (k *Key) grown() bool { return k.visits.unusual() > 1 || k.Rushes() }
 
 // entrenched reports whether an excused key is likely to stay so: it keeps to its baseline, or has long been asking for much without turning hot.
 // The other excused keys may be a surge's, whose visits are about to give them away.
 func (k *Key) entrenched(now time.Duration) bool {
-	v := &k.visits
-	keeps := v.unusual() == 0 && v.excusedEvidence(now) < leastMild*suspicion
-	return keeps || v.overdrawn(now) || k.Outpaces()
+	return k.keepsToBaseline(now) || k.visits.overdrawn(now) || k.Outpaces()
 }
 
 // hotDespiteBaseline reports whether the key is hot, and would be if it weren't overdrawn.

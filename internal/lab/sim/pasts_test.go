@@ -47,3 +47,11 @@ func TestSteadyKeysWhoseItemsGrowDoNotGoAheadOfPlayers(t *testing.T) {
 func TestSteadyKeysDoNotGoAheadOfPlayersOnceTheBudgetHasFallen(t *testing.T) {
 	sparesPlayers(t, shapeOf("far", fallingBudget(10, 0.45)), shapeOf("a little", fallingBudget(30, 0.6)), shapeOf("one node", fallingBudget(10, 0.45), onOneNode))
 }
+
+// The keys of these openings are warm or heat up slowly, so they are overdrawn. The steady keys beside them must not be.
+func TestSteadyKeysKeepTheirBaselinesBesideKeysThatOutgrowTheirs(t *testing.T) {
+	t.Parallel()
+	for _, n := range []uint64{72, 142} {
+		t.Run(fmt.Sprint(n), func(t *testing.T) { runAll(t, firstOpeningSeed+n, 1) })
+	}
+}
