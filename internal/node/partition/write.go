@@ -24,6 +24,7 @@ type Basis struct {
 
 	table           uint64
 	epoch           uint64 // of transactions
+	ceiling         uint64
 	cuts            wire.Cuts
 	inUse           [volumes]bool
 	signed          [volumes]signedDates
@@ -40,6 +41,7 @@ func BasisOf(st *wire.PartitionState, wallMs int64) Basis {
 	b := Basis{
 		Fence: st.Fence, table: st.Desc.Table, epoch: st.Transactions.GetEpoch(), forgottenUUIDMs: st.Dedup.GetForgottenUuidMs(),
 		forgottenSigned: st.Dedup.GetForgottenSigned(), denialsSpanMs: denialsSpanMs(st), layout: layoutOf(st), wallMs: wallMs, cuts: st.Cuts,
+		ceiling: st.Settings.GetCeiling(),
 	}
 	if b.layout.indexes != nil {
 		b.collection = collectionIn(st)

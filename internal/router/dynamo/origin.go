@@ -35,6 +35,11 @@ var errUnsignedID = rejection(kindValidation, "This router has no TLS, so it tak
 	"lambda params, **_: params['headers'].update({'X-Heatsink-Request-Id': str(uuid.uuid4())}))); "+
 	"or, if nobody can capture requests on their way to the router, start it with --private-network")
 
+var errNoID = rejection(kindValidation, "This write has no request ID, so a retry of it would apply twice. "+
+	"Either use a current AWS SDK, which sends amz-sdk-invocation-id; "+
+	"or set the header X-Heatsink-Request-Id, to a value that is new for each write and the same for its retries; "+
+	"or, if your writes are safe to repeat, start the router with --accept-writes-without-id")
+
 // errEarlierTable is a refusal, since an honest client's retry is signed anew.
 var errEarlierTable = &refusal{
 	reason: wire.Refusal_UNREACHABLE, retryAfterMs: uint32(dateStep.Milliseconds()),
@@ -89,10 +94,11 @@ func clientsID(c *call) (id []byte, signed bool, _ error) {
 	return id, signed, nil
 }
 
-// isRandomID reports whether the ID is one that the AWS SDK for Java has made. That sets no version in its UUIDs, so one in 64 looks
+// isRandomID reports whether the ID has no date, whatever it looks like. The AWS SDK for Java sets no version in its UUIDs, so one in 64 looks
 // like a UUIDv7. Anybody can alter the header that tells so, but the ID stays the same, and the signature's date still bars late copies.
 func isRandomID(c *call, id []byte) bool {
-	return bytes.Equal(id, c.http.Header.Get(sdkIDHeader)) && bytes.Contains(c.http.Header.Get("user-agent"), []byte("aws-sdk-java"))
+	javas := bytes.Equal(id, c.http.Header.Get(sdkIDHeader)) && bytes.Contains(c.http.Header.Get("user-agent"), []byte("aws-sdk-java"))
+	return javas || latecopy.OnlyLooksDated(id, c.signedMs)
 }
 
 // originOf returns what control knows a change by. The same ID with other contents is another change.
