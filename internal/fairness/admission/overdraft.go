@@ -3,6 +3,7 @@ package admission
 import (
 	"time"
 
+	"heatsink/internal/data/keyspace"
 	"heatsink/internal/fairness/heat"
 	"heatsink/internal/rpc/wire"
 )
@@ -10,27 +11,26 @@ import (
 // auditBaselines sees to it that baselines excuse no more than each limit has room for.
 func (t *Table) auditBaselines(now time.Duration) {
 	for kind := range heat.Kinds {
-		t.auditBudget(now, kind)
+		t.live.auditBudget(now, kind, t.led, &t.partitions)
 	}
 	for _, p := range t.led {
-		t.auditCeiling(now, p)
+		p.auditCeiling(now, &t.live.keys, float64(t.settings.Ceiling))
 	}
 }
 
 // auditBudget holds this node's keys to its slice. If the table's keys don't fit the budget, some node's don't fit its slice, so no message is needed.
-func (t *Table) auditBudget(now time.Duration, kind heat.Kind) {
-	l := t.live
+func (l *live) auditBudget(now time.Duration, kind heat.Kind, led []*partition, byHash *keyspace.Map[*partition]) {
 	account, pressure := &l.accounts[kind], &l.pressure[kind]
 	if pressure.calm(now) || account.Level(now) >= heat.HotWatermark {
 		pressure.auditor = heat.Auditor{}
 		return
 	}
 	var census heat.Census
-	for _, p := range t.led {
+	for _, p := range led {
 		census.AddCold(p.load[kind].demandCold)
 	}
 	for k := range l.keys.Keys() {
-		if _, led := t.partitions.Get(k.Hash); led {
+		if _, ok := byHash.Get(k.Hash); ok {
 			census.Add(now, k, k.Demand(kind))
 		}
 	}
@@ -40,19 +40,18 @@ func (t *Table) auditBudget(now time.Duration, kind heat.Kind) {
 }
 
 // auditCeiling sees all that is asked of its limit. So if that fits, something else has emptied the ceiling.
-func (t *Table) auditCeiling(now time.Duration, p *partition) {
+func (p *partition) auditCeiling(now time.Duration, keys *heat.Tracker, ceiling float64) {
 	if p.pressure.calm(now) || p.ceiling.Level(now) >= heat.HotWatermark {
 		p.pressure.auditor = heat.Auditor{}
 		return
 	}
 	var census heat.Census
 	census.AddCold(p.load[heat.Read].demandCold + p.load[heat.Write].demandCold)
-	for k := range t.live.keys.Keys() {
+	for k := range keys.Keys() {
 		if p.desc.Range().Contains(k.Hash) {
 			census.Add(now, k, k.Demand(heat.Read)+k.Demand(heat.Write))
 		}
 	}
-	ceiling := float64(t.settings.Ceiling)
 	overloaded := p.ceiling.Excess().Present(now) || census.Unchecked() > ceiling
 	p.pressure.auditor.Audit(now, &census, heat.Shortage{Rate: ceiling, Passing: !overloaded, Lowered: now < p.pressure.loweredUntil})
 }

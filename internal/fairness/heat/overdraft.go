@@ -103,8 +103,15 @@ func (c *Census) divide(now time.Duration, room float64) {
 		}
 	}
 	amongAll, amongUnchanged := equalShare(room, all), equalShare(room, unchanged)
+	asOneMore := equalShare(room, append(unchanged, math.Inf(1)))
 	for _, k := range c.excused {
-		if k.demand > amongUnchanged || k.demand > amongAll && k.grown() {
+		share := asOneMore
+		if k.grown() {
+			share = amongAll
+		} else if k.keepsToBaseline(now) {
+			share = amongUnchanged
+		}
+		if k.demand > share {
 			k.visits.overdrawnUntil = now + acquittal
 		}
 	}
