@@ -9,12 +9,12 @@ import (
 )
 
 // auditBaselines sees to it that baselines excuse no more than each limit has room for.
-func (t *Table) auditBaselines(now time.Duration) {
+func (l *live) auditBaselines(now time.Duration, led []*partition, byHash *keyspace.Map[*partition]) {
 	for kind := range heat.Kinds {
-		t.live.auditBudget(now, kind, t.led, &t.partitions)
+		l.auditBudget(now, kind, led, byHash)
 	}
-	for _, p := range t.led {
-		p.auditCeiling(now, &t.live.keys, float64(t.settings.Ceiling))
+	for _, p := range led {
+		p.auditCeiling(now, &l.keys)
 	}
 }
 
@@ -40,7 +40,7 @@ func (l *live) auditBudget(now time.Duration, kind heat.Kind, led []*partition, 
 }
 
 // auditCeiling sees all that is asked of its limit. So if that fits, something else has emptied the ceiling.
-func (p *partition) auditCeiling(now time.Duration, keys *heat.Tracker, ceiling float64) {
+func (p *partition) auditCeiling(now time.Duration, keys *heat.Tracker) {
 	if p.pressure.calm(now) || p.ceiling.Level(now) >= heat.HotWatermark {
 		p.pressure.auditor = heat.Auditor{}
 		return
@@ -52,22 +52,20 @@ func (p *partition) auditCeiling(now time.Duration, keys *heat.Tracker, ceiling 
 			census.Add(now, k, k.Demand(heat.Read)+k.Demand(heat.Write))
 		}
 	}
+	ceiling := p.ceiling.Rate()
 	overloaded := p.ceiling.Excess().Present(now) || census.Unchecked() > ceiling
 	p.pressure.auditor.Audit(now, &census, heat.Shortage{Rate: ceiling, Passing: !overloaded, Lowered: now < p.pressure.loweredUntil})
 }
 
 // noteLowered takes settings that are about to replace the table's.
-func (t *Table) noteLowered(now time.Duration, s *wire.Settings) {
-	if t.live == nil {
-		return
-	}
+func (l *live) noteLowered(now time.Duration, s *wire.Settings, led []*partition) {
 	for kind, rate := range [heat.Kinds]uint64{s.ReadBudget, s.WriteBudget} {
-		if float64(rate) < t.live.terms[kind].Budget {
-			t.live.pressure[kind].loweredUntil = now + patience
+		if float64(rate) < l.terms[kind].Budget {
+			l.pressure[kind].loweredUntil = now + patience
 		}
 	}
-	if s.Ceiling < t.settings.Ceiling {
-		for _, p := range t.led {
+	for _, p := range led {
+		if float64(s.Ceiling) < p.ceiling.Rate() {
 			p.pressure.loweredUntil = now + patience
 		}
 	}
