@@ -14,4 +14,4 @@ An independent tester of the fix found that a founder's unfinished folder then p
 
 **Tests.** `TestALogWithARecordOfTheWrongTypeOutranksNoOther`, and `TestALogThatSeemsToEndBeforeItsDatabaseIsDamaged`.
 
-The mode `--lone` of the tester's script waited for control to serve from its damaged only copy. It now wants control to wait and say why, and then to serve every key once the bit is mended.
+The mode `--lone` of the tester's script waited for control to serve from its damaged only copy. It now wants control to wait and say why, and then to serve every key once the bit is mended. An independent tester judged this and D105's as strict as before, and both fail on 0.3.
