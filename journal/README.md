@@ -47,6 +47,7 @@ wrong answers don't suffer from that. Latencies do.
 - [global-indexes](global-indexes.md): a hidden table that follows from its owner's record, and what routers may assume of it
 - [feeding-indexes](feeding-indexes.md): how changes reach a global index, why it never goes back, and who is refused when it falls behind
 - [transactions](transactions.md): two-phase commit that is decided at the hottest item, and why it is safe
+- [cancellations](cancellations.md): deciding a cancellation as a commit is decided, so that every retry gets the same reasons
 - [change](change.md): what a leader logs of an item, for indexes, combined writes and transactions alike
 - [consensus](consensus.md): Raft without its clock, one thread for a table, splits without elections
 - [liveness](liveness.md): nodes ping, groups sleep
@@ -54,6 +55,7 @@ wrong answers don't suffer from that. Latencies do.
 - [old-disks](old-disks.md): suspect every restart
 - [proof-of-the-latest-disk](proof-of-the-latest-disk.md): a mark outside the disk, so that a restart needn't wait for the dead
 - [seals](seals.md): proof left with one peer, so that a planned reboot needn't either
+- [failing-every-call-of-a-node](failing-every-call-of-a-node.md): a test that fails each call on a node's disk in turn
 - [holes](holes.md): a chain through every batch, since the last sync doesn't prove those before it
 - [missed-splits](missed-splits.md): a stale replica gives up its data and keeps its vote, so that no partition waits for a neighbour
 - [storage](storage.md): one Pebble, and a disk that misbehaves
@@ -70,6 +72,7 @@ wrong answers don't suffer from that. Latencies do.
 - [request-ids](request-ids.md): remembering every write for ten minutes
 - [copying-tables](copying-tables.md): importing from a running service, and verifying a table whose items expire
 - [backups](backups.md): accounts kept by hash, a catalog that picks the attempt, and restores through the log
+- [backup-cuts](backup-cuts.md): numbered cuts and old rows, by which a backup holds whole transactions
 - [backup-sets](backup-sets.md): all tables with one command, a schedule, and what retention may delete
 - [deletion-protection](deletion-protection.md): one check at control, and the ways in which the setting could be lost
 - [items](items.md), [time-to-live](time-to-live.md)
@@ -198,7 +201,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D41](bug-d41-late-copies-of-merges-and-rejections.md) | a retried merge undid a later split, and a copy of a rejected call took effect | fixed |
 | [D42, D46](catching-up.md) | two updates brought back a time to live after an old catalog, and control stripped settings that it didn't know | fixed |
 | [D43](bug-d43-throttled-but-stored.md) | a write that the application was told was throttled had been stored | fixed |
-| [D51, D52](bug-d51-an-attempt-that-was-given-up.md) | the same, after an attempt that its client had given up | fixed |
+| [D51, D52](bug-d51-an-attempt-that-was-given-up.md) | the same, after an attempt that its client had given up | **partly open** |
 | [D53, D54](retries-and-pages-checked.md#what-broke) | a page that was kept for its retry went to a later call, or could never be paid for | fixed |
 | [D55](retries-and-pages-checked.md#what-broke) | a write that a cut had held up was stored after its retry was throttled | fixed |
 | [Unknown on a slow disk](bug-writes-unknown-on-a-slow-disk.md) | writes ended as unknown with no fault | fixed |
