@@ -17,6 +17,8 @@ Three things had to follow.
 - **A bar waits for a lock under its ID.** That attempt may have committed at an anchor in the deleted table.
 - **A limit.** A program that goes on naming a deleted table would log bars without paying for any item. A leader logs 256 of those a second, and the other calls get a 503 at once.
 
+A tester of this fix noted that a half-written batch was still *unknown*, with no fault, if its router had yet to hear that one table was replaced. It now begins again, and is unknown only if that fails.
+
 **Cost.** Such a rejection takes a log entry for each item in the call's other tables.
 
 **Tests.** `internal/router/dynamo/noeffect_test.go`, `TestABarWaitsForALockUnderItsID` and `TestALeaderLogsOnlySoManyUnpaidBarsASecond`.

@@ -7,6 +7,7 @@
 **Cause.** One step holds all the items of a partition, and only its changes were bounded. The first form made a log entry of 81 MB, and the second a reply of 73 MB. A link carries 64 MiB.
 
 **Fix.** A step's failures return at most 32 MiB of items, which is more than a response has room for. A read whose first round has found over 16 MiB takes its locks one item at a time.
+So does a retry that finds over 16 MiB of records in one partition, as it can after a merge. A tester of the first fix found that case by reading (`TestARetryWhoseRecordsFitNoReplyIsSentBack`).
 
 **What remains.** A read's items could grow from under 16 MiB to over 64 between its rounds. That was only reasoned, and the next attempt would see their size.
 

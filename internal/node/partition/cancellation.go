@@ -100,9 +100,26 @@ func (b *Basis) sendBackIfTooLarge(step *wire.Step, each []*Evaluation) {
 	case len(step.Reasons) == 0 && size > wire.MaxStepBytes:
 		b.recordOnly(each[0], wire.StepResult_FAILED, tooMuchRewritten)
 	default:
-		for _, e := range each {
-			*e = Evaluation{Outcome: b.stepOutcome(wire.StepResult_TOO_LARGE, Outcome{})}
+		b.sendBack(each)
+	}
+}
+
+// boundReplays sends back a step whose records don't fit one reply. Several partitions may have made them, and merged since.
+func (b *Basis) boundReplays(step *wire.Step, each []*Evaluation) {
+	size := 0
+	for _, e := range each {
+		if e.Replayed {
+			size += len(e.Body)
 		}
+	}
+	if size > wire.MaxStepBytes && len(step.Reasons) > 0 && each[0].status != wire.StepResult_DECIDED {
+		b.sendBack(each)
+	}
+}
+
+func (b *Basis) sendBack(each []*Evaluation) {
+	for _, e := range each {
+		*e = Evaluation{Outcome: b.stepOutcome(wire.StepResult_TOO_LARGE, Outcome{})}
 	}
 }
 

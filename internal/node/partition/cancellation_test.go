@@ -63,6 +63,19 @@ func TestACancellationsEntryIsBounded(t *testing.T) {
 	}
 }
 
+func TestARetryWhoseRecordsFitNoReplyIsSentBack(t *testing.T) {
+	tb := newTable()
+	writes := tb.fill(45, 390<<10, func(w write) write {
+		w = w.when(expr.Exists, "absent")
+		w.ReturnOldOnFailure = true
+		return w
+	})
+	tb.decide("token", writes)
+	if retry, _ := tb.decide("token", writes); retry.Status != wire.StepResult_TOO_LARGE {
+		t.Errorf("got %v", retry.Status)
+	}
+}
+
 // The lock's attempt may have committed at an anchor that can no longer be asked.
 func TestABarWaitsForALockUnderItsID(t *testing.T) {
 	p := newTable().parts[0]

@@ -223,6 +223,7 @@ func (b *Basis) Together(requests []*wire.Request, each []*Evaluation) *wire.Wri
 		return nil
 	}
 	b.bound(each)
+	b.boundReplays(requests[0].Step, each)
 	if !slices.ContainsFunc(each, (*Evaluation).falls) {
 		b.sendBackIfTooLarge(requests[0].Step, each)
 	}

@@ -269,8 +269,14 @@ func (c *multiCall) writeEntries() error {
 	}
 	processed, firstError := tally(parts)
 	final := processed && rejected == nil || !processed && (rejected != nil || misfit != nil && unavailable == nil)
-	if unsure || final && c.ruleOut() != nil {
+	if unsure {
 		return errWriteUnknown
+	}
+	if final {
+		if err := c.ruleOut(); err != nil {
+			c.mayHaveWritten = true
+			return err
+		}
 	}
 	switch {
 	case !anyProcessed(parts): // a bar may have found its item written

@@ -49,8 +49,9 @@ type call struct {
 	gone     []tableGone
 
 	// Of a write of many items, for noeffect.go.
-	writesTables int
-	hasToken     bool
+	writesTables   int
+	mayHaveWritten bool // so whatever it fails for, its outcome is unknown
+	hasToken       bool
 
 	// A call for one item keeps these for its second step.
 	table      table
@@ -116,6 +117,9 @@ func (c *call) run(step func(*call) error) (answered bool) {
 			return false
 		}
 		err = c.stillGone()
+	}
+	if err != nil && c.mayHaveWritten {
+		err = errWriteUnknown
 	}
 	if rejected, ok := err.(*failure); ok {
 		c.server.auditor.rejected(c, rejected)

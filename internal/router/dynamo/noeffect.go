@@ -122,7 +122,7 @@ var (
 // is barred at its leader: no attempt that is still on its way will write it. If the leader has the ID's result instead,
 // that becomes the entry's reply, and an entry that was written loses its error.
 //
-// Its error is fit to be the answer if this attempt has sent nothing.
+// Its error is fit to be the answer only if this attempt has sent nothing: see call.mayHaveWritten.
 func (c *multiCall) ruleOut() error {
 	if c.attempt() == onlyAttempt {
 		return nil
@@ -198,11 +198,12 @@ func (e *entry) learn(answer *wire.Reply) error {
 	return nil
 }
 
-// ruleOutSuccessor takes a table that has been deleted. If another has taken its name, an attempt may have written to that one.
+// ruleOutSuccessor takes a table that has been deleted. If another has taken its name, an attempt may have written to that one,
+// so the call begins again.
 func (c *multiCall) ruleOutSuccessor(gone *table) error {
 	c.server.backend.Forget(gone.name, gone.id)
 	if _, err := c.open(gone.name, Write); err != error(errNoTable) {
-		return cmp.Or(err, error(errChangingTable))
+		return cmp.Or(err, error(tableGone(gone.id)))
 	}
 	return nil
 }

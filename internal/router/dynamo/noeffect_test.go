@@ -144,3 +144,10 @@ func TestTwoItemsAreNotTakenForOneByADeletedTablesKeys(t *testing.T) {
 	staleTables(d, "players")
 	d.call("TransactWriteItems", actions(numbered(`{'Put':{'TableName':'players','Item':{'pk':{'S':'ann'},'sk':{'N':'%d'}}}}`, 2))).is(`{}`)
 }
+
+func TestAHalfWrittenBatchGoesOnToItsTablesSuccessor(t *testing.T) {
+	d := openDoor(t)
+	staleTables(d, "bags")
+	d.call("BatchWriteItem", twoTables, ownIDHeader, "mine").is(`{'UnprocessedItems':{}}`)
+	d.call("Scan", `{'TableName':'bags','Select':'COUNT'}`).is(`{'Count':1,'ScannedCount':1}`)
+}
