@@ -100,6 +100,7 @@ wrong answers don't suffer from that. Latencies do.
 
 **Speed and size**
 
+- [costs-of-0.4](costs-of-0.4.md): 0.3 and its fixes, timed in turn
 - [operating-rules](operating-rules.md): the thresholds and reasons that the runbooks leave out
 - [request-limits](request-limits.md): every limit on a request, and what is not bounded yet
 - [open-bugs-in-0.3](open-bugs-in-0.3.md): every symptom and test of the known issues
