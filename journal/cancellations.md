@@ -39,5 +39,8 @@ The digest changed too, [so that it needs no schema](bug-d96-rejected-after-an-e
 
 A cancellation for a conflict. The item that it waited for is locked, and the client is told to send the same request again. Like a throttled one, it is given only after an inquiry at every item.
 
-Nor one for an item that doesn't fit its table's keys, which the router finds before any step. It is [ruled out like a rejection](bug-d96-rejected-after-an-effect.md), so earlier attempts are barred, but a later use of the token is new.
-An independent tester of this change pointed that out. A cure, not tried, is to run the items that fit as a transaction whose decision already holds that reason.
+## Items that don't fit their table's keys
+
+The router cancels such a transaction before any step. At first it only [barred the earlier attempts](bug-d96-rejected-after-an-effect.md), and an independent tester of that fix committed another transaction under the token two seconds later.
+Now, once the bars have found no other outcome, a second round has every item that fits record the cancellation. That needs no anchor: any other outcome takes all the items, so one such record stops it, and one that came first is found.
+`TestACancellationForAKeyThatDoesNotFitIsRecorded` shows it.

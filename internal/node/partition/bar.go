@@ -64,6 +64,9 @@ func (b Basis) evaluateBar(disk store.Reader, req *wire.Request) Evaluation {
 	if err := cmp.Or(b.checkDate(req), b.checkSigned(req.SignedMs)); err != nil {
 		return Evaluation{Outcome: Outcome{Body: marshal(invalid(err))}, Effort: lookupEffort}
 	}
+	if len(req.BarResult) > 0 {
+		return Evaluation{Command: b.command(q, req, 0, req.BarResult), Effort: lookupEffort}
+	}
 	asked := bar{req.Bar, req.SignedMs}
 	if req.BarAnyDate {
 		asked.untilMs = math.MaxInt64

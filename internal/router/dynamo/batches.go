@@ -25,6 +25,7 @@ type multiCall struct {
 	parts    []*part // one for each table
 	obstacle error   // the first, if any: see isObstacle
 	digest   uint64  // of a transaction, whose items record it in place of their own
+	record   []byte  // if not nil, ruleOut has the items record this result, in place of a bar
 }
 
 // A part is what a batch asks of one table, and what came of it.

@@ -177,7 +177,7 @@ func (c *multiCall) bar(e *entry) *wire.Request {
 	return &wire.Request{
 		Kind: wire.Request_PROBE, Hash: write.Hash, Key: write.Key, RequestId: write.RequestId, SignedMs: write.SignedMs, RandomId: write.RandomId,
 		Bar: barFor(e.reply.GetRefusal()), BarAnyDate: c.attempt() != anyAttempt, BarUnpaid: e.reply == nil,
-		Digest: cmp.Or(c.digest, wire.WriteDigest(write.Body)),
+		Digest: cmp.Or(c.digest, wire.WriteDigest(write.Body)), BarResult: c.record,
 	}
 }
 

@@ -151,3 +151,16 @@ func TestAHalfWrittenBatchGoesOnToItsTablesSuccessor(t *testing.T) {
 	d.call("BatchWriteItem", twoTables, ownIDHeader, "mine").is(`{'UnprocessedItems':{}}`)
 	d.call("Scan", `{'TableName':'bags','Select':'COUNT'}`).is(`{'Count':1,'ScannedCount':1}`)
 }
+
+func TestACancellationForAKeyThatDoesNotFitIsRecorded(t *testing.T) {
+	d := openDoor(t)
+	const misfit = `{'ClientRequestToken':'first','TransactItems':[{'Delete':{'TableName':'bags','Key':{}}},` + giveSword + `,` + takeGold + `]}`
+	first := d.call("TransactWriteItems", misfit).fails(400, "TransactionCanceledException", "[ValidationError, None, None]")
+	d.skew = time.Minute
+	if again := d.call("TransactWriteItems", misfit); again.body != first.body {
+		t.Errorf("got %s, and then %s", first.body, again.body)
+	}
+	for _, key := range []string{ann, sword} {
+		d.call("DeleteItem", `{`+key+`}`, ownIDHeader, "first").fails(400, "IdempotentParameterMismatchException", "")
+	}
+}

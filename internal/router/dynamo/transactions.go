@@ -153,9 +153,38 @@ func (t *transaction) compile() error {
 		if t.right == Read || !isObstacle(err) {
 			return err
 		}
+		if invalid == nil {
+			t.keepFitting(p, reasons)
+		}
 		t.obstruct(p, err)
 	}
 	return nil
+}
+
+// keepFitting moves the items that do fit a part's table to a part of their own, so that they too record the cancellation.
+func (t *transaction) keepFitting(p *part, reasons cancellation) {
+	fitting := &part{Part: p.Part, table: p.table}
+	for i, a := range t.actions {
+		if a.part == p && reasons[i].code == "" {
+			t.actions[i].part, fitting.entries = fitting, append(fitting.entries, a.entry)
+		}
+	}
+	p.entries = slices.DeleteFunc(p.entries, func(e *entry) bool { return slices.Contains(fitting.entries, e) })
+	t.parts = append(t.parts, fitting)
+}
+
+// misfits returns nil unless the obstacle is a cancellation, for items that don't fit their tables' keys.
+func (t *transaction) misfits() (reasons wire.Reasons) {
+	if cancelled, ok := t.obstacle.(*failure); ok {
+		for _, r := range cancelled.reasons {
+			status := wire.WriteResult_OK
+			if r.code != "" {
+				status = wire.WriteResult_INVALID
+			}
+			reasons = append(reasons, byte(status))
+		}
+	}
+	return reasons
 }
 
 func (a action) sameItem(b action) bool {
@@ -192,7 +221,13 @@ func (t *transaction) identify() (err error) {
 
 // recall answers a transaction that an obstacle keeps from being sent: with an earlier attempt's outcome, if any of its items has one.
 func (t *transaction) recall() error {
-	if err := t.rejectUnlessDecided(); err != nil {
+	misfits, err := t.misfits(), t.rejectUnlessDecided()
+	// A cancellation goes on record, but only now that no item is known to have another outcome.
+	if err == t.obstacle && misfits != nil && t.server.backend.Allows(level.WholeOutcomes) {
+		t.record = misfits.Record(nil)
+		err = t.rejectUnlessDecided()
+	}
+	if err != nil {
 		return err
 	}
 	decided := t.actions[slices.IndexFunc(t.actions, func(a action) bool { return a.reply != nil })]
@@ -203,6 +238,9 @@ func (t *transaction) recall() error {
 		t.putCommit(true)
 		return nil
 	case len(t.actions):
+		if slices.Equal(reasons, misfits) {
+			return t.obstacle // which has the messages too
+		}
 		result := &wire.TransactionResult{Status: wire.TransactionResult_CANCELLED}
 		for i, a := range t.actions {
 			result.Parts = append(result.Parts, &wire.TransactionResult_Part{Body: reasons.Explain(i, a.reply.GetBody())})

@@ -510,6 +510,7 @@ type Request struct {
 	Bar         Refusal  `protobuf:"varint,46,opt,name=bar,proto3,enum=heatsink.v1.Refusal" json:"bar,omitempty"`
 	BarAnyDate  bool     `protobuf:"varint,48,opt,name=bar_any_date,json=barAnyDate,proto3" json:"bar_any_date,omitempty"`   // and so are all later ones
 	BarUnpaid   bool     `protobuf:"varint,600,opt,name=bar_unpaid,json=barUnpaid,proto3" json:"bar_unpaid,omitempty"`       // no item of its call has been admitted, so no budget bounds such bars
+	BarResult   []byte   `protobuf:"bytes,601,opt,name=bar_result,json=barResult,proto3" json:"bar_result,omitempty"`        // a WriteResult that is to be recorded under the digest, in place of the bar
 	Digest      uint64   `protobuf:"fixed64,52,opt,name=digest,proto3" json:"digest,omitempty"`                              // with a bar: the WriteDigest of the write to bar, or its transaction's digest. If the ID's result is that write's success, the answer is WRITTEN
 	ExpectsLock bool     `protobuf:"varint,341,opt,name=expects_lock,json=expectsLock,proto3" json:"expects_lock,omitempty"` // its router has been told that it will wait for one, and has left it out of the node's window
 	Step        *Step    `protobuf:"bytes,340,opt,name=step,proto3" json:"step,omitempty"`                                   // if it is a part of a transaction
@@ -657,6 +658,13 @@ func (x *Request) GetBarUnpaid() bool {
 		return x.BarUnpaid
 	}
 	return false
+}
+
+func (x *Request) GetBarResult() []byte {
+	if x != nil {
+		return x.BarResult
+	}
+	return nil
 }
 
 func (x *Request) GetDigest() uint64 {
@@ -1262,7 +1270,7 @@ const file_request_proto_rawDesc = "" +
 	"\vlateness_ns\x18\x06 \x01(\x03R\n" +
 	"latenessNs\x12\x17\n" +
 	"\x06losing\x18\x98\x02 \x01(\bR\x06losing\x12\x15\n" +
-	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xc9\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xe9\n" +
 	"\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -1279,7 +1287,9 @@ const file_request_proto_rawDesc = "" +
 	"\fbar_any_date\x180 \x01(\bR\n" +
 	"barAnyDate\x12\x1e\n" +
 	"\n" +
-	"bar_unpaid\x18\xd8\x04 \x01(\bR\tbarUnpaid\x12\x16\n" +
+	"bar_unpaid\x18\xd8\x04 \x01(\bR\tbarUnpaid\x12\x1e\n" +
+	"\n" +
+	"bar_result\x18\xd9\x04 \x01(\fR\tbarResult\x12\x16\n" +
 	"\x06digest\x184 \x01(\x06R\x06digest\x12\"\n" +
 	"\fexpects_lock\x18\xd5\x02 \x01(\bR\vexpectsLock\x12&\n" +
 	"\x04step\x18\xd4\x02 \x01(\v2\x11.heatsink.v1.StepR\x04step\x12\x16\n" +

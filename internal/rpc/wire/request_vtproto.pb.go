@@ -175,6 +175,11 @@ func (m *Request) CloneVT() *Request {
 		copy(tmpBytes, rhs)
 		r.RequestId = tmpBytes
 	}
+	if rhs := m.BarResult; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.BarResult = tmpBytes
+	}
 	if rhs := m.Attempts; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -596,6 +601,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.BarUnpaid != that.BarUnpaid {
+		return false
+	}
+	if string(this.BarResult) != string(that.BarResult) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1080,6 +1088,15 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.BarResult) > 0 {
+		i -= len(m.BarResult)
+		copy(dAtA[i:], m.BarResult)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BarResult)))
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xca
 	}
 	if m.BarUnpaid {
 		i--
@@ -2046,6 +2063,10 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.BarUnpaid {
 		n += 3
+	}
+	l = len(m.BarResult)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3757,6 +3778,40 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.BarUnpaid = bool(v != 0)
+		case 601:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BarResult", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BarResult = append(m.BarResult[:0], dAtA[iNdEx:postIndex]...)
+			if m.BarResult == nil {
+				m.BarResult = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
