@@ -6,4 +6,6 @@
 
 **Cause**, from reading. A set gives up only members that are being written, and one that is being published never starts over.
 
-**It is open.** No fix has been tried. `TestNoBackupIsStuckPublishing` shows it.
+**Fix.** A backup that is found damaged before it is published is written again, once in a term of control. A set's member keeps the set's [cut](backup-cuts.md), and is left out if a partition has released that by then, or if it is damaged again.
+
+**Test.** `TestAMemberThatLosesAFileOnceSealedIsCopiedAgainAtItsSetsCut` (`internal/control/backups`).

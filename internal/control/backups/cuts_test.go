@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"heatsink/internal/control/controller"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -100,5 +101,28 @@ func TestASetLeavesOutATableThatHasLostItsCut(t *testing.T) {
 			}
 		})
 		c.wantBackups(0)
+	})
+}
+
+func TestAMemberThatLosesAFileOnceSealedIsCopiedAgainAtItsSetsCut(t *testing.T) {
+	withSets(t, Schedule{}, func(c *setCluster) {
+		agent := new(cutAgent)
+		c.agents = agent
+		c.elect(func(s *Sets) {
+			c.create(s)
+			time.Sleep(5 * time.Second)
+			c.look(s, func(s *controller.Controller, _ time.Duration) {
+				job := s.Backups.Jobs()[0]
+				sealed := job.Backup.CloneVT()
+				sealed.Format, sealed.Manifest = 2, &wire.BackupFile{Name: "lost"}
+				s.Backups.Seal(job.Id, sealed)
+			})
+		})
+		c.elect(func(s *Sets) {
+			time.Sleep(2 * segmentsInTable * time.Second)
+			if set := c.after(s, 0)[0]; set.Status != wire.BackupSet_AVAILABLE || len(agent.calls()) != 1 {
+				c.Errorf("the set is %v, and the calls at each cut are %v", set, agent.calls())
+			}
+		})
 	})
 }

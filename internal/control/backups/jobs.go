@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"sort"
 	"sync"
 	"time"
@@ -38,6 +39,9 @@ func (m *Manager) work(ctx context.Context, job *wire.BackupJob) (err error) {
 		commit = func(b *controller.Backups) {
 			b.NotePublished(m.store.url)
 			b.Finish(job)
+		}
+		if errors.Is(err, archive.ErrDamaged) {
+			return m.unseal(ctx, job, err)
 		}
 	case wire.BackupJob_DELETING:
 		if err = m.checkMounted(ctx); err == nil {
@@ -78,6 +82,30 @@ func (m *Manager) publish(ctx context.Context, job *wire.BackupJob) error {
 		return err
 	}
 	return m.store.MarkUsed(ctx)
+}
+
+// unseal has a backup that has lost a file since it was sealed written again, unless it was published before that.
+// If that happens again, more copying would only fill the store: a set goes on without it, and any other says what is wrong.
+func (m *Manager) unseal(ctx context.Context, job *wire.BackupJob, reason error) error {
+	done, err := m.published(ctx, job)
+	if err != nil {
+		return err
+	}
+	_, before := m.unsealed.LoadOrStore(job.Id, nil)
+	return m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
+		switch {
+		case done:
+			c.Backups.Finish(job)
+		case !before:
+			slog.Warn("a sealed backup has lost a file, and is written again", "backup", job.Backup.Id, "table", job.Backup.Table.Name, "err", reason)
+			c.BackupCuts.Rewrite(job)
+		case slices.ContainsFunc(c.BackupSets.Jobs(), func(member *wire.BackupJob) bool { return member.Id == job.Id }):
+			return c.Backups.Delete(job.Id, job.By, job.Backup)
+		default:
+			return reason
+		}
+		return nil
+	})
 }
 
 // write returns nil if the backup has been published already.

@@ -93,6 +93,18 @@ func (b *BackupCuts) Lose(job *wire.BackupJob, cut *wire.Cut) {
 	}
 }
 
+// Rewrite sends a sealed backup back to the start. A set's member must still be copied at the set's cut.
+func (b *BackupCuts) Rewrite(job *wire.BackupJob) {
+	if !b.backups.current(job) {
+		return
+	}
+	again := &wire.BackupJob{Id: job.Id, Backup: job.Backup, By: job.By}
+	if cut := b.sets.record.Cut; job.By == setsKey && cut != 0 {
+		again.Cut = &wire.Cut{Scope: wire.Cut_SET, Number: cut}
+	}
+	b.backups.save(again)
+}
+
 // SetStalled names the jobs that have got nowhere for so long that their cuts are no longer worth the room that they take.
 func (b *BackupCuts) SetStalled(jobs []uint64) { b.stalled = jobs }
 
