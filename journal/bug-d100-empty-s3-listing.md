@@ -24,6 +24,6 @@ This reproduces lead 3 of the review.
 **Fix.** A page is a list only if it says whether it is truncated, and an object in it must have a name and a size. Anything else is an error of the store's, which is tried again.
 
 **The other calls.** An object is absent only on the code `NoSuchKey`, and a date must be present. A body that is cut short fails against its length. A file of items whose upload was acknowledged and not stored is missed by the listing before the backup is sealed.
-An empty 200 to a `GetObject` can't be told from an empty object without an `ETag`, which not every store sends. It is still believed: a summary or a manifest then fails its checksum, and a tombstone seems to be there.
+An empty 200 to a `GetObject` is believed only with an `ETag`, or if a listing shows an empty object. That was left out at first, and a tester showed that it passed for a tombstone, which with D101's fix dropped a backup (`TestAnEmptyAnswerIsAnEmptyObjectOnlyIfThatIsListed`).
 
 **Test.** `TestAListIsWholeOrAnError` (`internal/backup/bucket`).

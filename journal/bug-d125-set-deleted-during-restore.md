@@ -8,6 +8,8 @@
 
 **Fix.** A restore keeps an empty file in `restores/`, writes it anew each minute, and removes it before its table opens. `DeleteBackup` and `backup-sets delete` are refused while another cluster has one that is under ten minutes old. The schedule's marks could not serve: they stand for a day, and a person must be able to delete a set as soon as it has been restored.
 
+A tester found that the first fix held a restore up for minutes if the store left writes unanswered. Each now gets 5 s (`TestARestoreEndsThoughTheStoreLeavesWritesUnanswered`).
+
 **What is left.** The store has no locks. A deletion that comes in the instant before a restore is announced, or between two tables of a `restore-all` while none is loading, is accepted. The age is judged by the store's clock against control's.
 
 **Test.** `TestNothingIsDeletedWhileAnotherClusterRestoresIt` (`internal/control/backups`).

@@ -18,4 +18,6 @@
 
 **Fix.** The last step adds the source's protection, and those of its tags that the target lacks. A tag that the target has keeps its value, as its budgets do.
 
+A tester found that the first fix failed for good on a tag that the target rejects: `heatsink:partitions`, or the 51st. Such a tag is now named, and the copy goes on (`TestACopyNamesATagThatItsTargetCannotTake`).
+
 **Test.** `TestACopyIntoAnEmptyTableAddsTagsAndProtection` (`e2e/backup`).

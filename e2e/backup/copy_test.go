@@ -233,3 +233,15 @@ func TestACopyThatWasStoppedInItsLastStepIsVerifiedAgain(t *testing.T) {
 	from.fill("scores", scores(6))
 	to.wantImport(from, false, "differ from the source's")
 }
+
+func TestACopyNamesATagThatItsTargetCannotTake(t *testing.T) {
+	t.Parallel()
+	from, to := twoSites(t)
+	from.createTable("scores", 2)
+	d := from.describe("scores")
+	_, err := to.db.CreateTable(to.ctx, &dynamodb.CreateTableInput{
+		TableName: d.TableName, KeySchema: d.KeySchema, AttributeDefinitions: d.AttributeDefinitions, BillingMode: types.BillingModePayPerRequest,
+	})
+	check(t, err)
+	to.wantImport(from, true, `WITHOUT the tag "heatsink:partitions"`)
+}

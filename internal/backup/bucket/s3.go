@@ -79,7 +79,22 @@ func (b *s3Bucket) Get(ctx context.Context, name string) ([]byte, error) {
 		return nil, err
 	}
 	data, err := io.ReadAll(out.Body)
-	return data, errors.Join(err, out.Body.Close())
+	if err := errors.Join(err, out.Body.Close()); err != nil {
+		return nil, err
+	}
+	if len(data) == 0 && out.ETag == nil {
+		return data, b.checkEmpty(ctx, name)
+	}
+	return data, nil
+}
+
+// checkEmpty tells an empty object from a proxy's empty answer.
+func (b *s3Bucket) checkEmpty(ctx context.Context, name string) error {
+	sizes, err := b.list(ctx, name)
+	if size, listed := sizes[name]; err == nil && (!listed || size != 0) {
+		return fmt.Errorf("%s: the store gave an empty answer", b.prefix+name)
+	}
+	return err
 }
 
 func (b *s3Bucket) Modified(ctx context.Context, name string) (time.Time, error) {
@@ -96,8 +111,12 @@ func (b *s3Bucket) Modified(ctx context.Context, name string) (time.Time, error)
 }
 
 func (b *s3Bucket) List(ctx context.Context, folder string) (map[string]int64, error) {
+	return b.list(ctx, folder+"/")
+}
+
+func (b *s3Bucket) list(ctx context.Context, prefix string) (map[string]int64, error) {
 	sizes := map[string]int64{}
-	next := &s3.ListObjectsV2Input{Bucket: b.name, Prefix: new(b.prefix + folder + "/")}
+	next := &s3.ListObjectsV2Input{Bucket: b.name, Prefix: new(b.prefix + prefix)}
 	for {
 		page, err := signed(b, func() (*s3.ListObjectsV2Output, error) { return b.client.ListObjectsV2(ctx, next) })
 		if err != nil {

@@ -132,3 +132,17 @@ func TestAnObjectWithNoDateIsAnError(t *testing.T) {
 		t.Errorf("it is dated %v", at)
 	}
 }
+
+func TestAnEmptyAnswerIsAnEmptyObjectOnlyIfThatIsListed(t *testing.T) {
+	b, _ := stubStore(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Has("list-type") {
+			fmt.Fprint(w, "<ListBucketResult><IsTruncated>false</IsTruncated>"+
+				"<Contents><Key>empty</Key><Size>0</Size></Contents><Contents><Key>full</Key><Size>1</Size></Contents></ListBucketResult>")
+		}
+	})
+	for _, name := range []string{"empty", "full", "absent"} {
+		if _, err := b.Get(t.Context(), name); (err == nil) != (name == "empty") {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}

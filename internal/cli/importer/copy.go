@@ -47,8 +47,9 @@ type Copy struct {
 type Outcome struct {
 	Table    string
 	Items    int64
-	Expiring int64 // of those, how many were too near their expiry to be verified
-	Earlier  bool  // an earlier run had finished it, so this one did nothing
+	Expiring int64    // of those, how many were too near their expiry to be verified
+	Earlier  bool     // an earlier run had finished it, so this one did nothing
+	Lost     []string `json:"-"` // what the target turned out not to take
 }
 
 func (c *Copy) source() Caller { return insistent{c.From, &c.SourceRefusals} }
@@ -117,7 +118,7 @@ func (c *Copy) Run(ctx context.Context, tables []*Table, finished func(Outcome))
 		}
 		reporting.Lock()
 		defer reporting.Unlock()
-		finished(Outcome{t.Name, t.saved.Items, t.saved.Expiring, earlier})
+		finished(Outcome{t.Name, t.saved.Items, t.saved.Expiring, earlier, t.rejected})
 		return nil
 	})
 }
@@ -126,6 +127,7 @@ func (c *Copy) Run(ctx context.Context, tables []*Table, finished func(Outcome))
 type tableCopy struct {
 	*Copy
 	*Table
+	rejected []string // see Outcome.Lost
 
 	mu    sync.Mutex // for saved, while the segments run
 	saved copyProgress
@@ -355,22 +357,30 @@ func (t *tableCopy) addTagsAndProtection(ctx context.Context) error {
 	return err
 }
 
+// addTags sets them one by one, since some can't be set on a table that exists, and it may have no room for all.
 func (t *tableCopy) addTags(ctx context.Context, arn string) error {
 	if len(t.tags) == 0 {
 		return nil
 	}
 	own, err := listTags(ctx, t.target(), arn)
-	lacking := slices.DeleteFunc(slices.Clone(t.tags), func(tag request.Tag) bool {
-		return slices.ContainsFunc(own, func(other request.Tag) bool { return other.Key == tag.Key })
-	})
-	if err != nil || len(lacking) == 0 {
+	if err != nil {
 		return err
 	}
-	if err := call(ctx, t.target(), "TagResource", object{"ResourceArn": arn, "Tags": lacking}, nil); err != nil {
-		return err
+	for _, tag := range t.tags {
+		if slices.ContainsFunc(own, func(other request.Tag) bool { return other.Key == tag.Key }) {
+			continue
+		}
+		err := call(ctx, t.target(), "TagResource", object{"ResourceArn": arn, "Tags": []request.Tag{tag}}, nil)
+		if client.IsType(err, "ValidationException") || client.IsType(err, "LimitExceededException") {
+			t.rejected = append(t.rejected, fmt.Sprintf("the tag %q (%v)", tag.Key, err))
+		} else if err != nil {
+			return err
+		}
+		if _, err := t.stillThere(ctx); err != nil {
+			return err
+		}
 	}
-	_, err = t.stillThere(ctx)
-	return err
+	return nil
 }
 
 // finish turns expiry on last, so that nothing was deleted here before it had been verified.

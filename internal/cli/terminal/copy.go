@@ -69,6 +69,10 @@ func (c *Import) copyTables(ctx context.Context) error {
 	err = job.Run(ctx, tables, func(o importer.Outcome) {
 		done = append(done, o)
 		fmt.Fprintf(os.Stderr, "%s: %s\n", harmless(o.Table), inWords(o))
+		for _, what := range o.Lost {
+			lost[o.Table] = append(lost[o.Table], what)
+			fmt.Fprintf(os.Stderr, "%s was copied WITHOUT %s\n", harmless(o.Table), harmless(what))
+		}
 	})
 	stop()
 	if ctx.Err() != nil {

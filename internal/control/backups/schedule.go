@@ -147,11 +147,49 @@ func (s *scheduler) review(ctx context.Context, own []*wire.BackupSet) error {
 	for _, set := range expired {
 		if used, err := s.inUse(ctx, set); err != nil {
 			return err
-		} else if !used {
+		} else if used {
+			continue
+		}
+		lost, err := s.lostTable(ctx, set, newest)
+		if err != nil {
+			return err
+		}
+		if lost == "" {
 			return s.retire(ctx, set, newest)
 		}
+		slog.Warn("an expired backup set is kept, since it has a table that is gone and is not known to have been deleted", "set", set.Id, "table", lost)
 	}
 	return nil
+}
+
+// lostTable names one that a set has and the newest lacks, unless the catalog knows that it was deleted. An old catalog may never have heard of it.
+func (s *scheduler) lostTable(ctx context.Context, set, newest *wire.BackupSet) (lost string, _ error) {
+	if !restorable(set) {
+		return "", nil
+	}
+	members, err := s.m.store.Members(ctx, set)
+	if errors.Is(err, archive.ErrDamaged) { // deleting it then leaves its tables' backups
+		return "", nil
+	} else if err != nil {
+		return "", err
+	}
+	latest, err := s.m.store.Members(ctx, newest)
+	if err != nil {
+		return "", err
+	}
+	saved := map[string]bool{}
+	for _, member := range latest {
+		saved[member.Table] = member.Outcome == wire.BackupSetMember_SAVED
+	}
+	err = s.m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
+		for _, member := range members {
+			if member.Outcome == wire.BackupSetMember_SAVED && !saved[member.Table] && !c.BackupSets.WasDeleted(member) {
+				lost = member.Table
+			}
+		}
+		return nil
+	})
+	return lost, err
 }
 
 func (s *scheduler) retire(ctx context.Context, set, newest *wire.BackupSet) error {

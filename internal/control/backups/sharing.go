@@ -20,6 +20,15 @@ import (
 // holds off people's deletions. It also changes its set's mark, which holds off a schedule's for restoreGrace after it has ended.
 // It goes on without either, since the store may be read-only or full.
 
+// noticeTimeout bounds each of those writes, for a store that serves reads and leaves writes unanswered.
+const noticeTimeout = 5 * time.Second
+
+func briefly[T any](ctx context.Context, write func(context.Context, T) error, what T) error {
+	ctx, cancel := context.WithTimeout(ctx, noticeTimeout)
+	defer cancel()
+	return write(ctx, what)
+}
+
 // announcing runs a restore's work, and keeps it announced meanwhile.
 func (m *Manager) announcing(ctx context.Context, job *wire.BackupJob, work func() error) error {
 	restore := archive.Restore{Backup: job.Backup.Id, Job: job.Id}
@@ -28,7 +37,7 @@ func (m *Manager) announcing(ctx context.Context, job *wire.BackupJob, work func
 	announcer.Go(func() {
 		for pause := time.Duration(0); wait.For(working, pause); {
 			pause = markEvery
-			if m.store.Announce(ctx, restore) != nil { // it isn't cut short, or it might land after the withdrawal
+			if briefly(ctx, m.store.Announce, restore) != nil { // the work's end doesn't cut it short, or it might land after the withdrawal
 				pause = lookEvery
 			}
 		}
@@ -37,7 +46,7 @@ func (m *Manager) announcing(ctx context.Context, job *wire.BackupJob, work func
 	stop()
 	announcer.Wait()
 	if err == nil {
-		_ = m.store.Withdraw(ctx, restore) // or else it lapses
+		_ = briefly(ctx, m.store.Withdraw, restore) // or else it lapses
 	}
 	return err
 }
@@ -86,6 +95,8 @@ func (m *Manager) markRestore(ctx context.Context, backup *wire.Backup) {
 	mark := m.wantMark(backup)
 	m.mu.Unlock()
 	if mark != nil {
+		ctx, cancel := context.WithTimeout(ctx, lookEvery) // a client waits, and markRestores will try again
+		defer cancel()
 		m.writeMark(ctx, mark)
 	}
 }
@@ -115,7 +126,7 @@ func (m *Manager) writeMark(ctx context.Context, mark *ownMark) {
 	if !due {
 		return
 	}
-	if err := m.store.MarkRestoring(ctx, mark.backup); err == nil {
+	if err := briefly(ctx, m.store.MarkRestoring, mark.backup); err == nil {
 		m.mu.Lock()
 		mark.written = now
 		m.mu.Unlock()

@@ -1,7 +1,10 @@
 package backups
 
 import (
+	"context"
 	"maps"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,6 +14,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"heatsink/internal/backup/bucket/buckettest"
+	"heatsink/internal/data/keyspace"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -80,4 +85,50 @@ func TestAnOldCatalogBringsBackNoDeletedBackup(t *testing.T) {
 			c.Errorf("it has written %v", files)
 		}
 	})
+}
+
+func TestARestoreEndsThoughTheStoreLeavesWritesUnanswered(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
+	defer server.Close()
+	for name, value := range buckettest.Credentials {
+		t.Setenv(name, value)
+	}
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	store, err := OpenStore(t.Context(), "s3://vault?endpoint="+server.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	err = NewManager(store, nil, nil).announcing(ctx, &wire.BackupJob{Backup: new(wire.Backup)}, func() error { return nil })
+	if err != nil || ctx.Err() != nil {
+		t.Error(err, ctx.Err())
+	}
+}
+
+func TestAScheduleKeepsTheBackupsOfATableThatNobodyDeleted(t *testing.T) {
+	for _, deleted := range []bool{false, true} {
+		withSets(t, Schedule{Every: day, Keep: day}, func(c *setCluster) {
+			c.elect(func(s *Sets) { c.after(s, 0) })
+			old := maps.Clone(c.catalog)
+			c.elect(func(s *Sets) {
+				table := c.addTables(s, 1)
+				c.after(s, day)
+				if deleted {
+					old["tombstone/"+keyspace.Format(table.Id)], _ = (&wire.TableTombstone{Id: table.Id}).MarshalVT()
+				}
+			})
+			c.catalog = old
+			c.elect(func(s *Sets) {
+				for range 3 {
+					c.after(s, day)
+				}
+			})
+			if deleted {
+				c.wantBackups(1)
+			} else {
+				c.wantBackups(3) // the newest set, and the one with both tables
+			}
+		})
+	}
 }

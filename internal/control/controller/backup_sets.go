@@ -141,6 +141,11 @@ func (b *BackupSets) Gone(member *wire.BackupSetMember) bool {
 	return status.Code(err) == codes.NotFound || err == nil && t.Table.Status == wire.Table_DELETING
 }
 
+// WasDeleted reports whether the catalog remembers the deletion of a member's table.
+func (b *BackupSets) WasDeleted(member *wire.BackupSetMember) bool {
+	return b.tables.deleted(member.TableId)
+}
+
 // Start gives a member of the set a job with that ID. It is RESOURCE_EXHAUSTED while the set has its share of jobs.
 func (b *BackupSets) Start(job uint64, set *wire.BackupSet, member *wire.BackupSetMember) (err error) {
 	backup := &wire.Backup{Id: member.Backup, Name: set.Name, CreatedMs: set.CreatedMs, Table: &wire.Table{Name: member.Table}}

@@ -212,6 +212,8 @@ func restoredTable(request *wire.RestoreRequest, backup *wire.Backup, dateMs int
 	}
 	if request.Table == old.Name {
 		restore.UnrecordedMs = lastUnrecordedWrite(backup, dateMs)
+	} else if request.Table == old.Restore.GetBackup().GetTable() { // the items come back to their first name, and left its request IDs behind
+		restore.UnrecordedMs = min(cmp.Or(backup.EndedMs, old.CreatedMs, dateMs), dateMs)
 	}
 	indexes := slices.DeleteFunc(slices.Clone(old.Indexes), func(x *wire.Index) bool {
 		return request.Indexes != nil && !slices.Contains(request.Indexes.Names, x.Name)
@@ -237,6 +239,8 @@ func (b *Backups) beginRestore(now time.Duration, table *wire.Table) {
 	if job.KeepsName { // a table of another cluster, or of a catalog that was lost, has listed no writes here. Nor has one that release 0.2 deleted
 		job.ForgottenUuidMs = b.barRestoredWrites(now, table, b.tables.tombstones[backup.Table.Id].GetWritesListed())
 		b.earlier.inherit(table, backup.Table)
+	} else if table.Restore.UnrecordedMs != 0 {
+		job.ForgottenUuidMs = b.barRestoredWrites(now, table, b.earlier.hasListed(table.Name))
 	}
 	b.save(job)
 }

@@ -161,3 +161,18 @@ func TestASetWantsATableThatOnlyTheNodesKnowOf(t *testing.T) {
 		t.Errorf("it lists %v", members)
 	}
 }
+
+func TestItemsThatComeBackToTheirFirstNameTakeNoRetryAgain(t *testing.T) {
+	for name, refuses := range map[string]bool{"players": true, "third": false} {
+		w := newWorld(t, 3)
+		w.cfg.Date = func() int64 { return 1e12 + w.clock.Milliseconds() }
+		w.failOver()
+		w.run(time.Second)
+		other := spec("other", 1)
+		other.CreatedMs, other.Restore = w.date(), &wire.Restore{Backup: &wire.BackupName{Table: "players"}, BarsSet: true}
+		restored := w.must(w.RestoreTable(w.clock, w.call(), w.date(), &wire.RestoreRequest{Table: name}, &wire.Backup{Table: other, HasRequestIds: true}))
+		if latecopy.BarsRetriesAt(w.earlier.barredIn(restored), w.date()+60_000) != refuses {
+			t.Errorf("as %s, it refuses retries: %t", name, !refuses)
+		}
+	}
+}

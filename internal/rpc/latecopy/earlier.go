@@ -85,7 +85,7 @@ func BarsRetriesAt(w *wire.EarlierWrites, dateMs int64) bool {
 // WhyRetriesAreBarred is for the operator, and for the clients that are refused.
 func WhyRetriesAreBarred(w *wire.EarlierWrites) string {
 	date := func(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }
-	why := "The table holds writes from a backup of release 0.2, which lacks their request IDs, so one could apply twice. "
+	why := "The table holds writes whose request IDs its backup lacked, since release 0.2 made that or it was made under another name, so one could apply twice. "
 	if w.CopiesUntilMs != 0 {
 		why += "Until " + date(w.CopiesUntilMs) + " it refuses every write. "
 	}
