@@ -1,0 +1,13 @@
+# D135: a retry applied twice after a restore through another name
+
+**Found by** an independent tester of the fix for [D102](bug-d102-retries-refused-after-restore.md). Release 0.3 has it too.
+
+**How it showed.** A table was restored under a second name, backed up, and restored under the first. Ten retries of its last writes all applied again, in a new cluster, or if the deleted table had had too many writes to list.
+
+**Cause.** A restore under another name loads no request IDs. Only writes that control had listed one by one were then refused.
+
+**Fix.** Such a table is treated like one from a backup of 0.2: it refuses retries for up to 25 minutes after the first backup ended, and in a new cluster all writes for up to 15. It refuses nothing if that backup held no recent writes.
+
+**What is left.** A table remembers only the backup that it came from. So the guard doesn't see a way back through three or more restores within an ID's life, and then only listed writes are refused.
+
+**Test.** `TestItemsThatComeBackToTheirFirstNameTakeNoRetryAgain` (`internal/control/controller`).
