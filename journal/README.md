@@ -303,7 +303,9 @@ These pages number the promises as [the independent check](../experiments/README
 
 | | what happened | state |
 |---|---|---|
-| [a bug](bug-a-snapshot-across-the-move-to-the-ring.md) | A snapshot that straddled the move to the ring could cost the store | fixed |
+| [D134](bug-d134-a-snapshot-across-the-move-to-the-ring.md) | A snapshot that straddled the move to the ring could cost the store | fixed |
+| [H85](bug-h85-a-quota.md) | Under a quota, no room is kept for deleting | open |
+| [H86](bug-h86-a-stall-during-a-start.md) | A node whose disk stalled as it started never exited | fixed |
 | [D100](bug-d100-empty-s3-listing.md) | one empty listing from S3 gets a whole backup called damaged | fixed |
 | [D101](bug-d101-deleted-backup-is-written-again.md) | an old catalog writes a deleted backup again, and nothing can delete it | fixed |
 | [D102](bug-d102-retries-refused-after-restore.md) | after a restore under the same name, retries get a 503 for ten minutes in place of their results | fixed |

@@ -18,6 +18,9 @@ That ended the tester's case, but not its kind. If part of a shared volume is aw
 
 So the node goes on trying, and asks control each second (`ConfirmSpare`). Control agrees if the node is down and every partition that it may hold has its leader and a majority up, on the stores that its map names. Two nodes of one partition are both refused, and serve again when their files can be read.
 
-**Cost.** A node with a bad sector stays out while control is down or still runs 0.3, or while one of its partitions lacks a majority. The call changes nothing and a refusal is safe, so it needs no level.
+**What an attack on the fix found.** A second tester ran control on a catalog from before a table was made. It knew of no partition on the three nodes, and so let all three give up their stores.
+Control now also refuses while its roll call waits, while a table is unsure or a stray one names the node, and if it has never heard of the node. The same holds before a store that was set aside may be deleted (`TestACatalogThatHasMissedATableSparesNoStoreUntilItHasCaughtUp`).
+
+**Cost.** A node with a bad sector stays out while control is down, is catching up or still runs 0.3, or while one of its partitions lacks a majority. The call changes nothing and a refusal is safe, so it needs no level.
 
 **Tests.** `TestReadsThatFailAtRandomDoNotCostTheStore`, with 2%, 10% and 50%; `TestAStoreIsSpareOnlyWhileEveryPartitionHasAMajorityWithoutIt`; and on real processes, `TestAnUnreadableStoreIsKeptUntilTheClusterCanDoWithoutIt`.

@@ -11,6 +11,6 @@ In the tester's case writes now stop with 50 inodes free, and resume within 3 s 
 
 **Cost.** One more `statfs` at each look at the disk.
 
-**What is open.** A user's quota doesn't show in `statfs`, so no reserve is kept under one. That was only read.
+**What is open.** A user's quota doesn't show in `statfs`, so no reserve is kept under one ([H85](bug-h85-a-quota.md)).
 
 **Test.** `TestADiskIsFullBeforeItsInodesRunOutAndADeletionFreesThem`.

@@ -10,6 +10,6 @@ An independent tester of disks found it.
 
 **Cost.** Two atomic additions for each call that changes the disk.
 
-**What is open.** A disk that stalls during a start is still not watched. That was only read.
+**Elsewhere.** A start had the same gap ([H86](bug-h86-a-stall-during-a-start.md)).
 
 **Test.** `TestANodeThatIsToldToStopStillGivesUpOnAStalledDisk`.

@@ -26,3 +26,21 @@ func TestANodeThatIsToldToStopStillGivesUpOnAStalledDisk(t *testing.T) {
 	Check(t, awaitExit(Patiently(t), rig.Machines, node))
 	rig.Machines.Pardon(node)
 }
+
+// H86: the watch began only once the replicas were loaded.
+func TestANodeThatIsStartingGivesUpOnAStalledDisk(t *testing.T) {
+	t.Parallel()
+	if !Long {
+		t.Skip("it takes over half a minute")
+	}
+	rig, traps := StartTrapped(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
+	ms := rig.Machines
+	node := ms.Members(cluster.Node)[0]
+	ms.Down(node)
+	traps[node].HangSyncs()
+	defer traps[node].MendSyncs()
+	Check(t, ms.Up(node))
+	awaitLine(t, node, "has not answered for too long")
+	Check(t, awaitExit(Patiently(t), ms, node))
+	ms.Pardon(node)
+}

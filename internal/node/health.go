@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"heatsink/internal/node/shard"
+	"heatsink/internal/node/store/disk"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/stall"
 	"heatsink/internal/sys/wait"
@@ -36,18 +38,24 @@ func (n *node) watchStalls() {
 		writers = append(writers, &w.busy)
 	}
 	for ok := true; ok; ok = wait.For(n.life, stall.LookEvery) {
-		if stalled := lookForStall(n.disk.Reads(), writers, n.disk.Plodded(), n.disk.WaitingForRoom()); n.stalled.Swap(stalled) != stalled {
+		if stalled := lookForStall(&n.disk.Calls().Reads, writers, n.disk.Plodded(), n.disk.WaitingForRoom()); n.stalled.Swap(stalled) != stalled {
 			slog.Warn("the disk's state has changed", "stalled", stalled)
 		}
 	}
-	for {
-		select {
-		case <-n.closed:
-			return
-		case <-time.After(stall.LookEvery):
-			stall.Look(n.disk.WaitingForRoom(), &n.syncer.busy, n.disk.Reads(), n.disk.Changes())
+	defer watchCalls(n.disk.Calls())()
+	<-n.closed
+}
+
+// watchCalls ends the process if one call to the disk stalls, until stop has returned. It is for a start or a stop, when no worker runs.
+func watchCalls(calls *disk.Calls) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		for wait.For(ctx, stall.LookEvery) {
+			stall.Look(false, &calls.Reads, &calls.Changes)
 		}
-	}
+	})
+	return func() { cancel(); watching.Wait() }
 }
 
 // lookForStall forgives the writers if a slow sync has ended, since the commit that fills a memtable waits for several in a row.

@@ -14,10 +14,26 @@ import (
 type SpareStores struct {
 	tables map[uint64]*table
 	nodes  *nodeSet
+	strays *strays
 }
 
 // SpareStores is valid until the controller's next change.
-func (s *Controller) SpareStores() SpareStores { return SpareStores{s.tables.byID, s.nodes} }
+func (s *Controller) SpareStores() SpareStores { return SpareStores{s.tables.byID, s.nodes, s.strays} }
+
+// checkMap returns an error while the catalog may be an old copy, whose map lacks some of what a node holds.
+func (s SpareStores) checkMap(address string) error {
+	behind := s.nodes.byAddress[address] == nil || s.strays.checkAllKnown() != nil
+	for _, stray := range s.strays.byID {
+		behind = behind || slices.Contains(stray.hosts, address)
+	}
+	for _, t := range s.tables {
+		behind = behind || t.unsure
+	}
+	if behind {
+		return status.Error(codes.FailedPrecondition, "the catalog may not know all that this node holds")
+	}
+	return nil
+}
 
 // EarlierStoresUnneeded reports whether all that a node held before its present store is safe on other nodes.
 //
@@ -41,7 +57,7 @@ func (s SpareStores) EarlierStoresUnneeded(now time.Duration, present *wire.Iden
 			refilling = refilling || newcomer != nil
 		}
 	}
-	return refilling && s.nodes.warm(now)
+	return refilling && s.nodes.warm(now) && s.checkMap(present.Address) == nil
 }
 
 // ConfirmSpare returns nil if a node is down, and every partition that it may hold has a majority without it.
@@ -58,7 +74,7 @@ func (s SpareStores) ConfirmSpare(now time.Duration, address string) error {
 			}
 		}
 	}
-	return nil
+	return s.checkMap(address)
 }
 
 // hasMajority reports whether a partition's leader and most of its voters are up, on the stores that it names.

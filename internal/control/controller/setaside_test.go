@@ -124,3 +124,27 @@ func TestAStoreIsSpareOnlyWhileEveryPartitionHasAMajorityWithoutIt(t *testing.T)
 	w.hosts[other].down, w.hosts[other].id = false, &wire.Identity{Address: w.hosts[other].id.Address, Store: 8, Boot: 8}
 	want(false, "with a second node emptied")
 }
+
+func TestACatalogThatHasMissedATableSparesNoStoreUntilItHasCaughtUp(t *testing.T) {
+	for name, miss := range map[string]func(w *world){
+		"old": func(w *world) { w.missing(func() { w.activeTable("players", 1); setDown(true, w.hosts...) }) },
+		"empty": func(w *world) {
+			w.activeTable("players", 1)
+			setDown(true, w.hosts...)
+			w.goBack(map[string][]byte{})
+		},
+	} {
+		w := newWorld(t, 3)
+		miss(w)
+		for up := range 3 {
+			setDown(false, w.hosts[:up]...)
+			w.run(10 * time.Second)
+			if err := w.SpareStores().ConfirmSpare(w.clock, w.hosts[2].id.Address); (err == nil) != (up == 2) {
+				t.Errorf("on an %s catalog, with %d others up, the answer is %v", name, up, err)
+			}
+		}
+		if w.SpareStores().ConfirmSpare(w.clock, "unknown") == nil {
+			t.Errorf("an %s catalog spared a node that it has never heard of", name)
+		}
+	}
+}

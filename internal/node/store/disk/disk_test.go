@@ -289,10 +289,10 @@ func TestAReadThatHangsIsAStall(t *testing.T) {
 	stuck.Go(func() { e.Get(store.Items.Key(0)) })
 	func() {
 		defer hanging.Unlock()
-		await(t, "the stall to be seen", func() bool { return stall.Look(true, e.Reads()) })
+		await(t, "the stall to be seen", func() bool { return stall.Look(true, &e.Calls().Reads) })
 	}()
 	stuck.Wait()
-	await(t, "the stall to end", func() bool { return !stall.Look(true, e.Reads()) }) // Pebble's own reads were held up too
+	await(t, "the stall to end", func() bool { return !stall.Look(true, &e.Calls().Reads) }) // Pebble's own reads were held up too
 }
 
 type sizedFS struct {

@@ -28,11 +28,14 @@ const slowSync = 250 * time.Millisecond
 // Plodded reports whether a slow sync has ended since the last call: the disk is slow, but it answers.
 func (e *Engine) Plodded() bool { return e.plodded.Swap(false) }
 
-// Reads are the calls that open the store's files and read them.
-func (e *Engine) Reads() *stall.Calls { return &e.reads }
+// Calls counts a store's calls to the disk while they are under way. None of them includes a wait for room.
+type Calls struct {
+	Reads   stall.Calls // that list, open and read files
+	Changes stall.Calls // that create, write, sync, rename and remove them
+}
 
-// Changes are the calls that create, write, sync, rename and remove them.
-func (e *Engine) Changes() *stall.Calls { return &e.changes }
+// Calls returns those of the options, or else the store's own.
+func (e *Engine) Calls() *Calls { return e.options.Calls }
 
 var start = time.Now()
 
@@ -81,12 +84,13 @@ type readFile struct {
 }
 
 func (f readFile) Read(p []byte) (int, error) {
+	defer beginRead(f.engine).end()
 	n, err := f.File.Read(p)
 	return n, f.engine.noteRead(f.name, err)
 }
 
 func (f readFile) ReadAt(p []byte, offset int64) (int, error) {
-	defer f.engine.reads.End(f.engine.reads.Begin())
+	defer beginRead(f.engine).end()
 	n, err := f.File.ReadAt(p, offset)
 	return n, f.engine.noteRead(f.name, err)
 }
@@ -97,6 +101,6 @@ func (f readFile) Stat() (vfs.FileInfo, error) {
 }
 
 func (f readFile) Prefetch(offset, length int64) error {
-	defer f.engine.reads.End(f.engine.reads.Begin())
+	defer beginRead(f.engine).end()
 	return f.File.Prefetch(offset, length)
 }

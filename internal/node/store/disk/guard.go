@@ -21,18 +21,20 @@ type guardedFS struct {
 	engine *Engine
 }
 
-// A diskChange is one call that changes the disk, while it is under way.
-type diskChange struct {
+// A diskCall is one of [Calls].
+type diskCall struct {
 	calls *stall.Calls
 	era   uint32
 }
 
-func beginChange(e *Engine) diskChange {
+func beginRead(e *Engine) diskCall { return diskCall{&e.Calls().Reads, e.Calls().Reads.Begin()} }
+
+func beginChange(e *Engine) diskCall {
 	e.haltIfFailed()
-	return diskChange{&e.changes, e.changes.Begin()}
+	return diskCall{&e.Calls().Changes, e.Calls().Changes.Begin()}
 }
 
-func (c diskChange) end() { c.calls.End(c.era) }
+func (c diskCall) end() { c.calls.End(c.era) }
 
 func (g guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	switch h := &g.engine.history; {
@@ -83,8 +85,7 @@ func (g guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error
 	if strings.HasPrefix(filepath.Base(name), "OPTIONS-") {
 		return vfs.NewMemFile(nil), nil
 	}
-	reads := &g.engine.reads
-	defer reads.End(reads.Begin())
+	defer beginRead(g.engine).end()
 	file, err := g.FS.Open(name, options...)
 	if isBlob(name) && errors.Is(err, fs.ErrNotExist) { // Pebble would panic
 		g.engine.fail(fmt.Errorf("%w: %w", errDamaged, err))
@@ -99,11 +100,13 @@ func (g guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error
 }
 
 func (g guardedFS) List(dir string) ([]string, error) {
+	defer beginRead(g.engine).end()
 	names, err := g.FS.List(dir)
 	return names, g.engine.noteRead(dir, err)
 }
 
 func (g guardedFS) Stat(name string) (vfs.FileInfo, error) {
+	defer beginRead(g.engine).end()
 	info, err := g.FS.Stat(name)
 	return info, g.engine.noteRead(name, err)
 }

@@ -1,4 +1,4 @@
-# A snapshot that straddled the move to the ring could cost the store
+# D134: a snapshot that straddled the move to the ring could cost the store
 
 A review of the code suspected it. A unit test showed it; it was not tried on real processes.
 
