@@ -307,21 +307,15 @@ These pages number the promises as [the independent check](../experiments/README
 
 | | what happened | state |
 |---|---|---|
-| [D134](bug-d134-a-snapshot-across-the-move-to-the-ring.md) | A snapshot that straddled the move to the ring could cost the store | fixed |
-| [H85](bug-h85-a-quota.md) | Under a quota, no room is kept for deleting | open |
-| [H86](bug-h86-a-stall-during-a-start.md) | A node whose disk stalled as it started never exited | fixed |
 | [D100](bug-d100-empty-s3-listing.md) | one empty listing from S3 gets a whole backup called damaged | fixed |
 | [D101](bug-d101-deleted-backup-is-written-again.md) | an old catalog writes a deleted backup again, and nothing can delete it | fixed |
 | [D102](bug-d102-retries-refused-after-restore.md) | after a restore under the same name, retries get a 503 for ten minutes in place of their results | fixed |
 | [D103](bug-d103-valid-transaction-rejected-for-indexes.md) | a sound transaction of 3 MB was rejected for its table's indexes | fixed |
-| [D104](bug-d104-hashed-tokens-are-rejected.md) | one hashed token in 64 was rejected for good | fixed |
 | [D105](bug-d105-a-failed-listing.md) | control took a folder that it failed to list for an empty one | fixed |
 | [D106](bug-d106-a-member-that-skips-changes.md) | a damaged control process skipped every change, and later served an old catalog | fixed |
-| [D107](bug-d107-a-flipped-bit-in-the-log.md) | a flipped bit in control's log took the catalog back, or emptied it | fixed |
 | [D120](bug-d120-throttled-batch-is-stored.md) | a throttled batch was stored | fixed |
-| [D122](bug-d122-the-type-of-a-deleted-index.md) | a new index got its key's type from one that had been deleted | fixed |
+| [D121](bug-d121-a-transactions-own-id.md) | the reference promised that `X-Heatsink-Request-Id` covers a transaction | fixed |
 | [D123](bug-d123-replicatedz-passes-too-soon.md) | `/replicatedz` let the next zone go too soon | fixed |
-| [D124](bug-d124-schedule-deletes-set-being-restored.md) | a schedule can delete a set that another cluster is restoring | fixed |
 | [D125](bug-d125-set-deleted-during-restore.md) | a set can be deleted while another cluster restores it | fixed |
 | [D126](bug-d126-complete-set-lacks-a-table.md) | a complete set can lack a table that was made again during `backup-all` | fixed |
 | [D127](bug-d127-resumed-import-skips-verifying.md) | a resumed `import --from` can call a stale copy verified | fixed |
@@ -330,24 +324,30 @@ These pages number the promises as [the independent check](../experiments/README
 | [D130](bug-d130-wide-transaction-is-rejected.md) | a transaction with over 16,384 placeholders in all was rejected | fixed |
 | [D132](bug-d132-export-file-escapes-manifest.md) | an import doesn't check a file that has the name of a listed one, in another folder | fixed |
 | [D133](bug-d133-set-omits-a-table-not-taken-back.md) | after an old catalog and `declare-lost`, a schedule can delete every backup of a partly lost table | fixed |
+| [D134](bug-d134-a-snapshot-across-the-move-to-the-ring.md) | a snapshot that straddled the move to the ring could cost the store | fixed |
+| [D136](bug-d136-set-omits-a-wholly-lost-table.md) | a schedule deleted every backup of a table that was wholly lost | fixed |
 | [D92](bug-d92-a-failed-read-is-an-absent-item.md) | one failed read made an item absent, and the next write destroyed it | fixed |
 | [D93](bug-d93-a-write-past-a-hole.md) | after one failed write, a node wrote past the hole and then gave up its store | fixed |
 | [D94](bug-d94-an-unsynced-manifest.md) | a restart deleted files that the manifest on the disk still needed | fixed |
 | [D95](bug-d95-cancellation-recorded-in-part.md) | a cancellation was recorded only at the items that failed | fixed |
-| [D96](bug-d96-rejected-after-an-effect.md) | a call was rejected for one table, after its effect on another | fixed |
 | [D97](bug-d97-rejected-transaction-commits-later.md) | a transaction that was rejected as too large committed later | fixed |
 | [D98](bug-d98-unprojected-attributes.md) | a global index took attributes that it lacks for missing ones | fixed |
 | [D99](bug-d99-import-drops-protection-and-tags.md) | `import --from` drops deletion protection and tags if the target table exists | fixed |
+| [F61](bug-f61-keys-that-heat-up-slowly.md) | keys that heated up over six seconds got their neighbours refused | fixed |
+| [F66](bug-f66-steady-keys-whose-items-grow.md) | steady keys whose items grew got 42% of their neighbours' writes refused | fixed |
+| [F80](bug-f80-a-cut-made-a-transaction-pay-twice.md) | after a backup, a large transaction was throttled once at each router | fixed |
+| [F81](bug-f81-a-slow-election-after-a-one-way-cut.md) | an election after a one-way cut can take over 1.5 s | open |
 | [H51](bug-h51-a-first-write-and-a-deleted-index.md) | deleting a global index crashed a partition's nodes, at every restart | fixed |
 | [H52 in control](bug-h52-control-and-a-passing-fault.md) | a failed read passed for damage | fixed |
 | [H52](bug-h52-flaky-reads-cost-the-store.md) | a spell of failing reads made nodes give up intact stores | fixed |
 | [H53](bug-h53-large-transact-get-breaks-link.md) | a transaction on very large items made a message that no link carries | fixed |
 | [H54](bug-h54-transactions-on-stored-items-never-finish.md) | a transaction on stored items was never served | fixed |
-| [H55](bug-h55-large-transaction-voids-itself.md) | a transaction of 480 KB voided itself at every attempt | fixed |
 | [H62](bug-h62-no-inodes.md) | with no inodes left, deleting freed nothing and a restart hung | fixed |
 | [H66](bug-h66-a-stop-on-a-stalled-disk.md) | a node that was told to stop on a stalled disk never exited | fixed |
 | [H67](bug-h67-a-failed-read-in-a-rewrite.md) | a failed read in the rewrite of a blob file panicked the node | fixed |
 | [H69](bug-h69-no-hard-links.md) | without hard links a node was never refilled, and no log said why | fixed |
+| [H83](bug-h83-set-stuck-publishing.md) | a backup whose file is lost just before it is published holds up its set for good | fixed |
+| [H85](bug-h85-a-quota.md) | under a quota, no room is kept for deleting | open |
 | [K1](bug-k1-half-a-transaction-in-a-backup.md) | a backup held half of a transaction | fixed |
 | [K15](bug-k15-retry-without-id-applies-twice.md) | a retry with no request ID applied twice | fixed |
 | [S13](bug-s13-invalid-expressions.md) | invalid expressions took a router's memory and lanes | fixed |
@@ -362,31 +362,38 @@ These pages number the promises as [the independent check](../experiments/README
 | [K13](bug-k13-no-command-recovers-a-partition-from.md) | no command recovers a partition from its one surviving replica | open |
 | [K7](bug-k7-items-expire-early-if-most-machines.md) | items expire early if most machines reboot with their clocks ahead while the routers are down | open |
 | [K10](bug-k10-a-node-doesnt-notice-a-data.md) | a node doesn't notice a data file that was swapped for a valid one of the same size | open |
+| [D107](bug-d107-a-flipped-bit-in-the-log.md) | a flipped bit at the very end of a lone control process's log can pass for a torn write | **partly open** |
+| [D124](bug-d124-schedule-deletes-set-being-restored.md) | a backup can be deleted under another cluster's restore, until that has written its notice to the store | **partly open** |
 | [K12](bug-k12-a-schedule-can-delete-the-sets.md) | a schedule can delete the sets of a cluster whose control folders were copied | open |
 | [K11](bug-k11-an-import-that-is-begun-afresh.md) | an import that is begun afresh can be overwritten by a late batch of the stopped one | open |
 | [K16](bug-k16-repeated-first-attempt-throttled-but-stored.md) | a proxy's repeat of an SDK's first attempt can be throttled, though the write is stored | open |
 | [K18](bug-k18-unprocessed-item-is-written.md) | an item that a batch returned as unprocessed can be written | open |
+| [D96](bug-d96-rejected-after-an-effect.md) | a write that was rejected for a missing table can still apply | **partly open** |
 | [K21](bug-k21-token-on-other-items-runs-again.md) | a token that is reused on wholly other items runs a second transaction | open |
 | [K32](bug-k32-a-very-late-attempt-can-apply.md) | a very late attempt can apply twice | open |
 | [K19](bug-k19-a-retry-can-apply-twice-across.md) | a retry can apply twice across the upgrade from 0.2 | open |
+| [D135](bug-d135-retry-after-restore-through-another-name.md) | a retry can apply twice after a chain of three restores within minutes | **partly open** |
 | [K14](bug-k14-an-old-catalog-can-briefly-show.md) | an old catalog can briefly show old tags, or a deleted table | open |
 | [K20](bug-k20-strong-scan-gets-an-old-page.md) | a strong `Scan` can get an old page if its client reuses an invocation ID | open |
 | [K22](bug-k22-botos-resume-token-can-repeat-items.md) | boto's resume token can repeat items if the data changes | open |
+| [D104](bug-d104-hashed-tokens-are-rejected.md) | one token in 70,000 that is made by hashing is rejected for good | **partly open** |
+| [D122](bug-d122-the-type-of-a-deleted-index.md) | a new index can take its key's type from one that another client deletes at that instant | **partly open** |
 | [D131](bug-d131-repeated-delete-table-is-dated-1970.md) | a repeated `DeleteTable` describes a table of 1970, with no keys | open |
 | [H58](bug-h58-node-cut-from-control-keeps-leading.md) | a node that is cut off from control keeps leading | open |
+| [H55](bug-h55-large-transaction-voids-itself.md) | a large transaction can keep failing while others write or strongly read its items | **partly open** |
 | [H56](bug-h56-one-cut-link-stalls-index.md) | one cut link stops a global index, and then its table's writes | open |
 | [H57](bug-h57-lock-outlives-router-across-one-cut-link.md) | one cut link keeps a dead router's lock | open |
 | [H59](bug-h59-node-cut-from-peers-is-never-replaced.md) | a node that its peers can't reach is never replaced, and stops other repairs | open |
 | [H60](bug-h60-one-control-process-empties-a-healthy-zone.md) | a control process that can't reach a healthy zone empties it | open |
 | [H61](bug-h61-slow-reads-keep-the-lead.md) | a node whose disk reads slowly keeps leading, and refuses most requests | open |
 | [H68](bug-h68-stalled-control-keeps-the-lead.md) | a stalled disk under the elected control process can stop control for 32 s or more | open |
+| [H86](bug-h86-a-stall-during-a-start.md) | a node's start can hang on a stalled disk, in a few of its calls | **partly open** |
 | [K30](bug-k30-control-cant-recover-from-a-power.md) | control can't recover from a power cut while its best log is on a full disk | open |
 | [H80](bug-h80-full-store-cannot-be-freed.md) | a full store of backups can't be freed while a set is under way | open |
-| [H83](bug-h83-set-stuck-publishing.md) | a backup whose file is lost just before it is published holds up its set for good | open |
 | [H63](bug-h63-restore-stuck-after-lost-catalog.md) | a restore that an old catalog has missed never resumes, and `status` shows nothing | open |
 | [K31](bug-k31-a-creation-that-an-old-catalog.md) | a creation that an old catalog cuts short stays stuck too | open |
 | [H64](bug-h64-restore-all-hangs-on-a-limit.md) | `restore-all` retries a permanent rejection without end | open |
-| [H82](bug-h82-run case-undeletable.md) | a large item that has gained entries in many local indexes can't be deleted | open |
+| [H82](bug-h82-run case-undeletable.md) | a large item that has gained entries in many local indexes can't be deleted | **partly open** |
 | [H65](bug-h65-index-backlogs-take-memory.md) | lagging global indexes can take gigabytes of a node's memory | open |
 | [K28](bug-k28-a-partition-without-a-majority-keeps.md) | a partition without a majority keeps its transactions' items locked in healthy ones | open |
 | [K23](bug-k23-after-a-reboot-a-majority-with.md) | after a reboot, a majority with intact disks can wait for the others | open |
@@ -406,6 +413,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [F62](bug-f62-expiry-spends-index-budget.md) | expiry can spend a global index's budget, so that writes are refused for minutes | open |
 | [F63](bug-f63-conflict-comes-early-after-a-routers-pause.md) | after a router's pause, transactions are cancelled for conflicts without their wait | open |
 | [F65](bug-f65-dearest-page-starves-on-a-tiny-budget.md) | on a tiny budget, a large page can be throttled for over a minute | open |
+| [H84](bug-h84-old-rows-outgrow-a-link.md) | a transaction on over 16 MiB of items in one partition can be throttled during a backup | **partly open** |
 | [F64](bug-f64-expiry-rests-too-long.md) | after large items have expired, expiry can rest for two minutes | open |
 
 **Tools**

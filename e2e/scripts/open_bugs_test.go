@@ -127,12 +127,6 @@ func TestAFullStoreOfBackupsCanBeFreed(t *testing.T) {
 	}
 }
 
-func TestNoBackupIsStuckPublishing(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H83", shown) {
-		play(t, "operator/set_stuck_publishing.py")
-	}
-}
-
 func TestARestoreResumesAfterALostCatalog(t *testing.T) {
 	if !knownbug.FailsSlowly(t, "H63", shown) {
 		play(t, "bugs/ops/restore-stuck-after-lost-catalog/run")
