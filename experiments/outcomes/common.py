@@ -45,11 +45,15 @@ def upgrade(c, members):
         assert ready(p), p["name"]
 
 
+def command(c, *words):
+    return subprocess.run([NEW, *words, "--endpoints", c.routers[0]["address"], "--access-key", KEY],
+                          env={**os.environ, "HEATSINK_SECRET_KEY": SECRET}, capture_output=True, text=True)
+
+
 def finish(c, patience=30):
     until = time.time() + patience
     while True:
-        r = subprocess.run([NEW, "upgrade", "--finish", "--endpoints", c.routers[0]["address"], "--access-key", KEY],
-                           env={**os.environ, "HEATSINK_SECRET_KEY": SECRET}, capture_output=True, text=True)
+        r = command(c, "upgrade", "--finish")
         if r.returncode == 0:
             return r.stdout
         if time.time() > until:

@@ -12,6 +12,9 @@ def case(control):
         c.get("players", "k0", 0), c.get("players", "k0", 1)
         c.signal(straggler, signal.SIGSTOP)
         began = time.time()
+        while not control and command(c, "remove", straggler["address"]).returncode:  # as "upgrade --finish" advises
+            assert time.time() < began + 100
+            time.sleep(1)
         print(finish(c, 100), f"after {time.time() - began:.0f} s")
         time.sleep(1)
         buy = [add("players", "k0", -10, ConditionExpression="attribute_not_exists(pk)"), add("players", "k1", 10)]
