@@ -1,6 +1,6 @@
 """Repeats transactions and batches through two routers while things go wrong, and judges the record with check.py.
 
-Arguments, in any mix: kills, reshapes, tables (one is deleted and made again), backups, upgrade (from $OLD_BIN)."""
+Arguments, in any mix: kills, reshapes, tables (one is deleted and made again), backups, large (items), upgrade (from $OLD_BIN)."""
 import collections, itertools, random
 from common import *
 from check import check, decided, denied
@@ -41,9 +41,11 @@ def action(key, name):
         common["ConditionExpression"], values[":no"] = "g <> :no", S(random.choice("abc"))
     if dice < .1:
         return {"ConditionCheck": {**common, "ExpressionAttributeValues": values}}
+    pad = "large" in sys.argv and random.random() < .15  # which makes routers ask for prices
+    values.update({":p": S("x" * 9000)} if pad else {})
     values.update({":e": {"L": []}, ":me": {"L": [S(name)]}, ":g": S(random.choice("abc"))})
     return {"Update": {**common, "ExpressionAttributeValues": values, "ExpressionAttributeNames": {"#l": "log"},
-                       "UpdateExpression": "SET #l = list_append(if_not_exists(#l, :e), :me), g = :g" + ", h = nowhere" * (dice > .98)}}
+                       "UpdateExpression": "SET #l = list_append(if_not_exists(#l, :e), :me), g = :g" + ", h = nowhere" * (dice > .98) + ", filler = :p" * pad}}
 
 
 def new_call():
