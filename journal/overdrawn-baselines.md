@@ -22,10 +22,12 @@ These are the requests of bystanders that were refused in the scorecard's 42 sha
 | Their baselines are only set aside, for as long as they don't fit | 1,455 |
 | The same, but they are blamed at once only if they are most of the demand, and otherwise after 2 s | 113 |
 | The same, if the other keys count as a crowd only from 1.25 times the limit (13 shapes, which refused 30 before) | 245 |
-| **The fourth, with unchanged keys given the room before those that have grown** | see below |
+| The fourth, with unchanged keys given the room before those that have grown | not played |
+| **The same, but an unchanged key is overdrawn only after a cut in the limit** | see below |
 
 - **Forgetting fails** because every surge passes through a moment in which the other keys fit the limit, and the steady ones no longer do. A mistake made then lasts until the surge ends.
-- **The fourth option changed no cell of the scorecard, and was still wrong.** A fixed seed of the tournament's openings failed, and then 11 of 30 more with warm or slowly heating keys. Dozens of those keys have baselines, so an equal share was under 10 units a second, and steady bystanders were overdrawn with them. With the last option, none of 30 seeds of the two openings that had failed did.
+- **The fourth option changed no cell of the scorecard, and was still wrong.** A fixed seed of the tournament's openings failed, and then 11 of 30 more with warm or slowly heating keys. Dozens of those keys have baselines, so an equal share was under 10 units a second, and steady bystanders were overdrawn with them. With the fifth option, none of 30 seeds of the two openings that had failed did.
+- **The fifth was wrong too**, as an independent tester showed on real processes. Where steady keys were a third or more of the traffic, a surge's keys took all the room before they had proved hot, and up to 12% of the steady keys' writes were refused. 0.3 refused none. No shape of the scorecard has so many steady keys. So a baseline now also records what a visit costs, and a key must itself have grown to be blamed (`TestASurgeOverdrawsNoKeyThatIsUnchanged`).
 - **Waiting 2 s is too long after a cut in the budget.** Up to 185 requests were refused meanwhile. A leader knows of the cut, so it doesn't wait then.
 - **A player can have a baseline**, from a few chance returns. So it takes more than seven visits, or a run that would make a key hot, to be counted among the steady keys.
 - **Adding up at the budget's pool** would be more exact than holding each node to its slice. It needs a new field in two messages, and so wouldn't work beside 0.3 (reasoned). In its place, an overdrawn key stays ahead of hot ones, which makes a node's mistake cheap.

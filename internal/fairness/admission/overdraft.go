@@ -22,7 +22,7 @@ func (l *live) auditBaselines(now time.Duration, led []*partition, byHash *keysp
 func (l *live) auditBudget(now time.Duration, kind heat.Kind, led []*partition, byHash *keyspace.Map[*partition]) {
 	account, pressure := &l.accounts[kind], &l.pressure[kind]
 	if pressure.calm(now) || account.Level(now) >= heat.HotWatermark {
-		pressure.auditor = heat.Auditor{}
+		pressure.endAudits(now)
 		return
 	}
 	var census heat.Census
@@ -36,13 +36,13 @@ func (l *live) auditBudget(now time.Duration, kind heat.Kind, led []*partition, 
 	}
 	outage := now-l.waiting.backlogAt <= patience || now < l.impairedUntil[kind] || account.Unsaved > 0
 	overloaded := account.Excess().Present(now) || census.Unchecked() > account.Terms.Budget
-	pressure.auditor.Audit(now, &census, heat.Shortage{Rate: account.Slice, Passing: outage && !overloaded, Lowered: now < pressure.loweredUntil})
+	pressure.auditor.Audit(now, &census, heat.Shortage{Rate: account.Slice, Passing: outage && !overloaded, Lowered: pressure.lowered != 0})
 }
 
 // auditCeiling sees all that is asked of its limit. So if that fits, something else has emptied the ceiling.
 func (p *partition) auditCeiling(now time.Duration, keys *heat.Tracker) {
 	if p.pressure.calm(now) || p.ceiling.Level(now) >= heat.HotWatermark {
-		p.pressure.auditor = heat.Auditor{}
+		p.pressure.endAudits(now)
 		return
 	}
 	var census heat.Census
@@ -54,19 +54,27 @@ func (p *partition) auditCeiling(now time.Duration, keys *heat.Tracker) {
 	}
 	ceiling := p.ceiling.Rate()
 	overloaded := p.ceiling.Excess().Present(now) || census.Unchecked() > ceiling
-	p.pressure.auditor.Audit(now, &census, heat.Shortage{Rate: ceiling, Passing: !overloaded, Lowered: now < p.pressure.loweredUntil})
+	p.pressure.auditor.Audit(now, &census, heat.Shortage{Rate: ceiling, Passing: !overloaded, Lowered: p.pressure.lowered != 0})
+}
+
+// endAudits takes the news that the limit has room. A cut in its rate is forgotten once it has since been calm for a while.
+func (p *pressure) endAudits(now time.Duration) {
+	p.auditor = heat.Auditor{}
+	if now-max(p.lowered, p.felt, p.refused) > patience {
+		p.lowered = 0
+	}
 }
 
 // noteLowered takes settings that are about to replace the table's.
 func (l *live) noteLowered(now time.Duration, s *wire.Settings, led []*partition) {
 	for kind, rate := range [heat.Kinds]uint64{s.ReadBudget, s.WriteBudget} {
 		if float64(rate) < l.terms[kind].Budget {
-			l.pressure[kind].loweredUntil = now + patience
+			l.pressure[kind].lowered = now
 		}
 	}
 	for _, p := range led {
 		if float64(s.Ceiling) < p.ceiling.Rate() {
-			p.pressure.loweredUntil = now + patience
+			p.pressure.lowered = now
 		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 
 // A baseline says that a key comes no more often than it did. It doesn't say that there is still room for the key: its visits may
 // have grown longer, its items dearer, or the limit smaller. So while a limit is short, what baselines excuse is added up in units.
-// If that doesn't fit beside the other keys, those that ask for more than an equal share of the room are overdrawn, and lose their excuse.
+// If that doesn't fit beside the other keys, those that are to blame and ask for more than an equal share are overdrawn, and lose their excuse.
 // journal/overdrawn-baselines.md has the simpler rules that failed.
 
 const (
@@ -20,6 +20,8 @@ const (
 	crowdRatio = 3
 	// A player who has happened to return a few times has a baseline too, but not one of more than steadyVisits.
 	steadyVisits = 7
+	// growthMargin is about four standard deviations of the root of a fading count.
+	growthMargin = 1.5
 )
 
 // A Census is what the keys of one node ask of one limit, in units a second.
@@ -64,7 +66,7 @@ func (c *Census) Unchecked() float64 { return c.allExcused + c.others }
 type Shortage struct {
 	Rate    float64 // this node's part of the limit, in units a second
 	Passing bool    // an outage may be the cause, and nothing shows that too much is asked
-	Lowered bool    // a moment ago, so there is no surge to wait for
+	Lowered bool    // and the keys have yet to be seen to fit the new rate
 }
 
 // An Auditor decides whether the keys that baselines excuse are why one limit is short. Replace it with a zero one when the limit has room.
@@ -88,30 +90,24 @@ func (a *Auditor) Audit(now time.Duration, c *Census, s Shortage) {
 		return
 	}
 	if c.entrenched > rest || !crowd && (c.overdrawn || s.Lowered || a.misfits >= lastingAudits) {
-		c.divide(now, room)
+		c.divide(now, room, s.Lowered)
 	}
 }
 
-// divide marks the excused keys that ask for more than an equal share of the room. Here history breaks the tie:
-// a key that has clearly grown shares the room with all of them, and any other only with those that are unchanged.
-func (c *Census) divide(now time.Duration, room float64) {
+// divide marks the keys that have grown, and ask for more than an equal share of the room.
+//
+// The others did fit, and are not to pay for what has been added since. Only a cut in the limit makes them share the room, and then just with each other.
+func (c *Census) divide(now time.Duration, room float64, lowered bool) {
 	var all, unchanged []float64
 	for _, k := range c.excused {
 		all = append(all, k.demand)
-		if k.keepsToBaseline(now) && !k.grown() {
+		if !k.grown() {
 			unchanged = append(unchanged, k.demand)
 		}
 	}
 	amongAll, amongUnchanged := equalShare(room, all), equalShare(room, unchanged)
-	asOneMore := equalShare(room, append(unchanged, math.Inf(1)))
 	for _, k := range c.excused {
-		share := asOneMore
-		if k.grown() {
-			share = amongAll
-		} else if k.keepsToBaseline(now) {
-			share = amongUnchanged
-		}
-		if k.demand > share {
+		if k.grown() && k.demand > amongAll || lowered && k.demand > amongUnchanged {
 			k.visits.overdrawnUntil = now + acquittal
 		}
 	}
@@ -133,8 +129,17 @@ func (k *Key) keepsToBaseline(now time.Duration) bool {
 	return k.visits.unusual() == 0 && k.visits.excusedEvidence(now) < leastMild*suspicion
 }
 
-// grown reports whether it is clearly past its baseline. Requests that come fast enough run together, and make no more visits.
-func (k *Key) grown() bool { return k.visits.unusual() > 1 || k.Rushes() }
+// grown reports whether it is clearly past its baseline, in visits or in units. Neither dearer items nor requests that run together make more visits.
+func (k *Key) grown() bool {
+	v := &k.visits
+	lately := (k.Demand(Read) + k.Demand(Write)) * recent.Seconds()
+	return v.unusual() > 1 || v.exceeds(lately, recent) || v.exceeds(k.asked, memory)
+}
+
+// exceeds reports whether its usual visits would hardly ask for so many units in that time.
+func (v *visits) exceeds(units float64, in time.Duration) bool {
+	return v.cost.usual > 0 && math.Sqrt(units/v.cost.usual) > math.Sqrt(v.expected()*in.Seconds())+growthMargin
+}
 
 // entrenched reports whether an excused key is likely to stay so: it keeps to its baseline, or has long been asking for much without turning hot.
 // The other excused keys may be a surge's, whose visits are about to give them away.

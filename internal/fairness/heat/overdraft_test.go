@@ -7,18 +7,19 @@ import (
 
 const modestKey, heavyKey = 7, 8
 
-// twoSteadyKeys have each come ten times a second for ten seconds of calm.
-func twoSteadyKeys() *scene {
+// twoSteadyKeys have each come ten times a second for ten seconds of calm. For one more, the heavy key's items have cost so many units.
+func twoSteadyKeys(units uint32) *scene {
 	s := newScene()
-	s.keepSteady(10*time.Second, true)
+	s.keepSteady(10*time.Second, 1, true)
+	s.keepSteady(time.Second, units, false)
 	return s
 }
 
-func (s *scene) keepSteady(d time.Duration, calm bool) {
+func (s *scene) keepSteady(d time.Duration, units uint32, calm bool) {
 	for end := s.now + d; s.now < end; {
 		s.now += 100 * time.Millisecond
 		s.offer(Offer{Hash: modestKey, Calm: calm})
-		s.offer(Offer{Hash: heavyKey, Calm: calm})
+		s.offer(Offer{Hash: heavyKey, Kind: Write, Units: units, Calm: calm})
 	}
 }
 
@@ -37,18 +38,20 @@ func TestWhenASteadyKeyIsOverdrawn(t *testing.T) {
 	const never = 0
 	for _, c := range []struct {
 		name          string
+		units         uint32
 		heavy, others float64
 		shortage      Shortage
 		atAudit       int
 	}{
-		{"all fit", 40, 30, Shortage{Rate: 100}, never},
-		{"it is most of the demand", 200, 30, Shortage{Rate: 100}, 1},
-		{"the others fit, but not beside it", 45, 65, Shortage{Rate: 100}, lastingAudits},
-		{"the same, as the limit falls", 45, 65, Shortage{Rate: 100, Lowered: true}, 1},
-		{"a crowd is to blame", 45, 250, Shortage{Rate: 100}, never},
-		{"an outage may be", 200, 30, Shortage{Rate: 100, Passing: true}, never},
+		{"all fit", 4, 40, 30, Shortage{Rate: 100}, never},
+		{"it has grown to most of the demand", 8, 200, 30, Shortage{Rate: 100}, 1},
+		{"the others fit, but not beside it", 4, 45, 65, Shortage{Rate: 100}, lastingAudits},
+		{"it is unchanged, so others have added the excess", 1, 60, 55, Shortage{Rate: 100}, never},
+		{"it is unchanged, but the limit has fallen", 1, 45, 65, Shortage{Rate: 100, Lowered: true}, 1},
+		{"a crowd is to blame", 4, 45, 250, Shortage{Rate: 100}, never},
+		{"an outage may be", 8, 200, 30, Shortage{Rate: 100, Passing: true}, never},
 	} {
-		s, at := twoSteadyKeys(), never
+		s, at := twoSteadyKeys(c.units), never
 		var a Auditor
 		for n := 1; n <= 3*lastingAudits && at == never; n++ {
 			s.audit(&a, c.heavy, c.others, c.shortage)
@@ -63,12 +66,12 @@ func TestWhenASteadyKeyIsOverdrawn(t *testing.T) {
 }
 
 func TestAnOverdrawnKeyRanksBetweenMildAndHotOnesUntilItsBaselineHoldsAgain(t *testing.T) {
-	s := twoSteadyKeys()
+	s := twoSteadyKeys(8)
 	s.audit(new(Auditor), 200, 30, Shortage{Rate: 100})
 	if class := s.classOf(heavyKey); class.Budget <= mostMild*HotWatermark || class.Budget >= HotWatermark {
 		t.Errorf("overdrawn, it is %+v", class)
 	}
-	s.keepSteady(acquittal, false)
+	s.keepSteady(acquittal, 1, false)
 	if class := s.classOf(heavyKey); class.Hot || class.Suspect() {
 		t.Errorf("afterwards it is %+v", class)
 	}

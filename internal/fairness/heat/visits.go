@@ -54,6 +54,7 @@ type visits struct {
 	past, latest span
 	watched      time.Duration // see Offer; as of when it last learned
 
+	cost           visitCost
 	overdrawnUntil time.Duration
 }
 
@@ -62,6 +63,19 @@ type span struct{ visits, seconds float64 }
 
 func (s span) plus(t span) span     { return span{s.visits + t.visits, s.seconds + t.seconds} }
 func (s span) times(f float64) span { return span{s.visits * f, s.seconds * f} }
+
+// A visitCost is the units that a key's visits ask for.
+type visitCost struct {
+	latest float64
+	usual  float64 // the mean while its baseline was learned; zero if that was on another node
+	visits float64 // that the mean covers
+}
+
+// learn takes the latest cost as that of n visits, and keeps a mean of at most so many.
+func (c *visitCost) learn(n, most float64) {
+	c.visits = max(n, min(c.visits+n, most))
+	c.usual += (c.latest - n*c.usual) / c.visits
+}
 
 // add counts a request, and those that routers shed in its place. It is dated by when it arose, so a
 // backlog that arrives all at once says of each key just what its requests would have said one by one.
@@ -95,9 +109,10 @@ func (v *visits) add(now time.Duration, o Offer) {
 	unseen := o.Heat > 0 && since > o.Watched
 	if v.calm && since > 0 && !unseen {
 		v.learn(n, since)
+		v.cost.learn(n, v.past.visits+v.latest.visits)
 		v.watched = o.Watched
 	}
-	v.visited, v.calm = now, o.Calm
+	v.visited, v.calm, v.cost.latest = now, o.Calm, 0
 }
 
 // isRetry reports whether the nth request of the latest visit is likely to be another attempt at one that was refused.

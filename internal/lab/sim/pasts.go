@@ -36,14 +36,16 @@ func steadyMatches(keys int) Scenario {
 func growingItems(keys int) Scenario {
 	s := steadyMatches(keys)
 	traffic := s.Traffic
-	s.Script = func(seed uint64) []Request {
-		script := traffic.Arrivals(seed)
-		for i, r := range script {
-			if r.Class == Hot && r.At >= traffic.SurgeAt {
-				script[i].Units = 8
-			}
-		}
-		return script
-	}
+	s.Script = func(seed uint64) []Request { return grow(traffic, seed) }
 	return s
+}
+
+func grow(t Traffic, seed uint64) []Request {
+	script := t.Arrivals(seed)
+	for i, r := range script {
+		if r.Class == Hot && r.At >= t.SurgeAt {
+			script[i].Units = 8
+		}
+	}
+	return script
 }

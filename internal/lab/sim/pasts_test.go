@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"heatsink/internal/lab/knownbug"
 )
 
 // fallingBudget leaves them this share of their budget.
@@ -53,5 +55,43 @@ func TestSteadyKeysKeepTheirBaselinesBesideKeysThatOutgrowTheirs(t *testing.T) {
 	t.Parallel()
 	for _, n := range []uint64{72, 142} {
 		t.Run(fmt.Sprint(n), func(t *testing.T) { runAll(t, firstOpeningSeed+n, 1) })
+	}
+}
+
+// Steady keys are over half of the calm traffic here, and that fills most of the limit. They haven't changed, so the surge's keys must pay.
+func TestASurgeOverdrawsNoKeyThatIsUnchanged(t *testing.T) {
+	t.Parallel()
+	steady := func(_ *Scenario, t *Traffic) {
+		t.Cold, t.Joiners, t.JoinRate, t.SurgeAt, t.Duration = 60, 10, 12, 12*second, 18*second+t.Ramp
+	}
+	for _, shape := range []Opening{
+		shapeOf("sudden", heatingKeys(100, 0), steady, atTheCeiling),
+		shapeOf("in 6 s", heatingKeys(100, 6*second), steady, onOneNode),
+		shapeOf("in 20 s", heatingKeys(30, 20*second), steady),
+	} {
+		shape.Seed = 1
+		if b := Observe(shape.Scenario).Bystanders(Steady); b.Requests == 0 || b.Refused > 0 {
+			t.Errorf("%s: the steady keys: %+v", shape.Name, b)
+		}
+	}
+}
+
+func TestKeysWithAPastGetNoPlayerRefusedInACrowd(t *testing.T) {
+	if knownbug.Fails(t, "F82", `of players were refused`) {
+		return
+	}
+	besideACrowd := growingItems(3)
+	matches, crowd := besideACrowd.Traffic, Traffic{Duration: 27 * second, Writes: 1, SurgeAt: 15 * second, Hot: 900, HotKeys: 200}
+	matches.Hot = 40
+	besideACrowd.Script = func(seed uint64) []Request { return append(grow(matches, seed), crowd.Arrivals(^seed)...) }
+	for _, shape := range []Opening{
+		shapeOf("a hundred keys heat up", heatingKeys(100, 20*second), onOneNode),
+		shapeOf("the items of slow keys grow", growingItems(200), onOneNode),
+		shapeOf("items grow as a surge begins", besideACrowd, onOneNode),
+	} {
+		shape.Seed = 1
+		if b := Observe(shape.Scenario).Bystanders(); b.Refused > 0 {
+			t.Errorf("%s: %d of %d requests of players were refused", shape.Name, b.Refused, b.Requests)
+		}
 	}
 }
