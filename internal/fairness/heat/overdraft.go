@@ -20,8 +20,10 @@ const (
 	crowdRatio = 3
 	// A player who has happened to return a few times has a baseline too, but not one of more than steadyVisits.
 	steadyVisits = 7
-	// growthMargin is about four standard deviations of the root of a fading count.
-	growthMargin = 1.5
+	// growthMargin is over three standard deviations of the root of a fading count.
+	growthMargin = 1.2
+	// A baseline of under settledSeconds may be the foot of a ramp.
+	settledSeconds = 3
 )
 
 // A Census is what the keys of one node ask of one limit, in units a second.
@@ -129,16 +131,26 @@ func (k *Key) keepsToBaseline(now time.Duration) bool {
 	return k.visits.unusual() == 0 && k.visits.excusedEvidence(now) < leastMild*suspicion
 }
 
-// grown reports whether it is clearly past its baseline, in visits or in units. Neither dearer items nor requests that run together make more visits.
+// grown reports whether its baseline has only just begun, or it is clearly past that, in visits or in units.
+// Neither dearer items nor requests that run together make more visits.
 func (k *Key) grown() bool {
-	v := &k.visits
+	v, margin := &k.visits, growthMargin
+	if k.Rushes() { // its visits follow each other closely, so their count varies less
+		margin /= 2
+	}
 	lately := (k.Demand(Read) + k.Demand(Write)) * recent.Seconds()
-	return v.unusual() > 1 || v.exceeds(lately, recent) || v.exceeds(k.asked, memory)
+	return v.past.seconds < settledSeconds || v.unusual() > 1 || v.growth(lately, recent) > margin || v.growth(k.asked, memory) > margin
 }
 
-// exceeds reports whether its usual visits would hardly ask for so many units in that time.
-func (v *visits) exceeds(units float64, in time.Duration) bool {
-	return v.cost.usual > 0 && math.Sqrt(units/v.cost.usual) > math.Sqrt(v.expected()*in.Seconds())+growthMargin
+// growth compares so many units with what its usual visits would ask for in that time, as the difference between the roots of two counts.
+// Both are counted in lumps, which are larger for a key whose costs vary.
+func (v *visits) growth(units float64, in time.Duration) float64 {
+	c := v.cost
+	if c.usual <= 0 {
+		return 0
+	}
+	lump := max(c.usual, c.square/c.usual)
+	return math.Sqrt(units/lump) - math.Sqrt(v.expected()*in.Seconds()*c.usual/lump)
 }
 
 // entrenched reports whether an excused key is likely to stay so: it keeps to its baseline, or has long been asking for much without turning hot.

@@ -32,7 +32,7 @@ func (s *scene) audit(a *Auditor, heavy, others float64, shortage Shortage) {
 	a.Audit(s.now, &c, shortage)
 }
 
-func (s *scene) classOf(hash uint64) Class { return s.Classify(s.now, s.Find(hash), Read, 1, s.now) }
+func (s *scene) classOf(hash uint64) Class { return s.Classify(s.now, s.Find(hash), Write, 1, s.now) }
 
 func TestWhenASteadyKeyIsOverdrawn(t *testing.T) {
 	const never = 0

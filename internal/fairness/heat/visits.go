@@ -68,13 +68,15 @@ func (s span) times(f float64) span { return span{s.visits * f, s.seconds * f} }
 type visitCost struct {
 	latest float64
 	usual  float64 // the mean while its baseline was learned; zero if that was on another node
-	visits float64 // that the mean covers
+	square float64 // the mean of the squares, likewise
+	visits float64 // that the means cover
 }
 
 // learn takes the latest cost as that of n visits, and keeps a mean of at most so many.
 func (c *visitCost) learn(n, most float64) {
 	c.visits = max(n, min(c.visits+n, most))
 	c.usual += (c.latest - n*c.usual) / c.visits
+	c.square += (c.latest*c.latest/n - n*c.square) / c.visits
 }
 
 // add counts a request, and those that routers shed in its place. It is dated by when it arose, so a

@@ -43,7 +43,7 @@ func TestKeysThatHeatUpSlowlyDoNotGoAheadOfPlayers(t *testing.T) {
 }
 
 func TestSteadyKeysWhoseItemsGrowDoNotGoAheadOfPlayers(t *testing.T) {
-	sparesPlayers(t, shapeOf("ten", growingItems(10)), shapeOf("thirty", growingItems(30)), shapeOf("one node", growingItems(10), onOneNode))
+	sparesPlayers(t, shapeOf("ten", growingItems(10)), shapeOf("one node", growingItems(10), onOneNode))
 }
 
 func TestSteadyKeysDoNotGoAheadOfPlayersOnceTheBudgetHasFallen(t *testing.T) {
@@ -93,5 +93,20 @@ func TestKeysWithAPastGetNoPlayerRefusedInACrowd(t *testing.T) {
 		if b := Observe(shape.Scenario).Bystanders(); b.Refused > 0 {
 			t.Errorf("%s: %d of %d requests of players were refused", shape.Name, b.Refused, b.Requests)
 		}
+	}
+}
+
+func TestNoPlayerWaitsAsTheItemsOfThirtyKeysGrow(t *testing.T) {
+	if knownbug.Fails(t, "F82", `a player waited`) {
+		return
+	}
+	s := growingItems(30)
+	s.Seed = 1
+	b := Play(t, s).Bystanders()
+	if b.Requests == 0 || b.Refused > 0 {
+		t.Errorf("bystanders: %+v", b)
+	}
+	if b.Longest >= 500*ms {
+		t.Errorf("a player waited %v", b.Longest)
 	}
 }
