@@ -35,3 +35,5 @@ We logged each wait of over 250 ms. The reasoned cause was only part of it.
 | A busy key waits only 200 ms for a budget that has been short for 6 s | 30, 74, 56, 36 | None in those shapes. But it would refuse steady keys that use 95% of a budget, or that meet a hitch in a long surge (reasoned) |
 
 The test allows 7. Neither was kept, and the second is in [`experiments/ranking`](../experiments/ranking).
+
+A third attempt passed the test: an early rule for [overdrawn baselines](overdrawn-baselines.md), which set aside those of unchanged keys too. It was narrowed because it refused steady bystanders in surges.

@@ -7,8 +7,8 @@
 **Cause.** A baseline counts visits. The matches came no more often than before, so they had rank 0, ahead of every player who had come twice. The code assumed that baselines which were learned in calm must fit the limit together. That holds only while prices and limits stay as they were.
 The tester found this by reading. The simulation showed the same share of refusals, and none once those baselines were set aside.
 
-**Fix.** While a limit is short, a leader adds up the units that baselines excuse. Keys that ask for more than an equal share of the room lose their excuse for as long as that holds. [Overdrawn baselines](overdrawn-baselines.md) has the design, what failed, and what is left.
+**Fix.** While a limit is short, a leader adds up the units that baselines excuse. A key that asks for more than an equal share of the room loses its excuse, if it has grown or the limit has fallen. [Overdrawn baselines](overdrawn-baselines.md) has the design, what failed, and what is left.
 
-In three runs of each of the tester's two cases, on real processes, no player was refused. Their p99 was 11 to 15 ms, and their longest wait 195 ms. The matches are now refused as `hot-key`, where the cause was `table-budget`.
+In three runs of each of the tester's two cases, on real processes, no player was refused. Their p99 was 12 to 17 ms, and their longest wait 410 ms. The matches are now refused as `hot-key`, where the cause was `table-budget`.
 
 **Tests.** `TestSteadyKeysWhoseItemsGrowDoNotGoAheadOfPlayers`, `TestSteadyKeysDoNotGoAheadOfPlayersOnceTheBudgetHasFallen` and `TestWhenASteadyKeyIsOverdrawn`, and the scorecard's shape `growing`.

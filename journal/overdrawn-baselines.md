@@ -31,3 +31,17 @@ These are the requests of bystanders that were refused in the scorecard's 42 sha
 - **Waiting 2 s is too long after a cut in the budget.** Up to 185 requests were refused meanwhile. A leader knows of the cut, so it doesn't wait then.
 - **A player can have a baseline**, from a few chance returns. So it takes more than seven visits, or a run that would make a key hot, to be counted among the steady keys.
 - **Adding up at the budget's pool** would be more exact than holding each node to its slice. It needs a new field in two messages, and so wouldn't work beside 0.3 (reasoned). In its place, an overdrawn key stays ahead of hot ones, which makes a node's mistake cheap.
+
+## Results
+
+On seeds 55301 and 55302, which nothing was tuned on, no cell of the 42 older shapes changed, unannounced. No table passed 108% of its budget. These are the three new shapes:
+
+| shape | refused, before | after | p99 in ms, before | after |
+|---|--:|--:|--:|--:|
+| `heating` | 276 | 0 | 413 | 3.9 |
+| `heating100` | 57 | 0 | 757 | 521 |
+| `growing` | 753 | 0 | 1,768 | 10 |
+
+Of the tester's seven surges beside many steady keys, six refused no bystander. In the seventh, calm traffic fills 85% of the budget. One run of nine refused 14 of the steady keys' 2,787 writes, and none of eight runs of 0.3 refused any. That was not traced. A steady key can look grown by chance, and would then be overdrawn for 3 s.
+
+Routers' queues for full links were left alone. Before the change, the grid had no player refused there beside up to 100 keys, though some waited 1.3 s. [F82](bug-f82-keys-with-a-past-in-a-crowd.md) has what else is left.
