@@ -177,13 +177,13 @@ func (s *scheduler) lostTable(ctx context.Context, set, newest *wire.BackupSet) 
 	if err != nil {
 		return "", err
 	}
-	saved := map[string]bool{}
+	saved := map[uint64]bool{} // not by name, since another table may have taken that
 	for _, member := range latest {
-		saved[member.Table] = member.Outcome == wire.BackupSetMember_SAVED
+		saved[member.TableId] = member.Outcome == wire.BackupSetMember_SAVED
 	}
 	err = s.m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
 		for _, member := range members {
-			if member.Outcome == wire.BackupSetMember_SAVED && !saved[member.Table] && !c.BackupSets.WasDeleted(member) {
+			if member.Outcome == wire.BackupSetMember_SAVED && !saved[member.TableId] && !c.BackupSets.WasDeleted(member) {
 				lost = member.Table
 			}
 		}
