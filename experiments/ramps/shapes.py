@@ -82,3 +82,12 @@ for keys in (30, 100, 300):
     for ramp in (2, 6):
         at_both(f"opening-{keys}keys-{ramp}s", 26, lambda n: [
             players(.2 * n), write("steady", f"m<r{n // 25}>", .4 * n), write("hot", f"h<r{keys}>", 1.4 * n, From=CHANGE, Ramp=ramp)])
+
+at_both("slow-steady", 28, lambda n: [
+    players(.2 * n), write("steady", f"m<r{n // 5}>", .4 * n), write("hot", "h<r100>", 1.4 * n, From=CHANGE, Ramp=6)])
+at_both("reads", 26, lambda n: [
+    read("players", f"p<r{n}>", .2 * n), read("steady", f"m<r{n // 25}>", .4 * n), read("hot", "h<r100>", 1.4 * n, From=CHANGE, Ramp=6)])
+
+# These must fail. In the first, the players alone pass the budget. In the second, the checker is told too high a price.
+SHAPES["check-refused-and-slow"] = Shape(12, [write("players", "p<u>", 150, From=7)], 50)
+SHAPES["check-over-admitted"] = Shape(12, [{**players(40), "units": 2}], 50)
