@@ -40,6 +40,7 @@ wrong answers don't suffer from that. Latencies do.
 - [earlier-figures](earlier-figures.md): the tournament and failover before the scheduler
 - [figures-on-the-way-to-0.3](figures-on-the-way-to-0.3.md): later runs of each benchmark, from many commits
 - [every-call](every-call.md): each call beside its floor and beside MongoDB, and the gaps that remain
+- [overdrawn-baselines](overdrawn-baselines.md): when a key's past stops excusing it
 
 **Keeping data**
 
@@ -337,6 +338,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [F66](bug-f66-steady-keys-whose-items-grow.md) | steady keys whose items grew got 42% of their neighbours' writes refused | fixed |
 | [F80](bug-f80-a-cut-made-a-transaction-pay-twice.md) | after a backup, a large transaction was throttled once at each router | fixed |
 | [F81](bug-f81-a-slow-election-after-a-one-way-cut.md) | an election after a one-way cut can take over 1.5 s | open |
+| [F82](bug-f82-keys-with-a-past-in-a-crowd.md) | keys with a past can still get players refused | open |
 | [H51](bug-h51-a-first-write-and-a-deleted-index.md) | deleting a global index crashed a partition's nodes, at every restart | fixed |
 | [H52 in control](bug-h52-control-and-a-passing-fault.md) | a failed read passed for damage | fixed |
 | [H52](bug-h52-flaky-reads-cost-the-store.md) | a spell of failing reads made nodes give up intact stores | fixed |
@@ -385,6 +387,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [H57](bug-h57-lock-outlives-router-across-one-cut-link.md) | one cut link keeps a dead router's lock | open |
 | [H59](bug-h59-node-cut-from-peers-is-never-replaced.md) | a node that its peers can't reach is never replaced, and stops other repairs | open |
 | [H60](bug-h60-one-control-process-empties-a-healthy-zone.md) | a control process that can't reach a healthy zone empties it | open |
+| [H87](bug-h87-restore-to-first-name-refuses-new-writes.md) | a table that is restored back to its earlier name can refuse all writes for 15 to 25 minutes | open |
 | [H61](bug-h61-slow-reads-keep-the-lead.md) | a node whose disk reads slowly keeps leading, and refuses most requests | open |
 | [H68](bug-h68-stalled-control-keeps-the-lead.md) | a stalled disk under the elected control process can stop control for 32 s or more | open |
 | [H86](bug-h86-a-stall-during-a-start.md) | a node's start can hang on a stalled disk, in a few of its calls | **partly open** |
@@ -399,6 +402,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [K23](bug-k23-after-a-reboot-a-majority-with.md) | after a reboot, a majority with intact disks can wait for the others | open |
 | [K29](bug-k29-a-router-that-restarts-while-control.md) | a router that restarts while control is down can't serve | open |
 | [H81](bug-h81-keys-create-tries-one-router.md) | `heatsink keys create` tries only the first of its endpoints | open |
+| [H88](bug-h88-reused-token-with-a-misfit-is-unknown.md) | a transaction with a key that doesn't fit its table can get a 500 or a 503 in place of its error | open |
 | [K24](bug-k24-old-catalog-revives-a-revoked-key.md) | after an old catalog, a revoked key can work until control hears from the nodes | open |
 | [S14](bug-s14-one-create-table-fills-the-nodes.md) | one `CreateTable` with 20 global indexes can make 210,000 partitions, and stop other tables | open |
 | [K25](bug-k25-one-nodes-certificate-passes-for-any.md) | one node's certificate passes for any node's | open |

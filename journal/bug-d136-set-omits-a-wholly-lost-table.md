@@ -8,4 +8,6 @@
 
 **Fix.** An expired set is kept, with a warning, if it has a table that the newest lacks and that has no tombstone. That also keeps a set whose table's tombstone has been forgotten, by an old catalog or after 100,000 later deletions.
 
+Another tester then found that a new table of the lost one's name defeated this. Tables are now compared by their IDs.
+
 **Test.** `TestAScheduleKeepsTheBackupsOfATableThatNobodyDeleted` (`internal/control/backups`).

@@ -109,6 +109,12 @@ func TestControlEmptiesNoHealthyZone(t *testing.T) {
 	}
 }
 
+func TestARestoreToAnEarlierNameServesNewWrites(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "H87", shown) {
+		play(t, "operator/restore_to_first_name_refuses_new_writes.py", "--tidy")
+	}
+}
+
 func TestANodeWithSlowReadsHandsOver(t *testing.T) {
 	if !knownbug.FailsSlowly(t, "H61", shown) {
 		play(t, "bugs/disk/slow-reads-keep-the-lead/run")
@@ -154,6 +160,13 @@ func TestBacklogsOfIndexesTakeBoundedMemory(t *testing.T) {
 func TestKeysCreateTriesEveryRouter(t *testing.T) {
 	if !knownbug.FailsSlowly(t, "H81", shown) {
 		play(t, "operator/keys_create_tries_one_router.py")
+	}
+}
+
+func TestATransactionWithAMisfitKeyGetsItsError(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "H88", shown) {
+		play(t, "operator/reused_token_with_a_misfit_is_unknown.py")
+		play(t, "operator/wide_misfit_is_refused.py")
 	}
 }
 
