@@ -132,3 +132,20 @@ func TestAScheduleKeepsTheBackupsOfATableThatNobodyDeleted(t *testing.T) {
 		})
 	}
 }
+
+func TestAScheduleKeepsTheBackupsOfALostTableWhoseNameIsReused(t *testing.T) {
+	withSets(t, Schedule{Every: day, Keep: day}, func(c *setCluster) {
+		c.elect(func(s *Sets) { c.after(s, 0) })
+		old := maps.Clone(c.catalog)
+		for _, days := range []int{1, 3} {
+			c.catalog = maps.Clone(old)
+			c.elect(func(s *Sets) {
+				c.addTables(s, 1)
+				for range days {
+					c.after(s, day)
+				}
+			})
+		}
+		c.wantBackups(4) // the newest set, and the one with the lost table
+	})
+}
