@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"heatsink/internal/cli/cluster"
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -28,6 +29,28 @@ func (r *rig) wantThreeOfFiveToServe(up ...*cluster.Member) {
 // "If you can't, run the command; a majority must still be up."
 func TestOneCommandEndsTheWaitOfThreeOfFive(t *testing.T) {
 	t.Parallel()
+	endTheWaitOfThreeOfFive(t, func(r *rig, up []*cluster.Member) {
+		r.awaitReady(up...)
+		r.must(up[1].Reboot())
+		r.awaitReady(up[1])
+	})
+}
+
+// A rebooted process rejoins only if three others vote, and a newcomer may have joined a second founding ahead of them.
+func TestFourOfFiveServeThoughOneRebootsAsTheFourthJoins(t *testing.T) {
+	if knownbug.FailsSometimes(t, "H90", `the one that rebooted says`) {
+		return
+	}
+	endTheWaitOfThreeOfFive(t, func(r *rig, up []*cluster.Member) {
+		r.must(up[1].Reboot())
+		if !r.becomeReadyIn(time.Minute, up[1]) {
+			t.Fatalf("a majority is up, and the one that rebooted says: %s", r.complaint(up[1]))
+		}
+	})
+}
+
+// endTheWaitOfThreeOfFive calls reboot as soon as each of the other two has come back.
+func endTheWaitOfThreeOfFive(t *testing.T, reboot func(r *rig, up []*cluster.Member)) {
 	r := start(t, cluster.Config{Controls: 5})
 	r.create()
 	r.cutPower(r.controls...)
@@ -45,9 +68,7 @@ func TestOneCommandEndsTheWaitOfThreeOfFive(t *testing.T) {
 	for _, m := range r.controls[:2] {
 		r.must(m.Start())
 		r.awaitReady(m)
-		r.awaitReady(up...) // a rebooted process rejoins only if three others vote, and m may have joined ahead of them
-		r.must(up[1].Reboot())
-		r.awaitReady(up[1])
+		reboot(r, up)
 		r.create()
 	}
 	r.wantAllTables()

@@ -28,7 +28,7 @@ type rig struct {
 	controls []*cluster.Member
 	tables   []string
 	keys     []string // the IDs of access keys, likewise
-	excused  int // how often control had had to catch up when the test last went back to a catalog on purpose
+	excused  int      // how often control had had to catch up when the test last went back to a catalog on purpose
 }
 
 func start(t testing.TB, cfg cluster.Config) *rig {

@@ -5,11 +5,18 @@ import (
 	"time"
 
 	"heatsink/internal/fairness/admission"
+	"heatsink/internal/lab/knownbug"
+	"heatsink/internal/rpc/wire"
 )
+
+// player is a key that has long come five times a second.
+const player = 7
 
 // newLeader has an empty ceiling of 120, and the requests that routers have held for it: so many for each of so many steady keys.
 func newLeader(keys, each uint64) *lone {
 	n := newLone(10000, 120)
+	n.knowsSteady(5, player)
+	n.pass(time.Second)
 	n.Lead(n.now, whole, n.now, nil)
 	for i := range keys * each {
 		req := write(100+i%keys, 1)
@@ -21,9 +28,10 @@ func newLeader(keys, each uint64) *lone {
 }
 
 // wait returns how long a write to the key waits, while all that is admitted finishes at once.
-func (n *lone) wait(t *testing.T, hash uint64) time.Duration {
-	began := n.now
-	tk, d := n.offer(write(hash, 1))
+func (n *lone) wait(t *testing.T, hash uint64, heldMs uint32) time.Duration {
+	req, began := write(hash, 1), n.now
+	req.WaitedMs = heldMs
+	tk, d := n.offer(req)
 	for d.Verdict == admission.Waiting {
 		n.pass(time.Millisecond)
 		for each, decision := range n.resolved {
@@ -40,7 +48,22 @@ func (n *lone) wait(t *testing.T, hash uint64) time.Duration {
 func TestAKeyThatComesJustAfterAFailoverPassesOtherKeysBacklogs(t *testing.T) {
 	n := newLeader(20, 5)
 	n.pass(200 * time.Millisecond) // each of those has been served once
-	if waited := n.wait(t, 7); waited > 20*time.Millisecond {
+	if waited := n.wait(t, player, 0); waited > 20*time.Millisecond {
 		t.Errorf("it waited for %v", waited)
+	}
+}
+
+func TestASteadyKeyThatIsFaintlySuspectKeepsItsPlaceInABacklog(t *testing.T) {
+	if knownbug.Fails(t, "F9", `its first write waited for`) {
+		return
+	}
+	n := newLeader(20, 5)
+	for i := range uint32(8) { // reads, faster than usual
+		req := write(player, 1)
+		req.Kind, req.WaitedMs = wire.Request_GET, 1000-80*i
+		n.offer(req)
+	}
+	if waited := n.wait(t, player, 300); waited > 250*time.Millisecond {
+		t.Errorf("its first write waited for %v", waited)
 	}
 }

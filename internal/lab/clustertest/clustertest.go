@@ -4,6 +4,7 @@ package clustertest
 import (
 	"context"
 	"flag"
+	"fmt"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -84,7 +85,7 @@ func Start(t testing.TB, cfg cluster.Config) *cluster.Cluster {
 		}
 		if t.Failed() {
 			for _, m := range c.Members() {
-				t.Logf("the log of %s (%s) ends:\n%s", m.Name, m.Address, m.LogTail(30))
+				fmt.Fprintf(t.Output(), "the log of %s (%s) ends:\n%s\n", m.Name, m.Address, m.LogTail(30))
 			}
 		}
 	})

@@ -152,7 +152,7 @@ func ServedThroughout(t *testing.T, report *history.Report) {
 func Verdict(t *testing.T, rig *torture.Rig) *history.Report {
 	t.Helper()
 	report, err := rig.Verdict(t.Context())
-	t.Logf("%v\n%v", rig.Reshaped(), report)
+	fmt.Fprintf(t.Output(), "%v\n%v\n", rig.Reshaped(), report)
 	Check(t, err)
 	Check(t, report.Err())
 	if report.Outcomes[history.Done] == 0 {

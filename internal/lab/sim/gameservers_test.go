@@ -24,7 +24,7 @@ func TestATableThatPoolsHoldOverItsBudgetServesAtItsUsualSpeed(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(2) {
+			for seed := range uint64(3) {
 				random := rand.New(rand.NewPCG(seed, 1))
 				var script []Request
 				for at, rate := time.Duration(0), c.budget/2; at < end; at += time.Duration(random.ExpFloat64() / rate * float64(time.Second)) {

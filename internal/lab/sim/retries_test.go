@@ -12,10 +12,17 @@ import (
 // Each fault here outlasts a request's deadline, while hot keys' writes are refused all around it and tried again.
 func TestARetryOfAHotKeysWriteIsNotThrottledIfItTookEffect(t *testing.T) {
 	t.Parallel()
-	const at, long = 6 * time.Second, 4100 * ms
+	t.Run("as shedding begins", func(t *testing.T) { retryHotKeysAroundFaults(t, 4*time.Second) })
+	t.Run("once it has settled", func(t *testing.T) { retryHotKeysAroundFaults(t, 6*time.Second) })
+}
+
+func retryHotKeysAroundFaults(t *testing.T, at time.Duration) {
+	t.Parallel()
+	const long = 4100 * ms
 	pause := func(node int, d time.Duration) Fault { return Fault{Kind: Pause, Node: node, At: at, For: d} }
 	for name, faults := range map[string][]Fault{
-		"the followers pause":                          {pause(1, long), pause(2, long)},
+		"the followers pause": {pause(1, long), pause(2, long)},
+		"all pause":           {pause(0, long), pause(1, long), pause(2, long)},
 		"the leader crashes while its followers pause": {pause(1, long), pause(2, long), {Kind: Crash, At: at + time.Second, For: time.Minute}},
 	} {
 		for _, ownIDs := range []bool{false, true} {
@@ -27,7 +34,7 @@ func TestARetryOfAHotKeysWriteIsNotThrottledIfItTookEffect(t *testing.T) {
 				for _, faults := range [][]Fault{faults, append([]Fault{slow(1), slow(2)}, faults...)} {
 					r := Play(t, Scenario{
 						Seed: 1, Cluster: Cluster{Nodes: 3, Routers: 3, Ceiling: 100}, ReadBudget: 1000, WriteBudget: 1000, Partitions: 1, OwnIDs: ownIDs, Faults: faults,
-						Traffic: Traffic{Duration: 12 * time.Second, Writes: 1, Hot: 600, HotKeys: 2, Retries: 60},
+						Traffic: Traffic{Duration: at + 6*time.Second, Writes: 1, Hot: 600, HotKeys: 2, Retries: 60},
 					})
 					inquired, unknown = r.Counts["request IDs inquired about"] > 0, r.Report.Outcomes["unknown"] > 0
 				}

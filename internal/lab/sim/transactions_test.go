@@ -13,13 +13,14 @@ import (
 	"heatsink/internal/data/item"
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/lab/history"
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 )
 
 func TestSeedsWithTransactions(t *testing.T) {
-	runSeeds(t, firstBankSeed+*first, (*seeds+9)/10,
+	runSeeds(t, firstBankSeed+*first, (*seeds+3)/4,
 		"transactions committed", "items read in transactions", "attempts condition-failed", "locks settled by nodes", "writes combined", "hang-ups")
 }
 
@@ -195,8 +196,17 @@ func TestFiveThousandPlayersPayIntoOnePool(t *testing.T) {
 }
 
 // Entries that find the pool locked must not all take to locking it themselves.
+func TestAPoolKeepsUpOnSlowDisksThoughSomeLockIt(t *testing.T) { enterPoolsOnSlowDisks(t, 85) }
+
 // On such disks, routers refuse 6% of a pool's plain writes too, since some entries take longer than a hot key may wait.
-func TestAPoolKeepsUpOnSlowDisksThoughSomeLockIt(t *testing.T) {
+func TestAPoolOnSlowDisksTakesNearlyAllEntries(t *testing.T) {
+	if knownbug.FailsSometimes(t, "F90", `want 95% done`) {
+		return
+	}
+	enterPoolsOnSlowDisks(t, 95)
+}
+
+func enterPoolsOnSlowDisks(t *testing.T, percentDone int) {
 	playMarket(t, 16_000, func(m market) {
 		const players, length = 4000, 2 * time.Second
 		for _, machine := range m.w.machines {
@@ -208,8 +218,8 @@ func TestAPoolKeepsUpOnSlowDisksThoughSomeLockIt(t *testing.T) {
 		})
 		m.over(length, 10, func(b *tab, r *router, _ int) { m.pay(b, r, pools...) })
 		m.w.runFor(length + requestTimeout)
-		if t.Log(entries); entries.outcomes["DONE"] < players*85/100 {
-			t.Error("want nearly all done")
+		if entries.outcomes["DONE"] < players*percentDone/100 {
+			t.Errorf("want %d%% done: %v", percentDone, entries)
 		}
 	})
 }
@@ -250,9 +260,17 @@ func TestTooManyTransactionsOnFewItemsStillGetThrough(t *testing.T) {
 	})
 }
 
-func TestTransactionsThatMeetTakeTurns(t *testing.T) {
+func TestTransactionsThatMeetTakeTurns(t *testing.T) { tradeOnEightAccounts(t, 300, 20, 4*time.Second) }
+
+func TestTransactionsThatMeetOftenTakeTurns(t *testing.T) {
+	if knownbug.Fails(t, "F90", `done: map\[DONE:\d+ HOT_KEY:\d+\]`) {
+		return
+	}
+	tradeOnEightAccounts(t, 600, 50, 3*time.Second)
+}
+
+func tradeOnEightAccounts(t *testing.T, trades, audits int, length time.Duration) {
 	playMarket(t, 4000, func(m market) {
-		const trades, audits, length = 300, 20, 4 * time.Second
 		for i := range 8 {
 			m.accounts = append(m.accounts, player("account", i))
 		}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"heatsink/internal/lab/knownbug"
 )
 
 const (
@@ -77,6 +79,17 @@ func TestWorkTakesWhatRequestsCanSpareOnAnyDisk(t *testing.T) {
 }
 
 func TestARepairGetsMoreThanOtherWorkAndAboutDoublesTheTail(t *testing.T) {
+	repairBesideRequests(t, 2.5)
+}
+
+func TestARepairAboutDoublesTheTailOfASlowDiskToo(t *testing.T) {
+	if knownbug.Fails(t, "F13", `at 50 MB/s the p99 went`) {
+		return
+	}
+	repairBesideRequests(t, 2.25)
+}
+
+func repairBesideRequests(t *testing.T, mostRise float64) {
 	for _, capacity := range []float64{50 * mb, 200 * mb, 700 * mb} {
 		m := newMachine(capacity, nil)
 		m.run(10 * time.Second)
@@ -85,9 +98,11 @@ func TestARepairGetsMoreThanOtherWorkAndAboutDoublesTheTail(t *testing.T) {
 		p99, repair := m.run(time.Minute)
 		m.repair = false
 		_, move := m.run(time.Minute)
-		t.Logf("of %.0f MB/s a repair took %.0f and a move %.0f, and the p99 went from %v to %v", capacity/mb, repair[SendingSnapshots]/mb, move[SendingSnapshots]/mb, calm, p99)
-		if p99 > calm*5/2 || repair[SendingSnapshots] < 1.3*move[SendingSnapshots] {
-			t.Fail()
+		if float64(p99) > mostRise*float64(calm) {
+			t.Errorf("at %.0f MB/s the p99 went from %v to %v", capacity/mb, calm, p99)
+		}
+		if repair[SendingSnapshots] < 1.3*move[SendingSnapshots] {
+			t.Errorf("of %.0f MB/s a repair took %.0f, and a move %.0f", capacity/mb, repair[SendingSnapshots]/mb, move[SendingSnapshots]/mb)
 		}
 	}
 }
