@@ -1,0 +1,71 @@
+package shard
+
+import (
+	"heatsink/internal/node/partition"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
+)
+
+// A cutter moves a leader's partition on to the cuts that its writes call for, one at a time. See partition/cuts.go.
+type cutter struct {
+	l       *leadership
+	wanted  *wire.Cut
+	logging bool
+	waiting []*call // for that entry
+}
+
+// cutCommand also raises the node's level, since a cut may be the first that it hears of that.
+func cutCommand(gate *level.Gate, cut *wire.Cut) *wire.Command {
+	must(gate.Raise(level.BackupCuts))
+	return &wire.Command{Kind: &wire.Command_Cut{Cut: cut}}
+}
+
+// delays reports whether it has taken a step that can't be evaluated until a cut has been logged.
+func (k *cutter) delays(c *call) bool {
+	l := k.l
+	cut := partition.CutAwaited(l.g.replica.State().Cuts, c.req.Step)
+	if cut == nil || c.told || !l.open() {
+		return false
+	}
+	c.rest(l.s)
+	k.waiting = append(k.waiting, c)
+	k.want(cut)
+	return true
+}
+
+// yieldRoom comes before a delete from full disks, which would free nothing while old rows are kept. The backup that needs them is told so.
+func (k *cutter) yieldRoom() {
+	r := k.l.g.replica
+	for _, cut := range r.State().Cuts {
+		if cut.IsKept() && !r.AsLeader().HasRoom(wire.Fullness_FULL) && !r.AsLeader().OthersHaveRoom() {
+			k.want(cut.At(wire.Cut_RELEASED))
+		}
+	}
+}
+
+// want leaves the logging to review, since it may be called while writes are being proposed.
+func (k *cutter) want(cut *wire.Cut) {
+	k.wanted = cut
+	k.l.s.runQueue.add(k.l.g)
+}
+
+// review follows each turn of the group. Steps that wanted another cut than was logged will come back for it.
+func (k *cutter) review() {
+	if k.wanted == nil || k.logging {
+		return
+	}
+	resume := func(bool) {
+		k.logging = false
+		k.l.reroute(k.take())
+	}
+	k.logging = k.l.command(cutCommand(k.l.s.host.Level(), k.wanted), resume)
+	if !k.logging {
+		resume(false)
+	}
+}
+
+// take removes the steps that wait.
+func (k *cutter) take() (waiting []*call) {
+	waiting, k.waiting, k.wanted = k.waiting, nil, nil
+	return waiting
+}
