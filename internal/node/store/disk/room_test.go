@@ -266,10 +266,10 @@ func TestAFullDiskCatchesUpOnSmallItems(t *testing.T) {
 	catchUp(t, 400)
 }
 
-// One flush is usually too few for Pebble to compact.
+// Pebble would now and then free them by itself, and the test would prove nothing.
 func TestAFullDiskDropsOldVersionsUnasked(t *testing.T) {
 	const items = 12 * itemsPerMiB
-	e, fs := openSmall(t, 1000, 24)
+	e, fs := openSmall(t, 1000, 24, func(o *Options) { o.onlyAsked = true })
 	hoard(t, e, items)
 	if fs.shrink(21 << 20); e.room.look() >= e.room.reserve { // while there are no old versions yet that could have gone
 		t.Fatal("not full")
