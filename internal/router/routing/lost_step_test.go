@@ -72,3 +72,14 @@ func TestATransactionWhoseDecisionIsLostIsNeverRefused(t *testing.T) {
 		t.Errorf("the answer is %v", s.answer)
 	}
 }
+
+func TestALostDecisionOfAVoidAttemptLeavesNoTransactionUnknown(t *testing.T) {
+	s := beginStepStory(t)
+	s.reply(wire.Step_PREPARE, stepEnded(wire.StepResult_OK))
+	s.handOver(wire.Step_DECIDE)
+	s.reply(wire.Step_DECIDE, stepEnded(wire.StepResult_VOID))
+	s.reply(wire.Step_PREPARE, hotKey)
+	if s.answer.GetRefusal() != wire.Refusal_HOT_KEY {
+		t.Errorf("one attempt was void and the next refused, and the answer is %v", s.answer)
+	}
+}

@@ -175,7 +175,7 @@ func (p *part) leastPrice() uint32 { return max(p.quote, wire.TransactionPrice*m
 func (t *transaction) send(p *part, req *wire.Request, deadline time.Duration, then func(*wire.Reply)) *call {
 	c := newCall(t.r, p.table, req, deadline, t.gone, nil)
 	c.weight, c.step, c.answer = 0, true, func(reply *wire.Reply) {
-		t.doubted = t.doubted || t.writes && c.outcome.inDoubt() && mayRecord(req.Step)
+		t.doubted = t.doubted || t.writes && c.outcome.inDoubt() && t.mayRecord(req.Step, reply)
 		if reply.ShortOfTokens || reply.Refusal == wire.Refusal_TABLE_BUDGET {
 			p.table.shortUntil = t.r.now + crowdLife
 		}
