@@ -230,7 +230,7 @@ func TestHardlyAnyBystanderWaitsInASmallTable(t *testing.T) {
 // bystandersThatWait counts those beside a surge's keys, and ends the test if any is refused.
 func bystandersThatWait(t *testing.T, s sim.Scenario) (waited, requests float64) {
 	s.Traffic.Duration = 16 * second
-	r := sim.Play(t, s, sim.OpenBug("F9", sim.NotKeptWaiting))
+	r := sim.Play(t, s)
 	for _, each := range r.Outcomes {
 		switch {
 		case each.Class == sim.Hot || each.At < s.Traffic.SurgeAt || !s.Traffic.Heated(each.Hash):
@@ -338,7 +338,7 @@ func TestAKeyThatHasBeenSteadyForFiveSecondsIsABystander(t *testing.T) {
 		},
 	}
 	for s.Seed = range 10 {
-		if b := sim.Play(t, s, sim.OpenBug("F9", sim.NotKeptWaiting)).Bystanders(); b.Refused > 0 {
+		if b := sim.Play(t, s, sim.OpenBug("F9", 5, sim.NotKeptWaiting)).Bystanders(); b.Refused > 0 {
 			t.Errorf("seed %d: %+v", s.Seed, b)
 		}
 	}

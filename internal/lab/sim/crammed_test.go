@@ -17,7 +17,7 @@ func TestNoReturningPlayerWaitsASecondAsASurgeCramsItsPartition(t *testing.T) {
 	}
 	t.Parallel()
 	for seed := range uint64(150) {
-		if b := Play(t, crammedOpening(seed), OpenBug("F9", NotKeptWaiting)).Bystanders(); b.Longest > time.Second {
+		if b := Play(t, crammedOpening(seed), OpenBug("F9", 5, NotKeptWaiting)).Bystanders(); b.Longest > time.Second {
 			t.Fatalf("seed %d: a bystander waited for %v", seed, b.Longest)
 		}
 	}

@@ -103,13 +103,13 @@ func TestNoPlayerWhoReturnsIsRefusedBesideACrowdOfHotKeysThatFillsTheLinks(t *te
 	}
 	t.Parallel()
 	for seed := uint64(0); seed < 100 && !t.Failed(); seed++ { // most have no refusal
-		playPlayersWhoReturn(t, seed, OpenBug("F1", NotKeptWaiting))
+		playPlayersWhoReturn(t, seed, OpenBug("F1", 40, NotKeptWaiting))
 	}
 }
 
 func TestPlayersWhoReturnAreServedBesideACrowdOfHotKeysThatFillsTheLinks(t *testing.T) {
 	t.Parallel()
-	r := playPlayersWhoReturn(t, 0, OpenBug("F1", NotKeptWaiting))
+	r := playPlayersWhoReturn(t, 0, OpenBug("F1", 40, NotKeptWaiting))
 	for _, class := range []Class{Cold, Burst} {
 		if asked, refused := crowdTally(r, class); refused*200 > asked {
 			t.Errorf("%d of %d were refused", refused, asked)
@@ -154,7 +154,7 @@ func TestFewPlayersAreRefusedAsACrowdOfHotKeysBeginsToFillTheLinks(t *testing.T)
 	const seeds = 24
 	var runsWithRefusals int
 	for seed := range uint64(seeds) {
-		if refused, _ := playCrowdsOnset(t, seed, 300, OpenBug("F1", NotKeptWaiting, history.NotRefused)); refused > 0 {
+		if refused, _ := playCrowdsOnset(t, seed, 300, OpenBug("F1", 50, NotKeptWaiting, history.NotRefused)); refused > 0 {
 			runsWithRefusals++
 		}
 	}
@@ -177,7 +177,7 @@ func TestBystandersOutwaitTheCoolestKeysOfASurgeThatFillsTheLinks(t *testing.T) 
 				Duration: 14 * time.Second, Writes: 0.3, Cold: 300,
 				SurgeAt: 4 * time.Second, Ramp: 2 * time.Second, Hot: 3400, HotKeys: 300, Skew: 1, Packing: 0.2,
 			},
-		}, OpenBug("F1", NotKeptWaiting, history.NotRefused)).Bystanders().Refused
+		}, OpenBug("F1", 20, NotKeptWaiting, history.NotRefused)).Bystanders().Refused
 	}
 	if t.Logf("%d bystanders were refused", refused); refused >= 60 {
 		t.Fail()

@@ -80,7 +80,7 @@ func TestASteadyKeyWithoutABaselineIsSoonServedByANewLeader(t *testing.T) {
 		}
 		script := append(s.Traffic.Arrivals(s.Seed), scriptedWrites(rand.New(rand.NewPCG(1, 1)), 0, end, 10, 77, 1, Steady)...)
 		served := end
-		for _, o := range playScripted(t, s, script, OpenBug("F9", history.NotRefused)).Outcomes {
+		for _, o := range playScripted(t, s, script, OpenBug("F9", 400, history.NotRefused)).Outcomes {
 			if o.Class == Steady && o.Admitted && o.At >= at {
 				served = min(served, o.Decided)
 			}

@@ -21,7 +21,7 @@ func TestServiceReturnsForGoodAfterOneSlowLink(t *testing.T) {
 			ReadBudget: 4000, WriteBudget: 4000, Partitions: 24,
 			Traffic: Traffic{Duration: end, Writes: 0.3, Cold: 1200},
 			Faults:  []Fault{{Kind: SlowLink, At: from, For: to - from, Share: 0.1}},
-		}, OpenBug("F12", OutlastsOverload))
+		}, OpenBug("F12", 8000, OutlastsOverload))
 		if before := shareUnserved(r, 0, from-time.Second); before > 0 {
 			t.Logf("seed %d shows nothing, since %.1f%% went unserved before the fault", seed, 100*before)
 		} else if after := shareUnserved(r, to+10*time.Second, end); after > 0.01 {

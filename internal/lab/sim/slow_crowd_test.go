@@ -24,7 +24,7 @@ func TestAnOpeningOnASmallBudgetRefusesNoReturningPlayer(t *testing.T) {
 	t.Parallel()
 	s := smallOpening()
 	s.Traffic.Returning = 0.7
-	wantNoBystanderRefused(t, s, OpenBug("F17", NotKeptWaiting))
+	wantNoBystanderRefused(t, s, OpenBug("F17", 10, NotKeptWaiting))
 }
 
 // Players come back every 10 s or more on average, and so now and then twice in a second, as the crowd's keys do.
@@ -32,7 +32,7 @@ func TestACrowdOfSlowKeysGetsNoReturningPlayerRefused(t *testing.T) {
 	t.Parallel()
 	s := slowCrowd(250)
 	s.Traffic.Players = 300
-	wantNoBystanderRefused(t, s, OpenBug("F17", NotKeptWaiting))
+	wantNoBystanderRefused(t, s)
 }
 
 // At one request a second, the crowd's keys often have no evidence against them.

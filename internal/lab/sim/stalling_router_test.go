@@ -31,8 +31,8 @@ func wantFewWaitsBesideASlowCrowd(t *testing.T, faults []Fault) {
 	const surgeAt, mostPercent = 6 * time.Second, 15
 	var asked, slow int
 	var excuses []Excuse
-	if faults != nil { // the stalling router's own requests are late or refused
-		excuses = append(excuses, OpenBug("F17", NotKeptWaiting, history.NotRefused))
+	if faults != nil { // the stalling router's own requests are late
+		excuses = append(excuses, OpenBug("F17", 60, NotKeptWaiting))
 	}
 	for seed := range uint64(3) {
 		r := Play(t, Scenario{

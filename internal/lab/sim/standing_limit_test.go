@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -93,7 +94,7 @@ func TestOneBatchIsNoLastingOverload(t *testing.T) {
 	for _, c := range []struct{ budget, usual, batch float64 }{{20, 16, 40}, {100, 90, 100}} {
 		random := rand.New(rand.NewPCG(1, 1))
 		script := append(scriptedWrites(random, 0, end, c.usual, 0, 1, Cold), scriptedWrites(random, at, at+100*ms, 10*c.batch, 0, 1, Cold)...)
-		if asked, refused := scriptedTally(playScripted(t, scriptedTable(c.budget, 4, end), script, Excuse{NotKeptWaiting}), Cold, 0, end); refused > 0 {
+		if asked, refused := scriptedTally(playScripted(t, scriptedTable(c.budget, 4, end), script, Excuse{NotKeptWaiting: math.MaxInt}), Cold, 0, end); refused > 0 {
 			t.Errorf("on a budget of %v, %d of %d were refused", c.budget, refused, asked)
 		}
 	}

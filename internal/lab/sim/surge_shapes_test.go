@@ -159,7 +159,7 @@ func TestHotKeysThatFillTheNetworkRefuseNoOtherKey(t *testing.T) {
 			Duration: 14 * time.Second, Writes: 0.3, Cold: 300,
 			SurgeAt: 4 * time.Second, Ramp: 2 * time.Second, Hot: 3400, HotKeys: 300, Skew: 1, Packing: 0.2,
 		},
-	}, OpenBug("F1", NotKeptWaiting))
+	})
 	if own, others := r.Bystanders(Cold), r.Bystanders(Neighbour); own.Refused+others.Refused > 0 {
 		t.Errorf("%d of %d bystanders were refused, and %d of %d requests of other tables", own.Refused, own.Requests, others.Refused, others.Requests)
 	}
@@ -213,7 +213,7 @@ func TestSmallTicksBesideLargeOnesRefuseNoBystander(t *testing.T) {
 			}
 		}
 	}
-	r := playScripted(t, scriptedTable(2000, 1, end), script, OpenBug("F3", history.NotRefused)) // in the first tick
+	r := playScripted(t, scriptedTable(2000, 1, end), script)
 	for _, class := range []Class{Cold, Steady} {
 		if asked, refused := scriptedTally(r, class, from, end); refused > 0 {
 			t.Errorf("%d of %d bystanders of class %d were refused", refused, asked, class)

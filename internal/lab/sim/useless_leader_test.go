@@ -123,7 +123,7 @@ func TestLeadersThatAreAllEquallySlowStay(t *testing.T) {
 				for _, m := range p.machines {
 					begin(p, m)
 				}
-			}, OpenBug("F11", NotKeptWaiting, history.NotRefused)) // the load is light: only the delay refuses anybody
+			}, OpenBug("F11", 250, history.NotRefused), OpenBug("F11", 1000, NotKeptWaiting)) // the load is light: only the delay refuses anybody
 			if votes := p.votes - before; votes > 0 {
 				t.Errorf("%d votes were asked for", votes)
 			}
@@ -174,7 +174,7 @@ func TestALeaderThatIsALittleLateToAllAndVeryLateToARouterIsReplaced(t *testing.
 			p.network.path(victim.host, m.host).delay = 120 * ms
 		}
 		p.network.path(victim.host, p.routers[0].host).delay = 700 * ms
-	}, OpenBug("F9", NotKeptWaiting, history.NotRefused))
+	}, OpenBug("F9", 100, NotKeptWaiting, history.NotRefused))
 	for _, o := range p.Outcomes {
 		if o.At > 20*time.Second && (!o.Admitted || o.Decided-o.At > 700*ms) {
 			t.Fatalf("a request at %v failed, or took %v", o.At.Round(ms), (o.Decided - o.At).Round(ms))
