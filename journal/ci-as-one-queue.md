@@ -55,3 +55,15 @@ But they showed only when cores were short, and the queue had let them become so
 
 This gives up the aim of 20 minutes, and the test of the total now allows 30. A machine with fewer than 14 cores also leaves out more jobs, and says which.
 The end of the output now repeats the gist of each failure, because only that end had been kept of the run that failed.
+
+## A machine that is too small
+
+With fewer than 14 cores, the run used to pass without the tortures, and only printed a note.
+
+| option | |
+|---|---|
+| Run every job on the cores that there are | The jobs reserve 13 core-hours, which is most of a day's work on two cores. Starved tests also fail by chance. |
+| Run what fits, and then fail | It takes an hour to say what was known at the start. |
+| **Fail at once, unless the caller asks for a part** (chosen) | `.ci/run --within 1h` runs what fits, and lists the rest. Whoever settles for that has to say so. |
+
+The gist of a failure used to name only the test and the promise. It now has the test's last messages too, or a script's last lines.

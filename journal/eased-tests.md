@@ -1,0 +1,52 @@
+# Tests that had been eased
+
+An independent reader went through the commits between `2ebfe65` and 0.3, and listed the tests whose limits, load, timing or seeds had been eased. Several of the commits didn't say so. This page accounts for each.
+
+Where the earlier test fails, it is back with a mark, and its bug is a known issue. The eased version stays beside it, because it bounds how much worse the bug can get. We tried to fix none of those bugs.
+
+| commit | what was eased | the earlier test, on today's code | now |
+|---|---|---|---|
+| `0b4bae4d` | Half the seeds of `TestNoSurgeGetsAFirstVisitRefused`, and milder surges | The promise holds in all 25. But only 5 stay within its proviso to their end, where the test wanted a third. | Restored. The demand for a third judges the load and not the store, so it stays with the mild surges, in `TestFirstVisitsAreSparedToTheEndOfManyMildSurges`. |
+| `719e406a` | 600 trades in 3 s became 300 in 4 s | 169 trades and 27 of 50 audits are throttled. | Marked for [F90](#f90): `TestTransactionsThatMeetOftenTakeTurns` |
+| `f98321a2` | 95% of a pool's entries became 85% | 92% are done. | Marked for [F90](#f90): `TestAPoolOnSlowDisksTakesNearlyAllEntries` |
+| `86d60908` | A repair's p99 could rise 2.5 times, not 2.25 | It rises 2.4 times on the slowest disk. | Marked for F13: `TestARepairAboutDoublesTheTailOfASlowDiskToo` |
+| `a92bf223` | `TestASteadyKeyThatIsFaintlySuspectKeepsItsPlaceInABacklog` was deleted | The write waits 852 ms, where 250 are allowed. | Marked for F9 |
+| `39efc434`, `ce088258` | 6% of a small table's bystanders could wait, not 4% | 4.8% wait. | It was marked for F9 already: `TestHardlyAnyBystanderWaitsInASmallTable` |
+| `37529e5f` | A reboot waited until all four control processes were ready | It fails only now and then. | Marked for [H90](#h90): `TestFourOfFiveServeThoughOneRebootsAsTheFourthJoins` |
+| `3a340505` | Faults came at 6 s, not 4 | It passes. | Restored: both moments run. |
+| `708d7061` | The case "all pause" left the same test | It passes. | Restored |
+| `7e72ae5f`, `11bcf41a` | Fewer seeds with transactions, and with pools | They pass. | Restored |
+| `708d7061` | Seven seeds that showed F9 were dropped | They have been reshuffled. | They run in `TestSeedsThatOnceWaitedBehindABacklog`, or among the default seeds. See [below](#the-seeds-of-f9). |
+| `f9febafd`, `aeae58c6`, `9bee5cd5`, `a1160023`, `9b16c8aa`, `6993e1d9`, `a5032231` | Seeds were marked and unmarked as they were reshuffled | They pass. | The default seeds run unmarked, and 5000900026 is in that test. |
+| `be83f7e8` | 120 trades a second at the light size, not 300 | It passed 3 raced runs of 3, overloaded. | Not restored yet: too few runs to call it steady. The full size keeps 300. |
+| `ed8c846c` | The raced tournament example took 8 s, not 2 | It passed 2 runs of 2. | Not restored yet, for the same reason. The plain run keeps 2 s. |
+| `6bffd007`, `8c59529f` | Tests got 2.4 cores for each busy one, not 1.6 | Not run | **Not restored.** A test on full cores [fails by chance](ci-as-one-queue.md#more-cores-to-spare-for-five-more-minutes), in ways that no mark could name. So CI doesn't show that a cluster recovers on full cores. |
+| `cf35576b`, `9a07a475` | The race detector takes only a sample of the power cuts | Not run | **Not restored.** That job takes 8 minutes with the sample, and the whole searches have up to 19 times as many cuts. The plain run makes them whole. |
+
+## F90
+
+Transactions that queue for a few items are refused as hot keys, far within the table's budget. At 200 a second on eight items, the median takes 29 ms and the p99 830 ms, and 28% are refused.
+With syncs of 20 ms, routers refuse 8% of the payments into two hot pools, since some take longer than a hot key may wait. No answer is wrong.
+
+## H90
+
+A pause can make control's processes found the catalog a second time, and a newcomer may join that founding first. If another process reboots just then, it finds fewer than three others voting, and waits for all five. [H16](bug-h16-three-of-five.md) has the reasons for that wait.
+
+## The seeds of F9
+
+A seed holds only for its own commit, so replaying those proves little. Their notes name four causes, of which two have a scenario that doesn't depend on chance:
+
+| cause | scenario |
+|---|---|
+| A steady key without a baseline is hot at a new leader | `TestASteadyKeyWithoutABaselineIsSoonServedByANewLeader` |
+| A steady key is a suspect at a new leader | `TestASteadyKeyThatIsFaintlySuspectKeepsItsPlaceInABacklog` |
+| A few keys' retries pass for modest, and go first | None of its own |
+| A key's second request is put last | None |
+
+## Checks that passed without looking
+
+- **A mark excused nearly any failure.** It now names its own, and every message, broken promise and crash of the test must match that. Asking only that the expected message appear would have let a lost write pass beside it.
+- **An `OpenBug` excuse had no bound.** Each now allows a number of breaches, about three times the most that we saw. Five that no run needed are gone. An excuse still doesn't fail when it is no longer needed, since any reshuffle could then fail CI.
+- **`TestAFullDiskDropsOldVersionsUnasked` passed 4 starved runs of 10 with its feature off,** because Pebble sometimes compacts by itself. The test now turns that off. With the feature off it passed 0 of 20, and with it on 120 of 120. We looked for no other such test.
+- **No script ran `TestALateCopyOfAWriteNeverApplies`.** `.ci/explore` does.
+- **No script upgraded from a real release.** `.ci/run` builds 0.3 from the repository's history, and rolls from it and back.
