@@ -70,7 +70,7 @@ func (t *tally) add(r *sim.Record) {
 }
 
 func brokenPromises(r *sim.Record) []history.Promise {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.Violations)), func(p history.Promise) bool { return slices.Contains(sim.NoBystanders, p) })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.Violations)), func(p history.Promise) bool { return sim.NoBystanders[p] > 0 })
 }
 
 func (t *tally) score() Score {

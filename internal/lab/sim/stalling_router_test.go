@@ -5,8 +5,6 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"heatsink/internal/lab/history"
 )
 
 // Promise 6. One router of three is paused for 0.7 s in every 1.7 s. Those who use the other two should notice nothing of that.

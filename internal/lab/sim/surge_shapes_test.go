@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/lab/history"
 	"heatsink/internal/lab/knownbug"
 )
 
