@@ -25,6 +25,8 @@ Only a try that could record an outcome leaves a doubt ([`lost_step.go`](../inte
 
 `TestATransactionWhoseDecisionIsLostIsNeverRefused` guards the other side.
 
+We then ran `disks_and_cuts` 18 times under the race detector, on five cores of a busy machine, where CI gives it twelve. None had an unknown write without a fault, but only 13 passed, and at most 9 in a row. The other five refused 1 to 11 requests of bystanders, which looks like [F9](bug-f9-bystanders-that-wait.md). We didn't trace those, or run 0.3 in the same way.
+
 ## What is left
 
 - Until an upgrade from 0.3 is finished, a handover during a cancellation can still end so, because those steps do record failures.
