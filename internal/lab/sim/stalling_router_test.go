@@ -5,8 +5,6 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"heatsink/internal/lab/history"
 )
 
 // Promise 6. One router of three is paused for 0.7 s in every 1.7 s. Those who use the other two should notice nothing of that.
@@ -31,8 +29,8 @@ func wantFewWaitsBesideASlowCrowd(t *testing.T, faults []Fault) {
 	const surgeAt, mostPercent = 6 * time.Second, 15
 	var asked, slow int
 	var excuses []Excuse
-	if faults != nil { // the stalling router's own requests are late or refused
-		excuses = append(excuses, OpenBug("F17", NotKeptWaiting, history.NotRefused))
+	if faults != nil { // the stalling router's own requests are late
+		excuses = append(excuses, OpenBug("F17", 60, NotKeptWaiting))
 	}
 	for seed := range uint64(3) {
 		r := Play(t, Scenario{
