@@ -140,6 +140,7 @@ wrong answers don't suffer from that. Latencies do.
 
 **Finding bugs**
 
+- [eased-tests](eased-tests.md): the tests that had been eased, and what became of each
 - [simulation](simulation.md), [checking-histories](checking-histories.md), [checking-transactions](checking-transactions.md), [checks](checks.md), [faults-found](faults-found.md), [review](review.md)
 - [a-quiet-past](a-quiet-past.md): why a key that became steady stayed hot, and why its baseline now starts again
 - [admissions-parts](admissions-parts.md): each part switched off in turn, over many seeds with faults, and the one that was deleted
@@ -339,6 +340,8 @@ These pages number the promises as [the independent check](../experiments/README
 | [F80](bug-f80-a-cut-made-a-transaction-pay-twice.md) | after a backup, a large transaction was throttled once at each router | fixed |
 | [F81](bug-f81-a-slow-election-after-a-one-way-cut.md) | an election after a one-way cut can take over 1.5 s | open |
 | [F82](bug-f82-keys-with-a-past-in-a-crowd.md) | keys with a past can still get players refused | open |
+| [F91](bug-f91-unknown-after-a-handover.md) | a planned handover could leave a transaction unknown | fixed |
+| [F92](bug-f92-a-router-blames-its-link.md) | an overloaded router had a healthy leader replaced | fixed |
 | [H51](bug-h51-a-first-write-and-a-deleted-index.md) | deleting a global index crashed a partition's nodes, at every restart | fixed |
 | [H52 in control](bug-h52-control-and-a-passing-fault.md) | a failed read passed for damage | fixed |
 | [H52](bug-h52-flaky-reads-cost-the-store.md) | a spell of failing reads made nodes give up intact stores | fixed |
