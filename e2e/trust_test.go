@@ -25,7 +25,7 @@ func TestTrustDisksFindsEveryNodeWithControlDown(t *testing.T) {
 
 	var out []byte
 	Check(t, workload.Until(Patiently(t), func() error { // it may not be listening yet
-		out, err = exec.CommandContext(t.Context(), named.Argv[0], "trust-disks", "--secrets", c.Secrets(), named.Address).CombinedOutput()
+		out, err = exec.CommandContext(t.Context(), named.Argv[0], "trust-disks", "--yes", "--secrets", c.Secrets(), named.Address).CombinedOutput()
 		if err != nil {
 			return fmt.Errorf("%w: %s", err, out)
 		}

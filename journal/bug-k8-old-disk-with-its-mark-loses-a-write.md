@@ -16,4 +16,22 @@ The documents had called this a limit. **Shown on real processes by** an indepen
 
 **Cause:** a mark that matches the disk is taken as proof that it is the latest (`internal/node/incarnation/incarnation.go:36`).
 
-**It is open.** No fix has been tried. `TestAnOldDiskWithItsMarkLosesNoWrite` shows it.
+## The fix
+
+A mark now records the number of the file that it was written to, and is believed only in that file, and only while the file's last change is its last write (`isCopy` in `sys/mark`).
+So a mark that is put back as another file, or in place with its dates, proves nothing, and the process asks its peers. Marks of 0.3 have no number, and are judged by their times alone.
+
+**Tests:** `TestAnOldDiskWithItsMarkLosesNoWrite` and `TestACopyOfAMarkProvesNothing`.
+
+**Cost:** `chown` or `chmod` on a mark makes the next start count as a reboot.
+
+## What is open
+
+A true snapshot of a machine brings back the kernel's memory, and so the very file. Writing a mark's old bytes into its own file has the same effect. `TestAMarkThatIsRestoredWithTheMemoryProvesNothing` is marked for that.
+
+No fix is possible while a restarted process must count at once. Take two histories, in both of which B is down and A's process is killed at a time *t*.
+
+1. C dies too. A and B start. The interface promises that they serve, even if C never returns.
+2. A's machine is copied whole at *t*. A starts, and acknowledges a write with C. C dies, the copy is restored, and A and B start.
+
+Every bit that A and B can read is the same in both, so they serve in the second too. The clock doesn't help, since a machine that was suspended shows the same jump. Control could be a third witness only if every write waited for it, and requests must need no control process.

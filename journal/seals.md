@@ -104,6 +104,6 @@ The options were only reasoned.
 ## What is not covered
 
 **An operator's word goes around the holder.** Suppose that H is running but cut off, and `trust-disks` or `declare-lost` lets B and C go on without it. If B's sealed copy is then put back, and meets H before H has heard from the run in between,
-it counts. That is the first case above, so nothing that B and H hold can show it. A holder that the command reaches, or that hears that it has been declared lost, therefore confirms none of its seals. And a seal lapses after 30 minutes, so all of this must happen within that time. Making `trust-disks` wait for the lapse would close it, at the price of the one command that ends every wait.
+it counts. That is the first case above, so nothing that B and H hold can show it. A holder that the command reaches, or that hears that it has been declared lost, therefore confirms none of its seals. And a seal lapses after 30 minutes, so all of this had to happen within that time. B [now waits for that lapse](bug-k3-a-sealed-old-disk-can-vote.md), which closes it.
 
 A control process leaves no seal. With five of them, one that reboots beside a dead one rejoins through the other three.

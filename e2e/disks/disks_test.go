@@ -216,7 +216,7 @@ func TestANodeThatMustWaitSaysForWhomAndCanBeOverridden(t *testing.T) {
 		}
 		return nil
 	}))
-	Check(t, restarted.Reboot("--trust-disk"))
+	Check(t, ms.Trust(ctx, restarted))
 	Check(t, EveryRouterWrites(ctx, rig))
 	Check(t, ms.Up(dead))
 	Verdict(t, rig)

@@ -98,13 +98,17 @@ func TestAWaitingReplicaSaysForWhomAndCanBeReleased(t *testing.T) {
 	for name, release := range map[string]func(s site, dead, waiting *cluster.Member){
 		"declare-lost": func(s site, dead, _ *cluster.Member) {
 			s.wantFailure("add --yes", "declare-lost", dead.Address)
+			eventually(s.t, func() error {
+				out, err := s.try("declare-lost", dead.Address)
+				return lacks(fmt.Sprint(out, err), "at risk now: players")
+			})
 			s.await("declare-lost --yes "+dead.Address, "is lost")
 		},
-		"trust-disk": func(s site, _, waiting *cluster.Member) { check(s.t, waiting.Restart("--trust-disk")) },
 		"the command in the status": func(s site, _, _ *cluster.Member) {
-			_, command, _ := strings.Cut(s.run("status"), "this ends the wait: heatsink ")
+			_, command, _ := strings.Cut(s.run("status"), "ends the wait: heatsink ")
 			command, _, _ = strings.Cut(command, "\n")
-			s.await(command, "was waiting, and goes on")
+			s.wantFailure("add --yes", strings.Fields(command)...)
+			s.await(command+" --yes", "was waiting, and goes on")
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

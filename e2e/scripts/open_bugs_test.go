@@ -31,15 +31,11 @@ func TestALostTableUndoesNoTransactionElsewhere(t *testing.T) {
 }
 
 func TestTrustDisksLosesNoWrite(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "K5", shown) {
-		play(t, "bugs/promises/trust-disks-loses-a-write/run")
-	}
+	play(t, "bugs/promises/trust-disks-loses-a-write/run")
 }
 
 func TestAnOldDiskWithItsMarkLosesNoWrite(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "K8", shown) {
-		play(t, "bugs/promises/old-disk-with-its-mark-loses-a-write/run")
-	}
+	play(t, "bugs/promises/old-disk-with-its-mark-loses-a-write/run")
 }
 
 func TestARepeatedFirstAttemptIsNotThrottledIfStored(t *testing.T) {

@@ -68,7 +68,7 @@ def trust_disks():
     """A power cut, after which a node and a control process stay away."""
     away = [rnd.choice(NODES), rnd.choice(CONTROLS)]; back = [n for n in c.argv if n not in away]; pmap(c.kill, list(c.argv))
     for n in back: c.reboot(n)
-    time.sleep(2); until(lambda: c.cli("trust-disks", "--secrets", c.dir + "/secrets", c.addr[back[0]], c.addr[back[3]])[0] == 0, 90, "trust-disks"); time.sleep(5)
+    time.sleep(2); until(lambda: c.cli("trust-disks", "--yes", "--secrets", c.dir + "/secrets", c.addr[back[0]], c.addr[back[3]])[0] == 0, 90, "trust-disks"); time.sleep(5)
     for n in away: c.reboot(n)
 def declare_lost():
     n = rnd.choice(NODES); c.kill(n); until(lambda: c.cli("declare-lost", c.addr[n], "--yes")[0] == 0, 30, "declare-lost")

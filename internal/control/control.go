@@ -45,10 +45,6 @@ type Config struct {
 	// every node reach. Set it for any data that must outlive the cluster, or a mistake. That gain has no figure; the cost has: while
 	// backups ran, bystanders' p99 was about twice its calm value. See journal/backups.md.
 	Backups string `placeholder:"URL" help:"Where backups go: file:///PATH, a folder that control and every node share, or s3://BUCKET/PREFIX?endpoint=URL&region=NAME."`
-	// TrustDisk lets a majority of control go on when the rest don't return, as after a power cut. That wait has no limit, so the gain
-	// has no figure. It is off by default because an old copy that is trusted rolls the catalog back. Turn it on for one start, when
-	// /readyz names a process that won't return and you know that no --dir is an old copy. See journal/control-recovery.md.
-	TrustDisk bool `help:"Vouch that no --dir is an old copy, as \"heatsink trust-disks\" does, so that a majority need not wait for the rest."`
 
 	TableMetrics int `default:"20" help:"How many of the busiest tables, and of those worst off, get metrics of their own. With 0, no metric names a table."`
 
@@ -89,7 +85,7 @@ func Run(ctx context.Context, cfg Config) error {
 	relay := new(relay)
 	server := link.NewServer(link.AsOneOf(cfg.Control, cfg.Advertise, keys.TLS(secrets.Roles...)), grpc.UnaryInterceptor(relay.intercept))
 	member, err := catalog.New(catalog.Config{
-		Dir: cfg.Dir, Listen: cfg.Listen, Advertise: cfg.Advertise, Controls: cfg.Control, Secrets: keys, TrustDisk: cfg.TrustDisk,
+		Dir: cfg.Dir, Listen: cfg.Listen, Advertise: cfg.Advertise, Controls: cfg.Control, Secrets: keys,
 		Mark: cfg.Mark.Path(keys.ClusterID, cfg.Advertise), Remedy: func() string { return link.Remedy(secrets.OperatorFolder(cfg.Secrets), cfg.Advertise) }, StartAfresh: abandonEtcd,
 	}, server)
 	if err != nil {

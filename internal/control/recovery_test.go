@@ -196,22 +196,35 @@ func (r *rig) followAdvice(m *cluster.Member) {
 	var command string
 	r.await("it gives a command", func() (found bool) {
 		_, err := m.Get(r.ctx, "/readyz")
-		_, command, found = strings.Cut(fmt.Sprint(err), "this ends the wait: heatsink ")
+		_, command, found = strings.Cut(fmt.Sprint(err), "ends the wait: heatsink ")
 		return found
 	})
-	if out, err := exec.Command(m.Argv[0], strings.Fields(command)...).CombinedOutput(); err != nil {
+	if out, err := exec.Command(m.Argv[0], strings.Fields(command+" --yes")...).CombinedOutput(); err != nil {
 		r.t.Fatalf("%v: %s", err, out)
 	}
 }
 
-func TestTrustDiskDoesWithoutAMemberThatIsGone(t *testing.T) {
+func TestTrustDisksDoesNotVouchForACatalogThatIsKnownToBeOld(t *testing.T) {
 	t.Parallel()
 	r := start(t, cluster.Config{Controls: 3})
+	old, ignorant, witness, copied := r.controls[0], r.controls[1], r.controls[2], t.TempDir()
 	r.create()
-	r.cutPower(r.controls...)
-	r.must(errors.Join(r.controls[1].Start("--trust-disk"), r.controls[2].Start()))
+	ignorant.Kill()
+	old.Kill()
+	r.must(errors.Join(old.CopyDisk(copied), old.Start()))
 	r.create()
-	r.must(r.controls[0].Start())
+	witness.Kill()
+	old.Kill()
+	r.must(errors.Join(old.RestoreDisk(copied), old.Start(), ignorant.Start()))
+	for range 2 {
+		r.await("it is named as old", func() bool {
+			out, err := exec.Command(old.Argv[0], "trust-disks", "--yes", "--secrets", r.Secrets(), old.Address).CombinedOutput()
+			return err != nil && strings.Contains(string(out), "--accept-old "+old.Address)
+		})
+		r.wantNoAnswer()
+		r.must(old.Restart())
+	}
+	r.must(witness.Start())
 	r.awaitReady(r.controls...)
 	r.wantAllTables()
 }
@@ -222,7 +235,8 @@ func TestTrustDiskOnOneOfTwoThatAreLeft(t *testing.T) {
 	r := start(t, cluster.Config{Controls: 3})
 	r.create()
 	r.controls[0].Kill()
-	r.must(r.controls[1].Reboot("--trust-disk"))
+	r.must(r.controls[1].Reboot())
+	r.followAdvice(r.controls[1])
 	r.create()
 	r.must(r.controls[0].Start())
 	r.awaitReady(r.controls...)

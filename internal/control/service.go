@@ -436,22 +436,11 @@ func (s *service) DescribeHistory(ctx context.Context, request *wire.HistoryRequ
 	})
 }
 
-// TrustDisk needs no elected process. One that is elected also names the nodes.
-func (s *service) TrustDisk(ctx context.Context, _ *wire.Empty) (*wire.DiskTrusted, error) {
-	answer := &wire.DiskTrusted{WasWaiting: s.member.Trust(), Others: slices.Clone(s.cfg.Control)}
-	cluster, err := s.DescribeCluster(ctx, nil)
-	answer.Elected, answer.AskAgain = err == nil, err != nil
-	for _, n := range cluster.GetNodes() { // just after an election, those that are up have yet to say so
-		answer.Others = append(answer.Others, n.Node.Address)
-		if n.Up {
-			answer.Running = append(answer.Running, n.Node.Address)
-		}
-	}
-	return answer, nil
-}
-
 func (s *service) ChangeNode(ctx context.Context, change *wire.NodeChange) (*wire.NodeStatus, error) {
 	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.NodeStatus, error) {
+		if change.Action == wire.NodeChange_ASSESS_LOSS {
+			return st.AssessLoss(now, change.Address)
+		}
 		return controller.Once(st, now, client.OriginOf(ctx),
 			func() (*wire.NodeStatus, error) { return st.ChangeNode(now, change) },
 			func(*wire.Decision) (*wire.NodeStatus, error) { return st.DescribeNode(now, change.Address), nil })

@@ -157,7 +157,7 @@ func (n *node) acknowledged(ack *wire.NodeReportAck, afterFailure bool) {
 		slog.Info("reporting to control")
 	}
 	if ack.Replicated {
-		n.replicated.Store(true)
+		n.noteReplicated()
 	}
 	for _, op := range ack.Ops {
 		n.order(op, func(*wire.AdminResult) {})

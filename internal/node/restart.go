@@ -1,17 +1,14 @@
 package node
 
 import (
-	"context"
 	"errors"
 	"log/slog"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
 	"heatsink/internal/node/incarnation"
-	"heatsink/internal/node/shard"
 	"heatsink/internal/node/store"
 	"heatsink/internal/node/store/disk"
 	"heatsink/internal/rpc/link"
@@ -25,6 +22,7 @@ type markedDisk struct {
 	store.Engine
 	first, boot uint64 // as in the incarnation
 	lineage     *wire.Lineage
+	foundOld    bool // as this run began
 	file        *mark.File
 	disproved   chan struct{} // closed once a peer has shown the mark to be out of date
 
@@ -34,7 +32,7 @@ type markedDisk struct {
 }
 
 // beginRun gives the run its boot ID. A store's first is the store's own ID.
-func beginRun(engine *disk.Engine, markPath string, trust bool) (*markedDisk, error) {
+func beginRun(engine *disk.Engine, markPath string) (*markedDisk, error) {
 	file, last, err := mark.Open(markPath)
 	if err != nil {
 		return nil, err
@@ -44,15 +42,17 @@ func beginRun(engine *disk.Engine, markPath string, trust bool) (*markedDisk, er
 		newBoot = rand.Uint64N(math.MaxInt64) + 1
 	}
 	run := incarnation.Begin(engine, last, newBoot)
-	run.Trusted = run.Trusted || trust
+	old := run.IsOld(engine, last)
 	switch {
 	case engine.Fresh():
+	case old:
+		slog.Warn("the disk is an old copy that has yet to catch up, so each replica will ask its peers", "mark", markPath)
 	case run.Boot != run.First:
 		slog.Info("the mark proves that the disk is the latest")
-	case !trust:
+	default:
 		slog.Info("nothing proves that the disk is the latest, so each replica will ask its peers", "mark", markPath)
 	}
-	d := &markedDisk{Engine: engine, first: run.First, boot: run.Boot, lineage: run.Lineage(engine), file: file, disproved: make(chan struct{}), incarnation: run}
+	d := &markedDisk{Engine: engine, first: run.First, boot: run.Boot, lineage: run.Lineage(engine), file: file, disproved: make(chan struct{}), incarnation: run, foundOld: old}
 	d.Sync()
 	return d, nil
 }
@@ -91,20 +91,6 @@ func (d *markedDisk) trust() {
 	d.incarnation.Trusted = true
 	d.mu.Unlock()
 	d.Sync()
-}
-
-// TrustDisk ends every replica's wait for its peers, on an operator's word.
-func (n *node) TrustDisk(ctx context.Context, _ *wire.Empty) (*wire.DiskTrusted, error) {
-	waiting := n.stats(ctx).Waiting
-	slog.Warn("an operator has vouched for the disk", "replicas_waiting", waiting)
-	for _, w := range n.workers {
-		w.inbox.post(func(time.Duration) { w.shard.DropSeals() })
-	}
-	n.marked.trust()
-	n.changeConditions(func(c *shard.Conditions) { c.TrustDisk = true })
-	alive, _ := n.mesh.census()
-	listed := n.allNodes.latest.Load().GetAddresses()
-	return &wire.DiskTrusted{WasWaiting: waiting > 0, Others: slices.Concat(alive, listed, n.cfg.Control), Running: alive, Partial: len(listed) == 0}, nil
 }
 
 // remedy follows the reason why a replica waits.

@@ -103,11 +103,11 @@ func (c *Remove) Run(ctx context.Context) error {
 
 // DeclareLost stops the wait for a dead node.
 type DeclareLost struct {
-	Yes    bool `help:"Confirm it." env:"-"`
+	Yes    bool `help:"Accept the risk to the tables that it names without this flag." env:"-"`
 	OnNode `embed:""`
 }
 
-const lostWarning = `Replicas that wait for word from the node go on without it, and its own are rebuilt at once. If one of those that wait was restored from an old copy of its disk, acknowledged writes can be lost. If the node can be started again, do that instead.`
+const lostWarning = `Replicas that wait for word from the node go on without it, and its own are rebuilt at once. If one of those that wait is on an old copy of its disk, and a reboot has hidden that, acknowledged writes can be lost. If the node can be started again, do that instead.`
 
 // Help is shown by --help.
 func (*DeclareLost) Help() string { return lostWarning }
@@ -115,7 +115,11 @@ func (*DeclareLost) Help() string { return lostWarning }
 // Run runs the command.
 func (c *DeclareLost) Run(ctx context.Context) error {
 	if !c.Yes {
-		return errors.New("nothing was done. " + lostWarning + "\nTo go ahead, add --yes")
+		var risk struct{ TablesAtRisk []string }
+		if err := c.call(ctx, client.Operator+"AssessNodeLoss", object{"Node": c.Node}, &risk); err != nil {
+			return fmt.Errorf("nothing was done, and the tables at risk could not be listed: %w\n%s\nTo go ahead, add --yes", err, lostWarning)
+		}
+		return errors.New("nothing was done. " + lostWarning + "\n" + tablesAtRisk(risk.TablesAtRisk) + "\nTo go ahead, add --yes")
 	}
 	answer, err := c.change(ctx, "DeclareNodeLost")
 	if err != nil {

@@ -79,7 +79,7 @@ func TestTrustDisksSucceedsOnlyIfEveryRunningNodeWasTold(t *testing.T) {
 			began := time.Now()
 			err := trustAll(t.Context(), &out, []string{"node"}, func(address string) (*wire.DiskTrusted, error) {
 				if address != "node" {
-					time.Sleep(trustTimeout)
+					time.Sleep(directTimeout)
 					return nil, errors.New("no answer")
 				}
 				answer := &wire.DiskTrusted{WasWaiting: true, Others: others, Partial: c.partial}

@@ -70,8 +70,6 @@ type Config struct {
 	Secrets   *secrets.Secrets
 	Mark      string        // the file for it
 	Remedy    func() string // tells an operator how to end a wait for a process that is down
-	// TrustDisk vouches for every process that takes part in its first wait, whenever that is started, and even for empty disks.
-	TrustDisk bool
 	// StartAfresh replaces the process, when etcd can neither go on nor be stopped. It may be nil, and returns only if it fails.
 	StartAfresh func(why string)
 }
@@ -88,7 +86,6 @@ type Member struct {
 	proven log // to resume; zero if there is none
 
 	id         atomic.Uint64                        // of the etcd member that it runs, or is about to resume
-	trusted    atomic.Bool                          // by Config.TrustDisk
 	vouched    atomic.Int32                         // a wire.Vouched
 	hasLog     atomic.Bool                          // as it last began to wait, or since it has served. Its standing can't say, since it has none between two spells.
 	latest     atomic.Pointer[string]               // the folder of the last member that had a mark, in this process or the one before
@@ -122,7 +119,6 @@ func New(cfg Config, server grpc.ServiceRegistrar) (*Member, error) {
 	if err := errors.Join(m.pledges.load(cfg.Dir), m.prove()); err != nil {
 		return nil, err
 	}
-	m.trusted.Store(cfg.TrustDisk)
 	for _, address := range cfg.Controls {
 		if _, err := peerAddress(address); err != nil {
 			return nil, fmt.Errorf("--control: %w", err)
@@ -162,20 +158,6 @@ func (m *Member) prove() (err error) {
 func (m *Member) isLatest(dir string) bool {
 	latest := m.latest.Load()
 	return latest != nil && *latest == dir
-}
-
-// Trust vouches for this process alone, and reports whether that was needed. A majority that are vouched for or have proof
-// may found the cluster anew without hearing from the rest. If one of them has an old disk, the latest changes may be lost.
-func (m *Member) Trust() (waiting bool) {
-	if e := m.etcd.Load(); e != nil && m.Elected() != "" && m.redundant(e) {
-		return false
-	}
-	if !m.hasLog.Load() {
-		m.vouched.Store(int32(wire.Vouched_VOUCHED_EMPTY))
-		return false
-	}
-	m.vouched.Store(int32(wire.Vouched_VOUCHED_LATEST))
-	return true
 }
 
 // Run keeps the member in the cluster until the context ends.
@@ -328,8 +310,8 @@ func (m *Member) enter(ctx context.Context) (*etcd, error) {
 	m.standing.Store(&wire.CatalogStanding{
 		Controls: m.cfg.Controls, Spell: rand.Uint64() | 1,
 		LastTerm: best.term, LastIndex: best.index, NoRoom: noRoom != nil, Damaged: damaged,
-		TrustDisk: m.trusted.Load(), Vouched: wire.Vouched(vouched),
-		Proven: damaged == "" && m.isLatest(best.dir), LogMember: best.member, LogMembers: members,
+		Vouched: wire.Vouched(vouched),
+		Proven:  damaged == "" && m.isLatest(best.dir), LogMember: best.member, LogMembers: members,
 	})
 	defer m.standing.Store(nil)
 	for before := (view)(nil); wait.For(ctx, lookEvery); {
@@ -457,7 +439,7 @@ func (m *Member) look(ctx context.Context) view {
 func (m *Member) ownStanding() *wire.CatalogStanding {
 	s := m.standing.Load().CloneVT()
 	if s == nil {
-		s = &wire.CatalogStanding{Controls: m.cfg.Controls, Member: m.id.Load(), TrustDisk: m.trusted.Load(), Vouched: wire.Vouched(m.vouched.Load())}
+		s = &wire.CatalogStanding{Controls: m.cfg.Controls, Member: m.id.Load(), Vouched: wire.Vouched(m.vouched.Load())}
 		if e := m.etcd.Load(); e != nil {
 			s.Leading, s.LastTerm, s.Proven = e.leading(), e.Server.Term(), m.isLatest(e.dir)
 			m.showReach(s)

@@ -23,7 +23,7 @@ func TestAnOperatorsWordDoesNotMakeAnEmptyDiskTheLatest(t *testing.T) {
 			t.Fatal("it never began to wait")
 		}
 	}
-	if needed, vouched := m.Trust(), wire.Vouched(m.vouched.Load()); needed || vouched != wire.Vouched_VOUCHED_EMPTY {
+	if needed, vouched := m.Trust(false), wire.Vouched(m.vouched.Load()); needed || vouched != wire.Vouched_VOUCHED_EMPTY {
 		t.Errorf("the word was needed: %v, and it counts as %v", needed, vouched)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
@@ -32,6 +33,9 @@ type markText struct {
 	Version int // of the protocol between the processes of the member's cluster; release 0.2 wrote none
 }
 
+// No log reaches this mark. It lets no member resume, and tells the next process too that its disk is behind.
+const unreachableMark = `{"Member": "none"}`
+
 // A marker keeps the end of the running member's log in the mark, so that the next process can prove
 // that its disk holds every vote and entry that this one has acknowledged.
 //
@@ -39,8 +43,9 @@ type markText struct {
 // anything, and a promise can leave in only two ways: on a stream to a peer (peers.go), or as the
 // result of a call of ours (term.go). Each calls advance first, which reads whatever the log has gained.
 type marker struct {
-	root string
-	file *mark.File
+	root   string
+	file   *mark.File
+	behind atomic.Bool // the disk had not reached the mark that this process found, and has yet to catch up
 
 	mu     sync.Mutex
 	at     logPosition // with no Member while none may resume
@@ -68,6 +73,10 @@ func openMarker(root, path string) (_ *marker, latest string, resumes bool, _ er
 	}
 	if latest == "" {
 		m.withdraw()
+		if want.Member != "" {
+			m.behind.Store(true)
+			m.file.Set([]byte(unreachableMark))
+		}
 		return m, "", false, nil
 	}
 	if want.Version != link.Version {

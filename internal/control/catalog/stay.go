@@ -83,8 +83,8 @@ func (m *Member) settle(e *etcd) {
 	m.marker.follow(e.dir)
 	m.latest.Store(&e.dir)
 	m.hasLog.Store(true)
-	m.trusted.Store(false) // an operator's word is for one wait
-	m.vouched.Store(int32(wire.Vouched_NOT_VOUCHED))
+	m.marker.behind.Store(false)
+	m.vouched.Store(int32(wire.Vouched_NOT_VOUCHED)) // an operator's word is for one wait
 	m.waitsFor("")
 }
 

@@ -108,7 +108,7 @@ func (v view) trusting() bool {
 		}
 		latest = latest || s.GetVouched() == wire.Vouched_VOUCHED_LATEST
 	}
-	return proven > len(v)/2 || covered > len(v)/2 && latest || slices.ContainsFunc(v, (*wire.CatalogStanding).GetTrustDisk)
+	return proven > len(v)/2 || covered > len(v)/2 && latest
 }
 
 // disproves reports whether a later log knows a waiting process to have run another member than its own log is of.

@@ -12,7 +12,7 @@ func waiting(term, index uint64) *wire.CatalogStanding {
 
 func trusting(term, index uint64) *wire.CatalogStanding {
 	s := waiting(term, index)
-	s.TrustDisk = true
+	s.Vouched = wire.Vouched_VOUCHED_LATEST
 	return s
 }
 
@@ -38,13 +38,13 @@ func running(member uint64) *wire.CatalogStanding { return &wire.CatalogStanding
 
 func TestAnOperatorsWordCoversOnlyTheProcessesThatItReached(t *testing.T) {
 	told := func(s *wire.CatalogStanding) *wire.CatalogStanding {
-		m := new(Member)
+		m := &Member{marker: new(marker)}
 		m.hasLog.Store(s.LastIndex > 0)
 		m.standing.Store(s)
-		m.Trust()
+		m.Trust(false)
 		m.standing.Store(nil) // the word ends its spell, and the command asks again
-		m.Trust()
-		s.TrustDisk, s.Vouched = m.trusted.Load(), wire.Vouched(m.vouched.Load())
+		m.Trust(false)
+		s.Vouched = wire.Vouched(m.vouched.Load())
 		return s
 	}
 	const nobody = -1
@@ -81,7 +81,7 @@ func TestWhoMayFound(t *testing.T) {
 		"but never before a log":        {view{waiting(5, 8), full(5, 9), waiting(5, 8)}, 1},
 		"one still runs":                {view{waiting(5, 9), waiting(5, 9), running(7)}, nobody},
 		"one is starting":               {view{waiting(5, 9), waiting(5, 9), running(0)}, nobody},
-		"a trusted majority":            {view{trusting(5, 8), waiting(5, 9), nil}, 1},
+		"a trusted majority":            {view{trusting(5, 8), trusting(5, 9), nil}, 1},
 		"a trusted minority":            {view{trusting(5, 9), nil, nil}, nobody},
 		"a proven majority":             {view{proven(5, 8), proven(5, 9), nil}, 1},
 		"a proven minority":             {view{proven(5, 8), waiting(5, 9), nil}, nobody},
@@ -103,7 +103,7 @@ func TestWhenARunningMemberGivesUp(t *testing.T) {
 	}{
 		"cut off":                       {view{running(1), nil, nil}, []uint64{1, 2, 3}, false},
 		"one restarted, one silent":     {view{running(1), waiting(1, 1), nil}, []uint64{1, 2, 3}, false},
-		"the same, and trusted":         {view{running(1), trusting(1, 1), nil}, []uint64{1, 2, 3}, true},
+		"the same, and trusted":         {view{{Member: 1, Proven: true}, trusting(1, 1), nil}, []uint64{1, 2, 3}, true},
 		"both restarted":                {view{running(1), waiting(1, 1), waiting(0, 0)}, []uint64{1, 2, 3}, true},
 		"one of two voters restarted":   {view{running(1), waiting(1, 1), running(9)}, []uint64{1, 2, 0}, true},
 		"a learner whose founder waits": {view{running(9), waiting(1, 1), nil}, []uint64{0, 2, 0}, true},
@@ -123,7 +123,7 @@ func TestWhenAFounderGivesUp(t *testing.T) {
 	}{
 		"one may yet join":              {view{pledged(4), pledged(4), pledged(0)}, false},
 		"one has restarted, one silent": {view{pledged(4), pledged(0), nil}, false},
-		"the same, and trusted":         {view{pledged(4), trusting(1, 1), nil}, true},
+		"the same, and trusted":         {view{{Pledged: 4, Vouched: wire.Vouched_VOUCHED_LATEST}, trusting(1, 1), nil}, true},
 		"both have moved on":            {view{pledged(4), pledged(5), pledged(0)}, true},
 	} {
 		if got := c.view.forsaken(4); got != c.want {

@@ -10,9 +10,14 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/relay"
+	"heatsink/internal/rpc/link"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/secrets"
 )
 
 // controlPorts is how many ports a control process may use, from its own upward.
@@ -154,21 +159,30 @@ func (ms *Machines) Resume(m member) {
 // Up starts members that are down. It doesn't wait for them.
 func (ms *Machines) Up(members ...member) error {
 	for _, m := range members {
-		if err := ms.UpWith(m); err != nil {
+		ms.crashes[m] = errors.Join(ms.crashes[m], m.Crashed())
+		if err := errors.Join(ms.network.Open(m.Name), m.Start()); err != nil {
 			return err
 		}
+		ms.outages.endOnceReady(m)
 	}
 	return nil
 }
 
-// UpWith is Up for one member, with more flags for this run.
-func (ms *Machines) UpWith(m member, flags ...string) error {
-	ms.crashes[m] = errors.Join(ms.crashes[m], m.Crashed())
-	if err := errors.Join(ms.network.Open(m.Name), m.Start(flags...)); err != nil {
+// Trust vouches for one member's disk, as soon as it listens. The command would vouch for all.
+func (ms *Machines) Trust(ctx context.Context, m member) error {
+	keys, err := secrets.Load(ms.Secrets(), secrets.Operator)
+	if err != nil {
 		return err
 	}
-	ms.outages.endOnceReady(m)
-	return nil
+	conn, err := link.Dial(m.Listen, keys.TLS(secrets.Control, secrets.Node))
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	ctx, cancel := context.WithTimeout(ctx, RecoveryLimit)
+	defer cancel()
+	_, err = wire.NewOperatorClient(conn).TrustDisk(ctx, &wire.Trust{}, grpc.WaitForReady(true))
+	return err
 }
 
 // AwaitReady waits until each of the members says that it is ready.

@@ -80,7 +80,7 @@ func powerCutAndOneStaysDown(e *episode) error {
 
 // trustDisks gives the command that a waiting member names.
 func (e *episode) trustDisks(waiting member) error {
-	if out, err := exec.CommandContext(e.ctx, waiting.Argv[0], "trust-disks", "--secrets", e.Secrets(), waiting.Address).CombinedOutput(); err != nil {
+	if out, err := exec.CommandContext(e.ctx, waiting.Argv[0], "trust-disks", "--yes", "--secrets", e.Secrets(), waiting.Address).CombinedOutput(); err != nil {
 		return fmt.Errorf("%w: %s", err, out)
 	}
 	return nil

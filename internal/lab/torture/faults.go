@@ -265,11 +265,10 @@ func lastCopyCrashes(e *episode) error {
 	for _, m := range e.followers[:2] {
 		// One that has no proof can't tell its disk from an old copy, and the leader's is no longer there to say.
 		// The operator vouches for no other process, so that a needless wait of any other shows.
-		var flags []string
+		err = errors.Join(err, e.Up(m))
 		if slices.Contains(rebooted, m) {
-			flags = []string{"--trust-disk"}
+			err = errors.Join(err, e.Trust(e.ctx, m))
 		}
-		err = errors.Join(err, e.UpWith(m, flags...))
 	}
 	return errors.Join(err, e.whole())
 }

@@ -87,3 +87,30 @@ func TestTrustLastsAsLongAsTheIncarnation(t *testing.T) {
 		t.Error("a run is trusted if, and only if, it proves itself the successor of one that was")
 	}
 }
+
+func TestADiskThatIsBehindItsMarkIsOldUntilItHasCaughtUp(t *testing.T) {
+	var mark []byte
+	boot := uint64(0)
+	want := func(old bool, disk *memory.Engine, what string) {
+		t.Helper()
+		boot += 100
+		run := Begin(disk, mark, boot)
+		if run.IsOld(disk, mark) != old {
+			t.Errorf("%s: old should be %v", what, old)
+		}
+		mark = run.Stamp(disk)
+	}
+	disk := memory.New()
+	want(false, disk, "a first start")
+	copied := disk.Clone()
+	want(false, disk, "a restart")
+	mark = nil
+	want(false, disk, "a reboot")
+	want(true, copied, "an old copy")
+	want(true, copied, "its restart")
+	mark = nil
+	want(true, copied, "its reboot")
+	CaughtUp(copied)
+	want(false, copied, "once it has caught up")
+	want(false, memory.New(), "an empty disk")
+}

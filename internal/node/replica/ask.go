@@ -29,9 +29,10 @@ func (r *Replica) beginRecovery() {
 }
 
 // remembersAll reports whether the disk has forgotten nothing since the replica was conceived, or since it last recovered.
+// With a seal still on the disk only an operator can have said so, and that word must wait (seal.go).
 func (r *Replica) remembersAll() bool {
 	desc := r.Descriptor()
-	return desc != nil && (r.host.Remembers(desc.Member(r.name.Replica).GetBoot()) || r.host.Remembers(r.log.record.RecoveredIn))
+	return desc != nil && r.log.record.Seal == nil && (r.host.Remembers(desc.Member(r.name.Replica).GetBoot()) || r.host.Remembers(r.log.record.RecoveredIn))
 }
 
 // Recovered reports whether nothing that the disk may have forgotten can matter any more.
@@ -65,7 +66,7 @@ func (r *Replica) ask(of uint64) {
 		request.Desc = &wire.Descriptor{Table: d.Table, Id: d.Id, First: d.First, Last: d.Last, Generation: d.Generation}
 	}
 	if r.recovery != nil {
-		request.Nonce, request.Seal = r.recovery.nonce, r.seals.shownTo(of)
+		request.Nonce, request.Seal = r.recovery.nonce, r.recovery.sealFor(of)
 	}
 	r.contacts.send(of, &wire.PeerMessage{Kind: &wire.PeerMessage_RecoveryRequest{RecoveryRequest: request}})
 }
@@ -163,6 +164,7 @@ func (r *Replica) concludeRecovery(now time.Duration) {
 		term, err := r.log.Term(entry.index)
 		return entry.index <= r.commit || err == nil && term == entry.term
 	}
+	r.reviewSeal(now)
 	switch {
 	case r.recovery != nil && r.remembersAll():
 		r.recovery = nil
@@ -190,7 +192,7 @@ func (r *Replica) endRecovery() {
 
 // noteRecovered syncs, so that the next run needn't recover again.
 func (c *core) noteRecovered() {
-	c.log.record.RecoveredIn = c.host.Self().Boot
+	c.log.record.RecoveredIn, c.log.record.Seal = c.host.Self().Boot, nil
 	c.log.saveRecord(c.host.Batch())
 	c.host.Sync()
 }

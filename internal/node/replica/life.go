@@ -80,9 +80,9 @@ func Find(disk store.Reader, chosen func(table uint64) bool) []Stored {
 // Load resumes a stored replica. Unless it is sure to have forgotten nothing, it takes no part until it has recovered.
 func Load(now time.Duration, host Host, owner Owner, s Stored) *Replica {
 	r := start(host, owner, s.Name, s.record, s.state)
-	r.seals.found, s.record.Seal = s.record.Seal, nil
 	r.election.grant = forgottenGrant(now)
 	r.beginRecovery()
+	r.awaitSealHolder(now)
 	r.election.searchInTurn(now)
 	return r
 }

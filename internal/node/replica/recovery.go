@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"heatsink/internal/node/merge"
 	"heatsink/internal/rpc/wire"
@@ -50,6 +51,9 @@ type recovery struct {
 	heardControl bool
 	answered     bool   // by everyone who must
 	spentTerm    uint64 // the last in which the replica may already have voted
+
+	seal       *wire.Seal    // on the disk, as this run began
+	sealLapses time.Duration // zero once that can be confirmed to no other run
 }
 
 func newRecovery(replica uint64, nodes Neighbourhood, nonce uint64) *recovery {
@@ -151,7 +155,7 @@ func (v *recovery) sources(desc *wire.Descriptor) (sources []*wire.Member) {
 }
 
 func (v *recovery) mustAnswer(m *wire.Member) bool {
-	return m.Votes() && m.Address != v.nodes.Self().Address && !v.nodes.Lost(m.Store)
+	return m.Votes() && m.Address != v.nodes.Self().Address && (!v.nodes.Lost(m.Store) || v.mayConfirmSeal(m))
 }
 
 // silent returns the voters that have yet to answer.

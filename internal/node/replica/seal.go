@@ -23,13 +23,15 @@ import (
 //
 // That holds while the group is steady: both are plain voters, and it doesn't split or merge. Until then every majority
 // includes one of the two, so whatever ends that is in the log of one. journal/seals.md has the whole argument.
+//
+// An operator's word would let a run take part unheard by a holder that is cut off. So it has no effect on a replica
+// with a seal on its disk until the holder has answered, or the seal must have lapsed.
 
-// sealLife is longer than a reboot. It bounds the one risk: an operator's word lets a run take part unheard by a holder that is cut off.
-const sealLife = 30 * time.Minute
+// sealLife is longer than a reboot. Whoever waits for a seal to lapse adds sealSlack, since clocks differ in rate.
+const sealLife, sealSlack = 30 * time.Minute, time.Minute
 
 // seals are all dropped when the replica applies a split or a merge, or skips entries that may hold one.
 type seals struct {
-	found   *wire.Seal // on the disk, as this run began
 	offered *wire.Seal // to this run, to write as it ends
 	held    []heldSeal // for others, at most one for an address
 }
@@ -89,12 +91,40 @@ func (c *core) takeSeal(from uint64, offer *wire.SealOffer) {
 	}
 }
 
-// shownTo returns the number that a recovery request to that replica should bear, or zero.
-func (s *seals) shownTo(replica uint64) uint64 {
-	if s.found.GetHolder() != replica {
+// sealFor returns the number that a recovery request to that replica should bear, or zero.
+func (v *recovery) sealFor(replica uint64) uint64 {
+	if v.seal.GetHolder() != replica {
 		return 0
 	}
-	return s.found.GetNumber()
+	return v.seal.GetNumber()
+}
+
+// awaitSealHolder is for a replica that has just been loaded. Any seal on its disk was drawn before now.
+func (r *Replica) awaitSealHolder(now time.Duration) {
+	if seal := r.log.record.Seal; seal != nil {
+		r.recovery.seal, r.recovery.sealLapses = seal, now+sealLife+sealSlack
+	}
+}
+
+// SealLapses returns until when the replica waits for its seal's holder whatever an operator says, or zero.
+func (r *Replica) SealLapses() time.Duration {
+	if r.recovery == nil {
+		return 0
+	}
+	return r.recovery.sealLapses
+}
+
+// mayConfirmSeal reports whether a member might still tell another run that a copy of the sealed disk is the latest.
+func (v *recovery) mayConfirmSeal(m *wire.Member) bool {
+	return v.sealLapses != 0 && m.Votes() && m.Replica == v.seal.Holder && v.responses[m.Replica] == nil
+}
+
+// reviewSeal takes the seal off the disk once nobody would confirm it to another run.
+func (r *Replica) reviewSeal(now time.Duration) {
+	if v := r.recovery; r.SealLapses() != 0 && (now >= v.sealLapses || !v.mayConfirmSeal(r.Descriptor().Member(v.seal.Holder))) {
+		v.sealLapses, r.log.record.Seal = 0, nil
+		r.log.saveRecord(r.host.Batch())
+	}
 }
 
 func (s *seals) heldFor(address string) *heldSeal {

@@ -30,7 +30,7 @@ func (r *Replica) Yield(now time.Duration, to *wire.Descriptor) (yielded bool) {
 	old := r.log.record
 	floor := r.votingLog()
 	record := &wire.ReplicaRecord{
-		Replica: old.Replica, Term: old.Term, Vote: old.Vote, RecoveredIn: old.RecoveredIn,
+		Replica: old.Replica, Term: old.Term, Vote: old.Vote, RecoveredIn: old.RecoveredIn, Seal: old.Seal,
 		Heard: r.Descriptor(), Floor: &wire.LogPosition{Term: floor.term, Index: floor.index},
 	}
 	batch := r.host.Batch()

@@ -44,8 +44,12 @@ func (h *host) Rand() *rand.Rand                         { return h.cfg.Rand }
 func (h *host) Level() *level.Gate                       { return h.cfg.Level }
 func (h *host) MayLead() bool                            { return h.conditions.fitToLead() }
 func (h *host) Fullness() wire.Fullness                  { return h.conditions.Disk }
-func (h *host) Lost(store uint64) bool                   { return slices.Contains(h.conditions.LostStores, store) }
 func (h *host) Send(address string, m *wire.PeerMessage) { h.cfg.Env.Send(address, m) }
+
+// Lost is false of every peer while the disk is known to be old. Whoever declared that peer lost didn't know that it may have the only copy of a write.
+func (h *host) Lost(store uint64) bool {
+	return slices.Contains(h.conditions.LostStores, store) && (store == h.cfg.Self.Store || !h.conditions.OldDisk)
+}
 
 // Remembers relies on the boot IDs of an incarnation being consecutive, and on a store's first being its own ID.
 func (h *host) Remembers(boot uint64) bool {

@@ -180,6 +180,54 @@ func TestASealDoesNotVouchForWhatMayBeAnOldDisk(t *testing.T) {
 	}
 }
 
+// The holder is only cut off, and an operator lets the other two go on without it.
+func TestNoSealedCopyCountsAfterAnOperatorsWord(t *testing.T) {
+	for name, word := range map[string]func(*stage) Conditions{
+		"trust-disks":  func(*stage) Conditions { return Conditions{TrustDisk: true} },
+		"declare-lost": func(st *stage) Conditions { return Conditions{LostStores: []uint64{st.actors["a"].self.Store}} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			st := sealStage(t, "c")
+			gatherSeal(st)
+			sealed := haltSealed(st)
+			st.sever("a", "b", "c")
+			st.restart("b", sealed.Clone())
+			st.run(time.Minute)
+			st.resume("b")
+			st.tell(word(st), "b", "c")
+			for minutes := 0; st.holder("b", 1).replica.Wait().Asking; minutes++ {
+				if minutes > 32 {
+					t.Fatal("b waits though its seal has lapsed")
+				}
+				st.run(time.Minute)
+				st.answerFromControl(1)
+			}
+			st.do(st.increment(1), "a")
+
+			st.kill("b")
+			st.kill("c")
+			st.heal("a", "b", "c")
+			st.restart("b", sealed)
+			wantAsking(st)
+			st.resume("c")
+			st.answerFromControl(1)
+			st.wantCount(1, 2)
+		})
+	}
+}
+
+func TestAnOperatorsWordCountsAtOnceIfTheHolderHasAnswered(t *testing.T) {
+	st := sealStage(t, "a")
+	st.kill("c")
+	gatherSeal(st)
+	sealed := haltSealed(st)
+	st.resume("a")
+	st.restart("b", sealed)
+	wantAsking(st)
+	st.tell(Conditions{TrustDisk: true}, "b")
+	st.wantCount(1, 1)
+}
+
 func TestAReplicaWithASplitInItsLogWritesNoSeal(t *testing.T) {
 	st := sealStage(t, "c")
 	gatherSeal(st)

@@ -92,6 +92,7 @@ type Conditions struct {
 	Stopping   bool     // hand leadership over, and take none
 	Slow       bool     // likewise, unless nobody else will: the node is much later than its peers
 	TrustDisk  bool     // an operator vouches that the disk is not an old copy
+	OldDisk    bool     // it is known to be one, and has yet to catch up
 	LostStores []uint64 // from control
 }
 

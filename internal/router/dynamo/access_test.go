@@ -115,7 +115,7 @@ func TestRights(t *testing.T) {
 		{"Heatsink.DescribePartitions Heatsink.LocateKeys Heatsink.SplitPartition Heatsink.MergePartitions Heatsink.PrepareTable", players, "admin ruler"},
 		{"Heatsink.MovePartition", players, "ruler"},
 		{"Heatsink.RebuildMap", players, "ruler"},
-		{"Heatsink.DrainNode Heatsink.UndrainNode Heatsink.RemoveNode Heatsink.DeclareNodeLost", `{}`, "ruler"},
+		{"Heatsink.DrainNode Heatsink.UndrainNode Heatsink.RemoveNode Heatsink.DeclareNodeLost Heatsink.AssessNodeLoss", `{}`, "ruler"},
 		{"Heatsink.CreateAccessKey Heatsink.ListAccessKeys Heatsink.RevokeAccessKey", `{}`, "ruler"},
 	} {
 		for call := range strings.FieldsSeq(c.calls) {

@@ -32,7 +32,7 @@ func (o operatorCalls) addTo(s *Server) {
 	Handle(s, Operation{heatsink + "RebuildMap", Cluster, true}, o.rebuildMap)
 	for name, action := range map[string]wire.NodeChange_Action{
 		"DrainNode": wire.NodeChange_DRAIN, "UndrainNode": wire.NodeChange_UNDRAIN,
-		"RemoveNode": wire.NodeChange_REMOVE, "DeclareNodeLost": wire.NodeChange_DECLARE_LOST,
+		"RemoveNode": wire.NodeChange_REMOVE, "DeclareNodeLost": wire.NodeChange_DECLARE_LOST, "AssessNodeLoss": wire.NodeChange_ASSESS_LOSS,
 	} {
 		Handle(s, Operation{heatsink + name, Cluster, true}, func(ctx context.Context, _ Scope, in *struct{ Node string }) (any, error) {
 			return o.changeNode(ctx, &wire.NodeChange{Address: in.Node, Action: action})
@@ -219,6 +219,9 @@ func (o operatorCalls) changeNode(ctx context.Context, change *wire.NodeChange) 
 	node, err := o.Control().ChangeNode(ctx, change)
 	if err != nil {
 		return nil, err
+	}
+	if change.Action == wire.NodeChange_ASSESS_LOSS {
+		return Object{"TablesAtRisk": append([]string{}, node.TablesAtRisk...)}, nil
 	}
 	return Object{"Replicas": node.Replicas}, nil
 }

@@ -97,5 +97,5 @@ func Remedy(secrets, address string) string {
 	if OtherVersion() != nil {
 		return "Start the newer release on every process"
 	}
-	return fmt.Sprintf("If no process was started on an old copy of its disk, this ends the wait: heatsink trust-disks --secrets %s %s", secrets, address)
+	return fmt.Sprintf("If no process was started on an old copy of its disk, this names what is at risk, and with --yes ends the wait: heatsink trust-disks --secrets %s %s", secrets, address)
 }

@@ -203,7 +203,6 @@ type CatalogStanding struct {
 	Spell      uint64   `protobuf:"fixed64,4,opt,name=spell,proto3" json:"spell,omitempty"`                      // drawn anew each time that it starts waiting
 	LastTerm   uint64   `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"` // of the best log on its disk; while it runs, its present term
 	LastIndex  uint64   `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	TrustDisk  bool     `protobuf:"varint,7,opt,name=trust_disk,json=trustDisk,proto3" json:"trust_disk,omitempty"`             // also while it runs: it was started with the operator's word for every process
 	Vouched    Vouched  `protobuf:"varint,32,opt,name=vouched,proto3,enum=heatsink.v1.Vouched" json:"vouched,omitempty"`        // likewise at any time
 	NoRoom     bool     `protobuf:"varint,8,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`                      // while it waits: its disk is too full to run a member
 	Damaged    string   `protobuf:"bytes,9,opt,name=damaged,proto3" json:"damaged,omitempty"`                                   // while it waits: a folder on its disk with a log that can't be read
@@ -291,13 +290,6 @@ func (x *CatalogStanding) GetLastIndex() uint64 {
 		return x.LastIndex
 	}
 	return 0
-}
-
-func (x *CatalogStanding) GetTrustDisk() bool {
-	if x != nil {
-		return x.TrustDisk
-	}
-	return false
 }
 
 func (x *CatalogStanding) GetVouched() Vouched {
@@ -1436,7 +1428,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12#\n" +
 	"\rterm_revision\x18\x02 \x01(\x03R\ftermRevision\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x18\n" +
-	"\acluster\x18\x04 \x01(\x06R\acluster\"\x94\x04\n" +
+	"\acluster\x18\x04 \x01(\x06R\acluster\"\xfb\x03\n" +
 	"\x0fCatalogStanding\x12\x1a\n" +
 	"\bcontrols\x18\x01 \x03(\tR\bcontrols\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\x06R\x06member\x12\x18\n" +
@@ -1444,9 +1436,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\x05spell\x18\x04 \x01(\x06R\x05spell\x12\x1b\n" +
 	"\tlast_term\x18\x05 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12\x1d\n" +
-	"\n" +
-	"trust_disk\x18\a \x01(\bR\ttrustDisk\x12.\n" +
+	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12.\n" +
 	"\avouched\x18  \x01(\x0e2\x14.heatsink.v1.VouchedR\avouched\x12\x17\n" +
 	"\ano_room\x18\b \x01(\bR\x06noRoom\x12\x18\n" +
 	"\adamaged\x18\t \x01(\tR\adamaged\x12\x1d\n" +
@@ -1460,7 +1450,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\x06proven\x18\f \x01(\bR\x06proven\x12\x14\n" +
 	"\x05nodes\x18\r \x01(\rR\x05nodes\x12\x18\n" +
 	"\arouters\x18\x0e \x01(\rR\arouters\x12\x18\n" +
-	"\aresting\x18\x0f \x01(\bR\aresting\"U\n" +
+	"\aresting\x18\x0f \x01(\bR\arestingJ\x04\b\a\x10\b\"U\n" +
 	"\rCatalogPledge\x12\x1a\n" +
 	"\bfounding\x18\x01 \x01(\x04R\bfounding\x12\x14\n" +
 	"\x05spell\x18\x02 \x01(\x06R\x05spell\x12\x12\n" +

@@ -54,7 +54,6 @@ func (m *CatalogStanding) CloneVT() *CatalogStanding {
 	r.Spell = m.Spell
 	r.LastTerm = m.LastTerm
 	r.LastIndex = m.LastIndex
-	r.TrustDisk = m.TrustDisk
 	r.Vouched = m.Vouched
 	r.NoRoom = m.NoRoom
 	r.Damaged = m.Damaged
@@ -498,9 +497,6 @@ func (this *CatalogStanding) EqualVT(that *CatalogStanding) bool {
 		return false
 	}
 	if this.LastIndex != that.LastIndex {
-		return false
-	}
-	if this.TrustDisk != that.TrustDisk {
 		return false
 	}
 	if this.NoRoom != that.NoRoom {
@@ -1232,16 +1228,6 @@ func (m *CatalogStanding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x40
-	}
-	if m.TrustDisk {
-		i--
-		if m.TrustDisk {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x38
 	}
 	if m.LastIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastIndex))
@@ -2332,9 +2318,6 @@ func (m *CatalogStanding) SizeVT() (n int) {
 	if m.LastIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastIndex))
 	}
-	if m.TrustDisk {
-		n += 2
-	}
 	if m.NoRoom {
 		n += 2
 	}
@@ -3016,26 +2999,6 @@ func (m *CatalogStanding) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TrustDisk", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.TrustDisk = bool(v != 0)
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NoRoom", wireType)

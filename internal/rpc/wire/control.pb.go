@@ -243,23 +243,26 @@ type NodeChange_Action int32
 const (
 	NodeChange_DRAIN        NodeChange_Action = 0 // move everything off it
 	NodeChange_UNDRAIN      NodeChange_Action = 1
-	NodeChange_REMOVE       NodeChange_Action = 2 // forget it; it must be empty and stopped
-	NodeChange_DECLARE_LOST NodeChange_Action = 3 // its disk will never return: stop waiting for it, and rebuild at once
+	NodeChange_REMOVE       NodeChange_Action = 2  // forget it; it must be empty and stopped
+	NodeChange_DECLARE_LOST NodeChange_Action = 3  // its disk will never return: stop waiting for it, and rebuild at once
+	NodeChange_ASSESS_LOSS  NodeChange_Action = 50 // only says what that would put at risk
 )
 
 // Enum value maps for NodeChange_Action.
 var (
 	NodeChange_Action_name = map[int32]string{
-		0: "DRAIN",
-		1: "UNDRAIN",
-		2: "REMOVE",
-		3: "DECLARE_LOST",
+		0:  "DRAIN",
+		1:  "UNDRAIN",
+		2:  "REMOVE",
+		3:  "DECLARE_LOST",
+		50: "ASSESS_LOSS",
 	}
 	NodeChange_Action_value = map[string]int32{
 		"DRAIN":        0,
 		"UNDRAIN":      1,
 		"REMOVE":       2,
 		"DECLARE_LOST": 3,
+		"ASSESS_LOSS":  50,
 	}
 )
 
@@ -3472,8 +3475,9 @@ type NodeStatus struct {
 	Leaders       uint32                 `protobuf:"varint,8,opt,name=leaders,proto3" json:"leaders,omitempty"`
 	Peers         uint32                 `protobuf:"varint,9,opt,name=peers,proto3" json:"peers,omitempty"`
 	Bytes         int64                  `protobuf:"varint,10,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Load          float32                `protobuf:"fixed32,11,opt,name=load,proto3" json:"load,omitempty"`                        // units a second, admitted by its leaders
-	SilentMs      uint64                 `protobuf:"varint,12,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"` // since its last report
+	Load          float32                `protobuf:"fixed32,11,opt,name=load,proto3" json:"load,omitempty"`                                     // units a second, admitted by its leaders
+	SilentMs      uint64                 `protobuf:"varint,12,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"`              // since its last report
+	TablesAtRisk  []string               `protobuf:"bytes,50,rep,name=tables_at_risk,json=tablesAtRisk,proto3" json:"tables_at_risk,omitempty"` // only for ASSESS_LOSS: those whose latest writes it may alone have
 	Version       string                 `protobuf:"bytes,90,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3605,6 +3609,13 @@ func (x *NodeStatus) GetSilentMs() uint64 {
 		return x.SilentMs
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetTablesAtRisk() []string {
+	if x != nil {
+		return x.TablesAtRisk
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetVersion() string {
@@ -4285,7 +4296,7 @@ const file_control_proto_rawDesc = "" +
 	"\x05zones\x18^ \x01(\rR\x05zones\x123\n" +
 	"\x16partitions_in_one_zone\x18_ \x01(\rR\x13partitionsInOneZone\x12&\n" +
 	"\x0fbackups_held_up\x18` \x03(\tR\rbackupsHeldUp\x12@\n" +
-	"\rannouncements\x18\x8c\x01 \x03(\v2\x19.heatsink.v1.AnnouncementR\rannouncements\"\xff\x02\n" +
+	"\rannouncements\x18\x8c\x01 \x03(\v2\x19.heatsink.v1.AnnouncementR\rannouncements\"\xa5\x03\n" +
 	"\n" +
 	"NodeStatus\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +
@@ -4302,18 +4313,20 @@ const file_control_proto_rawDesc = "" +
 	"\x05bytes\x18\n" +
 	" \x01(\x03R\x05bytes\x12\x12\n" +
 	"\x04load\x18\v \x01(\x02R\x04load\x12\x1b\n" +
-	"\tsilent_ms\x18\f \x01(\x04R\bsilentMs\x12\x18\n" +
-	"\aversion\x18Z \x01(\tR\aversion\"\x9e\x01\n" +
+	"\tsilent_ms\x18\f \x01(\x04R\bsilentMs\x12$\n" +
+	"\x0etables_at_risk\x182 \x03(\tR\ftablesAtRisk\x12\x18\n" +
+	"\aversion\x18Z \x01(\tR\aversion\"\xaf\x01\n" +
 	"\n" +
 	"NodeChange\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x126\n" +
-	"\x06action\x18\x02 \x01(\x0e2\x1e.heatsink.v1.NodeChange.ActionR\x06action\">\n" +
+	"\x06action\x18\x02 \x01(\x0e2\x1e.heatsink.v1.NodeChange.ActionR\x06action\"O\n" +
 	"\x06Action\x12\t\n" +
 	"\x05DRAIN\x10\x00\x12\v\n" +
 	"\aUNDRAIN\x10\x01\x12\n" +
 	"\n" +
 	"\x06REMOVE\x10\x02\x12\x10\n" +
-	"\fDECLARE_LOST\x10\x03\"g\n" +
+	"\fDECLARE_LOST\x10\x03\x12\x0f\n" +
+	"\vASSESS_LOSS\x102\"g\n" +
 	"\rPartitionMove\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x12\n" +

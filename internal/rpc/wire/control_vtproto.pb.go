@@ -1060,6 +1060,11 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Load = m.Load
 	r.SilentMs = m.SilentMs
 	r.Version = m.Version
+	if rhs := m.TablesAtRisk; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.TablesAtRisk = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2870,6 +2875,15 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 	}
 	if this.SilentMs != that.SilentMs {
 		return false
+	}
+	if len(this.TablesAtRisk) != len(that.TablesAtRisk) {
+		return false
+	}
+	for i, vx := range this.TablesAtRisk {
+		vy := that.TablesAtRisk[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if this.Version != that.Version {
 		return false
@@ -6170,6 +6184,17 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if len(m.TablesAtRisk) > 0 {
+		for iNdEx := len(m.TablesAtRisk) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.TablesAtRisk[iNdEx])
+			copy(dAtA[i:], m.TablesAtRisk[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TablesAtRisk[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0x92
+		}
+	}
 	if m.SilentMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilentMs))
 		i--
@@ -7825,6 +7850,12 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.SilentMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SilentMs))
+	}
+	if len(m.TablesAtRisk) > 0 {
+		for _, s := range m.TablesAtRisk {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	l = len(m.Version)
 	if l > 0 {
@@ -16208,6 +16239,38 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TablesAtRisk", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TablesAtRisk = append(m.TablesAtRisk, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)

@@ -23,21 +23,69 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Trust struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	EvenIfOld     bool                   `protobuf:"varint,1,opt,name=even_if_old,json=evenIfOld,proto3" json:"even_if_old,omitempty"` // the operator has named this process, and accepts the loss of whatever its disk lacks
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trust) Reset() {
+	*x = Trust{}
+	mi := &file_operator_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trust) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trust) ProtoMessage() {}
+
+func (x *Trust) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trust.ProtoReflect.Descriptor instead.
+func (*Trust) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Trust) GetEvenIfOld() bool {
+	if x != nil {
+		return x.EvenIfOld
+	}
+	return false
+}
+
 type DiskTrusted struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WasWaiting    bool                   `protobuf:"varint,1,opt,name=was_waiting,json=wasWaiting,proto3" json:"was_waiting,omitempty"`
-	Others        []string               `protobuf:"bytes,2,rep,name=others,proto3" json:"others,omitempty"`                      // the addresses of the nodes and control processes that it knows of
-	AskAgain      bool                   `protobuf:"varint,3,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"` // it is a control process that isn't elected. One soon may be, and would name every node
-	Partial       bool                   `protobuf:"varint,4,opt,name=partial,proto3" json:"partial,omitempty"`                   // it is a node to which control has never listed the others
-	Running       []string               `protobuf:"bytes,5,rep,name=running,proto3" json:"running,omitempty"`                    // those of the others that it hears from
-	Elected       bool                   `protobuf:"varint,6,opt,name=elected,proto3" json:"elected,omitempty"`                   // it is the elected control process
+	Others        []string               `protobuf:"bytes,2,rep,name=others,proto3" json:"others,omitempty"`                                        // the addresses of the nodes and control processes that it knows of
+	AskAgain      bool                   `protobuf:"varint,3,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`                   // it is a control process that isn't elected. One soon may be, and would name every node
+	Partial       bool                   `protobuf:"varint,4,opt,name=partial,proto3" json:"partial,omitempty"`                                     // it is a node to which control has never listed the others
+	Running       []string               `protobuf:"bytes,5,rep,name=running,proto3" json:"running,omitempty"`                                      // those of the others that it hears from
+	Elected       bool                   `protobuf:"varint,6,opt,name=elected,proto3" json:"elected,omitempty"`                                     // it is the elected control process
+	TablesAtRisk  []string               `protobuf:"bytes,50,rep,name=tables_at_risk,json=tablesAtRisk,proto3" json:"tables_at_risk,omitempty"`     // those with a replica here that waits to rule out an old disk
+	CatalogAtRisk bool                   `protobuf:"varint,51,opt,name=catalog_at_risk,json=catalogAtRisk,proto3" json:"catalog_at_risk,omitempty"` // it is a control process that waits
+	Old           bool                   `protobuf:"varint,52,opt,name=old,proto3" json:"old,omitempty"`                                            // its disk is known to be an old copy, so it takes no word for it
+	SealsLapseMs  int64                  `protobuf:"varint,53,opt,name=seals_lapse_ms,json=sealsLapseMs,proto3" json:"seals_lapse_ms,omitempty"`    // for so much longer, some replica waits for the holder of its seal all the same
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiskTrusted) Reset() {
 	*x = DiskTrusted{}
-	mi := &file_operator_proto_msgTypes[0]
+	mi := &file_operator_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -49,7 +97,7 @@ func (x *DiskTrusted) String() string {
 func (*DiskTrusted) ProtoMessage() {}
 
 func (x *DiskTrusted) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[0]
+	mi := &file_operator_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -62,7 +110,7 @@ func (x *DiskTrusted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskTrusted.ProtoReflect.Descriptor instead.
 func (*DiskTrusted) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{0}
+	return file_operator_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *DiskTrusted) GetWasWaiting() bool {
@@ -107,12 +155,42 @@ func (x *DiskTrusted) GetElected() bool {
 	return false
 }
 
+func (x *DiskTrusted) GetTablesAtRisk() []string {
+	if x != nil {
+		return x.TablesAtRisk
+	}
+	return nil
+}
+
+func (x *DiskTrusted) GetCatalogAtRisk() bool {
+	if x != nil {
+		return x.CatalogAtRisk
+	}
+	return false
+}
+
+func (x *DiskTrusted) GetOld() bool {
+	if x != nil {
+		return x.Old
+	}
+	return false
+}
+
+func (x *DiskTrusted) GetSealsLapseMs() int64 {
+	if x != nil {
+		return x.SealsLapseMs
+	}
+	return 0
+}
+
 var File_operator_proto protoreflect.FileDescriptor
 
 const file_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x0eoperator.proto\x12\vheatsink.v1\x1a\n" +
-	"node.proto\"\xb1\x01\n" +
+	"node.proto\"'\n" +
+	"\x05Trust\x12\x1e\n" +
+	"\veven_if_old\x18\x01 \x01(\bR\tevenIfOld\"\xb7\x02\n" +
 	"\vDiskTrusted\x12\x1f\n" +
 	"\vwas_waiting\x18\x01 \x01(\bR\n" +
 	"wasWaiting\x12\x16\n" +
@@ -120,9 +198,15 @@ const file_operator_proto_rawDesc = "" +
 	"\task_again\x18\x03 \x01(\bR\baskAgain\x12\x18\n" +
 	"\apartial\x18\x04 \x01(\bR\apartial\x12\x18\n" +
 	"\arunning\x18\x05 \x03(\tR\arunning\x12\x18\n" +
-	"\aelected\x18\x06 \x01(\bR\aelected2E\n" +
+	"\aelected\x18\x06 \x01(\bR\aelected\x12$\n" +
+	"\x0etables_at_risk\x182 \x03(\tR\ftablesAtRisk\x12&\n" +
+	"\x0fcatalog_at_risk\x183 \x01(\bR\rcatalogAtRisk\x12\x10\n" +
+	"\x03old\x184 \x01(\bR\x03old\x12$\n" +
+	"\x0eseals_lapse_ms\x185 \x01(\x03R\fsealsLapseMs2\x81\x01\n" +
 	"\bOperator\x129\n" +
-	"\tTrustDisk\x12\x12.heatsink.v1.Empty\x1a\x18.heatsink.v1.DiskTrustedB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
+	"\tTrustDisk\x12\x12.heatsink.v1.Trust\x1a\x18.heatsink.v1.DiskTrusted\x12:\n" +
+	"\n" +
+	"AssessDisk\x12\x12.heatsink.v1.Empty\x1a\x18.heatsink.v1.DiskTrustedB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
 var (
 	file_operator_proto_rawDescOnce sync.Once
@@ -136,16 +220,19 @@ func file_operator_proto_rawDescGZIP() []byte {
 	return file_operator_proto_rawDescData
 }
 
-var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_operator_proto_goTypes = []any{
-	(*DiskTrusted)(nil), // 0: heatsink.v1.DiskTrusted
-	(*Empty)(nil),       // 1: heatsink.v1.Empty
+	(*Trust)(nil),       // 0: heatsink.v1.Trust
+	(*DiskTrusted)(nil), // 1: heatsink.v1.DiskTrusted
+	(*Empty)(nil),       // 2: heatsink.v1.Empty
 }
 var file_operator_proto_depIdxs = []int32{
-	1, // 0: heatsink.v1.Operator.TrustDisk:input_type -> heatsink.v1.Empty
-	0, // 1: heatsink.v1.Operator.TrustDisk:output_type -> heatsink.v1.DiskTrusted
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
+	0, // 0: heatsink.v1.Operator.TrustDisk:input_type -> heatsink.v1.Trust
+	2, // 1: heatsink.v1.Operator.AssessDisk:input_type -> heatsink.v1.Empty
+	1, // 2: heatsink.v1.Operator.TrustDisk:output_type -> heatsink.v1.DiskTrusted
+	1, // 3: heatsink.v1.Operator.AssessDisk:output_type -> heatsink.v1.DiskTrusted
+	2, // [2:4] is the sub-list for method output_type
+	0, // [0:2] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -163,7 +250,7 @@ func file_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_operator_proto_rawDesc), len(file_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,7 +21,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Operator_TrustDisk_FullMethodName = "/heatsink.v1.Operator/TrustDisk"
+	Operator_TrustDisk_FullMethodName  = "/heatsink.v1.Operator/TrustDisk"
+	Operator_AssessDisk_FullMethodName = "/heatsink.v1.Operator/AssessDisk"
 )
 
 // OperatorClient is the client API for Operator service.
@@ -29,7 +30,9 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 type OperatorClient interface {
 	// TrustDisk vouches that the process's disk is not an old copy, so that it waits for no peer that is down.
-	TrustDisk(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*DiskTrusted, error)
+	TrustDisk(ctx context.Context, in *Trust, opts ...grpc.CallOption) (*DiskTrusted, error)
+	// AssessDisk gives the same answer, and changes nothing. It is no field of Trust, since release 0.3 would ignore that and go ahead.
+	AssessDisk(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*DiskTrusted, error)
 }
 
 type operatorClient struct {
@@ -40,10 +43,20 @@ func NewOperatorClient(cc grpc.ClientConnInterface) OperatorClient {
 	return &operatorClient{cc}
 }
 
-func (c *operatorClient) TrustDisk(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*DiskTrusted, error) {
+func (c *operatorClient) TrustDisk(ctx context.Context, in *Trust, opts ...grpc.CallOption) (*DiskTrusted, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(DiskTrusted)
 	err := c.cc.Invoke(ctx, Operator_TrustDisk_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorClient) AssessDisk(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*DiskTrusted, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DiskTrusted)
+	err := c.cc.Invoke(ctx, Operator_AssessDisk_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +68,9 @@ func (c *operatorClient) TrustDisk(ctx context.Context, in *Empty, opts ...grpc.
 // for forward compatibility.
 type OperatorServer interface {
 	// TrustDisk vouches that the process's disk is not an old copy, so that it waits for no peer that is down.
-	TrustDisk(context.Context, *Empty) (*DiskTrusted, error)
+	TrustDisk(context.Context, *Trust) (*DiskTrusted, error)
+	// AssessDisk gives the same answer, and changes nothing. It is no field of Trust, since release 0.3 would ignore that and go ahead.
+	AssessDisk(context.Context, *Empty) (*DiskTrusted, error)
 	mustEmbedUnimplementedOperatorServer()
 }
 
@@ -66,8 +81,11 @@ type OperatorServer interface {
 // pointer dereference when methods are called.
 type UnimplementedOperatorServer struct{}
 
-func (UnimplementedOperatorServer) TrustDisk(context.Context, *Empty) (*DiskTrusted, error) {
+func (UnimplementedOperatorServer) TrustDisk(context.Context, *Trust) (*DiskTrusted, error) {
 	return nil, status.Error(codes.Unimplemented, "method TrustDisk not implemented")
+}
+func (UnimplementedOperatorServer) AssessDisk(context.Context, *Empty) (*DiskTrusted, error) {
+	return nil, status.Error(codes.Unimplemented, "method AssessDisk not implemented")
 }
 func (UnimplementedOperatorServer) mustEmbedUnimplementedOperatorServer() {}
 func (UnimplementedOperatorServer) testEmbeddedByValue()                  {}
@@ -91,7 +109,7 @@ func RegisterOperatorServer(s grpc.ServiceRegistrar, srv OperatorServer) {
 }
 
 func _Operator_TrustDisk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Empty)
+	in := new(Trust)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -103,7 +121,25 @@ func _Operator_TrustDisk_Handler(srv interface{}, ctx context.Context, dec func(
 		FullMethod: Operator_TrustDisk_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(OperatorServer).TrustDisk(ctx, req.(*Empty))
+		return srv.(OperatorServer).TrustDisk(ctx, req.(*Trust))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Operator_AssessDisk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServer).AssessDisk(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operator_AssessDisk_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServer).AssessDisk(ctx, req.(*Empty))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -118,6 +154,10 @@ var Operator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "TrustDisk",
 			Handler:    _Operator_TrustDisk_Handler,
+		},
+		{
+			MethodName: "AssessDisk",
+			Handler:    _Operator_AssessDisk_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

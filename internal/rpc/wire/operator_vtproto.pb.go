@@ -19,6 +19,23 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+func (m *Trust) CloneVT() *Trust {
+	if m == nil {
+		return (*Trust)(nil)
+	}
+	r := new(Trust)
+	r.EvenIfOld = m.EvenIfOld
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Trust) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *DiskTrusted) CloneVT() *DiskTrusted {
 	if m == nil {
 		return (*DiskTrusted)(nil)
@@ -28,6 +45,9 @@ func (m *DiskTrusted) CloneVT() *DiskTrusted {
 	r.AskAgain = m.AskAgain
 	r.Partial = m.Partial
 	r.Elected = m.Elected
+	r.CatalogAtRisk = m.CatalogAtRisk
+	r.Old = m.Old
+	r.SealsLapseMs = m.SealsLapseMs
 	if rhs := m.Others; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -37,6 +57,11 @@ func (m *DiskTrusted) CloneVT() *DiskTrusted {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Running = tmpContainer
+	}
+	if rhs := m.TablesAtRisk; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.TablesAtRisk = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -49,6 +74,25 @@ func (m *DiskTrusted) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (this *Trust) EqualVT(that *Trust) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.EvenIfOld != that.EvenIfOld {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Trust) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Trust)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *DiskTrusted) EqualVT(that *DiskTrusted) bool {
 	if this == that {
 		return true
@@ -85,6 +129,24 @@ func (this *DiskTrusted) EqualVT(that *DiskTrusted) bool {
 	if this.Elected != that.Elected {
 		return false
 	}
+	if len(this.TablesAtRisk) != len(that.TablesAtRisk) {
+		return false
+	}
+	for i, vx := range this.TablesAtRisk {
+		vy := that.TablesAtRisk[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.CatalogAtRisk != that.CatalogAtRisk {
+		return false
+	}
+	if this.Old != that.Old {
+		return false
+	}
+	if this.SealsLapseMs != that.SealsLapseMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -95,6 +157,49 @@ func (this *DiskTrusted) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
+func (m *Trust) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Trust) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Trust) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EvenIfOld {
+		i--
+		if m.EvenIfOld {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *DiskTrusted) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -124,6 +229,48 @@ func (m *DiskTrusted) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SealsLapseMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SealsLapseMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.Old {
+		i--
+		if m.Old {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.CatalogAtRisk {
+		i--
+		if m.CatalogAtRisk {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if len(m.TablesAtRisk) > 0 {
+		for iNdEx := len(m.TablesAtRisk) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.TablesAtRisk[iNdEx])
+			copy(dAtA[i:], m.TablesAtRisk[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TablesAtRisk[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0x92
+		}
 	}
 	if m.Elected {
 		i--
@@ -186,6 +333,19 @@ func (m *DiskTrusted) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *Trust) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.EvenIfOld {
+		n += 2
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *DiskTrusted) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -216,10 +376,96 @@ func (m *DiskTrusted) SizeVT() (n int) {
 	if m.Elected {
 		n += 2
 	}
+	if len(m.TablesAtRisk) > 0 {
+		for _, s := range m.TablesAtRisk {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.CatalogAtRisk {
+		n += 3
+	}
+	if m.Old {
+		n += 3
+	}
+	if m.SealsLapseMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SealsLapseMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
 
+func (m *Trust) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Trust: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Trust: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EvenIfOld", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EvenIfOld = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
 func (m *DiskTrusted) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -393,6 +639,97 @@ func (m *DiskTrusted) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Elected = bool(v != 0)
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TablesAtRisk", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TablesAtRisk = append(m.TablesAtRisk, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CatalogAtRisk", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CatalogAtRisk = bool(v != 0)
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Old", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Old = bool(v != 0)
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SealsLapseMs", wireType)
+			}
+			m.SealsLapseMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SealsLapseMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4,12 +4,13 @@
 // of the folder includes it, the next run can tell whether it has been given an old copy. A mark
 // that is missing proves nothing, and costs only a wait. One that is out of date would vouch for an old
 // copy. So a mark is never synced and never believed after a reboot, and a process that can't
-// replace its mark must not run.
+// replace its mark must not run. Nor is a copy of a mark believed, as far as its file shows it to be one.
 package mark
 
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -18,10 +19,15 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // size is that of every write, so that each replaces the last, and none needs new room.
 const size = 256
+
+// inodeAt is where the text ends with the number of the file that it was written to.
+const inodeAt = size - 8
 
 // Config holds the flag of the roles that have a disk.
 type Config struct {
@@ -85,8 +91,9 @@ func device(info os.FileInfo) uint64 { return uint64(info.Sys().(*syscall.Stat_t
 
 // A File holds one mark. The zero File keeps nothing.
 type File struct {
-	file *os.File
-	boot []byte // of the machine
+	file  *os.File
+	boot  []byte // of the machine
+	inode uint64
 }
 
 // Open takes the file for this process alone, and returns the mark that an earlier one left, or nil.
@@ -102,13 +109,26 @@ func Open(path string) (_ *File, mark []byte, err error) {
 	if err := claim(file); err != nil {
 		return nil, nil, errors.Join(err, file.Close())
 	}
-	f, text := &File{file, machineBoot(path)}, make([]byte, size)
-	if n, _ := file.ReadAt(text, 0); n == size && f.boot != nil {
+	var stat unix.Stat_t
+	if err := unix.Fstat(int(file.Fd()), &stat); err != nil {
+		return nil, nil, errors.Join(err, file.Close())
+	}
+	f, text := &File{file, machineBoot(path), stat.Ino}, make([]byte, size)
+	if n, _ := file.ReadAt(text, 0); n == size && isCopy(&stat, text) {
+		slog.Warn("the mark has been copied, moved or altered since it was written, so it proves nothing", "mark", path)
+	} else if n == size && f.boot != nil {
 		if rest, ok := bytes.CutPrefix(text, f.boot); ok && rest[0] > 0 && int(rest[0]) < len(rest) {
 			mark = rest[1 : 1+rest[0]]
 		}
 	}
 	return f, mark, nil
+}
+
+// isCopy reports whether the text was written to another file, or has been put back into this one with its dates.
+// A write sets both of a file's times alike, and nothing can set the time of its last change back. Release 0.3 recorded no number.
+func isCopy(stat *unix.Stat_t, text []byte) bool {
+	inode := binary.BigEndian.Uint64(text[inodeAt:])
+	return inode != 0 && inode != stat.Ino || stat.Ctim != stat.Mtim
 }
 
 func claim(file *os.File) error {
@@ -131,7 +151,8 @@ func (f *File) Set(mark []byte) {
 	}
 	var text [size]byte
 	n := copy(text[:], f.boot)
-	text[n] = byte(copy(text[n+1:], mark))
+	text[n] = byte(copy(text[n+1:inodeAt], mark))
+	binary.BigEndian.PutUint64(text[inodeAt:], f.inode)
 	if _, err := f.file.WriteAt(text[:], 0); err != nil {
 		if also := f.file.Truncate(0); also != nil {
 			panic(errors.Join(err, also))

@@ -6,6 +6,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
+
+	"heatsink/internal/lab/knownbug"
 )
 
 func wantMark(t *testing.T, path, want string) *File {
@@ -79,4 +82,41 @@ func TestAPlaceThatIsCopiedWithTheDataIsRefused(t *testing.T) {
 	if err := (Config{}).Prepare(defaultDir); err == nil {
 		t.Error("the default was accepted as the data folder too")
 	}
+}
+
+func TestACopyOfAMarkProvesNothing(t *testing.T) {
+	for name, putBack := range map[string]func(path string, text []byte, written time.Time) error{
+		"as another file": func(path string, text []byte, _ time.Time) error {
+			folder := filepath.Dir(path)
+			return errors.Join(os.Rename(folder, folder+"-aside"), os.Mkdir(folder, 0o700), os.WriteFile(path, text, 0o600))
+		},
+		"in place, with its dates": func(path string, text []byte, written time.Time) error {
+			return errors.Join(os.WriteFile(path, text, 0o600), os.Chtimes(path, written, written))
+		},
+	} {
+		t.Run(name, func(t *testing.T) { wantNoProofFrom(t, putBack) })
+	}
+}
+
+// A machine's snapshot brings back the very file, with times that agree.
+func TestAMarkThatIsRestoredWithTheMemoryProvesNothing(t *testing.T) {
+	if !knownbug.Fails(t, "K8", `the mark is "early"`) {
+		wantNoProofFrom(t, func(path string, text []byte, _ time.Time) error { return os.WriteFile(path, text, 0o600) })
+	}
+}
+
+func wantNoProofFrom(t *testing.T, putBack func(path string, text []byte, written time.Time) error) {
+	path := Config{t.TempDir()}.Path("cluster", "10.0.0.1:7100")
+	f := wantMark(t, path, "")
+	f.Set([]byte("early"))
+	text, err := os.ReadFile(path)
+	f.Set([]byte("late"))
+	f.Close()
+	if err := errors.Join(err, putBack(path, text, time.Now().Add(-time.Second))); err != nil {
+		t.Fatal(err)
+	}
+	f = wantMark(t, path, "")
+	f.Set([]byte("its own"))
+	f.Close()
+	wantMark(t, path, "its own")
 }

@@ -1,0 +1,78 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"heatsink/internal/cli/client"
+	"heatsink/internal/cli/cluster"
+)
+
+type fields = map[string]any
+
+func counterIn(table string) fields {
+	return fields{"TableName": table, "Key": fields{"pk": fields{"S": "counter"}}}
+}
+
+// setCounter returns once the write has been acknowledged.
+func (s site) setCounter(table string, n int) {
+	s.t.Helper()
+	update := counterIn(table)
+	update["UpdateExpression"], update["ExpressionAttributeValues"] = "SET n = :n", fields{":n": fields{"N": fmt.Sprint(n)}}
+	eventually(s.t, func() error { return s.client.Call(s.t.Context(), client.Dynamo+"UpdateItem", update, nil) })
+}
+
+// wantCounter goes by the first strong read that is served.
+func (s site) wantCounter(table string, n int) {
+	s.t.Helper()
+	var got struct{ Item map[string]struct{ N string } }
+	read := counterIn(table)
+	read["ConsistentRead"] = true
+	eventually(s.t, func() error { return s.client.Call(s.t.Context(), client.Dynamo+"GetItem", read, &got) })
+	if got.Item["n"].N != fmt.Sprint(n) {
+		s.t.Fatalf("the counter is %v, want %d", got.Item, n)
+	}
+}
+
+// Two nodes acknowledge a write. One then dies, and the other returns on a copy from before it.
+func TestNoCommandVouchesForADiskThatIsKnownToBeOld(t *testing.T) {
+	t.Parallel()
+	for name, returns := range map[string]bool{"the other returns": true, "the loss is accepted": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, copied := start(t, cluster.Config{}, "players"), t.TempDir()
+			nodes := s.Members(cluster.Node)
+			old, ignorant, witness := nodes[0], nodes[1], nodes[2]
+			s.setCounter("players", 1)
+			eventually(t, func() error { _, err := s.try("status", "--check"); return err })
+			ignorant.Kill()
+			old.Kill()
+			check(t, errors.Join(old.CopyDisk(copied), old.Start()))
+			s.setCounter("players", 2)
+			witness.Kill()
+			old.Kill()
+			check(t, errors.Join(old.RestoreDisk(copied), old.Start(), ignorant.Start()))
+
+			trust := "trust-disks --secrets " + s.Secrets() + " " + old.Address
+			s.await(trust, "at risk now: players", "nothing was done", old.Address+" is on an old copy")
+			check(t, old.Reboot())
+			s.await("declare-lost --yes "+witness.Address, "is lost")
+			s.await("status", "Waiting:", "word from "+witness.Address)
+			s.wantFailure("--accept-old "+old.Address, strings.Fields(trust+" --yes")...)
+			read := counterIn("players")
+			read["ConsistentRead"] = true
+			if s.client.Call(t.Context(), client.Dynamo+"GetItem", read, nil) == nil {
+				t.Fatal("the old disk counts")
+			}
+			if returns {
+				check(t, witness.Start())
+				s.wantCounter("players", 2)
+			} else {
+				s.await(trust+" --yes --accept-old "+old.Address, "was waiting, and goes on")
+				s.wantCounter("players", 1)
+			}
+		})
+	}
+}

@@ -1,0 +1,182 @@
+package terminal
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"heatsink/internal/rpc/link"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/secrets"
+	"heatsink/internal/sys/wait"
+)
+
+const (
+	// directTimeout is for one process, which may have to sync its disk.
+	directTimeout = 5 * time.Second
+	// Control knows the nodes best, and may itself have been waiting. It gets shortPatience in which to elect a process. The command
+	// waits for longPatience before it fails, since an election beside a process that hangs takes over 5 s.
+	shortPatience, longPatience = 5 * time.Second, 30 * time.Second
+	askAgainAfter               = 250 * time.Millisecond
+)
+
+// Direct is the flags of the commands that talk to the processes themselves, with the operator's certificate.
+// Control may be among those that wait, and a router that has restarted then serves nobody.
+type Direct struct {
+	Secrets   string   `help:"The folder that \"heatsink init\" wrote, or the operator's part of it." required:"" placeholder:"DIR"`
+	Addresses []string `arg:"" name:"address" help:"A node or control process that is running. The others are found through it."`
+
+	config *tls.Config
+}
+
+func (d *Direct) load() error {
+	keys, err := secrets.Load(d.Secrets, secrets.Operator)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s lacks the operator's certificate. Run this where the whole folder that \"heatsink init\" wrote is kept, and name that as --secrets", d.Secrets)
+	} else if err != nil {
+		return err
+	}
+	d.config = keys.TLS(secrets.Control, secrets.Node)
+	return nil
+}
+
+// callDirect makes one call, which is a method of wire.OperatorClient.
+func callDirect[In, Out any](ctx context.Context, d *Direct, address string, call func(wire.OperatorClient, context.Context, *In, ...grpc.CallOption) (*Out, error), in *In) (*Out, error) {
+	conn, err := link.Dial(address, d.config)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	ctx, cancel := context.WithTimeout(ctx, directTimeout)
+	defer cancel()
+	return call(wire.NewOperatorClient(conn), ctx, in)
+}
+
+// survey finds the running processes, and changes nothing.
+func (d *Direct) survey(ctx context.Context, out io.Writer) (*search, error) {
+	return searchAll(ctx, out, d.Addresses, func(address string) (*wire.DiskTrusted, error) {
+		return callDirect(ctx, d, address, wire.OperatorClient.AssessDisk, &wire.Empty{})
+	})
+}
+
+// searchAll asks the given processes, and then all that their answers name.
+func searchAll(ctx context.Context, out io.Writer, round []string, ask func(address string) (*wire.DiskTrusted, error)) (*search, error) {
+	s := &search{out: out, known: slices.Clone(round), told: map[string]*wire.DiskTrusted{}, failed: map[string]bool{}}
+	var waitingSince time.Time
+	for len(round) > 0 {
+		began, asked := time.Now(), len(s.known)
+		s.askAll(round, ask)
+		round = slices.Clone(s.known[asked:])
+		again := s.worthAskingAgain()
+		if len(again) > 0 && waitingSince.IsZero() {
+			waitingSince = time.Now()
+		}
+		if len(again) > 0 && began.Sub(waitingSince) < s.patience() && wait.For(ctx, askAgainAfter) {
+			round = append(round, again...)
+		}
+	}
+	if len(s.told) == 0 {
+		return nil, errors.New("nothing was done. Name a node or control process that is running this release, and give its cluster's --secrets")
+	}
+	return s, nil
+}
+
+// A search is what has been learned of the running processes.
+type search struct {
+	out    io.Writer
+	known  []string                     // in the order of their discovery
+	told   map[string]*wire.DiskTrusted // the latest answer of each
+	failed map[string]bool
+}
+
+func (s *search) askAll(round []string, ask func(address string) (*wire.DiskTrusted, error)) {
+	answers, failures := make([]*wire.DiskTrusted, len(round)), make([]error, len(round))
+	var asking sync.WaitGroup
+	for i, address := range round {
+		asking.Go(func() { answers[i], failures[i] = ask(address) })
+	}
+	asking.Wait()
+	for i, address := range round {
+		if failures[i] != nil {
+			if !s.failed[address] {
+				fmt.Fprintf(s.out, "%s didn't answer: %v\n", address, failures[i])
+			}
+			s.failed[address] = true
+			continue
+		}
+		answers[i].WasWaiting = answers[i].WasWaiting || s.told[address].GetWasWaiting()
+		s.told[address] = answers[i]
+		for _, other := range answers[i].Others {
+			if !slices.Contains(s.known, other) {
+				s.known = append(s.known, other)
+			}
+		}
+	}
+}
+
+// missed returns the nodes that haven't answered though others hear from them, and those others.
+func (s *search) missed() (nodes, witnesses []string) {
+	for address, answer := range s.told {
+		for _, running := range answer.Running {
+			if s.failed[running] && s.told[running] == nil {
+				nodes, witnesses = append(nodes, running), append(witnesses, address)
+			}
+		}
+	}
+	return distinct(nodes), distinct(witnesses)
+}
+
+func distinct(addresses []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(addresses)))
+}
+
+// worthAskingAgain returns those whose answers may soon be better. A node that has just died is taken for running for a few seconds.
+func (s *search) worthAskingAgain() []string {
+	again := slices.Concat(s.missed())
+	for address, answer := range s.told {
+		if answer.AskAgain && !s.electedAnswered() {
+			again = append(again, address)
+			again = append(again, answer.Others...) // control's other processes, one of which may only be starting
+		}
+	}
+	return distinct(again)
+}
+
+func (s *search) anyAnswer(is func(*wire.DiskTrusted) bool) bool {
+	return len(s.those(is)) > 0
+}
+
+func (s *search) electedAnswered() bool { return s.anyAnswer((*wire.DiskTrusted).GetElected) }
+
+func (s *search) patience() time.Duration {
+	if s.checkComplete() != nil {
+		return longPatience
+	}
+	return shortPatience
+}
+
+// checkComplete fails if a running node may not have been reached.
+func (s *search) checkComplete() error {
+	if missed, _ := s.missed(); len(missed) > 0 {
+		return fmt.Errorf("these nodes are running, and didn't answer: %s. Run this again from where they can be reached", strings.Join(missed, ", "))
+	}
+	if !s.anyAnswer(func(a *wire.DiskTrusted) bool { return !a.AskAgain && !a.Partial }) {
+		return errors.New("some nodes may not have been found: no control process is elected, and no node that answered has control's list of them. Name any that still wait")
+	}
+	return nil
+}
+
+// those returns the addresses of the processes with such an answer, in order.
+func (s *search) those(is func(*wire.DiskTrusted) bool) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.told)), func(address string) bool { return !is(s.told[address]) })
+}

@@ -1,0 +1,29 @@
+package catalog
+
+import "heatsink/internal/rpc/wire"
+
+// Serving reports whether the member is in a cluster that can take writes, and so needs no operator's word.
+func (m *Member) Serving() bool {
+	e := m.etcd.Load()
+	return e != nil && m.Elected() != "" && m.redundant(e)
+}
+
+// Old reports whether the process waits with a log that its mark has shown to be an old copy.
+func (m *Member) Old() bool { return m.hasLog.Load() && m.marker.behind.Load() }
+
+// Trust vouches for this process alone, and reports whether that was needed. A majority that are vouched for or have proof
+// may found the cluster anew without hearing from the rest. If one of them has an old disk, the latest changes may be lost.
+// A disk that is known to be old or empty is taken for the latest only if the operator has accepted that.
+func (m *Member) Trust(evenIfOld bool) (waiting bool) {
+	switch {
+	case m.Serving():
+		return false
+	case m.Old() && !evenIfOld:
+		return true
+	case !m.hasLog.Load() && !evenIfOld:
+		m.vouched.Store(int32(wire.Vouched_VOUCHED_EMPTY))
+		return false
+	}
+	m.vouched.Store(int32(wire.Vouched_VOUCHED_LATEST))
+	return true
+}

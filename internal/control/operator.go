@@ -1,0 +1,33 @@
+package control
+
+import (
+	"context"
+	"slices"
+
+	"heatsink/internal/rpc/wire"
+)
+
+// AssessDisk needs no elected process. One that is elected also names the nodes.
+func (s *service) AssessDisk(ctx context.Context, _ *wire.Empty) (*wire.DiskTrusted, error) {
+	answer := &wire.DiskTrusted{CatalogAtRisk: !s.member.Serving(), Old: s.member.Old(), Others: slices.Clone(s.cfg.Control)}
+	cluster, err := s.DescribeCluster(ctx, nil)
+	answer.Elected, answer.AskAgain = err == nil, err != nil
+	for _, n := range cluster.GetNodes() { // just after an election, those that are up have yet to say so
+		answer.Others = append(answer.Others, n.Node.Address)
+		if n.Up {
+			answer.Running = append(answer.Running, n.Node.Address)
+		}
+	}
+	return answer, nil
+}
+
+// TrustDisk takes an operator's word for this process's disk.
+func (s *service) TrustDisk(ctx context.Context, trust *wire.Trust) (*wire.DiskTrusted, error) {
+	waiting := s.member.Trust(trust.EvenIfOld)
+	answer, err := s.AssessDisk(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	answer.WasWaiting, answer.Old = waiting, answer.Old && !trust.EvenIfOld
+	return answer, nil
+}

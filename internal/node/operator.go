@@ -1,0 +1,58 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"heatsink/internal/node/incarnation"
+	"heatsink/internal/node/shard"
+	"heatsink/internal/rpc/wire"
+)
+
+// AssessDisk says what an operator's word for the disk would put at risk.
+func (n *node) AssessDisk(ctx context.Context, _ *wire.Empty) (*wire.DiskTrusted, error) {
+	alive, _ := n.mesh.census()
+	listed, c := n.allNodes.latest.Load().GetAddresses(), n.currentConditions()
+	answer := &wire.DiskTrusted{Others: slices.Concat(alive, listed, n.cfg.Control), Running: alive, Partial: len(listed) == 0, Old: c.OldDisk && !c.TrustDisk}
+	for _, w := range n.workers {
+		if _, err := ask(ctx, w, func(now time.Duration) any { w.shard.AssessDisk(now, answer); return nil }); err != nil {
+			return nil, err
+		}
+	}
+	answer.WasWaiting = len(answer.TablesAtRisk) > 0
+	return answer, nil
+}
+
+// TrustDisk ends every replica's wait for its peers, on an operator's word. That word doesn't outweigh proof that the disk is old.
+func (n *node) TrustDisk(ctx context.Context, trust *wire.Trust) (*wire.DiskTrusted, error) {
+	answer, err := n.AssessDisk(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	for _, w := range n.workers {
+		w.inbox.post(func(time.Duration) { w.shard.DropSeals() })
+	}
+	answer.Old = answer.Old && !trust.EvenIfOld
+	if answer.Old {
+		slog.Warn("an operator has vouched for the disks, but this one is known to be an old copy")
+		return answer, nil
+	}
+	slog.Warn("an operator has vouched for the disk", "tables_waiting", len(answer.TablesAtRisk))
+	n.marked.trust()
+	n.changeConditions(func(c *shard.Conditions) { c.TrustDisk = true })
+	return answer, nil
+}
+
+// noteReplicated takes control's word that all of the node's partitions have been healthy in this run.
+func (n *node) noteReplicated() {
+	n.replicated.Store(true)
+	if n.currentConditions().OldDisk {
+		n.changeConditions(func(c *shard.Conditions) { c.OldDisk = false })
+		n.tasks.Go(func() {
+			incarnation.CaughtUp(n.marked)
+			n.marked.Sync()
+		})
+	}
+}
