@@ -69,8 +69,8 @@ func TestOneCommandEndsTheWaitWithoutControlAndAfterMissedSplits(t *testing.T) {
 			t.Errorf("two disks with no proof answered: %v", &a)
 		}
 		_, notReady := followers[0].Get(ctx, "/readyz")
-		_, command, _ := strings.Cut(fmt.Sprint(notReady), "this ends the wait: heatsink ")
-		if out, failed := exec.Command(leader.Argv[0], strings.Fields(command)...).CombinedOutput(); failed != nil {
+		_, command, _ := strings.Cut(fmt.Sprint(notReady), "ends the wait: heatsink ")
+		if out, failed := exec.Command(leader.Argv[0], strings.Fields(command+" --yes")...).CombinedOutput(); failed != nil {
 			return fmt.Errorf("/readyz says %v, and that command says %s", notReady, out)
 		}
 		return errors.Join(err, writeAll(ctx, rig, keys), ms.Up(absent...))

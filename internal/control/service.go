@@ -439,7 +439,7 @@ func (s *service) DescribeHistory(ctx context.Context, request *wire.HistoryRequ
 func (s *service) ChangeNode(ctx context.Context, change *wire.NodeChange) (*wire.NodeStatus, error) {
 	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.NodeStatus, error) {
 		if change.Action == wire.NodeChange_ASSESS_LOSS {
-			return st.AssessLoss(now, change.Address)
+			return st.Losses.Assess(now, change.Address)
 		}
 		return controller.Once(st, now, client.OriginOf(ctx),
 			func() (*wire.NodeStatus, error) { return st.ChangeNode(now, change) },

@@ -32,6 +32,7 @@ func TestOnlyALogThatHasReachedTheMarkResumes(t *testing.T) {
 		text, err := os.ReadFile(path)
 		must(err)
 		leftBehind := filepath.Join(t.TempDir(), "mark")
+		clear(text[len(text)-8:]) // the number of its file, which would show it to be a copy
 		must(os.WriteFile(leftBehind, text, 0o600))
 		m, dir, mayResume, err := openMarker(root, leftBehind)
 		must(err)

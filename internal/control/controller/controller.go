@@ -50,6 +50,7 @@ type Controller struct {
 	BackupSets *BackupSets
 	BackupCuts *BackupCuts
 	Limits     *Limits
+	Losses     *Losses
 	Levels     *Levels
 
 	cfg           Config
@@ -102,6 +103,7 @@ func newController(cfg Config) *Controller {
 	s.nodes = &nodeSet{history: s.history, byAddress: map[string]*node{}, grace: cfg.Grace, placement: s.placement, out: s.out, log: cfg.Log}
 	s.Levels = &Levels{current: cfg.Level.Level(), nodes: s.nodes, processes: s.processes, history: s.history, out: s.out}
 	s.tables = newTableSet(s.out, s.changes)
+	s.Losses = &Losses{tables: s.tables, nodes: s.nodes}
 	s.leftovers = &leftovers{nodes: s.nodes, out: s.out}
 	s.Limits = &Limits{
 		keys: s.Keys, tables: s.tables, tallies: &tallies{byKey: map[string]*tally{}, tables: s.tables},

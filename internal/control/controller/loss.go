@@ -9,9 +9,15 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// AssessLoss names the tables that declaring a node lost would put at risk. A partition that is led
+// Losses answers an operator who has lost disks.
+type Losses struct {
+	tables *tableSet
+	nodes  *nodeSet
+}
+
+// Assess names the tables that declaring a node lost would put at risk. A partition that is led
 // without it has a majority that has forgotten nothing. In any other, it may have the only copy of a write.
-func (s *Controller) AssessLoss(now time.Duration, address string) (*wire.NodeStatus, error) {
+func (s *Losses) Assess(now time.Duration, address string) (*wire.NodeStatus, error) {
 	n := s.nodes.byAddress[address]
 	if n == nil {
 		return nil, status.Errorf(codes.NotFound, "no node advertises the address %q", address)

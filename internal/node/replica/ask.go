@@ -164,7 +164,7 @@ func (r *Replica) concludeRecovery(now time.Duration) {
 		term, err := r.log.Term(entry.index)
 		return entry.index <= r.commit || err == nil && term == entry.term
 	}
-	r.reviewSeal(now)
+	reviewSeal(r, now)
 	switch {
 	case r.recovery != nil && r.remembersAll():
 		r.recovery = nil

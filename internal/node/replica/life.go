@@ -82,7 +82,7 @@ func Load(now time.Duration, host Host, owner Owner, s Stored) *Replica {
 	r := start(host, owner, s.Name, s.record, s.state)
 	r.election.grant = forgottenGrant(now)
 	r.beginRecovery()
-	r.awaitSealHolder(now)
+	awaitSealHolder(r, now)
 	r.election.searchInTurn(now)
 	return r
 }

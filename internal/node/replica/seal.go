@@ -100,14 +100,14 @@ func (v *recovery) sealFor(replica uint64) uint64 {
 }
 
 // awaitSealHolder is for a replica that has just been loaded. Any seal on its disk was drawn before now.
-func (r *Replica) awaitSealHolder(now time.Duration) {
+func awaitSealHolder(r *Replica, now time.Duration) {
 	if seal := r.log.record.Seal; seal != nil {
 		r.recovery.seal, r.recovery.sealLapses = seal, now+sealLife+sealSlack
 	}
 }
 
 // SealLapses returns until when the replica waits for its seal's holder whatever an operator says, or zero.
-func (r *Replica) SealLapses() time.Duration {
+func SealLapses(r *Replica) time.Duration {
 	if r.recovery == nil {
 		return 0
 	}
@@ -120,8 +120,8 @@ func (v *recovery) mayConfirmSeal(m *wire.Member) bool {
 }
 
 // reviewSeal takes the seal off the disk once nobody would confirm it to another run.
-func (r *Replica) reviewSeal(now time.Duration) {
-	if v := r.recovery; r.SealLapses() != 0 && (now >= v.sealLapses || !v.mayConfirmSeal(r.Descriptor().Member(v.seal.Holder))) {
+func reviewSeal(r *Replica, now time.Duration) {
+	if v := r.recovery; SealLapses(r) != 0 && (now >= v.sealLapses || !v.mayConfirmSeal(r.Descriptor().Member(v.seal.Holder))) {
 		v.sealLapses, r.log.record.Seal = 0, nil
 		r.log.saveRecord(r.host.Batch())
 	}

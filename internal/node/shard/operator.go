@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"heatsink/internal/data/keyspace"
+	"heatsink/internal/node/replica"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -14,7 +15,7 @@ func (s *Shard) AssessDisk(now time.Duration, answer *wire.DiskTrusted) {
 		if !g.waiting {
 			continue
 		}
-		answer.SealsLapseMs = max(answer.SealsLapseMs, (g.replica.SealLapses() - now).Milliseconds())
+		answer.SealsLapseMs = max(answer.SealsLapseMs, (replica.SealLapses(g.replica) - now).Milliseconds())
 		if g.table != last {
 			answer.TablesAtRisk, last = append(answer.TablesAtRisk, g.table.describe().Name), g.table
 		}
