@@ -76,3 +76,36 @@ func TestNoCommandVouchesForADiskThatIsKnownToBeOld(t *testing.T) {
 		})
 	}
 }
+
+// This follows docs/runbooks/lost-partitions.md.
+func TestATableIsSalvagedFromItsLastReplicas(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Config{}, "players", "cups")
+	nodes := s.Members(cluster.Node)
+	survivor, emptied, dead := nodes[0], nodes[1], nodes[2]
+	eventually(t, func() error { _, err := s.try("status", "--check"); return err })
+	dead.Kill()
+	s.setCounter("players", 1)
+	s.setCounter("cups", 1)
+	emptied.Kill()
+	check(t, errors.Join(emptied.Wipe(), emptied.Start()))
+	s.await("declare-lost --yes "+dead.Address, "is lost")
+
+	salvage := "salvage --secrets " + s.Secrets() + " " + survivor.Address
+	s.await(salvage, "nothing was done", "at risk now: cups, players", "last replica on "+survivor.Address)
+	s.wantFailure("not found", strings.Fields(salvage+" --accept-loss nowhere")...)
+	s.wantFailure("can't be salvaged", strings.Fields(salvage+" --accept-loss players")...)
+	_, err := s.Add(t.Context(), cluster.Node)
+	check(t, err)
+	s.await(salvage+" --accept-loss players", "Salvaged")
+	s.wantCounter("players", 1)
+	s.setCounter("players", 2)
+	s.await(salvage, "at risk now: cups\n")
+	s.run(strings.Fields(salvage + " --accept-loss cups")...)
+
+	check(t, dead.Start())
+	eventually(t, func() error { _, err := s.try("status", "--check"); return err })
+	survivor.Kill()
+	s.wantCounter("players", 2)
+	s.wantCounter("cups", 1)
+}

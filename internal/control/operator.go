@@ -3,7 +3,9 @@ package control
 import (
 	"context"
 	"slices"
+	"time"
 
+	"heatsink/internal/control/controller"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -30,4 +32,11 @@ func (s *service) TrustDisk(ctx context.Context, trust *wire.Trust) (*wire.DiskT
 	}
 	answer.WasWaiting, answer.Old = waiting, answer.Old && !trust.EvenIfOld
 	return answer, nil
+}
+
+// SalvageTables is for the elected process.
+func (s *service) SalvageTables(ctx context.Context, orders *wire.SalvageOrders) (*wire.LostPartitions, error) {
+	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.LostPartitions, error) {
+		return st.Losses.Salvage(now, orders.Tables)
+	})
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -43,6 +44,22 @@ func (n *node) TrustDisk(ctx context.Context, trust *wire.Trust) (*wire.DiskTrus
 	n.marked.trust()
 	n.changeConditions(func(c *shard.Conditions) { c.TrustDisk = true })
 	return answer, nil
+}
+
+// SettleLocks frees locks whose outcome is lost, on an operator's word.
+func (n *node) SettleLocks(ctx context.Context, orders *wire.LockOrders) (*wire.OrphanedLocks, error) {
+	all := new(wire.OrphanedLocks)
+	for _, w := range n.workers {
+		locks, err := ask(ctx, w, func(now time.Duration) []*wire.OrphanedLock { return w.shard.SettleLocks(now, orders) })
+		if err != nil {
+			return nil, err
+		}
+		all.Locks = append(all.Locks, locks...)
+	}
+	if len(all.Locks) > 0 && len(orders.Commit)+len(orders.Abort) > 0 {
+		slog.Warn("an operator has decided transactions whose outcome was lost", "commit", fmt.Sprintf("%016x", orders.Commit), "abort", fmt.Sprintf("%016x", orders.Abort))
+	}
+	return all, nil
 }
 
 // noteReplicated takes control's word that all of the node's partitions have been healthy in this run.

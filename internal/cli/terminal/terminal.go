@@ -1,4 +1,4 @@
-// Package terminal holds the operator's commands. All but trust-disks make a few signed calls to a
+// Package terminal holds the operator's commands. All but those of direct.go make a few signed calls to a
 // router, and print the answer as a table or as JSON.
 package terminal
 
@@ -40,6 +40,8 @@ type Commands struct {
 	Remove      Remove      `cmd:"" help:"Forget a node that is empty and stopped, or a router that has died."`
 	DeclareLost DeclareLost `cmd:"" help:"Declare that a node's disk will never return."`
 	TrustDisks  TrustDisks  `cmd:"" help:"Vouch that no disk is an old copy, so that nothing waits for a process that is down."`
+	Salvage     Salvage     `cmd:"" help:"Rebuild partitions that have lost two disks from the third."`
+	SettleLocks SettleLocks `cmd:"" help:"List or decide the transactions whose outcome was lost with a partition."`
 	Upgrade     Upgrade     `cmd:"" help:"Show which release each process runs, and finish an upgrade."`
 	Keys        Keys        `cmd:"" help:"Create, list and revoke access keys."`
 	Backups     Backups     `cmd:"" help:"List backups, and what holds up one that is being made or restored."`

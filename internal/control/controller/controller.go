@@ -103,14 +103,16 @@ func newController(cfg Config) *Controller {
 	s.nodes = &nodeSet{history: s.history, byAddress: map[string]*node{}, grace: cfg.Grace, placement: s.placement, out: s.out, log: cfg.Log}
 	s.Levels = &Levels{current: cfg.Level.Level(), nodes: s.nodes, processes: s.processes, history: s.history, out: s.out}
 	s.tables = newTableSet(s.out, s.changes)
-	s.Losses = &Losses{tables: s.tables, nodes: s.nodes}
-	s.leftovers = &leftovers{nodes: s.nodes, out: s.out}
+	s.leftovers = &leftovers{dropOrder: s.tables.dropOrder, nodes: s.nodes, out: s.out}
 	s.Limits = &Limits{
 		keys: s.Keys, tables: s.tables, tallies: &tallies{byKey: map[string]*tally{}, tables: s.tables},
 		leftovers: s.leftovers, reserving: map[*table]struct{}{},
 	}
 	s.partitions = &partitionMap{history: s.history, window: cfg.MergeAfter, tables: s.tables, placement: s.placement, out: s.out}
 	s.directories = &directories{stale: map[*table]struct{}{}, tables: s.tables, nodes: s.nodes, placement: s.placement, levels: s.Levels}
+	s.Losses = &Losses{
+		date: s.date, tables: s.tables, nodes: s.nodes, partitions: s.partitions, directories: s.directories, levels: s.Levels, out: s.out,
+	}
 	s.lifecycle = &lifecycle{
 		unsettled: map[*table]struct{}{}, due: map[*table]struct{}{},
 		policy: cfg.Policy, founding: cfg.Founding, random: cfg.Rand, directories: s.directories,

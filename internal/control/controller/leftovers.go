@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -18,8 +19,9 @@ const dropPatience = 30 * time.Second
 type leftovers struct {
 	tables []*leftover
 
-	nodes *nodeSet
-	out   *outbox
+	dropOrder func(table uint64) *wire.AdminOp
+	nodes     *nodeSet
+	out       *outbox
 }
 
 type leftover struct {
@@ -35,7 +37,10 @@ type leftover struct {
 func (ls *leftovers) add(now time.Duration, t *table) {
 	l := &leftover{id: t.Table.Id, name: t.Table.Name, usage: t.usage(t.Settings), deleted: now, hosts: slices.Clone(t.Directory.Hosts)}
 	ls.tables = append(ls.tables, l)
-	ls.order(now, l, t.Directory.Hosts)
+	if t.outcomesLost { // all its nodes may be gone, and somebody must tell the locks that it has left
+		l.hosts = slices.Sorted(maps.Keys(ls.nodes.byAddress))
+	}
+	ls.order(now, l, slices.Clone(l.hosts))
 }
 
 // order asks those of the nodes that are up, and stops waiting for any that isn't.
@@ -47,7 +52,7 @@ func (ls *leftovers) order(now time.Duration, l *leftover, addresses []string) {
 			ls.nodes.resync([]string{address}) // it may go on reporting, and then only an audit would have it list its tables
 			continue
 		}
-		ls.out.send(address, dropTable(l.id), func(_ time.Duration, result *wire.AdminResult) {
+		ls.out.send(address, ls.dropOrder(l.id), func(_ time.Duration, result *wire.AdminResult) {
 			if succeeded(result) {
 				l.hosts = slices.DeleteFunc(l.hosts, func(host string) bool { return host == address })
 			} else {

@@ -14,6 +14,7 @@ import (
 	"heatsink/internal/control/placement"
 	"heatsink/internal/fairness/budget"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // A command is repeated at once the first time, since the first answer often names
@@ -31,6 +32,7 @@ type progress struct {
 	dropped           bool          // by one of its nodes, on the order of a control process whose catalog is gone
 	listed            bool          // its writes, for a table that is being deleted
 	listingSince      time.Duration // when it was first asked for them
+	unsalvaged        string        // why the last order to salvage it failed
 	tries             int
 	notBefore         time.Duration
 }
@@ -293,7 +295,7 @@ func (l *lifecycle) delete(now time.Duration, p *partition) bool {
 	case p.listed:
 	case p.dropped || l.nodes.neverLed(p):
 		t.take(&wire.RecentWrites{TooMany: true, LatestSignedMs: l.earlier.date()})
-		p.listed = true
+		p.listed, t.outcomesLost = true, true
 	case (p.deleted || l.configure(now, p)) && now >= p.notBefore:
 		p.listingSince = cmp.Or(p.listingSince, max(now, 1))
 		limit := t.listingLimit()
@@ -355,6 +357,7 @@ func (l *lifecycle) abandon(now time.Duration, t *table) {
 	for p := range t.all() {
 		if !p.atWork() {
 			t.take(&wire.RecentWrites{TooMany: !t.Table.Restoring()})
+			t.outcomesLost = t.unsure
 			l.finishDeleting(now, t)
 			return
 		}
@@ -364,9 +367,9 @@ func (l *lifecycle) abandon(now time.Duration, t *table) {
 // finishDeleting replaces the table with a tombstone, and frees its space.
 func (l *lifecycle) finishDeleting(now time.Duration, t *table) {
 	l.earlier.add(now, t.Table.Name, t.recent)
+	l.tables.remove(t, l.directories.levels.current >= level.LostPartitions)
 	l.leftovers.add(now, t)
 	l.partitions.remove(t)
-	l.tables.remove(t)
 	l.settle(t)
 }
 

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"fmt"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -11,8 +12,13 @@ import (
 
 // Losses answers an operator who has lost disks.
 type Losses struct {
-	tables *tableSet
-	nodes  *nodeSet
+	date        func() int64
+	tables      *tableSet
+	nodes       *nodeSet
+	partitions  *partitionMap
+	directories *directories
+	levels      *Levels
+	out         *outbox
 }
 
 // Assess names the tables that declaring a node lost would put at risk. A partition that is led
@@ -32,4 +38,14 @@ func (s *Losses) Assess(now time.Duration, address string) (*wire.NodeStatus, er
 		}
 	}
 	return assessed, nil
+}
+
+// tellOfOrphans returns a line for the status if a node has locks that only an operator can free, or "".
+func (s *Losses) tellOfOrphans(report *wire.NodeReport) string {
+	for _, id := range report.OrphanedLocks {
+		if t := s.tables.byID[id]; t != nil {
+			return fmt.Sprintf("%s, table %s: an operator's word on transactions whose outcome was lost, and which keep items locked. See heatsink settle-locks", report.Node.Address, t.Table.Name)
+		}
+	}
+	return ""
 }

@@ -346,6 +346,11 @@ func (ns *nodeSet) neverLed(p *partition) bool {
 	return nowhere || ns.beyondRepair(p.route.Desc)
 }
 
+// gone reports whether a member's disk has been declared lost, or replaced.
+func (ns *nodeSet) gone(m *wire.Member) bool {
+	return slices.Contains(ns.lost, m.Store) || ns.byAddress[m.Address].identity().GetStore() != m.Store
+}
+
 // beyondRepair reports whether a majority of the partition's disks are gone for good, or of either half's in a joint configuration.
 // It can then take no write, and must not keep its table from being deleted.
 func (ns *nodeSet) beyondRepair(desc *wire.Descriptor) bool {
@@ -354,7 +359,7 @@ func (ns *nodeSet) beyondRepair(desc *wire.Descriptor) bool {
 		for _, m := range desc.Members {
 			if m.Votes() && m.Role != absent {
 				voters++
-				if slices.Contains(ns.lost, m.Store) || ns.byAddress[m.Address].identity().GetStore() != m.Store {
+				if ns.gone(m) {
 					gone++
 				}
 			}

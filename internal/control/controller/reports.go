@@ -22,7 +22,7 @@ func (s *Controller) Report(now time.Duration, report *wire.NodeReport) (wantFul
 			s.confirmations.hear(now, n, t, status)
 		}
 	}
-	n.waiting = ""
+	n.waiting = s.Losses.tellOfOrphans(report)
 	for _, status := range report.Leaderless {
 		s.helpLeaderless(now, n, status)
 	}
@@ -99,7 +99,7 @@ func (s *Controller) reconcile(now time.Duration, report *wire.NodeReport) (unkn
 	for id, version := range report.Directories {
 		switch t := s.tables.byID[id]; {
 		case s.tables.deleted(id):
-			s.nodes.tell(now, address, dropTable(id))
+			s.nodes.tell(now, address, s.tables.dropOrder(id))
 		case t == nil:
 			unknown = append(unknown, id)
 		default:
@@ -134,7 +134,7 @@ func collect(newest *wire.Descriptor) *wire.AdminOp {
 func (s *Controller) helpLeaderless(now time.Duration, n *node, status *wire.PartitionStatus) {
 	id, desc := n.identity(), status.GetRoute().GetDesc()
 	if s.tables.deleted(desc.GetTable()) {
-		s.nodes.tell(now, id.Address, dropTable(desc.Table))
+		s.nodes.tell(now, id.Address, s.tables.dropOrder(desc.Table))
 	}
 	t := s.tables.byID[desc.GetTable()]
 	if t == nil {

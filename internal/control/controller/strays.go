@@ -302,7 +302,7 @@ func (ss *strays) bury(now time.Duration, s *stray) {
 	ss.forget(s)
 	ss.tables.entomb(&wire.TableTombstone{Id: s.Id, Name: s.meta.GetName()})
 	for _, address := range s.hosts {
-		ss.nodes.tell(now, address, dropTable(s.Id))
+		ss.nodes.tell(now, address, ss.tables.dropOrder(s.Id))
 	}
 }
 

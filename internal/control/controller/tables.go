@@ -21,16 +21,17 @@ const maxListed = 1000
 // A table's record is changed in place. The messages in it are shared, and only ever replaced.
 type table struct {
 	*wire.TableRecord
-	partitions keyspace.Map[*partition] // without gaps
-	unsure     bool                     // since the catalog was founded, some partition has yet to show that it has no later record: see catchUp
-	vouched    bool                     // while it is unsure: at least one has shown that
-	unseen     bool                     // it was read from the records, and no node has said that it holds any of it
-	doomed     bool                     // some partition has logged its deletion
-	loggedAt   time.Duration            // when all its partitions were first seen to have its settings, or zero
-	reservedAt map[uint64]time.Duration // for each of ReservedSplits that this controller has granted
-	recent     *wire.RecentWrites       // while it is being deleted: what its partitions have told this controller
-	answered   traffic.Outcomes         // as routers have reported to this controller
-	tallied    share                    // what keys' tallies hold of it
+	partitions   keyspace.Map[*partition] // without gaps
+	unsure       bool                     // since the catalog was founded, some partition has yet to show that it has no later record: see catchUp
+	vouched      bool                     // while it is unsure: at least one has shown that
+	unseen       bool                     // it was read from the records, and no node has said that it holds any of it
+	doomed       bool                     // some partition has logged its deletion
+	outcomesLost bool                     // while it is being deleted: some partition can't be asked whether its transactions have finished
+	loggedAt     time.Duration            // when all its partitions were first seen to have its settings, or zero
+	reservedAt   map[uint64]time.Duration // for each of ReservedSplits that this controller has granted
+	recent       *wire.RecentWrites       // while it is being deleted: what its partitions have told this controller
+	answered     traffic.Outcomes         // as routers have reported to this controller
+	tallied      share                    // what keys' tallies hold of it
 }
 
 func (t *table) all() iter.Seq[*partition] {
@@ -163,10 +164,20 @@ func (ts *tableSet) announce(t *table) {
 // holds reports whether the table is still in the catalog.
 func (ts *tableSet) holds(t *table) bool { return ts.byID[t.Table.Id] == t }
 
-// remove replaces the table with a tombstone.
-func (ts *tableSet) remove(t *table) {
+// remove replaces the table with a tombstone. One that may not record lost outcomes says that the partitions weren't asked, which dropOrder takes alike.
+func (ts *tableSet) remove(t *table, recordsLoss bool) {
 	ts.forget(t)
-	ts.entomb(&wire.TableTombstone{Id: t.Table.Id, Name: t.Table.Name, DeletedBy: t.DeletedBy, WritesListed: true})
+	ts.entomb(&wire.TableTombstone{
+		Id: t.Table.Id, Name: t.Table.Name, DeletedBy: t.DeletedBy,
+		WritesListed: recordsLoss || !t.outcomesLost, OutcomesLost: recordsLoss && t.outcomesLost,
+	})
+}
+
+// dropOrder returns the order to drop a deleted table. Nodes abort the locks that it would have decided only if every partition has said that none had committed.
+func (ts *tableSet) dropOrder(id uint64) *wire.AdminOp {
+	op, tombstone := dropTable(id), ts.tombstones[id]
+	op.OutcomesLost = tombstone.GetOutcomesLost() || !tombstone.GetWritesListed()
+	return op
 }
 
 // withdraw has routers drop the table, but leaves no tombstone. So its nodes keep it.

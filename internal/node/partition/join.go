@@ -25,6 +25,7 @@ func Join(w store.Writer, left, right *wire.PartitionState, joined *wire.Descrip
 	joinCuts(w, left, right)
 	if right.Transactions != nil {
 		raiseEpoch(left, right.Transactions.Epoch)
+		left.Transactions.SalvagedIn = max(left.Transactions.SalvagedIn, right.Transactions.SalvagedIn)
 	}
 	if x := left.Expiry; x != nil { // a pass that was under way starts again
 		left.Expiry = &wire.Expiry{Attribute: x.Attribute, Earliest: earlier(x.Earliest, right.Expiry.Earliest), RestUntilMs: x.RestUntilMs}

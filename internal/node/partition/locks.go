@@ -37,6 +37,16 @@ func applyStep(w store.Writer, st *wire.PartitionState, cmd *wire.WriteCommand) 
 	}
 }
 
+// Changes reports whether a lock would change its item. One that only reads or checks leaves it the same whatever its outcome.
+func Changes(lock *wire.Lock) bool { return preparedIn(lock).Change != nil }
+
+// ForgetOutcomes notes that the state may lack the commitments of any attempt so far. Epochs rise by one at a time, so a date
+// in milliseconds is above all of theirs. The fence stays, since the decisions that are still in the log must take effect.
+func ForgetOutcomes(st *wire.PartitionState, dateMs int64) {
+	epoch := max(uint64(dateMs), st.Transactions.GetEpoch()+1<<20)
+	st.Transactions = &wire.TransactionState{Epoch: epoch, SalvagedIn: epoch}
+}
+
 // raiseEpoch also notes that the partition has had a part in transactions.
 func raiseEpoch(st *wire.PartitionState, epoch uint64) {
 	if st.Transactions == nil {

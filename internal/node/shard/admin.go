@@ -31,11 +31,14 @@ func (s *Shard) Admin(now time.Duration, op *wire.AdminOp, done func(*wire.Admin
 		s.tables.setDirectory(op.Table, kind.SetDirectory)
 		s.host.afterSync(func() { done(&wire.AdminResult{Status: wire.AdminResult_OK}) })
 	case *wire.AdminOp_DropTable:
-		s.tables.drop(now, op.Table)
+		s.tables.drop(now, op.Table, op.OutcomesLost)
 		s.host.afterSync(func() { c.conclude(nil) })
 	case *wire.AdminOp_Collect:
 		s.collect(kind.Collect, op.VouchedTo == s.cfg.Self.Boot)
 		done(&wire.AdminResult{Status: wire.AdminResult_OK})
+	case *wire.AdminOp_Salvage:
+		err := salvage(s, op)
+		s.host.afterSync(func() { c.conclude(err) })
 	case *wire.AdminOp_Recall:
 		done(s.tables.recall(op.Table, kind.Recall.KnownVersion))
 	case *wire.AdminOp_Describe:

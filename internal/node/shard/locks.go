@@ -56,6 +56,7 @@ type heldLock struct {
 	price     uint32
 	respite   time.Duration // by which its question has been put off
 	releasing bool          // on its anchor's word
+	orphaned  bool          // see orphans.go
 }
 
 // A lockReader waits for some locks to go.

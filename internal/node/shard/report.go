@@ -29,6 +29,7 @@ type reports struct {
 	changed    []*group
 	leaderless map[*group]time.Duration // since when
 	inquirers  []*group                 // whose replicas must hear what became of the pieces of a split that 0.2 proposed
+	orphan     lastOrphan
 }
 
 // A reportEntry is a group's place in the reports.
@@ -88,6 +89,9 @@ func (s *Shard) Report(now time.Duration, report *wire.NodeReport) {
 	report.Leaderless = append(report.Leaderless, s.reports.stuck(now, s.cfg.Rand)...)
 	report.Tombstones = append(report.Tombstones, s.collector.report(now, s.cfg.Rand)...)
 	report.Tombstones = append(report.Tombstones, s.reports.inquiries()...)
+	if orphan := s.reports.orphan; now < orphan.until {
+		report.OrphanedLocks = append(report.OrphanedLocks, orphan.table)
+	}
 }
 
 // takeChanges returns the leaders' news that control should hear now.

@@ -38,7 +38,9 @@ func (q asked) answer(logged bool) {
 	g := s.tables.holder(q.Asked.Table, q.Asked.Hash)
 	switch {
 	case g == nil:
-		if s.tables.dropped(q.Asked.Table) { // which waits until no lock needs its commitments (listing.go)
+		if q.Kind == wire.Settlement_ASK_OUTCOME && s.tables.outcomesLost(q.Asked.Table) {
+			q.reply(wire.Settlement_OUTCOME_LOST, nil)
+		} else if s.tables.dropped(q.Asked.Table) { // which waits until no lock needs its commitments (listing.go)
 			q.reply(none, nil)
 		}
 		return
@@ -61,6 +63,8 @@ func (q asked) answer(logged bool) {
 		q.reply(wire.Settlement_ABORTED, g, made.reasons...)
 	case outcome && made != nil:
 		q.reply(wire.Settlement_COMMITTED, g)
+	case outcome && q.Epoch < st.Transactions.GetSalvagedIn():
+		q.reply(wire.Settlement_OUTCOME_LOST, g)
 	case st.Settings.Deleted, outcome && q.Epoch < st.Transactions.GetEpoch():
 		q.reply(none, g)
 	case outcome:

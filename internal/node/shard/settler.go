@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"heatsink/internal/fairness/queue"
+	"heatsink/internal/node/partition"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -230,7 +231,7 @@ func (z *settler) hear(m *wire.Settlement) {
 			c.open = slices.DeleteFunc(c.open, func(q question) bool { return q.of.Table == m.Asked.Table && q.of.Hash == m.Asked.Hash })
 			z.wakeAt(z.l.s.now + settleGap)
 		}
-	case wire.Settlement_COMMITTED, wire.Settlement_ABORTED:
+	case wire.Settlement_COMMITTED, wire.Settlement_ABORTED, wire.Settlement_OUTCOME_LOST:
 		var places []string
 		for place, lock := range locks {
 			if lock.Attempt == m.Attempt && lock.hash == m.Asker.Hash && !lock.releasing {
@@ -239,7 +240,11 @@ func (z *settler) hear(m *wire.Settlement) {
 		}
 		slices.Sort(places)
 		for _, place := range places {
-			z.release(locks[place], m)
+			if lock := locks[place]; m.Kind == wire.Settlement_OUTCOME_LOST && partition.Changes(lock.Lock) {
+				z.orphan(lock)
+			} else {
+				z.release(lock, m)
+			}
 		}
 	}
 }

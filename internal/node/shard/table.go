@@ -23,7 +23,7 @@ const (
 	kindRangeTombstones = 'r'
 	kindSplits          = 's'
 	kindVacated         = 'v'
-	kindDropped         = 'x' // for good, so that no late message brings a deleted table back. Its value is its number in the shard's order of drops
+	kindDropped         = 'x' // for good, so that no late message brings a deleted table back. Its value is its number in the shard's order of drops, and one more byte if its outcomes are lost
 )
 
 func tableKey(table uint64, kind byte) []byte { return append(store.Tables.Key(table), kind) }
@@ -116,6 +116,13 @@ func (ts *tableSet) dropped(table uint64) bool {
 	return dropped
 }
 
+// outcomesLost reports whether a dropped table may have decided transactions that are unfinished in others.
+func (ts *tableSet) outcomesLost(table uint64) bool {
+	value, _ := ts.host.Reader().Get(tableKey(table, kindDropped))
+	_, n := binary.Uvarint(value)
+	return len(value) > n
+}
+
 func (ts *tableSet) loadRecords(mine func(table uint64) bool) {
 	ts.host.Reader().Scan(store.Under(store.Tables.Key()), false, func(key, value []byte) bool {
 		switch id, kind := binary.BigEndian.Uint64(key[1:]), key[len(key)-1]; {
@@ -147,10 +154,17 @@ func (ts *tableSet) setDirectory(table uint64, d *wire.Directory) {
 	}
 }
 
-func (ts *tableSet) drop(now time.Duration, id uint64) {
+func (ts *tableSet) drop(now time.Duration, id uint64, outcomesLost bool) {
 	batch := ts.host.Batch()
 	ts.lastDropped, ts.drops = id, ts.drops+1
-	batch.Set(tableKey(id, kindDropped), binary.AppendUvarint(nil, ts.drops))
+	if ts.dropped(id) { // a later order may be from a catalog that has forgotten how the table ended
+		outcomesLost = ts.outcomesLost(id)
+	}
+	record := binary.AppendUvarint(nil, ts.drops)
+	if outcomesLost {
+		record = append(record, 1)
+	}
+	batch.Set(tableKey(id, kindDropped), record)
 	t := ts.byID[id]
 	if t == nil {
 		return

@@ -20,7 +20,7 @@ func TestTheNewestDirectoryAndADeletionBothOutliveARestart(t *testing.T) {
 	ts.setDirectory(1, &wire.Directory{Version: 5})
 	ts.setDirectory(1, &wire.Directory{Version: 4})
 	ts.setDirectory(2, &wire.Directory{Version: 1})
-	ts.drop(0, 2)
+	ts.drop(0, 2, false)
 	ts.host.commit()
 
 	ts = open()

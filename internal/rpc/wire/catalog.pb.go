@@ -762,7 +762,8 @@ type TableTombstone struct {
 	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Changed       uint64                 `protobuf:"varint,3,opt,name=changed,proto3" json:"changed,omitempty"`
 	DeletedBy     uint64                 `protobuf:"fixed64,4,opt,name=deleted_by,json=deletedBy,proto3" json:"deleted_by,omitempty"`
-	WritesListed  bool                   `protobuf:"varint,5,opt,name=writes_listed,json=writesListed,proto3" json:"writes_listed,omitempty"` // its partitions were asked for their last writes, which release 0.2 didn't do
+	WritesListed  bool                   `protobuf:"varint,5,opt,name=writes_listed,json=writesListed,proto3" json:"writes_listed,omitempty"`  // its partitions were asked for their last writes, which release 0.2 didn't do
+	OutcomesLost  bool                   `protobuf:"varint,50,opt,name=outcomes_lost,json=outcomesLost,proto3" json:"outcomes_lost,omitempty"` // one of them could not be asked whether its transactions had finished
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -828,6 +829,13 @@ func (x *TableTombstone) GetDeletedBy() uint64 {
 func (x *TableTombstone) GetWritesListed() bool {
 	if x != nil {
 		return x.WritesListed
+	}
+	return false
+}
+
+func (x *TableTombstone) GetOutcomesLost() bool {
+	if x != nil {
+		return x.OutcomesLost
 	}
 	return false
 }
@@ -1479,14 +1487,15 @@ const file_catalog_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x124\n" +
 	"\tdirectory\x18\x03 \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\x12\x1a\n" +
-	"\bbelieved\x18\x04 \x01(\bR\bbelieved\"\x92\x01\n" +
+	"\bbelieved\x18\x04 \x01(\bR\bbelieved\"\xb7\x01\n" +
 	"\x0eTableTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\achanged\x18\x03 \x01(\x04R\achanged\x12\x1d\n" +
 	"\n" +
 	"deleted_by\x18\x04 \x01(\x06R\tdeletedBy\x12#\n" +
-	"\rwrites_listed\x18\x05 \x01(\bR\fwritesListed\"\xde\x02\n" +
+	"\rwrites_listed\x18\x05 \x01(\bR\fwritesListed\x12#\n" +
+	"\routcomes_lost\x182 \x01(\bR\foutcomesLost\"\xde\x02\n" +
 	"\tBackupJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x122\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x1c.heatsink.v1.BackupJob.StageR\x05stage\x12+\n" +

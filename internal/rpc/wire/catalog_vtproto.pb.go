@@ -222,6 +222,7 @@ func (m *TableTombstone) CloneVT() *TableTombstone {
 	r.Changed = m.Changed
 	r.DeletedBy = m.DeletedBy
 	r.WritesListed = m.WritesListed
+	r.OutcomesLost = m.OutcomesLost
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -746,6 +747,9 @@ func (this *TableTombstone) EqualVT(that *TableTombstone) bool {
 		return false
 	}
 	if this.WritesListed != that.WritesListed {
+		return false
+	}
+	if this.OutcomesLost != that.OutcomesLost {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1671,6 +1675,18 @@ func (m *TableTombstone) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OutcomesLost {
+		i--
+		if m.OutcomesLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.WritesListed {
 		i--
 		if m.WritesListed {
@@ -2511,6 +2527,9 @@ func (m *TableTombstone) SizeVT() (n int) {
 	}
 	if m.WritesListed {
 		n += 2
+	}
+	if m.OutcomesLost {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4237,6 +4256,26 @@ func (m *TableTombstone) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WritesListed = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomesLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OutcomesLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -69,7 +69,7 @@ func (x AdminResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AdminResult_Status.Descriptor instead.
 func (AdminResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{24, 0}
+	return file_node_proto_rawDescGZIP(), []int{25, 0}
 }
 
 // An Identity names one run of one store.
@@ -1735,11 +1735,12 @@ func (x *NodeHealth) GetWaiting() string {
 // Every AdminOp may be repeated. Those marked "leader" go to the leader of the
 // partition that holds hash, and are answered once they have applied.
 type AdminOp struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Table      uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
-	Hash       uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
-	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`                  // if not zero, the partition must be at this generation
-	VouchedTo  uint64                 `protobuf:"fixed64,70,opt,name=vouched_to,json=vouchedTo,proto3" json:"vouched_to,omitempty"` // with collect: the run of the node to which control vouches that the partition has no other voters
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Table        uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
+	Hash         uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	Generation   uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`                          // if not zero, the partition must be at this generation
+	VouchedTo    uint64                 `protobuf:"fixed64,70,opt,name=vouched_to,json=vouchedTo,proto3" json:"vouched_to,omitempty"`         // with collect: the run of the node to which control vouches that the partition has no other voters
+	OutcomesLost bool                   `protobuf:"varint,51,opt,name=outcomes_lost,json=outcomesLost,proto3" json:"outcomes_lost,omitempty"` // with drop_table: it may have decided transactions that are unfinished in other tables
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*AdminOp_Create
@@ -1759,6 +1760,7 @@ type AdminOp struct {
 	//	*AdminOp_DescribeHeat
 	//	*AdminOp_Merge
 	//	*AdminOp_ReleaseCut
+	//	*AdminOp_Salvage
 	Kind          isAdminOp_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1820,6 +1822,13 @@ func (x *AdminOp) GetVouchedTo() uint64 {
 		return x.VouchedTo
 	}
 	return 0
+}
+
+func (x *AdminOp) GetOutcomesLost() bool {
+	if x != nil {
+		return x.OutcomesLost
+	}
+	return false
 }
 
 func (x *AdminOp) GetKind() isAdminOp_Kind {
@@ -1982,6 +1991,15 @@ func (x *AdminOp) GetReleaseCut() *Cut {
 	return nil
 }
 
+func (x *AdminOp) GetSalvage() *Salvage {
+	if x != nil {
+		if x, ok := x.Kind.(*AdminOp_Salvage); ok {
+			return x.Salvage
+		}
+	}
+	return nil
+}
+
 type isAdminOp_Kind interface {
 	isAdminOp_Kind()
 }
@@ -2054,6 +2072,10 @@ type AdminOp_ReleaseCut struct {
 	ReleaseCut *Cut `protobuf:"bytes,610,opt,name=release_cut,json=releaseCut,proto3,oneof"` // leader: no backup needs it
 }
 
+type AdminOp_Salvage struct {
+	Salvage *Salvage `protobuf:"bytes,52,opt,name=salvage,proto3,oneof"` // the node with a partition's last replica: answered once synced. The generation is the latest that control knows
+}
+
 func (*AdminOp_Create) isAdminOp_Kind() {}
 
 func (*AdminOp_Configure) isAdminOp_Kind() {}
@@ -2087,6 +2109,8 @@ func (*AdminOp_DescribeHeat) isAdminOp_Kind() {}
 func (*AdminOp_Merge) isAdminOp_Kind() {}
 
 func (*AdminOp_ReleaseCut) isAdminOp_Kind() {}
+
+func (*AdminOp_Salvage) isAdminOp_Kind() {}
 
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2229,6 +2253,92 @@ func (x *CreateReplica) GetDirectory() *Directory {
 	return nil
 }
 
+// A Salvage gives the last replica of a partition new fellow voters, by decree.
+type Salvage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Last  uint64                 `protobuf:"fixed64,1,opt,name=last,proto3" json:"last,omitempty"` // of the partition's hashes, which begin at the operation's
+	// All of these hashes have no other replica, so one that has missed a split may have any of them.
+	LostFirst     uint64      `protobuf:"fixed64,2,opt,name=lost_first,json=lostFirst,proto3" json:"lost_first,omitempty"`
+	LostLast      uint64      `protobuf:"fixed64,3,opt,name=lost_last,json=lostLast,proto3" json:"lost_last,omitempty"`
+	Generation    uint64      `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"` // of the new descriptor
+	Voters        []*Identity `protobuf:"bytes,5,rep,name=voters,proto3" json:"voters,omitempty"`          // the first is the survivor
+	DateMs        int64       `protobuf:"varint,6,opt,name=date_ms,json=dateMs,proto3" json:"date_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Salvage) Reset() {
+	*x = Salvage{}
+	mi := &file_node_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Salvage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Salvage) ProtoMessage() {}
+
+func (x *Salvage) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Salvage.ProtoReflect.Descriptor instead.
+func (*Salvage) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Salvage) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Salvage) GetLostFirst() uint64 {
+	if x != nil {
+		return x.LostFirst
+	}
+	return 0
+}
+
+func (x *Salvage) GetLostLast() uint64 {
+	if x != nil {
+		return x.LostLast
+	}
+	return 0
+}
+
+func (x *Salvage) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Salvage) GetVoters() []*Identity {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *Salvage) GetDateMs() int64 {
+	if x != nil {
+		return x.DateMs
+	}
+	return 0
+}
+
 type MergeOrder struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	RightGeneration uint64                 `protobuf:"varint,1,opt,name=right_generation,json=rightGeneration,proto3" json:"right_generation,omitempty"` // if not zero, the next partition must be at this generation
@@ -2239,7 +2349,7 @@ type MergeOrder struct {
 
 func (x *MergeOrder) Reset() {
 	*x = MergeOrder{}
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2251,7 +2361,7 @@ func (x *MergeOrder) String() string {
 func (*MergeOrder) ProtoMessage() {}
 
 func (x *MergeOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2374,7 @@ func (x *MergeOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeOrder.ProtoReflect.Descriptor instead.
 func (*MergeOrder) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{22}
+	return file_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MergeOrder) GetRightGeneration() uint64 {
@@ -2291,7 +2401,7 @@ type MoveReplica struct {
 
 func (x *MoveReplica) Reset() {
 	*x = MoveReplica{}
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2303,7 +2413,7 @@ func (x *MoveReplica) String() string {
 func (*MoveReplica) ProtoMessage() {}
 
 func (x *MoveReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2316,7 +2426,7 @@ func (x *MoveReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplica.ProtoReflect.Descriptor instead.
 func (*MoveReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{23}
+	return file_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MoveReplica) GetFromStore() uint64 {
@@ -2349,7 +2459,7 @@ type AdminResult struct {
 
 func (x *AdminResult) Reset() {
 	*x = AdminResult{}
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2471,7 @@ func (x *AdminResult) String() string {
 func (*AdminResult) ProtoMessage() {}
 
 func (x *AdminResult) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2484,7 @@ func (x *AdminResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResult.ProtoReflect.Descriptor instead.
 func (*AdminResult) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{24}
+	return file_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AdminResult) GetStatus() AdminResult_Status {
@@ -2454,7 +2564,7 @@ type RecentWrites struct {
 
 func (x *RecentWrites) Reset() {
 	*x = RecentWrites{}
-	mi := &file_node_proto_msgTypes[25]
+	mi := &file_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2576,7 @@ func (x *RecentWrites) String() string {
 func (*RecentWrites) ProtoMessage() {}
 
 func (x *RecentWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[25]
+	mi := &file_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2589,7 @@ func (x *RecentWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentWrites.ProtoReflect.Descriptor instead.
 func (*RecentWrites) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{25}
+	return file_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RecentWrites) GetFirst() uint64 {
@@ -2592,7 +2702,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_node_proto_msgTypes[26]
+	mi := &file_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2604,7 +2714,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[26]
+	mi := &file_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2617,7 +2727,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{26}
+	return file_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PartitionStatus) GetRoute() *Route {
@@ -2756,6 +2866,7 @@ type NodeReport struct {
 	LastDropped       []uint64               `protobuf:"fixed64,102,rep,packed,name=last_dropped,json=lastDropped,proto3" json:"last_dropped,omitempty"`                                                                                    // in a full report: the table that each shard dropped last, which an old catalog may never have heard of
 	Revocations       *Revocations           `protobuf:"bytes,330,opt,name=revocations,proto3" json:"revocations,omitempty"`                                                                                                                // in a full report: all that it has been told to keep
 	Nodes             []string               `protobuf:"bytes,100,rep,name=nodes,proto3" json:"nodes,omitempty"`                                                                                                                            // in a full report: its NodeList, which may name nodes that an old catalog lacks
+	OrphanedLocks     []uint64               `protobuf:"fixed64,51,rep,packed,name=orphaned_locks,json=orphanedLocks,proto3" json:"orphaned_locks,omitempty"`                                                                               // some of the tables that have a lock whose outcome is lost
 	Stopping          bool                   `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	DiskFull          bool                   `protobuf:"varint,8,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	CrowdedBySetAside bool                   `protobuf:"varint,71,opt,name=crowded_by_set_aside,json=crowdedBySetAside,proto3" json:"crowded_by_set_aside,omitempty"` // it would delete the stores that it has set aside, if they aren't needed
@@ -2774,7 +2885,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_node_proto_msgTypes[27]
+	mi := &file_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2786,7 +2897,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[27]
+	mi := &file_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2799,7 +2910,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{27}
+	return file_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NodeReport) GetMembership() *Membership {
@@ -2889,6 +3000,13 @@ func (x *NodeReport) GetRevocations() *Revocations {
 func (x *NodeReport) GetNodes() []string {
 	if x != nil {
 		return x.Nodes
+	}
+	return nil
+}
+
+func (x *NodeReport) GetOrphanedLocks() []uint64 {
+	if x != nil {
+		return x.OrphanedLocks
 	}
 	return nil
 }
@@ -2997,7 +3115,7 @@ type NodeReportAck struct {
 
 func (x *NodeReportAck) Reset() {
 	*x = NodeReportAck{}
-	mi := &file_node_proto_msgTypes[28]
+	mi := &file_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3009,7 +3127,7 @@ func (x *NodeReportAck) String() string {
 func (*NodeReportAck) ProtoMessage() {}
 
 func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[28]
+	mi := &file_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3022,7 +3140,7 @@ func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReportAck.ProtoReflect.Descriptor instead.
 func (*NodeReportAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{28}
+	return file_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *NodeReportAck) GetLevel() uint32 {
@@ -3121,7 +3239,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_node_proto_msgTypes[29]
+	mi := &file_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3133,7 +3251,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[29]
+	mi := &file_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3146,7 +3264,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{29}
+	return file_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NodeList) GetAddresses() []string {
@@ -3181,7 +3299,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_node_proto_msgTypes[30]
+	mi := &file_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3193,7 +3311,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[30]
+	mi := &file_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3206,7 +3324,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{30}
+	return file_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Membership) GetCell() uint32 {
@@ -3233,7 +3351,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_node_proto_msgTypes[31]
+	mi := &file_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3245,7 +3363,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[31]
+	mi := &file_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3258,7 +3376,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{31}
+	return file_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Revocations) GetRevokedMs() map[uint64]int64 {
@@ -3428,7 +3546,7 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"leaderless\x18\x03 \x01(\rR\n" +
 	"leaderless\x12\x18\n" +
-	"\awaiting\x18\x04 \x01(\tR\awaiting\"\xfe\a\n" +
+	"\awaiting\x18\x04 \x01(\tR\awaiting\"\xd5\b\n" +
 	"\aAdminOp\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x1e\n" +
@@ -3436,7 +3554,8 @@ const file_node_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12\x1d\n" +
 	"\n" +
-	"vouched_to\x18F \x01(\x06R\tvouchedTo\x124\n" +
+	"vouched_to\x18F \x01(\x06R\tvouchedTo\x12#\n" +
+	"\routcomes_lost\x183 \x01(\bR\foutcomesLost\x124\n" +
 	"\x06create\x18\x04 \x01(\v2\x1a.heatsink.v1.CreateReplicaH\x00R\x06create\x125\n" +
 	"\tconfigure\x18\x05 \x01(\v2\x15.heatsink.v1.SettingsH\x00R\tconfigure\x12*\n" +
 	"\x05split\x18\x06 \x01(\v2\x12.heatsink.v1.EmptyH\x00R\x05split\x12.\n" +
@@ -3457,7 +3576,8 @@ const file_node_proto_rawDesc = "" +
 	"\rdescribe_heat\x18\x1e \x01(\v2\x19.heatsink.v1.HeatQuestionH\x00R\fdescribeHeat\x12/\n" +
 	"\x05merge\x182 \x01(\v2\x17.heatsink.v1.MergeOrderH\x00R\x05merge\x124\n" +
 	"\vrelease_cut\x18\xe2\x04 \x01(\v2\x10.heatsink.v1.CutH\x00R\n" +
-	"releaseCutB\x06\n" +
+	"releaseCut\x120\n" +
+	"\asalvage\x184 \x01(\v2\x14.heatsink.v1.SalvageH\x00R\asalvageB\x06\n" +
 	"\x04kindJ\x04\b\x10\x10\x11\"\a\n" +
 	"\x05Empty\"-\n" +
 	"\x06Recall\x12#\n" +
@@ -3465,7 +3585,17 @@ const file_node_proto_rawDesc = "" +
 	"\rCreateReplica\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x124\n" +
-	"\tdirectory\x18\x03 \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\"O\n" +
+	"\tdirectory\x18\x03 \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\"\xc1\x01\n" +
+	"\aSalvage\x12\x12\n" +
+	"\x04last\x18\x01 \x01(\x06R\x04last\x12\x1d\n" +
+	"\n" +
+	"lost_first\x18\x02 \x01(\x06R\tlostFirst\x12\x1b\n" +
+	"\tlost_last\x18\x03 \x01(\x06R\blostLast\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x04R\n" +
+	"generation\x12-\n" +
+	"\x06voters\x18\x05 \x03(\v2\x15.heatsink.v1.IdentityR\x06voters\x12\x17\n" +
+	"\adate_ms\x18\x06 \x01(\x03R\x06dateMs\"O\n" +
 	"\n" +
 	"MergeOrder\x12)\n" +
 	"\x10right_generation\x18\x01 \x01(\x04R\x0frightGeneration\x12\x16\n" +
@@ -3526,7 +3656,7 @@ const file_node_proto_rawDesc = "" +
 	"\vcatching_up\x18d \x01(\bR\n" +
 	"catchingUp\x12\x18\n" +
 	"\adeleted\x18e \x01(\bR\adeleted\x12%\n" +
-	"\x04cuts\x18\xe2\x04 \x03(\v2\x10.heatsink.v1.CutR\x04cutsJ\x04\b\x16\x10\x19\"\x95\t\n" +
+	"\x04cuts\x18\xe2\x04 \x03(\v2\x10.heatsink.v1.CutR\x04cutsJ\x04\b\x16\x10\x19\"\xbc\t\n" +
 	"\n" +
 	"NodeReport\x128\n" +
 	"\n" +
@@ -3547,7 +3677,8 @@ const file_node_proto_rawDesc = "" +
 	"\x11settings_versions\x18e \x03(\v2-.heatsink.v1.NodeReport.SettingsVersionsEntryR\x10settingsVersions\x12!\n" +
 	"\flast_dropped\x18f \x03(\x06R\vlastDropped\x12;\n" +
 	"\vrevocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsR\vrevocations\x12\x14\n" +
-	"\x05nodes\x18d \x03(\tR\x05nodes\x12\x1a\n" +
+	"\x05nodes\x18d \x03(\tR\x05nodes\x12%\n" +
+	"\x0eorphaned_locks\x183 \x03(\x06R\rorphanedLocks\x12\x1a\n" +
 	"\bstopping\x18\a \x01(\bR\bstopping\x12\x1b\n" +
 	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12/\n" +
 	"\x14crowded_by_set_aside\x18G \x01(\bR\x11crowdedBySetAside\x12\x17\n" +
@@ -3617,7 +3748,7 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_node_proto_goTypes = []any{
 	(AdminResult_Status)(0),  // 0: heatsink.v1.AdminResult.Status
 	(*Identity)(nil),         // 1: heatsink.v1.Identity
@@ -3642,37 +3773,38 @@ var file_node_proto_goTypes = []any{
 	(*Empty)(nil),            // 20: heatsink.v1.Empty
 	(*Recall)(nil),           // 21: heatsink.v1.Recall
 	(*CreateReplica)(nil),    // 22: heatsink.v1.CreateReplica
-	(*MergeOrder)(nil),       // 23: heatsink.v1.MergeOrder
-	(*MoveReplica)(nil),      // 24: heatsink.v1.MoveReplica
-	(*AdminResult)(nil),      // 25: heatsink.v1.AdminResult
-	(*RecentWrites)(nil),     // 26: heatsink.v1.RecentWrites
-	(*PartitionStatus)(nil),  // 27: heatsink.v1.PartitionStatus
-	(*NodeReport)(nil),       // 28: heatsink.v1.NodeReport
-	(*NodeReportAck)(nil),    // 29: heatsink.v1.NodeReportAck
-	(*NodeList)(nil),         // 30: heatsink.v1.NodeList
-	(*Membership)(nil),       // 31: heatsink.v1.Membership
-	(*Revocations)(nil),      // 32: heatsink.v1.Revocations
-	nil,                      // 33: heatsink.v1.NodeReport.DirectoriesEntry
-	nil,                      // 34: heatsink.v1.NodeReport.SettingsVersionsEntry
-	nil,                      // 35: heatsink.v1.Revocations.RevokedMsEntry
-	(*RaftMessage)(nil),      // 36: heatsink.v1.RaftMessage
-	(*AdmissionMessage)(nil), // 37: heatsink.v1.AdmissionMessage
-	(*LogPosition)(nil),      // 38: heatsink.v1.LogPosition
-	(*Descriptor)(nil),       // 39: heatsink.v1.Descriptor
-	(*Settlement)(nil),       // 40: heatsink.v1.Settlement
-	(*FeedBatch)(nil),        // 41: heatsink.v1.FeedBatch
-	(*FeedReceipt)(nil),      // 42: heatsink.v1.FeedReceipt
-	(*PartitionState)(nil),   // 43: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 44: heatsink.v1.Directory
-	(*Levels)(nil),           // 45: heatsink.v1.Levels
-	(*Settings)(nil),         // 46: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 47: heatsink.v1.HeatQuestion
-	(*Cut)(nil),              // 48: heatsink.v1.Cut
-	(*HeatReport)(nil),       // 49: heatsink.v1.HeatReport
-	(*DateRange)(nil),        // 50: heatsink.v1.DateRange
-	(*Route)(nil),            // 51: heatsink.v1.Route
-	(*IndexCount)(nil),       // 52: heatsink.v1.IndexCount
-	(*FeedStatus)(nil),       // 53: heatsink.v1.FeedStatus
+	(*Salvage)(nil),          // 23: heatsink.v1.Salvage
+	(*MergeOrder)(nil),       // 24: heatsink.v1.MergeOrder
+	(*MoveReplica)(nil),      // 25: heatsink.v1.MoveReplica
+	(*AdminResult)(nil),      // 26: heatsink.v1.AdminResult
+	(*RecentWrites)(nil),     // 27: heatsink.v1.RecentWrites
+	(*PartitionStatus)(nil),  // 28: heatsink.v1.PartitionStatus
+	(*NodeReport)(nil),       // 29: heatsink.v1.NodeReport
+	(*NodeReportAck)(nil),    // 30: heatsink.v1.NodeReportAck
+	(*NodeList)(nil),         // 31: heatsink.v1.NodeList
+	(*Membership)(nil),       // 32: heatsink.v1.Membership
+	(*Revocations)(nil),      // 33: heatsink.v1.Revocations
+	nil,                      // 34: heatsink.v1.NodeReport.DirectoriesEntry
+	nil,                      // 35: heatsink.v1.NodeReport.SettingsVersionsEntry
+	nil,                      // 36: heatsink.v1.Revocations.RevokedMsEntry
+	(*RaftMessage)(nil),      // 37: heatsink.v1.RaftMessage
+	(*AdmissionMessage)(nil), // 38: heatsink.v1.AdmissionMessage
+	(*LogPosition)(nil),      // 39: heatsink.v1.LogPosition
+	(*Descriptor)(nil),       // 40: heatsink.v1.Descriptor
+	(*Settlement)(nil),       // 41: heatsink.v1.Settlement
+	(*FeedBatch)(nil),        // 42: heatsink.v1.FeedBatch
+	(*FeedReceipt)(nil),      // 43: heatsink.v1.FeedReceipt
+	(*PartitionState)(nil),   // 44: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 45: heatsink.v1.Directory
+	(*Levels)(nil),           // 46: heatsink.v1.Levels
+	(*Settings)(nil),         // 47: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 48: heatsink.v1.HeatQuestion
+	(*Cut)(nil),              // 49: heatsink.v1.Cut
+	(*HeatReport)(nil),       // 50: heatsink.v1.HeatReport
+	(*DateRange)(nil),        // 51: heatsink.v1.DateRange
+	(*Route)(nil),            // 52: heatsink.v1.Route
+	(*IndexCount)(nil),       // 53: heatsink.v1.IndexCount
+	(*FeedStatus)(nil),       // 54: heatsink.v1.FeedStatus
 }
 var file_node_proto_depIdxs = []int32{
 	3,  // 0: heatsink.v1.Ping.effort:type_name -> heatsink.v1.Effort
@@ -3680,82 +3812,84 @@ var file_node_proto_depIdxs = []int32{
 	4,  // 2: heatsink.v1.PeerBatch.lineage:type_name -> heatsink.v1.Lineage
 	2,  // 3: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
 	6,  // 4: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
-	36, // 5: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
+	37, // 5: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
 	7,  // 6: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
 	8,  // 7: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
-	37, // 8: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	38, // 9: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
-	39, // 10: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
+	38, // 8: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
+	39, // 9: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
+	40, // 10: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
 	9,  // 11: heatsink.v1.PeerMessage.seal_request:type_name -> heatsink.v1.SealRequest
 	10, // 12: heatsink.v1.PeerMessage.seal_offer:type_name -> heatsink.v1.SealOffer
-	40, // 13: heatsink.v1.PeerMessage.settlement:type_name -> heatsink.v1.Settlement
-	41, // 14: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
-	42, // 15: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
+	41, // 13: heatsink.v1.PeerMessage.settlement:type_name -> heatsink.v1.Settlement
+	42, // 14: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
+	43, // 15: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
 	14, // 16: heatsink.v1.PeerMessage.delegation:type_name -> heatsink.v1.Delegation
 	15, // 17: heatsink.v1.PeerMessage.delegation_result:type_name -> heatsink.v1.DelegationResult
-	38, // 18: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	39, // 19: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	39, // 20: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	38, // 21: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	39, // 18: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	40, // 19: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	40, // 20: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	39, // 21: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
 	1,  // 22: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	43, // 23: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	44, // 24: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	44, // 23: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	45, // 24: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
 	11, // 25: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
 	11, // 26: heatsink.v1.Delegation.header:type_name -> heatsink.v1.SnapshotHeader
 	19, // 27: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	45, // 28: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
-	25, // 29: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	46, // 28: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
+	26, // 29: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
 	18, // 30: heatsink.v1.AdminResponse.health:type_name -> heatsink.v1.NodeHealth
 	22, // 31: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	46, // 32: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	47, // 32: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
 	20, // 33: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	24, // 34: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	25, // 34: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
 	20, // 35: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
 	20, // 36: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	44, // 37: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	45, // 37: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
 	20, // 38: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	39, // 39: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	40, // 39: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
 	21, // 40: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
-	32, // 41: heatsink.v1.AdminOp.keep_revocations:type_name -> heatsink.v1.Revocations
-	47, // 42: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	23, // 43: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	48, // 44: heatsink.v1.AdminOp.release_cut:type_name -> heatsink.v1.Cut
-	39, // 45: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	46, // 46: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	44, // 47: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 48: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 49: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	27, // 50: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	49, // 51: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	26, // 52: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	46, // 53: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
-	44, // 54: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
-	50, // 55: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	50, // 56: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	51, // 57: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	52, // 58: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
-	53, // 59: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
-	48, // 60: heatsink.v1.PartitionStatus.cuts:type_name -> heatsink.v1.Cut
-	31, // 61: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
-	1,  // 62: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	45, // 63: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
-	27, // 64: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	27, // 65: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	33, // 66: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	39, // 67: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	34, // 68: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
-	32, // 69: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
-	19, // 70: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	30, // 71: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	31, // 72: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
-	35, // 73: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
-	16, // 74: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	17, // 75: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	75, // [75:76] is the sub-list for method output_type
-	74, // [74:75] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	33, // 41: heatsink.v1.AdminOp.keep_revocations:type_name -> heatsink.v1.Revocations
+	48, // 42: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	24, // 43: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	49, // 44: heatsink.v1.AdminOp.release_cut:type_name -> heatsink.v1.Cut
+	23, // 45: heatsink.v1.AdminOp.salvage:type_name -> heatsink.v1.Salvage
+	40, // 46: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	47, // 47: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	45, // 48: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	1,  // 49: heatsink.v1.Salvage.voters:type_name -> heatsink.v1.Identity
+	1,  // 50: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 51: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	28, // 52: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	50, // 53: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	27, // 54: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	47, // 55: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
+	45, // 56: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
+	51, // 57: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	51, // 58: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	52, // 59: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	53, // 60: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
+	54, // 61: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
+	49, // 62: heatsink.v1.PartitionStatus.cuts:type_name -> heatsink.v1.Cut
+	32, // 63: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
+	1,  // 64: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	46, // 65: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
+	28, // 66: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	28, // 67: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	34, // 68: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	40, // 69: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	35, // 70: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
+	33, // 71: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
+	19, // 72: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	31, // 73: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	32, // 74: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
+	36, // 75: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
+	16, // 76: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	17, // 77: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	77, // [77:78] is the sub-list for method output_type
+	76, // [76:77] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -3808,6 +3942,7 @@ func file_node_proto_init() {
 		(*AdminOp_DescribeHeat)(nil),
 		(*AdminOp_Merge)(nil),
 		(*AdminOp_ReleaseCut)(nil),
+		(*AdminOp_Salvage)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3815,7 +3950,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -183,6 +183,328 @@ func (x *DiskTrusted) GetSealsLapseMs() int64 {
 	return 0
 }
 
+type LockOrders struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Commit        []uint64               `protobuf:"fixed64,1,rep,packed,name=commit,proto3" json:"commit,omitempty"` // attempts
+	Abort         []uint64               `protobuf:"fixed64,2,rep,packed,name=abort,proto3" json:"abort,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockOrders) Reset() {
+	*x = LockOrders{}
+	mi := &file_operator_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockOrders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockOrders) ProtoMessage() {}
+
+func (x *LockOrders) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockOrders.ProtoReflect.Descriptor instead.
+func (*LockOrders) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LockOrders) GetCommit() []uint64 {
+	if x != nil {
+		return x.Commit
+	}
+	return nil
+}
+
+func (x *LockOrders) GetAbort() []uint64 {
+	if x != nil {
+		return x.Abort
+	}
+	return nil
+}
+
+type OrphanedLocks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Locks         []*OrphanedLock        `protobuf:"bytes,1,rep,name=locks,proto3" json:"locks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrphanedLocks) Reset() {
+	*x = OrphanedLocks{}
+	mi := &file_operator_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrphanedLocks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrphanedLocks) ProtoMessage() {}
+
+func (x *OrphanedLocks) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrphanedLocks.ProtoReflect.Descriptor instead.
+func (*OrphanedLocks) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *OrphanedLocks) GetLocks() []*OrphanedLock {
+	if x != nil {
+		return x.Locks
+	}
+	return nil
+}
+
+// An OrphanedLock is one whose outcome has been lost with its anchor's disks.
+type OrphanedLock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Attempt       uint64                 `protobuf:"fixed64,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Table         string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
+	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrphanedLock) Reset() {
+	*x = OrphanedLock{}
+	mi := &file_operator_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrphanedLock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrphanedLock) ProtoMessage() {}
+
+func (x *OrphanedLock) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrphanedLock.ProtoReflect.Descriptor instead.
+func (*OrphanedLock) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *OrphanedLock) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *OrphanedLock) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *OrphanedLock) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+type SalvageOrders struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tables        []string               `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SalvageOrders) Reset() {
+	*x = SalvageOrders{}
+	mi := &file_operator_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SalvageOrders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SalvageOrders) ProtoMessage() {}
+
+func (x *SalvageOrders) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SalvageOrders.ProtoReflect.Descriptor instead.
+func (*SalvageOrders) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SalvageOrders) GetTables() []string {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+type LostPartitions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partitions    []*LostPartition       `protobuf:"bytes,1,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostPartitions) Reset() {
+	*x = LostPartitions{}
+	mi := &file_operator_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostPartitions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostPartitions) ProtoMessage() {}
+
+func (x *LostPartitions) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostPartitions.ProtoReflect.Descriptor instead.
+func (*LostPartitions) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LostPartitions) GetPartitions() []*LostPartition {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+// A LostPartition has lost a majority of its disks.
+type LostPartition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	First         uint64                 `protobuf:"fixed64,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"fixed64,3,opt,name=last,proto3" json:"last,omitempty"`
+	Survivor      string                 `protobuf:"bytes,4,opt,name=survivor,proto3" json:"survivor,omitempty"` // the node that has its last replica, if any has
+	Obstacle      string                 `protobuf:"bytes,5,opt,name=obstacle,proto3" json:"obstacle,omitempty"` // why it can't be salvaged now
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostPartition) Reset() {
+	*x = LostPartition{}
+	mi := &file_operator_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostPartition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostPartition) ProtoMessage() {}
+
+func (x *LostPartition) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostPartition.ProtoReflect.Descriptor instead.
+func (*LostPartition) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LostPartition) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *LostPartition) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *LostPartition) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *LostPartition) GetSurvivor() string {
+	if x != nil {
+		return x.Survivor
+	}
+	return ""
+}
+
+func (x *LostPartition) GetObstacle() string {
+	if x != nil {
+		return x.Obstacle
+	}
+	return ""
+}
+
 var File_operator_proto protoreflect.FileDescriptor
 
 const file_operator_proto_rawDesc = "" +
@@ -202,11 +524,35 @@ const file_operator_proto_rawDesc = "" +
 	"\x0etables_at_risk\x182 \x03(\tR\ftablesAtRisk\x12&\n" +
 	"\x0fcatalog_at_risk\x183 \x01(\bR\rcatalogAtRisk\x12\x10\n" +
 	"\x03old\x184 \x01(\bR\x03old\x12$\n" +
-	"\x0eseals_lapse_ms\x185 \x01(\x03R\fsealsLapseMs2\x81\x01\n" +
+	"\x0eseals_lapse_ms\x185 \x01(\x03R\fsealsLapseMs\":\n" +
+	"\n" +
+	"LockOrders\x12\x16\n" +
+	"\x06commit\x18\x01 \x03(\x06R\x06commit\x12\x14\n" +
+	"\x05abort\x18\x02 \x03(\x06R\x05abort\"@\n" +
+	"\rOrphanedLocks\x12/\n" +
+	"\x05locks\x18\x01 \x03(\v2\x19.heatsink.v1.OrphanedLockR\x05locks\"P\n" +
+	"\fOrphanedLock\x12\x18\n" +
+	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12\x14\n" +
+	"\x05table\x18\x02 \x01(\tR\x05table\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\"'\n" +
+	"\rSalvageOrders\x12\x16\n" +
+	"\x06tables\x18\x01 \x03(\tR\x06tables\"L\n" +
+	"\x0eLostPartitions\x12:\n" +
+	"\n" +
+	"partitions\x18\x01 \x03(\v2\x1a.heatsink.v1.LostPartitionR\n" +
+	"partitions\"\x87\x01\n" +
+	"\rLostPartition\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x06R\x05first\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x06R\x04last\x12\x1a\n" +
+	"\bsurvivor\x18\x04 \x01(\tR\bsurvivor\x12\x1a\n" +
+	"\bobstacle\x18\x05 \x01(\tR\bobstacle2\x8f\x02\n" +
 	"\bOperator\x129\n" +
 	"\tTrustDisk\x12\x12.heatsink.v1.Trust\x1a\x18.heatsink.v1.DiskTrusted\x12:\n" +
 	"\n" +
-	"AssessDisk\x12\x12.heatsink.v1.Empty\x1a\x18.heatsink.v1.DiskTrustedB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
+	"AssessDisk\x12\x12.heatsink.v1.Empty\x1a\x18.heatsink.v1.DiskTrusted\x12B\n" +
+	"\vSettleLocks\x12\x17.heatsink.v1.LockOrders\x1a\x1a.heatsink.v1.OrphanedLocks\x12H\n" +
+	"\rSalvageTables\x12\x1a.heatsink.v1.SalvageOrders\x1a\x1b.heatsink.v1.LostPartitionsB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
 var (
 	file_operator_proto_rawDescOnce sync.Once
@@ -220,22 +566,34 @@ func file_operator_proto_rawDescGZIP() []byte {
 	return file_operator_proto_rawDescData
 }
 
-var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_operator_proto_goTypes = []any{
-	(*Trust)(nil),       // 0: heatsink.v1.Trust
-	(*DiskTrusted)(nil), // 1: heatsink.v1.DiskTrusted
-	(*Empty)(nil),       // 2: heatsink.v1.Empty
+	(*Trust)(nil),          // 0: heatsink.v1.Trust
+	(*DiskTrusted)(nil),    // 1: heatsink.v1.DiskTrusted
+	(*LockOrders)(nil),     // 2: heatsink.v1.LockOrders
+	(*OrphanedLocks)(nil),  // 3: heatsink.v1.OrphanedLocks
+	(*OrphanedLock)(nil),   // 4: heatsink.v1.OrphanedLock
+	(*SalvageOrders)(nil),  // 5: heatsink.v1.SalvageOrders
+	(*LostPartitions)(nil), // 6: heatsink.v1.LostPartitions
+	(*LostPartition)(nil),  // 7: heatsink.v1.LostPartition
+	(*Empty)(nil),          // 8: heatsink.v1.Empty
 }
 var file_operator_proto_depIdxs = []int32{
-	0, // 0: heatsink.v1.Operator.TrustDisk:input_type -> heatsink.v1.Trust
-	2, // 1: heatsink.v1.Operator.AssessDisk:input_type -> heatsink.v1.Empty
-	1, // 2: heatsink.v1.Operator.TrustDisk:output_type -> heatsink.v1.DiskTrusted
-	1, // 3: heatsink.v1.Operator.AssessDisk:output_type -> heatsink.v1.DiskTrusted
-	2, // [2:4] is the sub-list for method output_type
-	0, // [0:2] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	4, // 0: heatsink.v1.OrphanedLocks.locks:type_name -> heatsink.v1.OrphanedLock
+	7, // 1: heatsink.v1.LostPartitions.partitions:type_name -> heatsink.v1.LostPartition
+	0, // 2: heatsink.v1.Operator.TrustDisk:input_type -> heatsink.v1.Trust
+	8, // 3: heatsink.v1.Operator.AssessDisk:input_type -> heatsink.v1.Empty
+	2, // 4: heatsink.v1.Operator.SettleLocks:input_type -> heatsink.v1.LockOrders
+	5, // 5: heatsink.v1.Operator.SalvageTables:input_type -> heatsink.v1.SalvageOrders
+	1, // 6: heatsink.v1.Operator.TrustDisk:output_type -> heatsink.v1.DiskTrusted
+	1, // 7: heatsink.v1.Operator.AssessDisk:output_type -> heatsink.v1.DiskTrusted
+	3, // 8: heatsink.v1.Operator.SettleLocks:output_type -> heatsink.v1.OrphanedLocks
+	6, // 9: heatsink.v1.Operator.SalvageTables:output_type -> heatsink.v1.LostPartitions
+	6, // [6:10] is the sub-list for method output_type
+	2, // [2:6] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_operator_proto_init() }
@@ -250,7 +608,7 @@ func file_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_operator_proto_rawDesc), len(file_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,8 +21,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Operator_TrustDisk_FullMethodName  = "/heatsink.v1.Operator/TrustDisk"
-	Operator_AssessDisk_FullMethodName = "/heatsink.v1.Operator/AssessDisk"
+	Operator_TrustDisk_FullMethodName     = "/heatsink.v1.Operator/TrustDisk"
+	Operator_AssessDisk_FullMethodName    = "/heatsink.v1.Operator/AssessDisk"
+	Operator_SettleLocks_FullMethodName   = "/heatsink.v1.Operator/SettleLocks"
+	Operator_SalvageTables_FullMethodName = "/heatsink.v1.Operator/SalvageTables"
 )
 
 // OperatorClient is the client API for Operator service.
@@ -33,6 +35,10 @@ type OperatorClient interface {
 	TrustDisk(ctx context.Context, in *Trust, opts ...grpc.CallOption) (*DiskTrusted, error)
 	// AssessDisk gives the same answer, and changes nothing. It is no field of Trust, since release 0.3 would ignore that and go ahead.
 	AssessDisk(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*DiskTrusted, error)
+	// SettleLocks begins to free the orphaned locks of some attempts, in the partitions that a node leads. It lists all that are still there.
+	SettleLocks(ctx context.Context, in *LockOrders, opts ...grpc.CallOption) (*OrphanedLocks, error)
+	// SalvageTables, on the elected control process, begins to rebuild tables' partitions from their last replicas. It lists all that are still lost.
+	SalvageTables(ctx context.Context, in *SalvageOrders, opts ...grpc.CallOption) (*LostPartitions, error)
 }
 
 type operatorClient struct {
@@ -63,6 +69,26 @@ func (c *operatorClient) AssessDisk(ctx context.Context, in *Empty, opts ...grpc
 	return out, nil
 }
 
+func (c *operatorClient) SettleLocks(ctx context.Context, in *LockOrders, opts ...grpc.CallOption) (*OrphanedLocks, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OrphanedLocks)
+	err := c.cc.Invoke(ctx, Operator_SettleLocks_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorClient) SalvageTables(ctx context.Context, in *SalvageOrders, opts ...grpc.CallOption) (*LostPartitions, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LostPartitions)
+	err := c.cc.Invoke(ctx, Operator_SalvageTables_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // OperatorServer is the server API for Operator service.
 // All implementations must embed UnimplementedOperatorServer
 // for forward compatibility.
@@ -71,6 +97,10 @@ type OperatorServer interface {
 	TrustDisk(context.Context, *Trust) (*DiskTrusted, error)
 	// AssessDisk gives the same answer, and changes nothing. It is no field of Trust, since release 0.3 would ignore that and go ahead.
 	AssessDisk(context.Context, *Empty) (*DiskTrusted, error)
+	// SettleLocks begins to free the orphaned locks of some attempts, in the partitions that a node leads. It lists all that are still there.
+	SettleLocks(context.Context, *LockOrders) (*OrphanedLocks, error)
+	// SalvageTables, on the elected control process, begins to rebuild tables' partitions from their last replicas. It lists all that are still lost.
+	SalvageTables(context.Context, *SalvageOrders) (*LostPartitions, error)
 	mustEmbedUnimplementedOperatorServer()
 }
 
@@ -86,6 +116,12 @@ func (UnimplementedOperatorServer) TrustDisk(context.Context, *Trust) (*DiskTrus
 }
 func (UnimplementedOperatorServer) AssessDisk(context.Context, *Empty) (*DiskTrusted, error) {
 	return nil, status.Error(codes.Unimplemented, "method AssessDisk not implemented")
+}
+func (UnimplementedOperatorServer) SettleLocks(context.Context, *LockOrders) (*OrphanedLocks, error) {
+	return nil, status.Error(codes.Unimplemented, "method SettleLocks not implemented")
+}
+func (UnimplementedOperatorServer) SalvageTables(context.Context, *SalvageOrders) (*LostPartitions, error) {
+	return nil, status.Error(codes.Unimplemented, "method SalvageTables not implemented")
 }
 func (UnimplementedOperatorServer) mustEmbedUnimplementedOperatorServer() {}
 func (UnimplementedOperatorServer) testEmbeddedByValue()                  {}
@@ -144,6 +180,42 @@ func _Operator_AssessDisk_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Operator_SettleLocks_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LockOrders)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServer).SettleLocks(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operator_SettleLocks_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServer).SettleLocks(ctx, req.(*LockOrders))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Operator_SalvageTables_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SalvageOrders)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServer).SalvageTables(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operator_SalvageTables_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServer).SalvageTables(ctx, req.(*SalvageOrders))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Operator_ServiceDesc is the grpc.ServiceDesc for Operator service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -158,6 +230,14 @@ var Operator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AssessDisk",
 			Handler:    _Operator_AssessDisk_Handler,
+		},
+		{
+			MethodName: "SettleLocks",
+			Handler:    _Operator_SettleLocks_Handler,
+		},
+		{
+			MethodName: "SalvageTables",
+			Handler:    _Operator_SalvageTables_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

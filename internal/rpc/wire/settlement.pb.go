@@ -31,18 +31,20 @@ const (
 	Settlement_COMMITTED    Settlement_Kind = 2
 	Settlement_ABORTED      Settlement_Kind = 3
 	Settlement_RELEASED     Settlement_Kind = 4
-	Settlement_ELSEWHERE    Settlement_Kind = 5 // the sender has a replica, but no answer yet
+	Settlement_ELSEWHERE    Settlement_Kind = 5  // the sender has a replica, but no answer yet
+	Settlement_OUTCOME_LOST Settlement_Kind = 50 // with the anchor's disks. Only an operator can free the lock
 )
 
 // Enum value maps for Settlement_Kind.
 var (
 	Settlement_Kind_name = map[int32]string{
-		0: "ASK_OUTCOME",
-		1: "ASK_RELEASED",
-		2: "COMMITTED",
-		3: "ABORTED",
-		4: "RELEASED",
-		5: "ELSEWHERE",
+		0:  "ASK_OUTCOME",
+		1:  "ASK_RELEASED",
+		2:  "COMMITTED",
+		3:  "ABORTED",
+		4:  "RELEASED",
+		5:  "ELSEWHERE",
+		50: "OUTCOME_LOST",
 	}
 	Settlement_Kind_value = map[string]int32{
 		"ASK_OUTCOME":  0,
@@ -51,6 +53,7 @@ var (
 		"ABORTED":      3,
 		"RELEASED":     4,
 		"ELSEWHERE":    5,
+		"OUTCOME_LOST": 50,
 	}
 )
 
@@ -178,7 +181,7 @@ var File_settlement_proto protoreflect.FileDescriptor
 
 const file_settlement_proto_rawDesc = "" +
 	"\n" +
-	"\x10settlement.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x11transaction.proto\"\xf2\x02\n" +
+	"\x10settlement.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\x11transaction.proto\"\x84\x03\n" +
 	"\n" +
 	"Settlement\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.heatsink.v1.Settlement.KindR\x04kind\x12\x18\n" +
@@ -187,14 +190,15 @@ const file_settlement_proto_rawDesc = "" +
 	"\x05asker\x18\x04 \x01(\v2\x12.heatsink.v1.PartyR\x05asker\x12(\n" +
 	"\x05asked\x18\x05 \x01(\v2\x12.heatsink.v1.PartyR\x05asked\x12/\n" +
 	"\x06holder\x18\x06 \x01(\v2\x17.heatsink.v1.DescriptorR\x06holder\x12\x19\n" +
-	"\areasons\x18\xd8\x04 \x01(\fR\areasons\"b\n" +
+	"\areasons\x18\xd8\x04 \x01(\fR\areasons\"t\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vASK_OUTCOME\x10\x00\x12\x10\n" +
 	"\fASK_RELEASED\x10\x01\x12\r\n" +
 	"\tCOMMITTED\x10\x02\x12\v\n" +
 	"\aABORTED\x10\x03\x12\f\n" +
 	"\bRELEASED\x10\x04\x12\r\n" +
-	"\tELSEWHERE\x10\x05B\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
+	"\tELSEWHERE\x10\x05\x12\x10\n" +
+	"\fOUTCOME_LOST\x102B\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
 var (
 	file_settlement_proto_rawDescOnce sync.Once

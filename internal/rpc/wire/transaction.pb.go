@@ -812,7 +812,8 @@ func (x *Commitment) GetReasons() []byte {
 // TransactionState is a part of PartitionState.
 type TransactionState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"` // no attempt of an earlier one can be decided here any more
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`                              // no attempt of an earlier one can be decided here any more
+	SalvagedIn    uint64                 `protobuf:"varint,50,opt,name=salvaged_in,json=salvagedIn,proto3" json:"salvaged_in,omitempty"` // an attempt of an earlier epoch may have committed, though it has no commitment here
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -850,6 +851,13 @@ func (*TransactionState) Descriptor() ([]byte, []int) {
 func (x *TransactionState) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *TransactionState) GetSalvagedIn() uint64 {
+	if x != nil {
+		return x.SalvagedIn
 	}
 	return 0
 }
@@ -1184,9 +1192,11 @@ const file_transaction_proto_rawDesc = "" +
 	"Commitment\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12*\n" +
 	"\x06locked\x18\x02 \x03(\v2\x12.heatsink.v1.PartyR\x06locked\x12\x19\n" +
-	"\areasons\x18\xd8\x04 \x01(\fR\areasons\"(\n" +
+	"\areasons\x18\xd8\x04 \x01(\fR\areasons\"I\n" +
 	"\x10TransactionState\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"~\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
+	"\vsalvaged_in\x182 \x01(\x04R\n" +
+	"salvagedIn\"~\n" +
 	"\x12TransactionCommand\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

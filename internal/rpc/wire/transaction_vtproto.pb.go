@@ -281,6 +281,7 @@ func (m *TransactionState) CloneVT() *TransactionState {
 	}
 	r := new(TransactionState)
 	r.Epoch = m.Epoch
+	r.SalvagedIn = m.SalvagedIn
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -702,6 +703,9 @@ func (this *TransactionState) EqualVT(that *TransactionState) bool {
 		return false
 	}
 	if this.Epoch != that.Epoch {
+		return false
+	}
+	if this.SalvagedIn != that.SalvagedIn {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1501,6 +1505,13 @@ func (m *TransactionState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SalvagedIn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SalvagedIn))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Epoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
 		i--
@@ -1854,6 +1865,9 @@ func (m *TransactionState) SizeVT() (n int) {
 	_ = l
 	if m.Epoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
+	if m.SalvagedIn != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SalvagedIn))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3628,6 +3642,25 @@ func (m *TransactionState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SalvagedIn", wireType)
+			}
+			m.SalvagedIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SalvagedIn |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5574,6 +5607,25 @@ func (m *TransactionState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SalvagedIn", wireType)
+			}
+			m.SalvagedIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SalvagedIn |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -43,6 +43,8 @@ const (
 	PackedRanks    Level = 3 // a leader ranks many keys in one hint
 	BackupSets     Level = 3
 
+	LostPartitions Level = 4 // one can be salvaged, and the catalog records that a deleted table had one
+
 	WholeOutcomes Level = 4 // a cancelled transaction's outcome is recorded with every reason
 	Quotes        Level = 4 // a large transaction asks for its items' prices before it pays
 
@@ -102,6 +104,9 @@ var introduced = map[Level][]string{
 		"HeatHint.ranks",
 	},
 	4: {
+		// Partitions that have lost a majority of their disks.
+		"AdminOp.salvage", "TransactionState.salvaged_in", "TableTombstone.outcomes_lost",
+
 		// Outcomes of transactions.
 		"Step.RECALL", "Step.reasons", "Step.positions", "StepResult.reasons", "Commitment.reasons", "Settlement.reasons",
 		"WriteResult.BLAMELESS", "WriteResult.reasons", "StepResult.TOO_LARGE", "Step.QUOTE", "Step.unquoted", "Request.bar_result",

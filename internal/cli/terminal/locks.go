@@ -1,0 +1,115 @@
+package terminal
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/alecthomas/kong"
+	"golang.org/x/sync/errgroup"
+
+	"heatsink/internal/cli/client"
+	"heatsink/internal/data/item"
+	"heatsink/internal/rpc/wire"
+)
+
+// SettleLocks frees the items of transactions whose outcome has been lost.
+type SettleLocks struct {
+	Commit []client.Hash `help:"Give this transaction's items its changes." env:"-" placeholder:"ID"`
+	Abort  []client.Hash `help:"Free this transaction's items without its changes." env:"-" placeholder:"ID"`
+	Direct `embed:""`
+}
+
+// Help is shown by --help.
+func (*SettleLocks) Help() string {
+	return `If the partition that decided a transaction has lost its disks, and has been salvaged or deleted, the transaction's other items may stay locked. Without flags this lists them. Find out from your application what it was told: commit a transaction that was acknowledged, and abort any other. Aborting an acknowledged one loses its changes, and committing another can apply a part of it.`
+}
+
+// Run runs the command.
+func (c *SettleLocks) Run(ctx context.Context, cli *kong.Context) error {
+	orders := new(wire.LockOrders)
+	for _, id := range c.Commit {
+		orders.Commit = append(orders.Commit, uint64(id))
+	}
+	for _, id := range c.Abort {
+		if slices.Contains(c.Commit, id) {
+			return fmt.Errorf("%016x is given to both --commit and --abort", uint64(id))
+		}
+		orders.Abort = append(orders.Abort, uint64(id))
+	}
+	if err := c.load(); err != nil {
+		return err
+	}
+	s, err := c.survey(ctx, cli.Stdout)
+	if err == nil {
+		err = s.checkComplete()
+	}
+	if err != nil {
+		return err
+	}
+	left, err := c.settle(ctx, s.those(func(a *wire.DiskTrusted) bool { return !a.Elected && !a.AskAgain }), orders)
+	if err != nil {
+		return err
+	}
+	for _, lock := range left {
+		fmt.Fprintf(cli.Stdout, "%016x locks %s %s\n", lock.Attempt, lock.Table, quoteKey(lock.Key))
+	}
+	fmt.Fprintf(cli.Stdout, "%d items wait for --commit or --abort.\n", len(left))
+	return nil
+}
+
+func quoteKey(key item.Key) string {
+	if _, sort := key.Values(); len(key.Partition()) < len(key) {
+		return fmt.Sprintf("%q %q", key.Name(), item.NewKey(sort, item.Value{}).Name())
+	}
+	return fmt.Sprintf("%q", key.Name())
+}
+
+// settle carries the orders out, unless one of them names no transaction, and returns the locks that are left.
+func (c *SettleLocks) settle(ctx context.Context, nodes []string, orders *wire.LockOrders) ([]*wire.OrphanedLock, error) {
+	locks, err := c.tell(ctx, nodes, new(wire.LockOrders))
+	if err != nil {
+		return nil, err
+	}
+	decided := slices.Concat(orders.Commit, orders.Abort)
+	holdsLock := func(id uint64) bool {
+		return slices.ContainsFunc(locks, func(lock *wire.OrphanedLock) bool { return lock.Attempt == id })
+	}
+	for _, id := range decided {
+		if !holdsLock(id) {
+			return nil, fmt.Errorf("nothing was done, since no item waits for %016x", id)
+		}
+	}
+	for began := time.Now(); err == nil && slices.ContainsFunc(decided, holdsLock); {
+		if time.Since(began) > longPatience {
+			return nil, errors.New("some of the items are still locked. Run the same command again")
+		}
+		if err = sleep(ctx, askAgainAfter); err == nil {
+			locks, err = c.tell(ctx, nodes, orders)
+		}
+	}
+	return locks, err
+}
+
+// tell returns all the nodes' locks, by transaction.
+func (c *SettleLocks) tell(ctx context.Context, nodes []string, orders *wire.LockOrders) ([]*wire.OrphanedLock, error) {
+	byNode := make([][]*wire.OrphanedLock, len(nodes))
+	var asking errgroup.Group
+	for i, address := range nodes {
+		asking.Go(func() error {
+			answer, err := callDirect(ctx, &c.Direct, address, wire.OperatorClient.SettleLocks, orders)
+			if err != nil {
+				return fmt.Errorf("%s: %w", address, err)
+			}
+			byNode[i] = answer.Locks
+			return nil
+		})
+	}
+	err := asking.Wait()
+	locks := slices.Concat(byNode...)
+	slices.SortStableFunc(locks, func(a, b *wire.OrphanedLock) int { return cmp.Compare(a.Attempt, b.Attempt) })
+	return locks, err
+}

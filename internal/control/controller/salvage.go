@@ -1,0 +1,122 @@
+package controller
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
+)
+
+// salvageLeap puts a salvaged partition's generation above any that its lost disks can have reached unheard. Should one return, it finds itself removed.
+const salvageLeap = 1 << 20
+
+// Salvage begins to rebuild the named tables' lost partitions from their last replicas, and returns every table's that are still lost.
+func (s *Losses) Salvage(now time.Duration, names []string) (*wire.LostPartitions, error) {
+	if !s.nodes.warm(now) {
+		return nil, errJustElected
+	}
+	for _, name := range names {
+		if _, err := s.tables.named(name); err != nil {
+			return nil, err
+		}
+	}
+	all := new(wire.LostPartitions)
+	for _, name := range s.tables.names {
+		for p := range s.tables.byName[name].all() {
+			if !s.nodes.beyondRepair(p.route.Desc) {
+				continue
+			}
+			lost := &wire.LostPartition{Table: name, First: p.span.First, Last: p.span.Last, Survivor: s.survivor(p).GetAddress(), Obstacle: p.unsalvaged}
+			err := s.checkSalvage(now, p)
+			if err == nil && slices.Contains(names, name) {
+				lost.Obstacle, err = "", s.salvage(now, p)
+			}
+			if err != nil {
+				lost.Obstacle = status.Convert(err).Message()
+			}
+			all.Partitions = append(all.Partitions, lost)
+		}
+	}
+	return all, nil
+}
+
+// survivor returns the member to salvage, or nil. It is the same whichever nodes are up, so that no partition is salvaged twice.
+// Members are in the order in which they joined, so a newcomer is chosen last.
+func (s *Losses) survivor(p *partition) *wire.Member {
+	for _, m := range p.route.Desc.Members {
+		if !s.nodes.gone(m) {
+			return m
+		}
+	}
+	return nil
+}
+
+func (s *Losses) checkSalvage(now time.Duration, p *partition) error {
+	survivor := s.survivor(p)
+	switch {
+	case p.table.Table.Hidden():
+		return errors.New("it is a global index's, which would stay behind its table: delete the index, and create it again")
+	case survivor == nil:
+		return errors.New("no replica is left: restore a backup")
+	case p.table.Table.Status == wire.Table_CREATING || p.table.Table.Restoring():
+		return errors.New("its table never opened: delete it, and begin again")
+	}
+	for _, address := range append(p.newcomers(), survivor.Address) {
+		if n := s.nodes.byAddress[address]; n != nil && !s.nodes.isLost(n) && !(n.up(now) && n.synced) {
+			return fmt.Errorf("%s may have a replica, and is down", address)
+		}
+	}
+	return s.levels.Require(now, level.LostPartitions)
+}
+
+// salvage sends the order. The answer brings the new descriptor into the map.
+func (s *Losses) salvage(now time.Duration, p *partition) error {
+	survivor := s.survivor(p)
+	newcomers, err := s.nodes.placement.Fellows(survivor.Address)
+	if err != nil {
+		return err
+	}
+	lost, generation := s.lostAround(p, survivor.Store)
+	order := &wire.Salvage{
+		Last: p.span.Last, LostFirst: lost.First, LostLast: lost.Last, Generation: generation + salvageLeap,
+		Voters: []*wire.Identity{s.nodes.byAddress[survivor.Address].identity()}, DateMs: s.date(),
+	}
+	for _, address := range newcomers {
+		order.Voters = append(order.Voters, s.nodes.byAddress[address].identity())
+		s.partitions.invite(p, address)
+	}
+	s.directories.refresh(now, p.table)
+	op := &wire.AdminOp{Table: p.table.Table.Id, Hash: p.span.First, Generation: p.route.Desc.Generation, Kind: &wire.AdminOp_Salvage{Salvage: order}}
+	p.unsalvaged = ""
+	s.out.send(survivor.Address, op, func(_ time.Duration, result *wire.AdminResult) {
+		if succeeded(result) {
+			s.nodes.history.note(wire.Event_MOVE, p.table.Table.Name, "an operator salvaged %s from its last replica, on %s", keyspace.Format(p.route.Desc.Id), survivor.Address)
+		} else {
+			p.unsalvaged = cmp.Or(result.GetError(), survivor.Address+" didn't answer")
+		}
+	})
+	return nil
+}
+
+// lostAround returns the widest range around a partition that only this store has, and the highest generation in it.
+func (s *Losses) lostAround(p *partition, store uint64) (lost keyspace.Range, generation uint64) {
+	for other := range p.table.all() {
+		alike := s.nodes.beyondRepair(other.route.Desc) && s.survivor(other).GetStore() == store
+		switch {
+		case alike:
+			lost.Last, generation = other.span.Last, max(generation, other.route.Desc.Generation)
+		case other.span.First > p.span.First:
+			return lost, generation
+		default:
+			lost.First, generation = other.span.Last+1, 0
+		}
+	}
+	return lost, generation
+}
