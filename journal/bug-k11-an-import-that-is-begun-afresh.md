@@ -1,9 +1,21 @@
 # K11: an import that is begun afresh can be overwritten by a late batch of the stopped one
 
-**Found by** an independent reader of the documents and the journal, at `abcc0f6f`. It has not been shown on real processes.
+**Found by** an independent reader of the documents and the journal, at `abcc0f6f`.
 
 **A stopped import can overwrite later writes.** If its checkpoint is deleted and it is begun afresh within 15 minutes, a batch that a router still holds can land late.
 
 Loss; operator's action and a delayed request. Source: a warning in `docs/migration.md`.
 
-**It is open.** No fix has been tried. It has no test yet.
+**How it showed.** `experiments/operator/late_batch_of_a_stopped_import.py` holds a batch in a proxy. It undid the application's write.
+
+**Cause.** Only the checkpoint knew the IDs of the stopped run's batches.
+
+**Fix.** Until an import ends, its table has a tag with the prefix of those IDs. Another import of that export sends each batch under that prefix too, so a late copy is a repeat. It then sends the batch under its own IDs, since a repeat wouldn't bring back an item that was deleted meanwhile.
+
+We weighed two other ways. IDs that are derived from the table and the export would make a second import write nothing, in silence. Waiting 15 minutes needs the same tag, and is slower.
+
+**Cost.** Three more calls to control. An import that follows one whose checkpoint is lost writes everything twice.
+
+**What is left.** A key without `admin` can't set the tag, nor can any key on a table with 50 tags. Such an import runs as before.
+
+**Tests.** `TestALateBatchOfAStoppedImportOverwritesNothing` and `TestAnImportThatIsBegunAfreshLeavesNoStoppedOnesBatchAbleToLand`. `TestAnImportIsSafelyBegunAfreshByAKeyThatMayNotTag` shows what is left.

@@ -37,7 +37,11 @@ type Import struct {
 
 // Run returns nil once every item is in the table. It waits out refusals and outages.
 func (im *Import) Run(ctx context.Context) error {
-	done, err := im.resume(ctx)
+	table, err := describe(ctx, im.Client, im.Table)
+	if err != nil {
+		return err
+	}
+	done, err := im.resume(table)
 	if err != nil {
 		return err
 	}
@@ -45,26 +49,30 @@ func (im *Import) Run(ctx context.Context) error {
 		im.Skipped.Store(items)
 		return nil
 	}
+	if err := im.announce(ctx, table.TableArn, done); err != nil {
+		return err
+	}
 	for _, f := range im.Export.files {
 		if err := im.load(ctx, f, done); err != nil {
 			return fmt.Errorf("%s: %w", f.path, err)
 		}
 	}
-	table, err := describe(ctx, insistent{im.Client, &im.Refusals}, im.Table)
+	table, err = describe(ctx, im.insistent(), im.Table)
 	if err != nil {
 		return fmt.Errorf("every item has been written, but whether the table is still the same can't be checked: %w", err)
 	} else if table.TableID != done.TableID {
 		return errors.New("the table was deleted and made again during the import, so it lacks items: run the command again")
 	}
+	if err := im.withdraw(ctx, table.TableArn, done); err != nil {
+		return err
+	}
 	done.Ended[done.Export] = im.Written.Load() + im.Skipped.Load()
 	return done.save(im.Checkpoint)
 }
 
-func (im *Import) resume(ctx context.Context) (*progress, error) {
-	table, err := describe(ctx, im.Client, im.Table)
-	if err != nil {
-		return nil, err
-	}
+func (im *Import) insistent() Caller { return insistent{im.Client, &im.Refusals} }
+
+func (im *Import) resume(table description) (*progress, error) {
 	saved, err := readCheckpoint(im.Checkpoint)
 	if err != nil {
 		return nil, err
@@ -83,7 +91,7 @@ func (im *Import) resume(ctx context.Context) (*progress, error) {
 			"and later writes that they would overwrite. To import them all the same, delete %s", im.Checkpoint)
 	case done.Export == export:
 	case lastEnded:
-		done.Export, done.Prefix, done.Written = export, "", map[string]int64{}
+		done.Export, done.Prefix, done.Covered, done.Written = export, "", nil, map[string]int64{}
 	default:
 		return nil, fmt.Errorf("%s is of an unfinished import of another export, or of an earlier release. A router may still hold one of its batches, "+
 			"which would overwrite these items: delete that file once the import has been stopped for 15 minutes", im.Checkpoint)
@@ -127,7 +135,13 @@ func (im *Import) load(ctx context.Context, f file, done *progress) error {
 		} else if len(items) == 0 {
 			return nil
 		}
-		if err := im.write(ctx, items, done.Prefix+"/"+f.md5, first); err != nil {
+		for _, prefix := range done.Covered {
+			if err := im.write(ctx, new(Counts), items, prefix+"/"+f.md5, first); err != nil {
+				return err
+			}
+		}
+		// Those may have been repeats, with no effect on an item that has changed since.
+		if err := im.write(ctx, &im.Counts, items, done.Prefix+"/"+f.md5, first); err != nil {
 			return err
 		}
 		done.Written[f.md5] += int64(len(items))
@@ -151,10 +165,10 @@ func readWindow(lines *bufio.Scanner) (items []writeRequest, _ error) {
 }
 
 // write cuts a window into the same batches in every run, and names each by its file and its first line.
-func (im *Import) write(ctx context.Context, items []writeRequest, fileID string, line int64) error {
+func (im *Import) write(ctx context.Context, counts *Counts, items []writeRequest, fileID string, line int64) error {
 	return inBatches(ctx, items, func(ctx context.Context, at int, batch []writeRequest) error {
 		first := line + int64(at)
-		if err := im.writeBatch(ctx, im.Client, im.Table, fmt.Sprint(fileID, "/", first), batch); err != nil {
+		if err := counts.writeBatch(ctx, im.Client, im.Table, fmt.Sprint(fileID, "/", first), batch); err != nil {
 			return fmt.Errorf("lines %d to %d: %w", first, first+int64(len(batch))-1, err)
 		}
 		return nil

@@ -57,11 +57,16 @@ type flakyTable struct {
 	id          string
 	items       map[string]bool
 	calls, room int
+	tags        map[string]string
+	untaggable  bool
 }
 
 func (f *flakyTable) CallAs(_ context.Context, _, target string, in, out any) error {
 	if strings.HasSuffix(target, "DescribeTable") {
 		return json.Unmarshal(fmt.Appendf(nil, `{"Table":{"TableId":%q}}`, f.id), out)
+	}
+	if strings.HasSuffix(target, "Resource") {
+		return f.callOnTags(target, in, out)
 	}
 	var request struct{ RequestItems map[string][]writeRequest }
 	body, _ := json.Marshal(in)
@@ -88,7 +93,7 @@ func (f *flakyTable) CallAs(_ context.Context, _, target string, in, out any) er
 type smallTable struct{ flakyTable }
 
 func (s *smallTable) CallAs(ctx context.Context, id, target string, in, out any) error {
-	if strings.HasSuffix(target, "DescribeTable") {
+	if !strings.HasSuffix(target, "BatchWriteItem") {
 		return s.flakyTable.CallAs(ctx, id, target, in, out)
 	}
 	return &client.Error{Outcome: client.TableBudget, Message: "This item is too large for the table's budget ever to serve."}
