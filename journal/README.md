@@ -369,28 +369,28 @@ These pages number the promises as [the independent check](../experiments/README
 | [K10](bug-k10-a-node-doesnt-notice-a-data.md) | a node doesn't notice a data file that was swapped for a valid one of the same size | open |
 | [D107](bug-d107-a-flipped-bit-in-the-log.md) | a flipped bit at the very end of a lone control process's log can pass for a torn write | **partly open** |
 | [D124](bug-d124-schedule-deletes-set-being-restored.md) | a backup can be deleted under another cluster's restore, until that has written its notice to the store | **partly open** |
-| [K12](bug-k12-a-schedule-can-delete-the-sets.md) | a schedule can delete the sets of a cluster whose control folders were copied | open |
-| [K11](bug-k11-an-import-that-is-begun-afresh.md) | an import that is begun afresh can be overwritten by a late batch of the stopped one | open |
+| [K12](bug-k12-a-schedule-can-delete-the-sets.md) | a schedule can delete the sets of a cluster whose control folders were copied | **partly open** |
+| [K11](bug-k11-an-import-that-is-begun-afresh.md) | an import that is begun afresh can be overwritten by a late batch of the stopped one | **partly open** |
 | [K16](bug-k16-repeated-first-attempt-throttled-but-stored.md) | a proxy's repeat of an SDK's first attempt can be throttled, though the write is stored | open |
 | [K18](bug-k18-unprocessed-item-is-written.md) | an item that a batch returned as unprocessed can be written | open |
 | [D96](bug-d96-rejected-after-an-effect.md) | a write that was rejected for a missing table can still apply | **partly open** |
 | [K21](bug-k21-token-on-other-items-runs-again.md) | a token that is reused on wholly other items runs a second transaction | open |
 | [K32](bug-k32-a-very-late-attempt-can-apply.md) | a very late attempt can apply twice | open |
 | [K19](bug-k19-a-retry-can-apply-twice-across.md) | a retry can apply twice across the upgrade from 0.2 | open |
-| [D135](bug-d135-retry-after-restore-through-another-name.md) | a retry can apply twice after a chain of three restores within minutes | **partly open** |
+| [D135](bug-d135-retry-after-restore-through-another-name.md) | a retry can apply twice after a chain of three restores within minutes | fixed |
 | [K14](bug-k14-an-old-catalog-can-briefly-show.md) | an old catalog can briefly show old tags, or a deleted table | open |
 | [K20](bug-k20-strong-scan-gets-an-old-page.md) | a strong `Scan` can get an old page if its client reuses an invocation ID | open |
 | [K22](bug-k22-botos-resume-token-can-repeat-items.md) | boto's resume token can repeat items if the data changes | open |
 | [D104](bug-d104-hashed-tokens-are-rejected.md) | one token in 70,000 that is made by hashing is rejected for good | **partly open** |
-| [D122](bug-d122-the-type-of-a-deleted-index.md) | a new index can take its key's type from one that another client deletes at that instant | **partly open** |
-| [D131](bug-d131-repeated-delete-table-is-dated-1970.md) | a repeated `DeleteTable` describes a table of 1970, with no keys | open |
+| [D122](bug-d122-the-type-of-a-deleted-index.md) | a new index can take its key's type from one that another client deletes at that instant | fixed |
+| [D131](bug-d131-repeated-delete-table-is-dated-1970.md) | a repeated `DeleteTable` describes a table of 1970, with no keys | fixed |
 | [H58](bug-h58-node-cut-from-control-keeps-leading.md) | a node that is cut off from control keeps leading | open |
 | [H55](bug-h55-large-transaction-voids-itself.md) | a large transaction can keep failing while others write or strongly read its items | **partly open** |
 | [H56](bug-h56-one-cut-link-stalls-index.md) | one cut link stops a global index, and then its table's writes | open |
 | [H57](bug-h57-lock-outlives-router-across-one-cut-link.md) | one cut link keeps a dead router's lock | open |
 | [H59](bug-h59-node-cut-from-peers-is-never-replaced.md) | a node that its peers can't reach is never replaced, and stops other repairs | open |
 | [H60](bug-h60-one-control-process-empties-a-healthy-zone.md) | a control process that can't reach a healthy zone empties it | open |
-| [H87](bug-h87-restore-to-first-name-refuses-new-writes.md) | a table that is restored back to its earlier name can refuse all writes for 15 to 25 minutes | open |
+| [H87](bug-h87-restore-to-first-name-refuses-new-writes.md) | a table that is restored back to its earlier name can refuse all writes for 15 to 25 minutes | **partly open** |
 | [H61](bug-h61-slow-reads-keep-the-lead.md) | a node whose disk reads slowly keeps leading, and refuses most requests | open |
 | [H68](bug-h68-stalled-control-keeps-the-lead.md) | a stalled disk under the elected control process can stop control for 32 s or more | open |
 | [H86](bug-h86-a-stall-during-a-start.md) | a node's start can hang on a stalled disk, in a few of its calls | **partly open** |
@@ -398,7 +398,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [H80](bug-h80-full-store-cannot-be-freed.md) | a full store of backups can't be freed while a set is under way | open |
 | [H63](bug-h63-restore-stuck-after-lost-catalog.md) | a restore that an old catalog has missed never resumes, and `status` shows nothing | open |
 | [K31](bug-k31-a-creation-that-an-old-catalog.md) | a creation that an old catalog cuts short stays stuck too | open |
-| [H64](bug-h64-restore-all-hangs-on-a-limit.md) | `restore-all` retries a permanent rejection without end | open |
+| [H64](bug-h64-restore-all-hangs-on-a-limit.md) | `restore-all` retries a permanent rejection without end | fixed |
 | [H82](bug-h82-run case-undeletable.md) | a large item that has gained entries in many local indexes can't be deleted | **partly open** |
 | [H65](bug-h65-index-backlogs-take-memory.md) | lagging global indexes can take gigabytes of a node's memory | open |
 | [K28](bug-k28-a-partition-without-a-majority-keeps.md) | a partition without a majority keeps its transactions' items locked in healthy ones | open |

@@ -8,6 +8,8 @@
 
 **Fix.** Such an index defines nothing for a new one. Control accepts the new one only once it has gone, so that is right in either order.
 
-**What it doesn't cover.** Another client's deletion could begin and end while the update is on its way to control. We only reasoned this.
+Another client's deletion could also begin and end while the update is on its way to control. We only reasoned this. The update now names the indexes that the router saw, and control refuses it if one has gone.
 
-**Test.** `TestANewIndexTakesNoTypeFromOneThatIsBeingDeleted`.
+**Cost.** That call gets a `ResourceInUseException`.
+
+**Tests.** `TestANewIndexTakesNoTypeFromOneThatIsBeingDeleted` and `TestANewIndexIsRefusedIfOneThatLentItATypeHasGoneMeanwhile`.

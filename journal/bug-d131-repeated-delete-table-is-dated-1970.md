@@ -6,4 +6,8 @@
 
 **Cause**, from reading. `decisionOf` keeps only the table's ID.
 
-**It is open.** No fix has been tried. `TestARepeatedDeleteTableDescribesItsTable` shows it.
+**Fix.** The decision to delete keeps its answer, and a retry of any call on that table gets that description (level 4).
+
+**Cost.** One description for each deletion, for 41 minutes, within the access key's share of control's memory.
+
+**Test.** `TestARepeatedDeleteTableDescribesItsTable`.

@@ -6,8 +6,10 @@
 
 **Cause.** A restore under another name loads no request IDs. Only writes that control had listed one by one were then refused.
 
-**Fix.** Such a table is treated like one from a backup of 0.2: it refuses retries for up to 25 minutes after the first backup ended, and in a new cluster all writes for up to 15. It refuses nothing if that backup held no recent writes, and is still there. It refuses more than it needs to ([H87](bug-h87-restore-to-first-name-refuses-new-writes.md)).
+**Fix.** Such a table is treated like one from a backup of 0.2: it refuses retries for up to 25 minutes after the first backup ended, and in a new cluster all writes for up to 15. It refuses nothing if that backup held no recent writes. It refuses more than it needs to ([H87](bug-h87-restore-to-first-name-refuses-new-writes.md)).
 
-**What is left.** A table remembers only the backup that it came from. So the guard doesn't see a way back through three or more restores within an ID's life, and then only listed writes are refused.
+The first fix looked only at the backup that a table came from, and so missed a way back through three restores. A table now carries its former names: the last 16, and any that was written in the last 41 minutes (level 4). Each has the date of the last UUIDv7 that its table had forgotten.
 
-**Test.** `TestItemsThatComeBackToTheirFirstNameTakeNoRetryAgain` (`internal/control/controller`).
+**Cost.** H87, and a few dozen bytes of a table's description for each name.
+
+**Tests.** `TestItemsThatComeBackToTheirFirstNameTakeNoRetryAgain` and `TestItemsRememberTheirFirstNameThroughAChainOfRestores` (`internal/control/controller`).

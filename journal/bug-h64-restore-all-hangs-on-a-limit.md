@@ -18,4 +18,8 @@
 
 **Also, by reading:** each such table keeps one of the eight `starting` places, so eight of them stop every later table's restore.
 
-**It is open.** No fix has been tried. `TestRestoreAllEndsAtALimit` shows it.
+**Fix.** DynamoDB has one error for both kinds of limit, but control's message says "; wait" for each that passes. That is now a shared constant, and the command fails a table at once at any other limit, with control's message.
+
+**Cost.** None.
+
+**Test.** `TestRestoreAllEndsAtALimit`.

@@ -8,4 +8,10 @@
 
 We kept the fix, since a write that applies twice is worse.
 
-**It is open.** No fix has been tried. `TestARestoreToAnEarlierNameServesNewWrites` shows it.
+**Fix.** A table that is restored under another name now records, while the backup is at hand, the first table's ID and whether it had recent writes (level 4). On the way back, that table's tombstone says whether control listed them. If it did, only those writes are refused.
+
+**Cost.** A restore under another name reads the manifest twice.
+
+**What is left.** If the first table had over 32,768 recent writes, or had some and is of another cluster, nothing tells a retry from a new write with a client's own ID. Those are refused for up to 25 minutes. The cure would be to carry the first name's request IDs through the second table. Below level 4, any recent write has that effect.
+
+**Tests.** `TestARestoreToAnEarlierNameServesNewWrites`. `TestABusyTableThatReturnsToAnEarlierNameServesNewWrites` shows what is left.

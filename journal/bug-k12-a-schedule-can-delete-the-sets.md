@@ -1,9 +1,21 @@
 # K12: a schedule can delete the sets of a cluster whose control folders were copied
 
-**Found by** an independent reader of the documents and the journal, at `abcc0f6f`. It has not been shown on real processes.
+**Found by** an independent reader of the documents and the journal, at `abcc0f6f`.
 
 **A schedule can delete backups that are still wanted.** A cluster that was started from a copy of another's control folders counts as the same one, and deletes its sets if they share `--backups`. A deleted table's backups also expire with their sets. Only a restore checks a backup's checksums.
 
 Loss of backups; operator's action. Source: `docs/backups.md`.
 
-**It is open.** No fix has been tried. It has no test yet.
+**How it showed.** In `experiments/operator/copied_cluster_deletes_sets.py`, a copy with a short `--backup-keep` deleted the first cluster's only set.
+
+**Cause.** A set belongs to a schedule's ID, which is in the catalog, and so in each copy of it.
+
+**Fix.** A schedule takes a new ID, and so deletes no earlier set, on either of two signs. Every control process has a new address (level 4). Or a set under its ID appears that it didn't begin. Sets that were there when control was elected don't count, since an old catalog has forgotten some of its own.
+
+**Cost.** After control has moved to new addresses all at once, the operator must delete the earlier sets.
+
+**What is left.** A copy at the same addresses, in another network, looks just like a restart until the other cluster makes a set. And a schedule checks the sizes of the newest set's files, but not their checksums, before it deletes an older set.
+
+That a deleted table's backups expire is what `--backup-keep` asks for, and stays.
+
+**Tests.** `internal/control/backups/twins_test.go`, whose last test shows the first case that is left.

@@ -73,9 +73,7 @@ func TestAStrongScanGetsNoOldPage(t *testing.T) {
 }
 
 func TestARepeatedDeleteTableDescribesItsTable(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "D131", shown) {
-		play(t, "clients/repeated_delete_table_is_dated_1970.py")
-	}
+	play(t, "clients/repeated_delete_table_is_dated_1970.py")
 }
 
 func TestANodeThatIsCutFromControlStopsLeading(t *testing.T) {
@@ -110,9 +108,7 @@ func TestControlEmptiesNoHealthyZone(t *testing.T) {
 }
 
 func TestARestoreToAnEarlierNameServesNewWrites(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H87", shown) {
-		play(t, "operator/restore_to_first_name_refuses_new_writes.py", "--tidy")
-	}
+	play(t, "operator/restore_to_first_name_refuses_new_writes.py", "--tidy")
 }
 
 func TestANodeWithSlowReadsHandsOver(t *testing.T) {
@@ -140,9 +136,7 @@ func TestARestoreResumesAfterALostCatalog(t *testing.T) {
 }
 
 func TestRestoreAllEndsAtALimit(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H64", shown) {
-		play(t, "bugs/ops/restore-all-hangs-on-a-limit/run")
-	}
+	play(t, "bugs/ops/restore-all-hangs-on-a-limit/run")
 }
 
 func TestAStoredItemCanBeDeleted(t *testing.T) {

@@ -81,7 +81,7 @@ func (s *service) serveTerm(ctx context.Context, term *catalog.Term) {
 	l.sender = newSender(ctx, s.secrets.TLS(secrets.Node), l.answer)
 	l.sender.level = s.level.Gate
 	l.backups = backups.NewManager(s.backups, l.decide, l.sender.backupAgent)
-	l.sets = backups.NewSets(l.backups, s.cfg.Schedule, s.time.date)
+	l.sets = backups.NewSets(l.backups, s.cfg.Schedule, s.time.date, s.cfg.Control...)
 	var managing sync.WaitGroup
 	managing.Go(func() { l.backups.Run(ctx) })
 	managing.Go(func() { l.sets.Run(ctx) })

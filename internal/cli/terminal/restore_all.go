@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"heatsink/internal/cli/client"
+	"heatsink/internal/rpc/wire"
 )
 
 const (
@@ -123,7 +125,7 @@ func (c *RestoreAll) restore(ctx context.Context, member setMember, tally *resto
 	}
 }
 
-// start waits for as long as other restores take up the access key's share.
+// start waits for as long as other restores take up the access key's share. A limit that no wait will lift ends it at once.
 func (c *RestoreAll) start(ctx context.Context, member setMember, tally *restoreTally) error {
 	if err := c.starting.Acquire(ctx, 1); err != nil {
 		return err
@@ -131,7 +133,7 @@ func (c *RestoreAll) start(ctx context.Context, member setMember, tally *restore
 	defer c.starting.Release(1)
 	for pause := setPoll; ; pause = min(pause*3/2, progressEvery) {
 		err := c.client.Insist(ctx, client.Operator+"RestoreTableWithSettings", object{"BackupArn": member.BackupArn, "TargetTableName": member.TableName}, nil)
-		if !client.IsType(err, "LimitExceededException") || sleep(ctx, pause) != nil {
+		if !client.IsType(err, "LimitExceededException") || !strings.Contains(err.Error(), wire.AdviceToWait) || sleep(ctx, pause) != nil {
 			return err
 		}
 		tally.note(member.TableName, "")

@@ -244,12 +244,16 @@ func (m *Manager) Delete(ctx context.Context, origin *wire.Origin, request *wire
 func (m *Manager) Restore(ctx context.Context, origin *wire.Origin, wallMs int64, request *wire.RestoreRequest) (table *wire.Table, err error) {
 	defer m.hold(request.Backup)()
 	backup, problem := m.restorable(ctx, request)
+	var names []*wire.FormerName
+	if problem == nil {
+		names, problem = m.namesLeft(ctx, backup, request.Table)
+	}
 	err = m.change(ctx, func(c *controller.Controller, now time.Duration) error {
 		table, err = controller.Once(c, now, origin, func() (*wire.Table, error) {
 			if problem != nil {
 				return nil, problem
 			}
-			return c.RestoreTable(now, origin.Call, wallMs, request, backup)
+			return c.RestoreTable(now, origin.Call, wallMs, request, backup, names...)
 		}, func(first *wire.Decision) (*wire.Table, error) { return c.DescribeDecided(first, request.Table), nil })
 		return err
 	})
@@ -295,26 +299,5 @@ func (m *Manager) restorable(ctx context.Context, request *wire.RestoreRequest) 
 	if _, err = m.store.Manifest(ctx, backup); err == nil && !backup.HasRequestIds {
 		backup.EndedMs, err = m.store.Ended(ctx, backup)
 	}
-	if first := backup.Table.Restore.GetBackup(); err == nil && request.Table == first.GetTable() && request.Table != backup.Table.Name {
-		backup.EndedMs, err = m.lastWriteIn(ctx, first)
-	}
 	return backup, storeFailure(err)
-}
-
-// lastWriteIn returns a date by which every write in a backup that may yet be retried had been made, or zero if it can't tell.
-func (m *Manager) lastWriteIn(ctx context.Context, name *wire.BackupName) (int64, error) {
-	var manifest *wire.BackupManifest
-	backup, err := m.store.Summary(ctx, name)
-	if err == nil {
-		manifest, err = m.store.Manifest(ctx, backup)
-	}
-	switch hasIDs := func(s *wire.BackupSegment) bool { return len(s.RecordFiles) > 0 }; {
-	case errors.Is(err, fs.ErrNotExist), errors.Is(err, archive.ErrDamaged):
-		return 0, nil
-	case err != nil:
-		return 0, err
-	case backup.HasRequestIds && backup.Table.Restore == nil && !slices.ContainsFunc(manifest.Segments, hasIDs):
-		return 1, nil // it has none
-	}
-	return m.store.Ended(ctx, backup)
 }

@@ -78,9 +78,14 @@ func (s Schedule) expired(own []*wire.BackupSet, dateMs int64) (expired []*wire.
 // A scheduler decides which set is to be made or deleted next. One goroutine uses it.
 type scheduler struct {
 	Schedule
-	m    *Manager
-	list func(context.Context) ([]*wire.BackupSet, error)
-	date func() int64
+	m        *Manager
+	list     func(context.Context) ([]*wire.BackupSet, error)
+	date     func() int64
+	controls []string // this cluster's
+
+	// known has the IDs of the schedule's sets: those in the store when this term first looked, and those that it has begun.
+	// An old catalog may not remember the former. Any other is the work of a twin: a cluster with a copy of this catalog.
+	known map[string]bool
 
 	reviewed bool // since a set was last begun
 	reviewAt time.Time
@@ -101,7 +106,11 @@ func (s *scheduler) step(ctx context.Context) error {
 	var state *wire.BackupSchedule
 	date := s.date()
 	err := s.m.decide(ctx, func(c *controller.Controller, now time.Duration) error {
-		state = c.BackupSets.EnsureSchedule(now, rand.Uint64()|1, date)
+		c.BackupSets.EnsureSchedule(now, newScheduleID(), date)
+		if c.BackupSets.MoveSchedule(s.controls) {
+			s.disown(c, "every control process has a new address")
+		}
+		state = c.BackupSets.Schedule()
 		return nil
 	})
 	due := apart(date, state.GetBegunMs()) >= s.Every
@@ -113,6 +122,12 @@ func (s *scheduler) step(ctx context.Context) error {
 		return err
 	}
 	own := ownSets(all, state.Id)
+	if s.meetsTwin(own) {
+		return s.m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
+			s.disown(c, "another cluster makes sets in this one's name")
+			return nil
+		})
+	}
 	if !due || !s.reviewed {
 		s.reviewed, s.reviewAt = true, time.Now().Add(reviewEvery)
 		if err := s.review(ctx, own); err != nil && ctx.Err() == nil {
@@ -124,11 +139,28 @@ func (s *scheduler) step(ctx context.Context) error {
 	if len(own) > 0 { // the store knows, where an old copy of the catalog wouldn't
 		set.Number = own[len(own)-1].Number + 1
 	}
-	s.reviewed, s.reviewAt = false, time.Time{}
+	s.reviewed, s.reviewAt, s.known[set.Id] = false, time.Time{}, true
 	return s.m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
 		c.BackupSets.BeginScheduled(set)
 		return nil
 	})
+}
+
+func newScheduleID() uint64 { return rand.Uint64() | 1 }
+
+func (s *scheduler) meetsTwin(own []*wire.BackupSet) bool {
+	if s.known == nil {
+		s.known = map[string]bool{}
+		for _, set := range own {
+			s.known[set.Id] = true
+		}
+	}
+	return slices.ContainsFunc(own, func(set *wire.BackupSet) bool { return !s.known[set.Id] })
+}
+
+func (s *scheduler) disown(c *controller.Controller, why string) {
+	c.BackupSets.DisownSets(newScheduleID())
+	slog.Warn("this catalog may have been copied, so the backup sets made so far will not expire; delete them yourself once no cluster needs them", "why", why)
 }
 
 // review notes the newest complete set, and starts to delete the oldest that may go.
@@ -203,6 +235,7 @@ func (s *scheduler) retire(ctx context.Context, set, newest *wire.BackupSet) err
 	if err == nil {
 		s.reviewAt = time.Time{} // there may be more
 		delete(s.marks, set.Id)
+		delete(s.known, set.Id)
 	}
 	return err
 }

@@ -48,10 +48,10 @@ type setInHand struct {
 	heldUpSince  map[uint64]time.Duration // by job
 }
 
-// NewSets returns the sets of a manager's store. The date is in milliseconds since 1970.
-func NewSets(m *Manager, schedule Schedule, date func() int64) *Sets {
+// NewSets returns the sets of a manager's store. The date is in milliseconds since 1970. Controls are the control processes' addresses.
+func NewSets(m *Manager, schedule Schedule, date func() int64, controls ...string) *Sets {
 	s := &Sets{m: m}
-	s.scheduler = &scheduler{Schedule: schedule, m: m, list: s.List, date: date, marks: map[string]seenMark{}}
+	s.scheduler = &scheduler{Schedule: schedule, m: m, list: s.List, date: date, controls: controls, marks: map[string]seenMark{}}
 	return s
 }
 

@@ -38,6 +38,7 @@ type setCluster struct {
 	*cluster
 	quick    quickAgent
 	schedule Schedule
+	controls []string
 	dateMs   atomic.Int64
 }
 
@@ -56,7 +57,7 @@ func withSets(t *testing.T, schedule Schedule, f func(*setCluster)) {
 func (c *setCluster) elect(f func(*Sets)) {
 	c.term(func(m *Manager) {
 		ctx, depose := context.WithCancel(c.Context())
-		s := NewSets(m, c.schedule, c.dateMs.Load)
+		s := NewSets(m, c.schedule, c.dateMs.Load, c.controls...)
 		var running sync.WaitGroup
 		running.Go(func() { s.Run(ctx) })
 		defer running.Wait()

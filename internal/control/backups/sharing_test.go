@@ -16,6 +16,7 @@ import (
 
 	"heatsink/internal/backup/bucket/buckettest"
 	"heatsink/internal/data/keyspace"
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -147,5 +148,25 @@ func TestAScheduleKeepsTheBackupsOfALostTableWhoseNameIsReused(t *testing.T) {
 			})
 		}
 		c.wantBackups(4) // the newest set, and the one with the lost table
+	})
+}
+
+func TestNothingIsDeletedUnderARestoreThatCannotAnnounceItself(t *testing.T) {
+	if knownbug.Fails(t, "D124", "the set was deleted") {
+		return
+	}
+	withSets(t, Schedule{}, func(c *setCluster) {
+		c.elect(func(s *Sets) {
+			id := c.create(s)
+			backup, other := c.firstBackup(c.after(s, 0)[0]), newCluster(c.T)
+			c.check(os.WriteFile(c.inStore("restores"), nil, 0o600)) // in its folder's way
+			other.store = c.store
+			other.startRestore(backup)
+			other.term(func(*Manager) { time.Sleep(500 * time.Millisecond) })
+			c.check(os.Remove(c.inStore("restores")))
+			if _, err := s.Delete(c.Context(), c.origin(), id); err == nil {
+				t.Error("the set was deleted")
+			}
+		})
 	})
 }

@@ -6,6 +6,8 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"heatsink/internal/rpc/wire"
 )
 
 const (
@@ -33,7 +35,7 @@ func (a *allowances) spend(now time.Duration, by string, change func() error) er
 		return change()
 	}
 	if a.fullAt[by]-now >= timeToEarn(allowanceBurst) {
-		return status.Errorf(codes.ResourceExhausted, "this access key is changing tables too fast: it may write %d MiB of their descriptions a second. This attempt had no effect; wait, and try again", allowanceRate>>20)
+		return status.Errorf(codes.ResourceExhausted, "this access key is changing tables too fast: it may write %d MiB of their descriptions a second. This attempt had no effect"+wire.AdviceToWait+", and try again", allowanceRate>>20)
 	}
 	var err error
 	a.charge(now, by, func() { err = change() })

@@ -165,12 +165,27 @@ func (b *BackupSets) Start(job uint64, set *wire.BackupSet, member *wire.BackupS
 // Schedule returns how the schedule stands, or nil if there has never been one.
 func (b *BackupSets) Schedule() *wire.BackupSchedule { return b.record.Schedule }
 
-// EnsureSchedule is Schedule, but starts one at that date if there is none. It returns nil until the cluster's level allows that.
-func (b *BackupSets) EnsureSchedule(now time.Duration, id uint64, dateMs int64) *wire.BackupSchedule {
+// EnsureSchedule starts one at that date if there is none, and the cluster's level allows that.
+func (b *BackupSets) EnsureSchedule(now time.Duration, id uint64, dateMs int64) {
 	if b.record.Schedule == nil && b.levels.Require(now, level.BackupSets) == nil {
 		b.update(func(r *wire.BackupSetRecord) { r.Schedule = &wire.BackupSchedule{Id: id, GoodMs: dateMs} })
 	}
-	return b.record.Schedule
+}
+
+// MoveSchedule notes which control processes run the schedule. It reports whether none of them did before,
+// so that the catalog may be a copy of one that is still in use.
+func (b *BackupSets) MoveSchedule(controls []string) (elsewhere bool) {
+	before := b.record.Schedule.GetControls()
+	if b.record.Schedule == nil || slices.Equal(before, controls) || !b.levels.allows(level.ScheduleHomes) {
+		return false
+	}
+	b.update(func(r *wire.BackupSetRecord) { r.Schedule.Controls = controls })
+	return len(before) > 0 && !slices.ContainsFunc(controls, func(address string) bool { return slices.Contains(before, address) })
+}
+
+// DisownSets gives the schedule a new ID, so that it deletes none of the sets that were made under its old one.
+func (b *BackupSets) DisownSets(id uint64) {
+	b.update(func(r *wire.BackupSetRecord) { r.Schedule.Id = id })
 }
 
 // BeginScheduled starts the schedule's next set, unless another is being worked on.

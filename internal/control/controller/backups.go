@@ -140,7 +140,7 @@ func (b *Backups) checkRoom(by string) error {
 		}
 	}
 	if held > 0 && held >= backupPlaces-len(b.jobs) {
-		return status.Errorf(codes.ResourceExhausted, "this access key has %d backups being made, deleted or restored, which is its share; wait for one of them", held)
+		return status.Errorf(codes.ResourceExhausted, "this access key has %d backups being made, deleted or restored, which is its share"+wire.AdviceToWait+" for one of them", held)
 	}
 	return nil
 }
@@ -203,7 +203,7 @@ func (b *Backups) mayRestore(by string, backup *wire.Backup) error {
 // restoredTable keeps what DynamoDB would: the keys and the billing, but neither time to live
 // nor deletion protection. Of the tags it keeps Heatsink's own, which say how the table is to be served.
 // A request for all settings gets the other tags here, and the rest from Finish.
-func restoredTable(request *wire.RestoreRequest, backup *wire.Backup, dateMs int64) *wire.Table {
+func restoredTable(request *wire.RestoreRequest, backup *wire.Backup, former *wire.FormerName, dateMs int64) *wire.Table {
 	old := backup.Table
 	restore := &wire.Restore{Backup: backup.FullName(), BackupMs: backup.CreatedMs, BarsSet: true, Source: backup, AllSettings: request.AllSettings}
 	tags := ownTags(old)
@@ -212,8 +212,8 @@ func restoredTable(request *wire.RestoreRequest, backup *wire.Backup, dateMs int
 	}
 	if request.Table == old.Name {
 		restore.UnrecordedMs = lastUnrecordedWrite(backup, dateMs)
-	} else if request.Table == old.Restore.GetBackup().GetTable() { // the items come back to their first name, and left its request IDs behind
-		restore.UnrecordedMs = min(cmp.Or(backup.EndedMs, old.CreatedMs, dateMs), dateMs)
+	} else {
+		restore.UnrecordedMs = min(former.GetLastWriteMs(), dateMs)
 	}
 	indexes := slices.DeleteFunc(slices.Clone(old.Indexes), func(x *wire.Index) bool {
 		return request.Indexes != nil && !slices.Contains(request.Indexes.Names, x.Name)
@@ -232,15 +232,15 @@ func lastUnrecordedWrite(backup *wire.Backup, dateMs int64) int64 {
 	return min(cmp.Or(backup.EndedMs, dateMs), dateMs)
 }
 
-// beginRestore starts the job that loads a table.
-func (b *Backups) beginRestore(now time.Duration, table *wire.Table) {
+// beginRestore starts the job that loads a table. Former is nil unless the items have had its name before.
+func (b *Backups) beginRestore(now time.Duration, table *wire.Table, former *wire.FormerName) {
 	backup := table.Restore.Source
 	job := &wire.BackupJob{Id: table.Id, Stage: wire.BackupJob_RESTORING, Backup: backup, By: table.CreatedBy, KeepsName: backup.Table.Name == table.Name}
 	if job.KeepsName { // a table of another cluster, or of a catalog that was lost, has listed no writes here. Nor has one that release 0.2 deleted
 		job.ForgottenUuidMs = b.barRestoredWrites(now, table, b.tables.tombstones[backup.Table.Id].GetWritesListed())
 		b.earlier.inherit(table, backup.Table)
-	} else if table.Restore.UnrecordedMs != 0 {
-		job.ForgottenUuidMs = b.barRestoredWrites(now, table, b.earlier.hasListed(table.Name))
+	} else if former != nil {
+		job.ForgottenUuidMs = max(former.ForgottenUuidMs, b.barRestoredWrites(now, table, b.tables.tombstones[former.Table].GetWritesListed()))
 	}
 	b.save(job)
 }
@@ -268,7 +268,7 @@ func (b *Backups) follow(now time.Duration, t *table) {
 	case !loading && job.GetStage() == wire.BackupJob_RESTORING:
 		b.end(job)
 	case loading && job == nil && restore.Source.GetTable() != nil:
-		b.beginRestore(now, t.Table)
+		b.beginRestore(now, t.Table, formerNames(restore.FormerNames).find(t.Table.Name))
 	}
 }
 

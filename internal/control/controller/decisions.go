@@ -11,6 +11,7 @@ import (
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 const (
@@ -34,9 +35,10 @@ const (
 // barred if it was signed no later than the last call with those contents. After latecopy.Life only the dates are kept.
 type decisions struct {
 	byName    map[string]*wire.Decision
-	batches   []*wire.DecisionBatch // oldest first. Each is a record, of the decisions between two flushes
-	open      *wire.DecisionBatch   // the last of them, until the next flush
-	held      map[string]int        // bytes, by access key
+	deletions map[uint64]*wire.Decision // those that describe a deleted table, by its ID
+	batches   []*wire.DecisionBatch     // oldest first. Each is a record, of the decisions between two flushes
+	open      *wire.DecisionBatch       // the last of them, until the next flush
+	held      map[string]int            // bytes, by access key
 	total     int
 	forgotten *wire.ForgottenDates
 
@@ -46,7 +48,7 @@ type decisions struct {
 }
 
 func newDecisions(out *outbox, uptime *uptime, date func() int64) *decisions {
-	return &decisions{byName: map[string]*wire.Decision{}, held: map[string]int{}, forgotten: new(wire.ForgottenDates), uptime: uptime, date: date, out: out}
+	return &decisions{byName: map[string]*wire.Decision{}, deletions: map[uint64]*wire.Decision{}, held: map[string]int{}, forgotten: new(wire.ForgottenDates), uptime: uptime, date: date, out: out}
 }
 
 // Once makes a change, unless it has been decided before. Then it repeats the rejection,
@@ -61,7 +63,11 @@ func Once[T any](s *Controller, now time.Duration, origin *wire.Origin, change f
 			return err
 		})
 		if made && decides(err) {
-			d.remember(now, origin, decisionOf(origin, answer, err))
+			decision := decisionOf(origin, answer, err)
+			if table, _ := any(answer).(*wire.Table); table.GetStatus() == wire.Table_DELETING && s.Levels.allows(level.LastDescriptions) {
+				decision.Deleted = table.CloneVT()
+			}
+			d.remember(now, origin, decision)
 		}
 		return answer, err
 	}
@@ -185,7 +191,7 @@ func (d *decisions) checkLate(now time.Duration, origin *wire.Origin) error {
 // checkRoom lets an access key hold less than is free. So one key gets half of the room, and the next half of the rest.
 func (d *decisions) checkRoom(by string) error {
 	if held := d.held[by]; held >= assuredBytes && held >= decisionBytes-d.total {
-		return status.Errorf(codes.ResourceExhausted, "this access key has made too many changes in the last %.0f minutes; wait, and try again", latecopy.Life.Minutes())
+		return status.Errorf(codes.ResourceExhausted, "this access key has made too many changes in the last %.0f minutes"+wire.AdviceToWait+", and try again", latecopy.Life.Minutes())
 	}
 	return nil
 }
@@ -220,6 +226,9 @@ func decisionsKey(number uint64) string { return decisionsPrefix + keyspace.Form
 
 func (d *decisions) index(decision *wire.Decision) {
 	d.byName[string(decision.Name)] = decision
+	if decision.Deleted != nil {
+		d.deletions[decision.Table] = decision
+	}
 	d.held[decision.By] += decision.SizeVT()
 	d.total += decision.SizeVT()
 }
@@ -256,6 +265,9 @@ func (d *decisions) flush(now time.Duration) {
 func (d *decisions) forget(decision *wire.Decision) {
 	if d.byName[string(decision.Name)] == decision {
 		delete(d.byName, string(decision.Name))
+	}
+	if d.deletions[decision.Table] == decision {
+		delete(d.deletions, decision.Table)
 	}
 	d.total -= decision.SizeVT()
 	d.held[decision.By] -= decision.SizeVT()

@@ -71,9 +71,6 @@ func (e *earlierWrites) until(name string) int64 {
 	return max(e.byName[name].GetAllUntilMs(), e.byName[name].GetListedUntilMs())
 }
 
-// hasListed reports whether a table of that name has lately been deleted here, and has told of its last writes.
-func (e *earlierWrites) hasListed(name string) bool { return len(e.byName[name].GetSigned()) > 0 }
-
 // assume is for a table that the catalog had missed, and with it perhaps the list of its predecessor's writes. It refuses all their dates.
 func (e *earlierWrites) assume(now time.Duration, meta *wire.Table) {
 	before, until := e.byName[meta.Name], meta.EarlierWritesUntilMs

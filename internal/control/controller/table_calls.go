@@ -93,7 +93,7 @@ func (s *Controller) CreateTable(now time.Duration, call uint64, wallMs int64, r
 
 // RestoreTable creates a table that is to be filled from a backup. It gets the backup's
 // hash seed, so that each stretch of the backup belongs to one stretch of the table.
-func (s *Controller) RestoreTable(now time.Duration, call uint64, wallMs int64, request *wire.RestoreRequest, backup *wire.Backup) (*wire.Table, error) {
+func (s *Controller) RestoreTable(now time.Duration, call uint64, wallMs int64, request *wire.RestoreRequest, backup *wire.Backup, found ...*wire.FormerName) (*wire.Table, error) {
 	if t := s.tables.byID[s.tableIDFor(call)]; t != nil {
 		return s.tables.describe(t), nil
 	}
@@ -105,13 +105,18 @@ func (s *Controller) RestoreTable(now time.Duration, call uint64, wallMs int64, 
 			return nil, err
 		}
 	}
-	restored := restoredTable(request, backup, s.date())
+	names := formerNamesOf(backup, request.Table, found, s.date())
+	former := names.find(request.Table)
+	restored := restoredTable(request, backup, former, s.date())
+	if s.Levels.allows(level.FormerNames) {
+		restored.Restore.FormerNames = names
+	}
 	restored.Billing = s.cfg.noLower(backup.Table.Billing, restored.Billing)
 	table, err := s.CreateTable(now, call, wallMs, restored)
 	if err != nil {
 		return nil, err
 	}
-	s.Backups.beginRestore(now, table)
+	s.Backups.beginRestore(now, table, former)
 	return table, nil
 }
 
@@ -228,7 +233,7 @@ func (s *Controller) DescribeDecided(first *wire.Decision, name string) *wire.Ta
 	if t := s.tables.byID[first.Table]; t != nil {
 		return s.tables.describe(t)
 	}
-	return &wire.Table{Name: name, Id: first.Table, Status: wire.Table_DELETING, Billing: &wire.Billing{}}
+	return cmp.Or(s.decisions.deletions[first.Table].GetDeleted(), &wire.Table{Name: name, Id: first.Table, Status: wire.Table_DELETING, Billing: &wire.Billing{}})
 }
 
 // ListTables returns a page of tables.

@@ -450,6 +450,7 @@ type BackupSchedule struct {
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`                         // random, so that no other cluster's sets pass for this one's
 	BegunMs       int64                  `protobuf:"varint,2,opt,name=begun_ms,json=begunMs,proto3" json:"begun_ms,omitempty"` // when it last began a set
 	GoodMs        int64                  `protobuf:"varint,3,opt,name=good_ms,json=goodMs,proto3" json:"good_ms,omitempty"`    // when its newest complete set began, or else when it did itself
+	Controls      []string               `protobuf:"bytes,4,rep,name=controls,proto3" json:"controls,omitempty"`               // the addresses of the control processes that last ran it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -503,6 +504,13 @@ func (x *BackupSchedule) GetGoodMs() int64 {
 		return x.GoodMs
 	}
 	return 0
+}
+
+func (x *BackupSchedule) GetControls() []string {
+	if x != nil {
+		return x.Controls
+	}
+	return nil
 }
 
 type BackupSetRequest struct {
@@ -713,11 +721,12 @@ const file_backup_set_proto_rawDesc = "" +
 	"\acurrent\x18\x01 \x01(\v2\x16.heatsink.v1.BackupSetR\acurrent\x127\n" +
 	"\bschedule\x18\x02 \x01(\v2\x1b.heatsink.v1.BackupScheduleR\bschedule\x12\x11\n" +
 	"\x03cut\x18\xe2\x04 \x01(\x04R\x03cut\x12\"\n" +
-	"\flast_started\x18\xe3\x04 \x01(\tR\vlastStarted\"T\n" +
+	"\flast_started\x18\xe3\x04 \x01(\tR\vlastStarted\"p\n" +
 	"\x0eBackupSchedule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
 	"\bbegun_ms\x18\x02 \x01(\x03R\abegunMs\x12\x17\n" +
-	"\agood_ms\x18\x03 \x01(\x03R\x06goodMs\"J\n" +
+	"\agood_ms\x18\x03 \x01(\x03R\x06goodMs\x12\x1a\n" +
+	"\bcontrols\x18\x04 \x03(\tR\bcontrols\"J\n" +
 	"\x10BackupSetRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +

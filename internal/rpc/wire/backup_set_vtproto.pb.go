@@ -119,6 +119,11 @@ func (m *BackupSchedule) CloneVT() *BackupSchedule {
 	r.Id = m.Id
 	r.BegunMs = m.BegunMs
 	r.GoodMs = m.GoodMs
+	if rhs := m.Controls; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Controls = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -352,6 +357,15 @@ func (this *BackupSchedule) EqualVT(that *BackupSchedule) bool {
 	}
 	if this.GoodMs != that.GoodMs {
 		return false
+	}
+	if len(this.Controls) != len(that.Controls) {
+		return false
+	}
+	for i, vx := range this.Controls {
+		vy := that.Controls[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -767,6 +781,15 @@ func (m *BackupSchedule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Controls) > 0 {
+		for iNdEx := len(m.Controls) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Controls[iNdEx])
+			copy(dAtA[i:], m.Controls[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Controls[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if m.GoodMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GoodMs))
 		i--
@@ -1072,6 +1095,12 @@ func (m *BackupSchedule) SizeVT() (n int) {
 	}
 	if m.GoodMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GoodMs))
+	}
+	if len(m.Controls) > 0 {
+		for _, s := range m.Controls {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1943,6 +1972,38 @@ func (m *BackupSchedule) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Controls", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Controls = append(m.Controls, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1148,8 +1148,9 @@ type Decision struct {
 	// Under an ID:
 	Call          uint64     `protobuf:"fixed64,5,opt,name=call,proto3" json:"call,omitempty"`
 	Rejection     *Rejection `protobuf:"bytes,6,opt,name=rejection,proto3" json:"rejection,omitempty"`
-	Table         uint64     `protobuf:"fixed64,7,opt,name=table,proto3" json:"table,omitempty"` // that it made, changed or deleted
-	Made          string     `protobuf:"bytes,8,opt,name=made,proto3" json:"made,omitempty"`     // the ID of a backup or an access key
+	Table         uint64     `protobuf:"fixed64,7,opt,name=table,proto3" json:"table,omitempty"`   // that it made, changed or deleted
+	Made          string     `protobuf:"bytes,8,opt,name=made,proto3" json:"made,omitempty"`       // the ID of a backup or an access key
+	Deleted       *Table     `protobuf:"bytes,9,opt,name=deleted,proto3" json:"deleted,omitempty"` // as the call that deleted it described it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1238,6 +1239,13 @@ func (x *Decision) GetMade() string {
 		return x.Made
 	}
 	return ""
+}
+
+func (x *Decision) GetDeleted() *Table {
+	if x != nil {
+		return x.Deleted
+	}
+	return nil
 }
 
 type DecisionBatch struct {
@@ -1530,7 +1538,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\vrevocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsR\vrevocations\"/\n" +
 	"\aKeyCall\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x06R\x04call\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"\xda\x01\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\x88\x02\n" +
 	"\bDecision\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x1b\n" +
@@ -1539,7 +1547,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\x04call\x18\x05 \x01(\x06R\x04call\x124\n" +
 	"\trejection\x18\x06 \x01(\v2\x16.heatsink.v1.RejectionR\trejection\x12\x14\n" +
 	"\x05table\x18\a \x01(\x06R\x05table\x12\x12\n" +
-	"\x04made\x18\b \x01(\tR\x04made\"\\\n" +
+	"\x04made\x18\b \x01(\tR\x04made\x12,\n" +
+	"\adeleted\x18\t \x01(\v2\x12.heatsink.v1.TableR\adeleted\"\\\n" +
 	"\rDecisionBatch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x123\n" +
 	"\tdecisions\x18\x02 \x03(\v2\x15.heatsink.v1.DecisionR\tdecisions\"@\n" +
@@ -1629,25 +1638,26 @@ var file_catalog_proto_depIdxs = []int32{
 	14, // 14: heatsink.v1.Keyring.calls:type_name -> heatsink.v1.KeyCall
 	29, // 15: heatsink.v1.Keyring.revocations:type_name -> heatsink.v1.Revocations
 	30, // 16: heatsink.v1.Decision.rejection:type_name -> heatsink.v1.Rejection
-	15, // 17: heatsink.v1.DecisionBatch.decisions:type_name -> heatsink.v1.Decision
-	31, // 18: heatsink.v1.ForgottenDates.signed:type_name -> heatsink.v1.DateRange
-	32, // 19: heatsink.v1.Catalog.Standing:input_type -> heatsink.v1.Empty
-	5,  // 20: heatsink.v1.Catalog.Join:input_type -> heatsink.v1.CatalogJoin
-	6,  // 21: heatsink.v1.Catalog.Promote:input_type -> heatsink.v1.CatalogMember
-	32, // 22: heatsink.v1.Catalog.Verify:input_type -> heatsink.v1.Empty
-	4,  // 23: heatsink.v1.Catalog.Pledge:input_type -> heatsink.v1.CatalogPledge
-	32, // 24: heatsink.v1.Catalog.Summarize:input_type -> heatsink.v1.Empty
-	3,  // 25: heatsink.v1.Catalog.Standing:output_type -> heatsink.v1.CatalogStanding
-	7,  // 26: heatsink.v1.Catalog.Join:output_type -> heatsink.v1.CatalogRoster
-	32, // 27: heatsink.v1.Catalog.Promote:output_type -> heatsink.v1.Empty
-	32, // 28: heatsink.v1.Catalog.Verify:output_type -> heatsink.v1.Empty
-	32, // 29: heatsink.v1.Catalog.Pledge:output_type -> heatsink.v1.Empty
-	2,  // 30: heatsink.v1.Catalog.Summarize:output_type -> heatsink.v1.CatalogSummary
-	25, // [25:31] is the sub-list for method output_type
-	19, // [19:25] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	20, // 17: heatsink.v1.Decision.deleted:type_name -> heatsink.v1.Table
+	15, // 18: heatsink.v1.DecisionBatch.decisions:type_name -> heatsink.v1.Decision
+	31, // 19: heatsink.v1.ForgottenDates.signed:type_name -> heatsink.v1.DateRange
+	32, // 20: heatsink.v1.Catalog.Standing:input_type -> heatsink.v1.Empty
+	5,  // 21: heatsink.v1.Catalog.Join:input_type -> heatsink.v1.CatalogJoin
+	6,  // 22: heatsink.v1.Catalog.Promote:input_type -> heatsink.v1.CatalogMember
+	32, // 23: heatsink.v1.Catalog.Verify:input_type -> heatsink.v1.Empty
+	4,  // 24: heatsink.v1.Catalog.Pledge:input_type -> heatsink.v1.CatalogPledge
+	32, // 25: heatsink.v1.Catalog.Summarize:input_type -> heatsink.v1.Empty
+	3,  // 26: heatsink.v1.Catalog.Standing:output_type -> heatsink.v1.CatalogStanding
+	7,  // 27: heatsink.v1.Catalog.Join:output_type -> heatsink.v1.CatalogRoster
+	32, // 28: heatsink.v1.Catalog.Promote:output_type -> heatsink.v1.Empty
+	32, // 29: heatsink.v1.Catalog.Verify:output_type -> heatsink.v1.Empty
+	32, // 30: heatsink.v1.Catalog.Pledge:output_type -> heatsink.v1.Empty
+	2,  // 31: heatsink.v1.Catalog.Summarize:output_type -> heatsink.v1.CatalogSummary
+	26, // [26:32] is the sub-list for method output_type
+	20, // [20:26] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }

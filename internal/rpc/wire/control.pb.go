@@ -287,7 +287,7 @@ func (x NodeChange_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeChange_Action.Descriptor instead.
 func (NodeChange_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38, 0}
+	return file_control_proto_rawDescGZIP(), []int{39, 0}
 }
 
 // An Origin goes in the metadata of a call that a router makes for a client. By it control makes each change at most once.
@@ -1071,6 +1071,7 @@ type IndexUpdate struct {
 	Resize        []*IndexResize         `protobuf:"bytes,2,rep,name=resize,proto3" json:"resize,omitempty"`
 	Delete        []string               `protobuf:"bytes,3,rep,name=delete,proto3" json:"delete,omitempty"`
 	Prepare       []*GlobalIndex         `protobuf:"bytes,4,rep,name=prepare,proto3" json:"prepare,omitempty"` // with a Preparation: their names and prepared_hashes
+	Beside        []*Index               `protobuf:"bytes,5,rep,name=beside,proto3" json:"beside,omitempty"`   // with create: the global indexes from which its keys may have taken their types
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1129,6 +1130,13 @@ func (x *IndexUpdate) GetDelete() []string {
 func (x *IndexUpdate) GetPrepare() []*GlobalIndex {
 	if x != nil {
 		return x.Prepare
+	}
+	return nil
+}
+
+func (x *IndexUpdate) GetBeside() []*Index {
+	if x != nil {
+		return x.Beside
 	}
 	return nil
 }
@@ -2891,6 +2899,7 @@ type Restore struct {
 	BarsSet       bool                   `protobuf:"varint,6,opt,name=bars_set,json=barsSet,proto3" json:"bars_set,omitempty"`                // on late copies of the writes that it restores. False if release 0.2 began it
 	Source        *Backup                `protobuf:"bytes,100,opt,name=source,proto3" json:"source,omitempty"`                                // while it is LOADING, so that a catalog which has missed the job can carry it on
 	AllSettings   bool                   `protobuf:"varint,470,opt,name=all_settings,json=allSettings,proto3" json:"all_settings,omitempty"`  // it has all of the backup's tags, and gets its time to live and deletion protection once it is loaded
+	FormerNames   []*FormerName          `protobuf:"bytes,7,rep,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"`     // the oldest first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2981,6 +2990,82 @@ func (x *Restore) GetAllSettings() bool {
 	return false
 }
 
+func (x *Restore) GetFormerNames() []*FormerName {
+	if x != nil {
+		return x.FormerNames
+	}
+	return nil
+}
+
+// A FormerName is one under which a restored table's items were once written. The IDs of those writes were left behind.
+type FormerName struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Table           uint64                 `protobuf:"fixed64,2,opt,name=table,proto3" json:"table,omitempty"`                                             // the last that had both the name and the items; zero if unknown
+	LastWriteMs     int64                  `protobuf:"varint,3,opt,name=last_write_ms,json=lastWriteMs,proto3" json:"last_write_ms,omitempty"`             // every write to it that can still be retried took effect by then; zero if there is none
+	ForgottenUuidMs uint64                 `protobuf:"varint,4,opt,name=forgotten_uuid_ms,json=forgottenUuidMs,proto3" json:"forgotten_uuid_ms,omitempty"` // the latest date of a UUIDv7 that it had forgotten
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *FormerName) Reset() {
+	*x = FormerName{}
+	mi := &file_control_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerName) ProtoMessage() {}
+
+func (x *FormerName) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerName.ProtoReflect.Descriptor instead.
+func (*FormerName) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *FormerName) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *FormerName) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *FormerName) GetLastWriteMs() int64 {
+	if x != nil {
+		return x.LastWriteMs
+	}
+	return 0
+}
+
+func (x *FormerName) GetForgottenUuidMs() uint64 {
+	if x != nil {
+		return x.ForgottenUuidMs
+	}
+	return 0
+}
+
 type AccessKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2998,7 +3083,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +3095,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3108,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AccessKey) GetId() string {
@@ -3101,7 +3186,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3113,7 +3198,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3126,7 +3211,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Usage) GetTables() uint64 {
@@ -3159,7 +3244,7 @@ type AccessKeyId struct {
 
 func (x *AccessKeyId) Reset() {
 	*x = AccessKeyId{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3171,7 +3256,7 @@ func (x *AccessKeyId) String() string {
 func (*AccessKeyId) ProtoMessage() {}
 
 func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3184,7 +3269,7 @@ func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyId.ProtoReflect.Descriptor instead.
 func (*AccessKeyId) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AccessKeyId) GetId() string {
@@ -3204,7 +3289,7 @@ type AccessKeyList struct {
 
 func (x *AccessKeyList) Reset() {
 	*x = AccessKeyList{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3216,7 +3301,7 @@ func (x *AccessKeyList) String() string {
 func (*AccessKeyList) ProtoMessage() {}
 
 func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3229,7 +3314,7 @@ func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyList.ProtoReflect.Descriptor instead.
 func (*AccessKeyList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AccessKeyList) GetKeys() []*AccessKey {
@@ -3276,7 +3361,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3288,7 +3373,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3301,7 +3386,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ClusterStatus) GetPartitionsAstray() uint32 {
@@ -3481,7 +3566,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3493,7 +3578,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3506,7 +3591,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *NodeStatus) GetNode() *Identity {
@@ -3624,7 +3709,7 @@ type NodeChange struct {
 
 func (x *NodeChange) Reset() {
 	*x = NodeChange{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3636,7 +3721,7 @@ func (x *NodeChange) String() string {
 func (*NodeChange) ProtoMessage() {}
 
 func (x *NodeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3649,7 +3734,7 @@ func (x *NodeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeChange.ProtoReflect.Descriptor instead.
 func (*NodeChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *NodeChange) GetAddress() string {
@@ -3678,7 +3763,7 @@ type PartitionMove struct {
 
 func (x *PartitionMove) Reset() {
 	*x = PartitionMove{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3690,7 +3775,7 @@ func (x *PartitionMove) String() string {
 func (*PartitionMove) ProtoMessage() {}
 
 func (x *PartitionMove) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3703,7 +3788,7 @@ func (x *PartitionMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionMove.ProtoReflect.Descriptor instead.
 func (*PartitionMove) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PartitionMove) GetTable() string {
@@ -3745,7 +3830,7 @@ type PartitionBoundary struct {
 
 func (x *PartitionBoundary) Reset() {
 	*x = PartitionBoundary{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3757,7 +3842,7 @@ func (x *PartitionBoundary) String() string {
 func (*PartitionBoundary) ProtoMessage() {}
 
 func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3770,7 +3855,7 @@ func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionBoundary.ProtoReflect.Descriptor instead.
 func (*PartitionBoundary) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PartitionBoundary) GetTable() string {
@@ -3804,7 +3889,7 @@ type SplitCall struct {
 
 func (x *SplitCall) Reset() {
 	*x = SplitCall{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3816,7 +3901,7 @@ func (x *SplitCall) String() string {
 func (*SplitCall) ProtoMessage() {}
 
 func (x *SplitCall) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3829,7 +3914,7 @@ func (x *SplitCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCall.ProtoReflect.Descriptor instead.
 func (*SplitCall) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SplitCall) GetTable() string {
@@ -3856,7 +3941,7 @@ type RelayedCall struct {
 
 func (x *RelayedCall) Reset() {
 	*x = RelayedCall{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3868,7 +3953,7 @@ func (x *RelayedCall) String() string {
 func (*RelayedCall) ProtoMessage() {}
 
 func (x *RelayedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3881,7 +3966,7 @@ func (x *RelayedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedCall.ProtoReflect.Descriptor instead.
 func (*RelayedCall) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RelayedCall) GetMethod() string {
@@ -3907,7 +3992,7 @@ type RelayedAnswer struct {
 
 func (x *RelayedAnswer) Reset() {
 	*x = RelayedAnswer{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3919,7 +4004,7 @@ func (x *RelayedAnswer) String() string {
 func (*RelayedAnswer) ProtoMessage() {}
 
 func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3932,7 +4017,7 @@ func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedAnswer.ProtoReflect.Descriptor instead.
 func (*RelayedAnswer) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RelayedAnswer) GetResponse() []byte {
@@ -4049,12 +4134,13 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"definition\x18\x04 \x01(\v2\x12.heatsink.v1.IndexR\n" +
 	"definition\x12 \n" +
-	"\vbackfilling\x18\x05 \x01(\bR\vbackfilling\"\xbd\x01\n" +
+	"\vbackfilling\x18\x05 \x01(\bR\vbackfilling\"\xe9\x01\n" +
 	"\vIndexUpdate\x120\n" +
 	"\x06create\x18\x01 \x03(\v2\x18.heatsink.v1.GlobalIndexR\x06create\x120\n" +
 	"\x06resize\x18\x02 \x03(\v2\x18.heatsink.v1.IndexResizeR\x06resize\x12\x16\n" +
 	"\x06delete\x18\x03 \x03(\tR\x06delete\x122\n" +
-	"\aprepare\x18\x04 \x03(\v2\x18.heatsink.v1.GlobalIndexR\aprepare\"y\n" +
+	"\aprepare\x18\x04 \x03(\v2\x18.heatsink.v1.GlobalIndexR\aprepare\x12*\n" +
+	"\x06beside\x18\x05 \x03(\v2\x12.heatsink.v1.IndexR\x06beside\"y\n" +
 	"\vIndexResize\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\abilling\x18\x02 \x01(\v2\x14.heatsink.v1.BillingR\abilling\x12&\n" +
@@ -4224,7 +4310,7 @@ const file_control_proto_rawDesc = "" +
 	"\aindexes\x18\x96\x01 \x01(\v2\x18.heatsink.v1.IndexChoiceR\aindexes\x12@\n" +
 	"\x0eglobal_indexes\x18\xfa\x01 \x03(\v2\x18.heatsink.v1.GlobalIndexR\rglobalIndexes\x12\"\n" +
 	"\fall_settings\x18\xd6\x03 \x01(\bR\vallSettings\x12\x0e\n" +
-	"\x02by\x18P \x01(\tR\x02by\"\xe1\x02\n" +
+	"\x02by\x18P \x01(\tR\x02by\"\x9d\x03\n" +
 	"\aRestore\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.heatsink.v1.Restore.StageR\x05stage\x12/\n" +
 	"\x06backup\x18\x02 \x01(\v2\x17.heatsink.v1.BackupNameR\x06backup\x12\x1b\n" +
@@ -4233,11 +4319,18 @@ const file_control_proto_rawDesc = "" +
 	"\runrecorded_ms\x18\x05 \x01(\x03R\funrecordedMs\x12\x19\n" +
 	"\bbars_set\x18\x06 \x01(\bR\abarsSet\x12+\n" +
 	"\x06source\x18d \x01(\v2\x13.heatsink.v1.BackupR\x06source\x12\"\n" +
-	"\fall_settings\x18\xd6\x03 \x01(\bR\vallSettings\"+\n" +
+	"\fall_settings\x18\xd6\x03 \x01(\bR\vallSettings\x12:\n" +
+	"\fformer_names\x18\a \x03(\v2\x17.heatsink.v1.FormerNameR\vformerNames\"+\n" +
 	"\x05Stage\x12\v\n" +
 	"\aLOADING\x10\x00\x12\v\n" +
 	"\aOPENING\x10\x01\x12\b\n" +
-	"\x04DONE\x10\x02\"\xf0\x01\n" +
+	"\x04DONE\x10\x02\"\x86\x01\n" +
+	"\n" +
+	"FormerName\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05table\x18\x02 \x01(\x06R\x05table\x12\"\n" +
+	"\rlast_write_ms\x18\x03 \x01(\x03R\vlastWriteMs\x12*\n" +
+	"\x11forgotten_uuid_ms\x18\x04 \x01(\x04R\x0fforgottenUuidMs\"\xf0\x01\n" +
 	"\tAccessKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\x12\x16\n" +
@@ -4383,7 +4476,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_control_proto_goTypes = []any{
 	(Table_Status)(0),          // 0: heatsink.v1.Table.Status
 	(GlobalIndex_Stage)(0),     // 1: heatsink.v1.GlobalIndex.Stage
@@ -4422,186 +4515,189 @@ var file_control_proto_goTypes = []any{
 	(*BackupList)(nil),         // 34: heatsink.v1.BackupList
 	(*RestoreRequest)(nil),     // 35: heatsink.v1.RestoreRequest
 	(*Restore)(nil),            // 36: heatsink.v1.Restore
-	(*AccessKey)(nil),          // 37: heatsink.v1.AccessKey
-	(*Usage)(nil),              // 38: heatsink.v1.Usage
-	(*AccessKeyId)(nil),        // 39: heatsink.v1.AccessKeyId
-	(*AccessKeyList)(nil),      // 40: heatsink.v1.AccessKeyList
-	(*ClusterStatus)(nil),      // 41: heatsink.v1.ClusterStatus
-	(*NodeStatus)(nil),         // 42: heatsink.v1.NodeStatus
-	(*NodeChange)(nil),         // 43: heatsink.v1.NodeChange
-	(*PartitionMove)(nil),      // 44: heatsink.v1.PartitionMove
-	(*PartitionBoundary)(nil),  // 45: heatsink.v1.PartitionBoundary
-	(*SplitCall)(nil),          // 46: heatsink.v1.SplitCall
-	(*RelayedCall)(nil),        // 47: heatsink.v1.RelayedCall
-	(*RelayedAnswer)(nil),      // 48: heatsink.v1.RelayedAnswer
-	nil,                        // 49: heatsink.v1.Table.TagsEntry
-	nil,                        // 50: heatsink.v1.TableUpdate.SetTagsEntry
-	(*KeyAttribute)(nil),       // 51: heatsink.v1.KeyAttribute
-	(*Index)(nil),              // 52: heatsink.v1.Index
-	(*Preparation)(nil),        // 53: heatsink.v1.Preparation
-	(*IndexCount)(nil),         // 54: heatsink.v1.IndexCount
-	(*TableTraffic)(nil),       // 55: heatsink.v1.TableTraffic
-	(*Route)(nil),              // 56: heatsink.v1.Route
-	(*DateRange)(nil),          // 57: heatsink.v1.DateRange
-	(*PartitionStatus)(nil),    // 58: heatsink.v1.PartitionStatus
-	(*BackupFile)(nil),         // 59: heatsink.v1.BackupFile
-	(*IndexChoice)(nil),        // 60: heatsink.v1.IndexChoice
-	(*Revocations)(nil),        // 61: heatsink.v1.Revocations
-	(*Process)(nil),            // 62: heatsink.v1.Process
-	(*Traffic)(nil),            // 63: heatsink.v1.Traffic
-	(*Identity)(nil),           // 64: heatsink.v1.Identity
-	(*NodeReport)(nil),         // 65: heatsink.v1.NodeReport
-	(*MemberReport)(nil),       // 66: heatsink.v1.MemberReport
-	(*Empty)(nil),              // 67: heatsink.v1.Empty
-	(*BackupSetRequest)(nil),   // 68: heatsink.v1.BackupSetRequest
-	(*HistoryRequest)(nil),     // 69: heatsink.v1.HistoryRequest
-	(*UpgradeRequest)(nil),     // 70: heatsink.v1.UpgradeRequest
-	(*NodeReportAck)(nil),      // 71: heatsink.v1.NodeReportAck
-	(*ClusterLevel)(nil),       // 72: heatsink.v1.ClusterLevel
-	(*BackupSet)(nil),          // 73: heatsink.v1.BackupSet
-	(*BackupSetPage)(nil),      // 74: heatsink.v1.BackupSetPage
-	(*BackupSetList)(nil),      // 75: heatsink.v1.BackupSetList
-	(*History)(nil),            // 76: heatsink.v1.History
-	(*UpgradeStatus)(nil),      // 77: heatsink.v1.UpgradeStatus
+	(*FormerName)(nil),         // 37: heatsink.v1.FormerName
+	(*AccessKey)(nil),          // 38: heatsink.v1.AccessKey
+	(*Usage)(nil),              // 39: heatsink.v1.Usage
+	(*AccessKeyId)(nil),        // 40: heatsink.v1.AccessKeyId
+	(*AccessKeyList)(nil),      // 41: heatsink.v1.AccessKeyList
+	(*ClusterStatus)(nil),      // 42: heatsink.v1.ClusterStatus
+	(*NodeStatus)(nil),         // 43: heatsink.v1.NodeStatus
+	(*NodeChange)(nil),         // 44: heatsink.v1.NodeChange
+	(*PartitionMove)(nil),      // 45: heatsink.v1.PartitionMove
+	(*PartitionBoundary)(nil),  // 46: heatsink.v1.PartitionBoundary
+	(*SplitCall)(nil),          // 47: heatsink.v1.SplitCall
+	(*RelayedCall)(nil),        // 48: heatsink.v1.RelayedCall
+	(*RelayedAnswer)(nil),      // 49: heatsink.v1.RelayedAnswer
+	nil,                        // 50: heatsink.v1.Table.TagsEntry
+	nil,                        // 51: heatsink.v1.TableUpdate.SetTagsEntry
+	(*KeyAttribute)(nil),       // 52: heatsink.v1.KeyAttribute
+	(*Index)(nil),              // 53: heatsink.v1.Index
+	(*Preparation)(nil),        // 54: heatsink.v1.Preparation
+	(*IndexCount)(nil),         // 55: heatsink.v1.IndexCount
+	(*TableTraffic)(nil),       // 56: heatsink.v1.TableTraffic
+	(*Route)(nil),              // 57: heatsink.v1.Route
+	(*DateRange)(nil),          // 58: heatsink.v1.DateRange
+	(*PartitionStatus)(nil),    // 59: heatsink.v1.PartitionStatus
+	(*BackupFile)(nil),         // 60: heatsink.v1.BackupFile
+	(*IndexChoice)(nil),        // 61: heatsink.v1.IndexChoice
+	(*Revocations)(nil),        // 62: heatsink.v1.Revocations
+	(*Process)(nil),            // 63: heatsink.v1.Process
+	(*Traffic)(nil),            // 64: heatsink.v1.Traffic
+	(*Identity)(nil),           // 65: heatsink.v1.Identity
+	(*NodeReport)(nil),         // 66: heatsink.v1.NodeReport
+	(*MemberReport)(nil),       // 67: heatsink.v1.MemberReport
+	(*Empty)(nil),              // 68: heatsink.v1.Empty
+	(*BackupSetRequest)(nil),   // 69: heatsink.v1.BackupSetRequest
+	(*HistoryRequest)(nil),     // 70: heatsink.v1.HistoryRequest
+	(*UpgradeRequest)(nil),     // 71: heatsink.v1.UpgradeRequest
+	(*NodeReportAck)(nil),      // 72: heatsink.v1.NodeReportAck
+	(*ClusterLevel)(nil),       // 73: heatsink.v1.ClusterLevel
+	(*BackupSet)(nil),          // 74: heatsink.v1.BackupSet
+	(*BackupSetPage)(nil),      // 75: heatsink.v1.BackupSetPage
+	(*BackupSetList)(nil),      // 76: heatsink.v1.BackupSetList
+	(*History)(nil),            // 77: heatsink.v1.History
+	(*UpgradeStatus)(nil),      // 78: heatsink.v1.UpgradeStatus
 }
 var file_control_proto_depIdxs = []int32{
-	51, // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
-	51, // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
-	16, // 2: heatsink.v1.Table.billing:type_name -> heatsink.v1.Billing
-	49, // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
-	52, // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
-	8,  // 5: heatsink.v1.Table.global_indexes:type_name -> heatsink.v1.GlobalIndex
-	53, // 6: heatsink.v1.Table.preparation:type_name -> heatsink.v1.Preparation
-	0,  // 7: heatsink.v1.Table.status:type_name -> heatsink.v1.Table.Status
-	54, // 8: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
-	36, // 9: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
-	14, // 10: heatsink.v1.Table.spread:type_name -> heatsink.v1.Spread
-	11, // 11: heatsink.v1.Table.index_of:type_name -> heatsink.v1.IndexOf
-	55, // 12: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
-	52, // 13: heatsink.v1.GlobalIndex.definition:type_name -> heatsink.v1.Index
-	16, // 14: heatsink.v1.GlobalIndex.billing:type_name -> heatsink.v1.Billing
-	1,  // 15: heatsink.v1.GlobalIndex.stage:type_name -> heatsink.v1.GlobalIndex.Stage
-	9,  // 16: heatsink.v1.GlobalIndex.state:type_name -> heatsink.v1.IndexState
-	0,  // 17: heatsink.v1.IndexState.status:type_name -> heatsink.v1.Table.Status
-	10, // 18: heatsink.v1.IndexState.lag:type_name -> heatsink.v1.IndexLag
-	51, // 19: heatsink.v1.IndexOf.partition_key:type_name -> heatsink.v1.KeyAttribute
-	51, // 20: heatsink.v1.IndexOf.sort_key:type_name -> heatsink.v1.KeyAttribute
-	52, // 21: heatsink.v1.IndexOf.definition:type_name -> heatsink.v1.Index
-	8,  // 22: heatsink.v1.IndexUpdate.create:type_name -> heatsink.v1.GlobalIndex
-	13, // 23: heatsink.v1.IndexUpdate.resize:type_name -> heatsink.v1.IndexResize
-	8,  // 24: heatsink.v1.IndexUpdate.prepare:type_name -> heatsink.v1.GlobalIndex
-	16, // 25: heatsink.v1.IndexResize.billing:type_name -> heatsink.v1.Billing
-	16, // 26: heatsink.v1.IndexResize.was:type_name -> heatsink.v1.Billing
-	14, // 27: heatsink.v1.Announcement.spread:type_name -> heatsink.v1.Spread
-	16, // 28: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
-	50, // 29: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
-	6,  // 30: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
-	16, // 31: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
-	53, // 32: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
-	12, // 33: heatsink.v1.TableUpdate.global_indexes:type_name -> heatsink.v1.IndexUpdate
-	7,  // 34: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
-	23, // 35: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
-	7,  // 36: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
-	56, // 37: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
-	24, // 38: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
-	57, // 39: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
-	57, // 40: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
-	58, // 41: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
-	28, // 42: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
-	40, // 43: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
-	2,  // 44: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
-	7,  // 45: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
-	59, // 46: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
-	32, // 47: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
-	30, // 48: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
-	16, // 49: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
-	6,  // 50: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
-	60, // 51: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
-	8,  // 52: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
-	3,  // 53: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
-	30, // 54: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
-	32, // 55: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
-	38, // 56: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
-	37, // 57: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	61, // 58: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
-	42, // 59: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	10, // 60: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
-	62, // 61: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	63, // 62: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
-	15, // 63: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
-	64, // 64: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
-	4,  // 65: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	65, // 66: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	66, // 67: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
-	64, // 68: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
-	7,  // 69: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
-	18, // 70: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
-	17, // 71: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
-	17, // 72: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
-	19, // 73: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
-	21, // 74: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	17, // 75: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	26, // 76: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	37, // 77: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	67, // 78: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	39, // 79: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	29, // 80: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	30, // 81: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	33, // 82: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	31, // 83: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	35, // 84: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	68, // 85: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	68, // 86: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	68, // 87: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
-	68, // 88: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	67, // 89: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	69, // 90: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	70, // 91: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
-	43, // 92: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	44, // 93: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	45, // 94: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	17, // 95: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	45, // 96: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	46, // 97: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
-	47, // 98: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	71, // 99: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	72, // 100: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
-	67, // 101: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
-	7,  // 102: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	7,  // 103: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	7,  // 104: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	7,  // 105: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	20, // 106: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	22, // 107: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	25, // 108: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	27, // 109: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	37, // 110: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	40, // 111: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	67, // 112: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	32, // 113: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	32, // 114: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	34, // 115: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	32, // 116: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	7,  // 117: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	73, // 118: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
-	74, // 119: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
-	75, // 120: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
-	73, // 121: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
-	41, // 122: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	76, // 123: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	77, // 124: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
-	42, // 125: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	67, // 126: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	67, // 127: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	7,  // 128: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	67, // 129: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	67, // 130: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
-	48, // 131: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	99, // [99:132] is the sub-list for method output_type
-	66, // [66:99] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	52,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
+	52,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
+	16,  // 2: heatsink.v1.Table.billing:type_name -> heatsink.v1.Billing
+	50,  // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
+	53,  // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
+	8,   // 5: heatsink.v1.Table.global_indexes:type_name -> heatsink.v1.GlobalIndex
+	54,  // 6: heatsink.v1.Table.preparation:type_name -> heatsink.v1.Preparation
+	0,   // 7: heatsink.v1.Table.status:type_name -> heatsink.v1.Table.Status
+	55,  // 8: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
+	36,  // 9: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
+	14,  // 10: heatsink.v1.Table.spread:type_name -> heatsink.v1.Spread
+	11,  // 11: heatsink.v1.Table.index_of:type_name -> heatsink.v1.IndexOf
+	56,  // 12: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
+	53,  // 13: heatsink.v1.GlobalIndex.definition:type_name -> heatsink.v1.Index
+	16,  // 14: heatsink.v1.GlobalIndex.billing:type_name -> heatsink.v1.Billing
+	1,   // 15: heatsink.v1.GlobalIndex.stage:type_name -> heatsink.v1.GlobalIndex.Stage
+	9,   // 16: heatsink.v1.GlobalIndex.state:type_name -> heatsink.v1.IndexState
+	0,   // 17: heatsink.v1.IndexState.status:type_name -> heatsink.v1.Table.Status
+	10,  // 18: heatsink.v1.IndexState.lag:type_name -> heatsink.v1.IndexLag
+	52,  // 19: heatsink.v1.IndexOf.partition_key:type_name -> heatsink.v1.KeyAttribute
+	52,  // 20: heatsink.v1.IndexOf.sort_key:type_name -> heatsink.v1.KeyAttribute
+	53,  // 21: heatsink.v1.IndexOf.definition:type_name -> heatsink.v1.Index
+	8,   // 22: heatsink.v1.IndexUpdate.create:type_name -> heatsink.v1.GlobalIndex
+	13,  // 23: heatsink.v1.IndexUpdate.resize:type_name -> heatsink.v1.IndexResize
+	8,   // 24: heatsink.v1.IndexUpdate.prepare:type_name -> heatsink.v1.GlobalIndex
+	53,  // 25: heatsink.v1.IndexUpdate.beside:type_name -> heatsink.v1.Index
+	16,  // 26: heatsink.v1.IndexResize.billing:type_name -> heatsink.v1.Billing
+	16,  // 27: heatsink.v1.IndexResize.was:type_name -> heatsink.v1.Billing
+	14,  // 28: heatsink.v1.Announcement.spread:type_name -> heatsink.v1.Spread
+	16,  // 29: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
+	51,  // 30: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
+	6,   // 31: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
+	16,  // 32: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
+	54,  // 33: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
+	12,  // 34: heatsink.v1.TableUpdate.global_indexes:type_name -> heatsink.v1.IndexUpdate
+	7,   // 35: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
+	23,  // 36: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
+	7,   // 37: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
+	57,  // 38: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
+	24,  // 39: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
+	58,  // 40: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
+	58,  // 41: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
+	59,  // 42: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
+	28,  // 43: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
+	41,  // 44: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
+	2,   // 45: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
+	7,   // 46: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
+	60,  // 47: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
+	32,  // 48: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
+	30,  // 49: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
+	16,  // 50: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
+	6,   // 51: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
+	61,  // 52: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
+	8,   // 53: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
+	3,   // 54: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
+	30,  // 55: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
+	32,  // 56: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
+	37,  // 57: heatsink.v1.Restore.former_names:type_name -> heatsink.v1.FormerName
+	39,  // 58: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
+	38,  // 59: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
+	62,  // 60: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
+	43,  // 61: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	10,  // 62: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
+	63,  // 63: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	64,  // 64: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	15,  // 65: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
+	65,  // 66: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	4,   // 67: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
+	66,  // 68: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	67,  // 69: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	65,  // 70: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
+	7,   // 71: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
+	18,  // 72: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
+	17,  // 73: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
+	17,  // 74: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
+	19,  // 75: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
+	21,  // 76: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
+	17,  // 77: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	26,  // 78: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	38,  // 79: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	68,  // 80: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	40,  // 81: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	29,  // 82: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	30,  // 83: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	33,  // 84: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	31,  // 85: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	35,  // 86: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	69,  // 87: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	69,  // 88: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	69,  // 89: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
+	69,  // 90: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	68,  // 91: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	70,  // 92: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	71,  // 93: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
+	44,  // 94: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	45,  // 95: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	46,  // 96: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	17,  // 97: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	46,  // 98: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	47,  // 99: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
+	48,  // 100: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	72,  // 101: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	73,  // 102: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
+	68,  // 103: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
+	7,   // 104: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	7,   // 105: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	7,   // 106: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	7,   // 107: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	20,  // 108: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	22,  // 109: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	25,  // 110: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	27,  // 111: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	38,  // 112: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	41,  // 113: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	68,  // 114: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	32,  // 115: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	32,  // 116: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	34,  // 117: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	32,  // 118: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	7,   // 119: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	74,  // 120: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
+	75,  // 121: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
+	76,  // 122: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
+	74,  // 123: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
+	42,  // 124: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	77,  // 125: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	78,  // 126: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
+	43,  // 127: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	68,  // 128: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	68,  // 129: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	7,   // 130: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	68,  // 131: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	68,  // 132: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
+	49,  // 133: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	101, // [101:134] is the sub-list for method output_type
+	68,  // [68:101] is the sub-list for method input_type
+	68,  // [68:68] is the sub-list for extension type_name
+	68,  // [68:68] is the sub-list for extension extendee
+	0,   // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -4624,7 +4720,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

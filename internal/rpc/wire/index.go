@@ -98,3 +98,13 @@ func (t *Table) ItemBytes() int64 {
 	}
 	return max(bytes, 0)
 }
+
+// LastingGlobalIndexes returns the definitions of those that are not being deleted.
+func (t *Table) LastingGlobalIndexes() (lasting []*Index) {
+	for _, g := range t.GlobalIndexes {
+		if g.Stage != GlobalIndex_DROPPING {
+			lasting = append(lasting, g.Definition)
+		}
+	}
+	return lasting
+}

@@ -105,3 +105,6 @@ func joinShares(a, aPast, b, bPast float64) (share, past float64) {
 	}
 	return max(a, b), min(aPast, bPast)
 }
+
+// AdviceToWait is in control's message for each limit that passes by itself. DynamoDB has one error for those and the lasting ones.
+const AdviceToWait = "; wait"

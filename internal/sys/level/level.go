@@ -46,7 +46,10 @@ const (
 	WholeOutcomes Level = 4 // a cancelled transaction's outcome is recorded with every reason
 	Quotes        Level = 4 // a large transaction asks for its items' prices before it pays
 
-	BackupCuts Level = 4 // a backup holds each transaction whole or not at all
+	BackupCuts       Level = 4 // a backup holds each transaction whole or not at all
+	FormerNames      Level = 4 // a restored table knows the names that its items have had
+	ScheduleHomes    Level = 4 // a schedule of backups knows which control processes run it
+	LastDescriptions Level = 4 // control can describe a deleted table to a retry
 
 	latest Level = 4
 )
@@ -105,6 +108,9 @@ var introduced = map[Level][]string{
 		// Outcomes of transactions.
 		"Step.RECALL", "Step.reasons", "Step.positions", "StepResult.reasons", "Commitment.reasons", "Settlement.reasons",
 		"WriteResult.BLAMELESS", "WriteResult.reasons", "StepResult.TOO_LARGE", "Step.QUOTE", "Step.unquoted", "Request.bar_result",
+
+		// What control remembers of restores, schedules and deletions.
+		"Restore.former_names", "BackupSchedule.controls", "Decision.deleted",
 
 		// Backups that hold whole transactions.
 		"ExportRequest.cut", "BackupJob.cut", "BackupSetRecord.cut", "BackupSetRecord.last_started", "AdminOp.release_cut", "PartitionStatus.cuts",

@@ -134,6 +134,7 @@ func (r *UpdateTable) indexUpdate(table *wire.Table, billing *wire.Billing) (upd
 			var created *wire.GlobalIndex
 			created, err = u.Create.build(r.attributesOf(table), billing)
 			update.Create = append(update.Create, created)
+			update.Beside = table.LastingGlobalIndexes()
 		case u.Update != nil:
 			resize := &wire.IndexResize{Name: u.Update.IndexName, Was: table.GlobalIndex(u.Update.IndexName).GetBilling()}
 			resize.Billing, err = u.Update.billing(resize.Name, billing, resize.Was)

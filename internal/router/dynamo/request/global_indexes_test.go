@@ -23,5 +23,8 @@ func TestANewIndexTakesNoTypeFromOneThatIsBeingDeleted(t *testing.T) {
 		if got := built.GlobalIndexes.Create[0].Definition.PartitionKey.Type; got != want {
 			t.Errorf("beside an index that is %v, its key has the type %s", stage, got)
 		}
+		if told := len(built.GlobalIndexes.Beside) > 0; told != (want == "S") {
+			t.Errorf("beside an index that is %v, control is told that the type depends on it: %t", stage, told)
+		}
 	}
 }

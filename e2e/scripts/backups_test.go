@@ -1,0 +1,17 @@
+package scripts
+
+import (
+	"testing"
+
+	"heatsink/internal/lab/knownbug"
+)
+
+func TestALateBatchOfAStoppedImportOverwritesNothing(t *testing.T) {
+	play(t, "operator/late_batch_of_a_stopped_import.py")
+}
+
+func TestABusyTableThatReturnsToAnEarlierNameServesNewWrites(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "H87", shown) {
+		play(t, "operator/restore_to_first_name_refuses_new_writes.py")
+	}
+}

@@ -1,0 +1,74 @@
+package backups
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"heatsink/internal/lab/knownbug"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
+)
+
+// twin is started from a copy of the catalog, shares the store, and keeps its sets for only an hour.
+func (c *setCluster) twin(controls ...string) *setCluster {
+	twin := &setCluster{cluster: newCluster(c.T), schedule: Schedule{Every: time.Hour, Keep: time.Hour}, controls: controls}
+	twin.agents, twin.store, twin.catalog = &twin.quick, c.store, maps.Clone(c.catalog)
+	twin.dateMs.Store(c.dateMs.Load())
+	return twin
+}
+
+func hasSet(sets []*wire.BackupSet, wanted *wire.BackupSet) bool {
+	return slices.ContainsFunc(sets, func(set *wire.BackupSet) bool { return set.Id == wanted.Id })
+}
+
+func TestACopyOfACatalogAtOtherAddressesDeletesNoEarlierSet(t *testing.T) {
+	for third, kept := range map[string]bool{"z": true, "c": false} { // with "c", two of three processes have been replaced
+		withSets(t, Schedule{Every: day}, func(c *setCluster) {
+			c.controls = []string{"a", "b", "c"}
+			c.catalog["level"], _ = (&wire.ClusterLevel{Level: uint32(level.ScheduleHomes)}).MarshalVT()
+			var first *wire.BackupSet
+			c.elect(func(s *Sets) { first = c.after(s, 0)[0] })
+			twin := c.twin("x", "y", third)
+			twin.elect(func(s *Sets) {
+				twin.after(s, day)
+				if sets := twin.after(s, day); hasSet(sets, first) != kept || len(sets) > 2 {
+					t.Errorf("beside %s, the first set should be kept: %t, but the store has %v", third, kept, sets)
+				}
+			})
+		})
+	}
+}
+
+func TestACopyOfACatalogAtTheSameAddressesDeletesNoSetOnceItHasSeenItsTwin(t *testing.T) {
+	withSets(t, Schedule{Every: day}, func(c *setCluster) {
+		c.elect(func(s *Sets) { c.after(s, 0) })
+		twin := c.twin()
+		twin.elect(func(s *Sets) {
+			twin.after(s, 0)
+			var theirs []*wire.BackupSet
+			c.elect(func(s *Sets) { theirs = c.after(s, day) })
+			twin.after(s, 2*day)
+			if sets := twin.after(s, day); len(sets) != 3 || !hasSet(sets, theirs[0]) || !hasSet(sets, theirs[1]) {
+				t.Errorf("the store had %v, and has %v", theirs, sets)
+			}
+		})
+	})
+}
+
+func TestACopyOfACatalogAtTheSameAddressesDeletesNoEarlierSet(t *testing.T) {
+	if knownbug.Fails(t, "K12", "the first cluster's set is gone") {
+		return
+	}
+	withSets(t, Schedule{Every: day}, func(c *setCluster) {
+		var first *wire.BackupSet
+		c.elect(func(s *Sets) { first = c.after(s, 0)[0] })
+		twin := c.twin()
+		twin.elect(func(s *Sets) {
+			if !hasSet(twin.after(s, 2*time.Hour), first) {
+				t.Error("the first cluster's set is gone")
+			}
+		})
+	})
+}

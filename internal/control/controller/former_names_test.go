@@ -1,0 +1,40 @@
+package controller
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"heatsink/internal/rpc/latecopy"
+	"heatsink/internal/rpc/wire"
+)
+
+func TestItemsRememberTheirFirstNameThroughAChainOfRestores(t *testing.T) {
+	for _, written := range []bool{true, false} {
+		w := newWorld(t, 3)
+		w.cfg.Date = func() int64 { return 1e12 + w.clock.Milliseconds() }
+		w.failOver()
+		w.run(time.Second)
+		first := &wire.FormerName{Name: "players", ForgottenUuidMs: 5}
+		hops := 3
+		if written {
+			first.LastWriteMs, hops = w.date(), 2*oldNamesKept
+		}
+		table := spec("players", 1)
+		move := func(name string, found ...*wire.FormerName) {
+			table = w.must(w.RestoreTable(w.clock, w.call(), w.date(), &wire.RestoreRequest{Table: name}, &wire.Backup{Table: table, HasRequestIds: true}, found...)).CloneVT()
+			table.Restore.Source = nil
+		}
+		move("second", first)
+		for i := range hops {
+			move(fmt.Sprint("hop", i))
+		}
+		move("players")
+		if latecopy.BarsRetriesAt(w.earlier.barredIn(table), w.date()+60_000) != written {
+			t.Errorf("it had been written: %t, and refuses retries: %t", written, !written)
+		}
+		if got := w.Backups.jobs[table.Id].ForgottenUuidMs; got < first.ForgottenUuidMs {
+			t.Errorf("it counts UUIDs as forgotten only until %d", got)
+		}
+	}
+}
