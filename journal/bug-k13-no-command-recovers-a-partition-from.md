@@ -6,4 +6,17 @@
 
 Loss; several faults. Source: `docs/runbooks/power-cut.md`, `docs/runbooks/disks.md`.
 
-**It is open.** No fix has been tried. It has no test yet.
+## The fix
+
+`heatsink salvage` lists the partitions that have two disks replaced or declared lost, and does nothing until each table is named with `--accept-loss`. Control then chooses two nodes, and the last replica writes them straight into its descriptor as voters (`replica/salvage.go`).
+They have no data, like members of a piece who have missed its split, so they can elect only the survivor. It commits its whole log, which keeps a write that it had logged without hearing of the commit, and sends them snapshots.
+
+- The generation, term and replica IDs leap by 2²⁰. So a lost disk that returns finds itself removed, however far it had got.
+- The survivor may lack a transaction's decision, and would have answered *aborted*, which is [K4](bug-k4-lost-table-undoes-transactions-elsewhere.md) again. It begins a new epoch, and answers *outcome lost* for an earlier attempt that it has no commitment of.
+- A survivor that has missed a split holds more than the lost partition. It is refused unless all of that is lost too, since its generation would displace a healthy piece.
+
+Making the survivor the only voter was the other way. But a group can only replace members, so that needed a way to add them, in the leader and in placement.
+
+**Tests:** `TestATableIsSalvagedFromItsLastReplicas` on real processes, `TestAPartitionIsSalvagedFromItsLastReplica`, `TestNothingIsSalvagedThatMayBeAlive` and `TestASalvagedAnchorAbortsNoEarlierAttempt`. The simulation salvages nothing.
+
+**Cost:** it needs level 4. A router that has yet to learn a salvaged partition's epoch, and dies in its first attempt there, leaves locks for an operator though they could have been aborted.

@@ -47,7 +47,7 @@ A strong read waits for the locks that it finds. It may pass one that was taken 
 So the rule [for writes](bug-d43-throttled-but-stored.md) holds if the router asks every item's leader about the ID, since any item may have been an earlier anchor. The same goes before a cancellation for a conflict.
 
 **Splits, merges and snapshots** need nothing more, since locks and commitments are filed under their hash. A lock holds only the new row. The commit derives the indexes' entries and the expiry from it, so the table's layout may change meanwhile.
-**A backup** waits for the locks that are there when it reaches a partition. **A table that is being deleted** isn't dropped while a lock elsewhere may need one of its commitments. A lock whose anchor's table has been dropped is therefore aborted.
+**A backup** waits for the locks that are there when it reaches a partition. **A table that is being deleted** isn't dropped while a lock elsewhere may need one of its commitments. A lock whose anchor's table has been dropped is therefore aborted, unless [a partition of that table was lost](bug-k4-lost-table-undoes-transactions-elsewhere.md).
 
 ### The model
 
@@ -133,6 +133,6 @@ And the digest left out the tables, so a token that was used again with one item
 ## What remains
 
 - A token that is used again for a transaction with no item in common is not noticed.
-- A lock lasts for as long as its anchor's partition has no majority, and strong reads and writes of its item are refused as busy meanwhile. If that partition is lost for good, only deleting its table frees the item.
+- A lock lasts for as long as its anchor's partition has no majority, and strong reads and writes of its item are refused as busy meanwhile. If that partition is lost for good, only an operator can free the item.
 - A transaction with two hot items locks one of them, which then takes a few hundred a second.
 - A new leader reads its partition's locks on the shard's thread, if the partition has ever had one. That passes the tombstones of recent locks, and has not been timed on a large store.

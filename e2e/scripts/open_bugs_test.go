@@ -25,9 +25,7 @@ func TestALateDeleteTableSparesItsSuccessorAfterAnOldCatalog(t *testing.T) {
 }
 
 func TestALostTableUndoesNoTransactionElsewhere(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "K4", shown) {
-		play(t, "bugs/promises/lost-table-undoes-transactions-elsewhere/run")
-	}
+	play(t, "bugs/promises/lost-table-undoes-transactions-elsewhere/run")
 }
 
 func TestTrustDisksLosesNoWrite(t *testing.T) {
