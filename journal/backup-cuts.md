@@ -41,7 +41,7 @@ Take a backup at cut *n*. Call an attempt *early* if it names a lower number, an
 1. **An attempt has one side everywhere.** A step takes effect only if the partition is at exactly the number that it names. It was evaluated at that number, and any move since would have raised the fence. An attempt that is all in one entry takes the number of its partition.
 2. **The copy has every early attempt that ever commits.** Once a partition has logged *n*, no early PREPARE or DECIDE takes effect in it. So an early attempt that commits has by then been decided there, or holds its lock there. The copy waits for those locks. A lock remembers its number, so its commit leaves no old row and no name. No old row was stored before it either, since the item has been locked since before the cut.
 3. **The copy has nothing of a late attempt.** Its steps wait until the cut is KEPT. So its change finds an old row stored, or stores one, and the same entry names its ID.
-4. **Each item shows a prefix of its history, with just that prefix's IDs.** Plain writes are hidden too while the cut is KEPT, and none is hidden before. A retry that records its ID again adds no name, so the ID stays on the side of its write.
+4. **Each item shows a prefix of its history, with just that prefix's IDs.** Plain writes are hidden too while the cut is KEPT, and none is hidden before. So does each partition key: while it has an early lock, its plain writes aren't hidden, and its late steps and expiry wait (D160). A retry that records its ID again adds no name, so the ID stays on the side of its write.
 5. **Faults change none of this.** Cuts, locks and old rows all go through the log, and the last two are filed under their hash. A split copies the state. A merge first moves both sides to the later cut. So every leader of a hash, at any time, gives the same transactions.
 6. **Control can't make a backup wrong.** The partition alone judges whether it can still give a cut. If it has released it or gone on, the copy fails. A table's backup then starts over at a new cut, and a set leaves the table out. Numbers begin with the catalog's founding, so an old catalog issues none again.
 

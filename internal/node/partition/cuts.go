@@ -65,6 +65,17 @@ func MissesCut(cuts wire.Cuts, step *wire.Step) bool {
 	return false
 }
 
+// Straddles returns the scopes whose kept cut has come since the lock was taken. The backup will hold its commit, and must then
+// hold every earlier write to its partition key too. So until it has gone, none of those is hidden, and a step that must be hidden waits.
+func Straddles(cuts wire.Cuts, lock *wire.Lock) (scopes uint32) {
+	return hiddenIn(cuts, nil) &^ hiddenIn(cuts, lock)
+}
+
+// FollowsCuts reports whether a step, which may be nil, can make a change that comes after the partition's cuts.
+func FollowsCuts(cuts wire.Cuts, step *wire.Step) bool {
+	return changesItems(step) && !MissesCut(cuts, step)
+}
+
 // cutsToTell returns what the next attempt must name, if this one is void.
 func (b *Basis) cutsToTell(status wire.StepResult_Status) *wire.CutNumbers {
 	if status != wire.StepResult_VOID {

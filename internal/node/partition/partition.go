@@ -49,7 +49,7 @@ type Outcome struct {
 	Index     string       // the name of that index
 	Underpaid bool         // no effect and no Body; it costs at least Units
 	NoRoom    bool         // no effect and no Body; see Basis.DisksFull
-	Waits     bool         // no effect and no Body: it is to be evaluated again once its item has no lock, and CutAwaited is nil
+	Waits     bool         // no effect and no Body: it is to be evaluated again once its item has no lock, CutAwaited is nil, and no lock of its key Straddles a cut
 
 	undoBytes int                    // the most that AddUndo will add to a step's command, besides a name
 	reasons   wire.Reasons           // see wire.StepResult
@@ -210,3 +210,6 @@ func marshal(m interface{ MarshalVT() ([]byte, error) }) []byte {
 	body, _ := m.MarshalVT()
 	return body
 }
+
+// HashAt returns the hash in what Place has returned.
+func HashAt(at []byte) uint64 { return place(at).hash() }

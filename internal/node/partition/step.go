@@ -14,6 +14,8 @@ import (
 type Item struct {
 	Row  []byte
 	Lock *wire.Lock // nil unless a transaction has prepared it
+	// Straddled has the scopes in which a lock of its partition key straddles the kept cut. See Straddles.
+	Straddled uint32
 }
 
 // After returns the item as a command, which may be nil, leaves it.
@@ -40,7 +42,7 @@ func (b *Basis) EvaluateOn(disk store.Reader, req *wire.Request, it Item, paid u
 		return b.evaluateOwnLock(req, it, maxEffort)
 	case step.Releases(): // it is logged all the same, since only that shows that no later leader has the lock
 		return Evaluation{Command: b.inert(req), Effort: lookupEffort}
-	case it.Lock != nil || CutAwaited(b.cuts, step) != nil:
+	case it.Lock != nil || CutAwaited(b.cuts, step) != nil || it.Straddled != 0 && FollowsCuts(b.cuts, step):
 		return Evaluation{Outcome: Outcome{Waits: true}, Effort: visitEffort}
 	}
 	e := b.evaluateUnlocked(disk, req, it.Row, paid, maxEffort)

@@ -51,11 +51,10 @@ func (b *Basis) AddUndo(disk store.Reader, it Item, saved uint32, writes []Evalu
 		if cmd == nil {
 			continue
 		}
-		var released *wire.Lock
+		undo, hidden := new(wire.Undo), hiddenIn(b.cuts, nil)&^it.Straddled
 		if cmd.Unlock {
-			released = it.Lock
+			hidden = hiddenIn(b.cuts, it.Lock)
 		}
-		undo, hidden := new(wire.Undo), hiddenIn(b.cuts, released)
 		if cmd.Change != nil {
 			undo = saveRow(disk, b.table, placeOf(b.table, cmd.Hash, cmd.Key), it.Row, hidden&^saved)
 			saved |= hidden

@@ -1,6 +1,9 @@
 package shard
 
 import (
+	"maps"
+	"slices"
+
 	"heatsink/internal/node/partition"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/level"
@@ -12,6 +15,41 @@ type cutter struct {
 	wanted  *wire.Cut
 	logging bool
 	waiting []*call // for that entry
+
+	// early has, by hash, the places whose locks straddled a cut when the fence last rose. No later lock can.
+	early      map[uint64][]string
+	earlyFence uint64
+	earlyOf    copyOf
+}
+
+// straddler returns the scopes in which some lock of the hash, as the log will leave it, straddles a cut, and one such lock's place.
+func (k *cutter) straddler(hash uint64) (scopes uint32, place []byte) {
+	st, locks := k.l.g.replica.State(), &k.l.locks
+	if !slices.ContainsFunc(st.Cuts, (*wire.Cut).IsKept) {
+		return 0, nil
+	}
+	if held := locks.current(); k.earlyFence != st.Fence || k.earlyOf != locks.copied {
+		k.early, k.earlyFence, k.earlyOf = map[uint64][]string{}, st.Fence, locks.copied
+		for _, at := range slices.Sorted(maps.Keys(held)) {
+			if lock := held[at]; partition.Straddles(st.Cuts, lock.Lock) != 0 {
+				k.early[lock.hash] = append(k.early[lock.hash], at)
+			}
+		}
+	}
+	for _, at := range k.early[hash] {
+		if in := partition.Straddles(st.Cuts, locks.logged([]byte(at))); in != 0 {
+			scopes, place = scopes|in, []byte(at)
+		}
+	}
+	return scopes, place
+}
+
+// obstacle returns the place of the lock for which a write was told to wait.
+func (k *cutter) obstacle(req *wire.Request) []byte {
+	if _, place := k.straddler(req.Hash); place != nil && partition.FollowsCuts(k.l.g.replica.State().Cuts, req.Step) {
+		return place
+	}
+	return partition.Place(req.Table, req.Hash, req.Key)
 }
 
 // cutCommand also raises the node's level, since a cut may be the first that it hears of that.

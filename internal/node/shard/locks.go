@@ -167,10 +167,9 @@ func (t *locks) logged(place []byte) *wire.Lock {
 	return nil
 }
 
-// block takes a write that must wait if its item is still locked.
-func (t *locks) block(c *call) {
-	s, place := t.l.s, partition.Place(c.req.Table, c.req.Hash, c.req.Key)
-	waiting := t.writers[string(place)]
+// block takes a write that must wait if the place is still locked.
+func (t *locks) block(c *call, place []byte) {
+	s, waiting := t.l.s, t.writers[string(place)]
 	switch step := c.req.Step; {
 	case t.logged(place) == nil || c.told:
 		s.route(c)

@@ -337,7 +337,7 @@ func (s *server) written(c *call, took bool, r result) {
 		if g := s.tables.holder(c.req.Table, c.req.Hash); !g.leads() {
 			s.route(c)
 		} else if !g.lead.cutter.delays(c) {
-			g.lead.locks.block(c)
+			g.lead.locks.block(c, g.lead.cutter.obstacle(c.req))
 		}
 	case r.outcome.Index != "":
 		s.stats.Refused[r.outcome.Refusal]++

@@ -92,7 +92,7 @@ func (s *sweep) finish() {
 // if the sweep gave way to them, an item that is written without a pause would never expire.
 // It reports false for an item that a transaction has locked.
 func (s *sweep) claim(place []byte) bool {
-	if s.l.locks.logged(place) != nil {
+	if straddled, _ := s.l.cutter.straddler(partition.HashAt(place)); straddled != 0 || s.l.locks.logged(place) != nil {
 		return false
 	}
 	q := s.l.writes.queue(place)

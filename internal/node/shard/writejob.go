@@ -43,12 +43,13 @@ type writeJob struct {
 
 // itemWrites is a job's writes to one item. Each is evaluated on the result of the last.
 type itemWrites struct {
-	queue *itemQueue
-	item  cached.Lookup
-	lock  *wire.Lock
-	saved uint32 // see partition.Basis.AddUndo
-	calls []*call
-	paid  []uint32
+	queue     *itemQueue
+	item      cached.Lookup
+	lock      *wire.Lock
+	saved     uint32 // see partition.Basis.AddUndo
+	straddled uint32 // see partition.Item
+	calls     []*call
+	paid      []uint32
 
 	before      []byte                 // the row that they start from
 	evaluations []partition.Evaluation // of the first so many calls
@@ -99,13 +100,25 @@ func (j *writeJob) handOut() {
 			it.lock = l.locks.logged(it.queue.place)
 		}
 		if j.basis.KeepsCut() {
-			it.saved = it.queue.saved(st.Fence)
+			it.saved, it.straddled = it.queue.saved(st.Fence), it.straddledNow()
 		}
 		if it.item.Value, it.item.Known = it.queue.logged(st.Fence); !it.item.Known {
 			l.s.host.disk.Begin(&it.item)
 		}
 	}
 	l.s.jobs = append(l.s.jobs, &j.Job)
+}
+
+func (it *itemWrites) straddledNow() uint32 {
+	scopes, _ := it.queue.w.l.cutter.straddler(it.calls[0].req.Hash)
+	return scopes
+}
+
+// crossesCut reports whether the writes were evaluated to be in a backup, though others to their key may since have been hidden from it.
+func (it itemWrites) crossesCut() bool { return it.straddled != 0 && it.straddled != it.straddledNow() }
+
+func (it *itemWrites) start() partition.Item {
+	return partition.Item{Row: it.before, Lock: it.lock, Straddled: it.straddled}
 }
 
 // run goes on until the job has done its share of work. Only the first write may take it beyond that.
@@ -145,7 +158,7 @@ func (it *itemWrites) evaluate(disk store.Reader, basis *partition.Basis, work *
 	}
 	it.before = it.item.From(disk)
 	work.bytes -= basis.UndoBytes(it.before)
-	state, changeBytes := partition.Item{Row: it.before, Lock: it.lock}, 0
+	state, changeBytes := it.start(), 0
 	for i, c := range it.calls {
 		e := basis.EvaluateOn(disk, c.req, state, it.paid[i], work.next)
 		if e.Effort > work.next {
@@ -169,7 +182,7 @@ func (it *itemWrites) evaluate(disk store.Reader, basis *partition.Basis, work *
 func (j *writeJob) addUndo(disk store.Reader) {
 	if j.basis.KeepsCut() {
 		for _, it := range j.items {
-			j.basis.AddUndo(disk, partition.Item{Row: it.before, Lock: it.lock}, it.saved, it.evaluations)
+			j.basis.AddUndo(disk, it.start(), it.saved, it.evaluations)
 		}
 	}
 }
@@ -203,7 +216,7 @@ func (j *writeJob) finish() {
 	for i := range j.items {
 		l.s.host.disk.End(&j.items[i].item)
 	}
-	if !j.holds() || j.together && !j.ran {
+	if !j.holds() || j.together && !j.ran || j.basis.KeepsCut() && slices.ContainsFunc(j.items, itemWrites.crossesCut) {
 		j.discard()
 		return
 	}
