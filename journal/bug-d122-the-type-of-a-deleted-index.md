@@ -4,12 +4,10 @@
 
 **How it showed.** A client deleted an index on a string, and repeated a `Create` on a number until that was accepted. In 5 tries of 20 the new index was on a string.
 
-**Cause.** As in DynamoDB, an attribute that is defined keeps its type. The router saw the index that was being deleted, and that had gone by the time control got the update.
+**Cause.** An attribute that was defined kept its type, in silence. The router saw the index that was being deleted, and that had gone by the time control got the update.
 
-**Fix.** Such an index defines nothing for a new one. Control accepts the new one only once it has gone, so that is right in either order.
+**Fix.** Such an index defines nothing for a new one. Control accepts the new one only once it has gone, so that is right in either order. Since D165, no index takes a type that it didn't ask for.
 
-Another client's deletion could also begin and end while the update is on its way to control. We only reasoned this. The update now names the indexes that the router saw, and control refuses it if one has gone.
+**Cost.** None.
 
-**Cost.** That call gets a `ResourceInUseException`.
-
-**Tests.** `TestANewIndexTakesNoTypeFromOneThatIsBeingDeleted` and `TestANewIndexIsRefusedIfOneThatLentItATypeHasGoneMeanwhile`.
+**Test.** `TestANewIndexTakesNoTypeFromOneThatIsBeingDeleted`.

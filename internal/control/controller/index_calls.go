@@ -79,6 +79,9 @@ func (gs *globalIndexes) addOrDrop(update *wire.IndexUpdate, meta *wire.Table) e
 		if meta.GlobalIndex(g.Definition.Name) != nil {
 			return invalid("Attempting to create an index which already exists")
 		}
+		if why := meta.Redefinition(g.Definition); why != "" { // the table may have changed since the router looked
+			return invalid(badParameter+"%s", why)
+		}
 		g = g.CloneVT()
 		gs.conceive(g, true)
 		meta.GlobalIndexes = append(meta.GlobalIndexes, g)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -149,9 +148,7 @@ func initialPartitions(t *wire.Table, settings *wire.Settings, bytes int64) int 
 
 // overtaken reports whether a setting has changed since the router read it to make the update, which would then undo that change.
 func overtaken(update *wire.TableUpdate, meta *wire.Table) bool {
-	gone := func(x *wire.Index) bool { return !slices.ContainsFunc(meta.LastingGlobalIndexes(), x.EqualVT) }
-	return slices.ContainsFunc(update.GlobalIndexes.GetBeside(), gone) ||
-		update.BillingWas != nil && !update.BillingWas.EqualVT(meta.Billing) ||
+	return update.BillingWas != nil && !update.BillingWas.EqualVT(meta.Billing) ||
 		update.TtlAttributeWas != nil && *update.TtlAttributeWas != meta.TtlAttribute
 }
 

@@ -1071,7 +1071,6 @@ type IndexUpdate struct {
 	Resize        []*IndexResize         `protobuf:"bytes,2,rep,name=resize,proto3" json:"resize,omitempty"`
 	Delete        []string               `protobuf:"bytes,3,rep,name=delete,proto3" json:"delete,omitempty"`
 	Prepare       []*GlobalIndex         `protobuf:"bytes,4,rep,name=prepare,proto3" json:"prepare,omitempty"` // with a Preparation: their names and prepared_hashes
-	Beside        []*Index               `protobuf:"bytes,5,rep,name=beside,proto3" json:"beside,omitempty"`   // with create: the global indexes from which its keys may have taken their types
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1130,13 +1129,6 @@ func (x *IndexUpdate) GetDelete() []string {
 func (x *IndexUpdate) GetPrepare() []*GlobalIndex {
 	if x != nil {
 		return x.Prepare
-	}
-	return nil
-}
-
-func (x *IndexUpdate) GetBeside() []*Index {
-	if x != nil {
-		return x.Beside
 	}
 	return nil
 }
@@ -4134,13 +4126,12 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"definition\x18\x04 \x01(\v2\x12.heatsink.v1.IndexR\n" +
 	"definition\x12 \n" +
-	"\vbackfilling\x18\x05 \x01(\bR\vbackfilling\"\xe9\x01\n" +
+	"\vbackfilling\x18\x05 \x01(\bR\vbackfilling\"\xbd\x01\n" +
 	"\vIndexUpdate\x120\n" +
 	"\x06create\x18\x01 \x03(\v2\x18.heatsink.v1.GlobalIndexR\x06create\x120\n" +
 	"\x06resize\x18\x02 \x03(\v2\x18.heatsink.v1.IndexResizeR\x06resize\x12\x16\n" +
 	"\x06delete\x18\x03 \x03(\tR\x06delete\x122\n" +
-	"\aprepare\x18\x04 \x03(\v2\x18.heatsink.v1.GlobalIndexR\aprepare\x12*\n" +
-	"\x06beside\x18\x05 \x03(\v2\x12.heatsink.v1.IndexR\x06beside\"y\n" +
+	"\aprepare\x18\x04 \x03(\v2\x18.heatsink.v1.GlobalIndexR\aprepare\"y\n" +
 	"\vIndexResize\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\abilling\x18\x02 \x01(\v2\x14.heatsink.v1.BillingR\abilling\x12&\n" +
@@ -4584,120 +4575,119 @@ var file_control_proto_depIdxs = []int32{
 	8,   // 22: heatsink.v1.IndexUpdate.create:type_name -> heatsink.v1.GlobalIndex
 	13,  // 23: heatsink.v1.IndexUpdate.resize:type_name -> heatsink.v1.IndexResize
 	8,   // 24: heatsink.v1.IndexUpdate.prepare:type_name -> heatsink.v1.GlobalIndex
-	53,  // 25: heatsink.v1.IndexUpdate.beside:type_name -> heatsink.v1.Index
-	16,  // 26: heatsink.v1.IndexResize.billing:type_name -> heatsink.v1.Billing
-	16,  // 27: heatsink.v1.IndexResize.was:type_name -> heatsink.v1.Billing
-	14,  // 28: heatsink.v1.Announcement.spread:type_name -> heatsink.v1.Spread
-	16,  // 29: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
-	51,  // 30: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
-	6,   // 31: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
-	16,  // 32: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
-	54,  // 33: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
-	12,  // 34: heatsink.v1.TableUpdate.global_indexes:type_name -> heatsink.v1.IndexUpdate
-	7,   // 35: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
-	23,  // 36: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
-	7,   // 37: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
-	57,  // 38: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
-	24,  // 39: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
-	58,  // 40: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
-	58,  // 41: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
-	59,  // 42: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
-	28,  // 43: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
-	41,  // 44: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
-	2,   // 45: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
-	7,   // 46: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
-	60,  // 47: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
-	32,  // 48: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
-	30,  // 49: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
-	16,  // 50: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
-	6,   // 51: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
-	61,  // 52: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
-	8,   // 53: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
-	3,   // 54: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
-	30,  // 55: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
-	32,  // 56: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
-	37,  // 57: heatsink.v1.Restore.former_names:type_name -> heatsink.v1.FormerName
-	39,  // 58: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
-	38,  // 59: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	62,  // 60: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
-	43,  // 61: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	10,  // 62: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
-	63,  // 63: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	64,  // 64: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
-	15,  // 65: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
-	65,  // 66: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
-	4,   // 67: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	66,  // 68: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	67,  // 69: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
-	65,  // 70: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
-	7,   // 71: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
-	18,  // 72: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
-	17,  // 73: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
-	17,  // 74: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
-	19,  // 75: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
-	21,  // 76: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	17,  // 77: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	26,  // 78: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	38,  // 79: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	68,  // 80: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	40,  // 81: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	29,  // 82: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	30,  // 83: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	33,  // 84: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	31,  // 85: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	35,  // 86: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	69,  // 87: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	69,  // 88: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	69,  // 89: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
-	69,  // 90: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	68,  // 91: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	70,  // 92: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	71,  // 93: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
-	44,  // 94: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	45,  // 95: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	46,  // 96: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	17,  // 97: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	46,  // 98: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	47,  // 99: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
-	48,  // 100: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	72,  // 101: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	73,  // 102: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
-	68,  // 103: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
-	7,   // 104: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	7,   // 105: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	7,   // 106: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	7,   // 107: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	20,  // 108: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	22,  // 109: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	25,  // 110: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	27,  // 111: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	38,  // 112: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	41,  // 113: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	68,  // 114: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	32,  // 115: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	32,  // 116: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	34,  // 117: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	32,  // 118: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	7,   // 119: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	74,  // 120: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
-	75,  // 121: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
-	76,  // 122: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
-	74,  // 123: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
-	42,  // 124: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	77,  // 125: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	78,  // 126: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
-	43,  // 127: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	68,  // 128: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	68,  // 129: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	7,   // 130: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	68,  // 131: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	68,  // 132: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
-	49,  // 133: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	101, // [101:134] is the sub-list for method output_type
-	68,  // [68:101] is the sub-list for method input_type
-	68,  // [68:68] is the sub-list for extension type_name
-	68,  // [68:68] is the sub-list for extension extendee
-	0,   // [0:68] is the sub-list for field type_name
+	16,  // 25: heatsink.v1.IndexResize.billing:type_name -> heatsink.v1.Billing
+	16,  // 26: heatsink.v1.IndexResize.was:type_name -> heatsink.v1.Billing
+	14,  // 27: heatsink.v1.Announcement.spread:type_name -> heatsink.v1.Spread
+	16,  // 28: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
+	51,  // 29: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
+	6,   // 30: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
+	16,  // 31: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
+	54,  // 32: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
+	12,  // 33: heatsink.v1.TableUpdate.global_indexes:type_name -> heatsink.v1.IndexUpdate
+	7,   // 34: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
+	23,  // 35: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
+	7,   // 36: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
+	57,  // 37: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
+	24,  // 38: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
+	58,  // 39: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
+	58,  // 40: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
+	59,  // 41: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
+	28,  // 42: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
+	41,  // 43: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
+	2,   // 44: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
+	7,   // 45: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
+	60,  // 46: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
+	32,  // 47: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
+	30,  // 48: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
+	16,  // 49: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
+	6,   // 50: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
+	61,  // 51: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
+	8,   // 52: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
+	3,   // 53: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
+	30,  // 54: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
+	32,  // 55: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
+	37,  // 56: heatsink.v1.Restore.former_names:type_name -> heatsink.v1.FormerName
+	39,  // 57: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
+	38,  // 58: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
+	62,  // 59: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
+	43,  // 60: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	10,  // 61: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
+	63,  // 62: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	64,  // 63: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	15,  // 64: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
+	65,  // 65: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	4,   // 66: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
+	66,  // 67: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	67,  // 68: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	65,  // 69: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
+	7,   // 70: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
+	18,  // 71: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
+	17,  // 72: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
+	17,  // 73: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
+	19,  // 74: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
+	21,  // 75: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
+	17,  // 76: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	26,  // 77: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	38,  // 78: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	68,  // 79: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	40,  // 80: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	29,  // 81: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	30,  // 82: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	33,  // 83: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	31,  // 84: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	35,  // 85: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	69,  // 86: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	69,  // 87: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	69,  // 88: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
+	69,  // 89: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	68,  // 90: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	70,  // 91: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	71,  // 92: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
+	44,  // 93: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	45,  // 94: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	46,  // 95: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	17,  // 96: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	46,  // 97: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	47,  // 98: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
+	48,  // 99: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	72,  // 100: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	73,  // 101: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
+	68,  // 102: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
+	7,   // 103: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	7,   // 104: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	7,   // 105: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	7,   // 106: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	20,  // 107: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	22,  // 108: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	25,  // 109: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	27,  // 110: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	38,  // 111: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	41,  // 112: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	68,  // 113: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	32,  // 114: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	32,  // 115: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	34,  // 116: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	32,  // 117: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	7,   // 118: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	74,  // 119: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
+	75,  // 120: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
+	76,  // 121: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
+	74,  // 122: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
+	42,  // 123: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	77,  // 124: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	78,  // 125: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
+	43,  // 126: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	68,  // 127: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	68,  // 128: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	7,   // 129: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	68,  // 130: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	68,  // 131: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
+	49,  // 132: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	100, // [100:133] is the sub-list for method output_type
+	67,  // [67:100] is the sub-list for method input_type
+	67,  // [67:67] is the sub-list for extension type_name
+	67,  // [67:67] is the sub-list for extension extendee
+	0,   // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

@@ -268,13 +268,6 @@ func (m *IndexUpdate) CloneVT() *IndexUpdate {
 		}
 		r.Prepare = tmpContainer
 	}
-	if rhs := m.Beside; rhs != nil {
-		tmpContainer := make([]*Index, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Beside = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1644,23 +1637,6 @@ func (this *IndexUpdate) EqualVT(that *IndexUpdate) bool {
 			}
 			if q == nil {
 				q = &GlobalIndex{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if len(this.Beside) != len(that.Beside) {
-		return false
-	}
-	for i, vx := range this.Beside {
-		vy := that.Beside[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Index{}
-			}
-			if q == nil {
-				q = &Index{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -3907,18 +3883,6 @@ func (m *IndexUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.Beside) > 0 {
-		for iNdEx := len(m.Beside) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Beside[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x2a
-		}
 	}
 	if len(m.Prepare) > 0 {
 		for iNdEx := len(m.Prepare) - 1; iNdEx >= 0; iNdEx-- {
@@ -7057,12 +7021,6 @@ func (m *IndexUpdate) SizeVT() (n int) {
 	}
 	if len(m.Prepare) > 0 {
 		for _, e := range m.Prepare {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.Beside) > 0 {
-		for _, e := range m.Beside {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -10419,40 +10377,6 @@ func (m *IndexUpdate) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Prepare = append(m.Prepare, &GlobalIndex{})
 			if err := m.Prepare[len(m.Prepare)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Beside", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Beside = append(m.Beside, &Index{})
-			if err := m.Beside[len(m.Beside)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"fmt"
 	"heatsink/internal/data/index"
 	"heatsink/internal/data/item"
 )
@@ -99,12 +100,29 @@ func (t *Table) ItemBytes() int64 {
 	return max(bytes, 0)
 }
 
-// LastingGlobalIndexes returns the definitions of those that are not being deleted.
-func (t *Table) LastingGlobalIndexes() (lasting []*Index) {
+// keys returns those that the index defines. Either may have no name.
+func (x *Index) keys() []*KeyAttribute {
+	return []*KeyAttribute{x.PartitionKey, {Name: x.SortKey, Type: x.SortType}}
+}
+
+// Redefinition says why the table can't have the index, if that gives an attribute a second type: no item could then have the attribute.
+// An index that is being deleted doesn't count, since control adds another only once that has gone.
+func (t *Table) Redefinition(added *Index) (why string) {
+	defined := []*KeyAttribute{t.PartitionKey, t.SortKey}
+	for _, x := range t.Indexes {
+		defined = append(defined, x.keys()...)
+	}
 	for _, g := range t.GlobalIndexes {
 		if g.Stage != GlobalIndex_DROPPING {
-			lasting = append(lasting, g.Definition)
+			defined = append(defined, g.Definition.keys()...)
 		}
 	}
-	return lasting
+	for _, key := range added.keys() {
+		for _, old := range defined {
+			if key.GetName() == old.GetName() && key.GetType() != old.GetType() {
+				return fmt.Sprintf("Attributes cannot be redefined: %q has the type %s, and not %s", key.GetName(), old.GetType(), key.GetType())
+			}
+		}
+	}
+	return ""
 }

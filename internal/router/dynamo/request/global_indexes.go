@@ -132,9 +132,13 @@ func (r *UpdateTable) indexUpdate(table *wire.Table, billing *wire.Billing) (upd
 		switch {
 		case u.Create != nil:
 			var created *wire.GlobalIndex
-			created, err = u.Create.build(r.attributesOf(table), billing)
+			created, err = u.Create.build(r.AttributeDefinitions, billing)
+			if err != nil {
+				return nil, err
+			} else if why := table.Redefinition(created.Definition); why != "" { // a control process of 0.3 doesn't check
+				return nil, item.BadParameter("%s", why)
+			}
 			update.Create = append(update.Create, created)
-			update.Beside = table.LastingGlobalIndexes()
 		case u.Update != nil:
 			resize := &wire.IndexResize{Name: u.Update.IndexName, Was: table.GlobalIndex(u.Update.IndexName).GetBilling()}
 			resize.Billing, err = u.Update.billing(resize.Name, billing, resize.Was)
@@ -147,24 +151,6 @@ func (r *UpdateTable) indexUpdate(table *wire.Table, billing *wire.Billing) (upd
 		}
 	}
 	return update, nil
-}
-
-// attributesOf returns the request's definitions. As in DynamoDB, an attribute that the table has defined keeps its type.
-// An index that is being deleted doesn't count, since control adds another only once that has gone.
-func (r *UpdateTable) attributesOf(table *wire.Table) []AttributeDefinition {
-	table = table.CloneVT()
-	table.GlobalIndexes = slices.DeleteFunc(table.GlobalIndexes, func(g *wire.GlobalIndex) bool { return g.Stage == wire.GlobalIndex_DROPPING })
-	definitions := slices.Clone(r.AttributeDefinitions)
-	for _, stored := range AttributeDefinitions(table) {
-		if i := slices.IndexFunc(definitions, stored.sameAttribute); i >= 0 {
-			definitions[i] = stored
-		}
-	}
-	return definitions
-}
-
-func (d AttributeDefinition) sameAttribute(other AttributeDefinition) bool {
-	return d.AttributeName == other.AttributeName
 }
 
 // GlobalIndexes returns those that the restored table is to have, given its billing. The rule is that of Indexes, but budgets may change.
