@@ -91,15 +91,18 @@ func (c *Client) send(r Request, answer *Answer, timeout time.Duration) {
 	req := fasthttp.AcquireRequest()
 	defer fasthttp.ReleaseRequest(req)
 	req.Header.SetMethod(fasthttp.MethodPost)
-	req.Header.SetHost(router.Addr)
+	host := strings.TrimSuffix(router.Addr, ":80") // as SDKs sign it, since a proxy may drop the default port
 	if router.IsTLS {
+		host = strings.TrimSuffix(router.Addr, ":443")
+	}
+	if req.Header.SetHost(host); router.IsTLS {
 		req.URI().SetScheme("https")
 	}
 	if r.Timed {
 		req.Header.Set("X-Heatsink-Timing", "1")
 	}
 	req.SetBodyRaw(r.Body)
-	c.signer.SignWrite(&req.Header, router.Addr, r.Target, string(r.ID), r.Body, time.Now())
+	c.signer.SignWrite(&req.Header, host, r.Target, string(r.ID), r.Body, time.Now())
 
 	answer.Outcome = NoAnswer
 	if answer.failure = router.DoTimeout(req, &answer.resp, timeout); answer.failure == nil {
@@ -138,7 +141,7 @@ func (c *Client) CallAs(ctx context.Context, id, target string, in, out any) err
 		}
 		timeout := callTimeout
 		if deadline, ok := ctx.Deadline(); ok {
-			timeout = min(timeout, time.Until(deadline))
+			timeout = min(timeout, time.Until(deadline)/time.Duration(min(len(c.routers), 2))) // a silent router must leave time for another
 		}
 		c.send(Request{Router: first + attempt, Target: target, ID: []byte(id), Body: body}, &answer, timeout)
 		if answer.fromBalancer() {
