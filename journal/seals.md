@@ -91,7 +91,7 @@ On real processes, with 48 partitions on three nodes under load, and one node an
 
 ## A move beside a dead voter
 
-This is H44, which is open. We first blamed placement, but it plans no such move once it knows of the death. In seeds 42000030252 and 42000030719 at `3f899a14`, the newcomer had its snapshot 0.9 s after the death, and control needs 3 s.
+This was [H44](bug-h44-a-move-beside-a-dead-voter.md), which has since been fixed. We first blamed placement, but it plans no such move once it knows of the death. In seeds 42000030252 and 42000030719 at `3f899a14`, the newcomer had its snapshot 0.9 s after the death, and control needs 3 s.
 In 42000030827 the move had begun before the death. In all three the reboot began 0.3 s after the death, and the group stopped in its joint configuration.
 
 The options were only reasoned.

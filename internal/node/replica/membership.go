@@ -90,7 +90,7 @@ func (l *Leader) settleLearner(now time.Duration, learner *wire.Member) {
 	case learner.Replaces == 0 || restarted || stuck:
 		l.proposeMembership(removeLearner(l.state.Desc, learner))
 	// A stranded leader's entry would wait in its log, and might give a vote to a newcomer that had gone by then.
-	case l.followers.caughtUp(f) && !l.Stranded():
+	case l.followers.caughtUp(f) && !l.Stranded() && !l.wouldSpoilSeal(now, learner):
 		l.proposeMembership(enterJoint(l.state.Desc, learner))
 	}
 }

@@ -52,6 +52,8 @@ func AskForSeal(r *Replica) (asked bool) {
 		return false
 	}
 	r.seals.offered = nil // if there was one, its holder is being moved
+	// A change of voters soon ends, and then the newcomer can hold one.
+	asked = r.state != nil && r.election.leader != 0 && memberAs(r.state.Desc, wire.Member_INCOMING) != nil
 	for m := range r.Contacts {
 		if r.alive(m) && r.steadyWith(m.Replica, r.state.GetApplied()) {
 			request := &wire.SealRequest{Generation: r.state.Desc.Generation}
@@ -165,6 +167,15 @@ func (c *core) sealIntact(now time.Duration, a asker) bool {
 		mayBeCommitted = c.commit
 	}
 	return c.steadyWith(a.Replica, mayBeCommitted)
+}
+
+// wouldSpoilSeal reports whether giving a learner a running voter's place would spoil a seal that the group is about to need, since another voter is down.
+func (c *core) wouldSpoilSeal(now time.Duration, learner *wire.Member) bool {
+	desc := c.state.Desc
+	return slices.ContainsFunc(c.seals.held, func(held heldSeal) bool {
+		otherDown := func(m *wire.Member) bool { return m.Votes() && m.Address != held.address && !c.alive(m) }
+		return held.heir == 0 && now < held.lapses && c.alive(desc.Member(learner.Replaces)) && slices.ContainsFunc(desc.Members, otherDown)
+	})
 }
 
 // steadyWith reports whether this replica and another are plain voters of a partition that

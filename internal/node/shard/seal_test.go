@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/node/store/memory"
 	"heatsink/internal/rpc/wire"
 )
@@ -243,15 +242,26 @@ func TestAReplicaWithASplitInItsLogWritesNoSeal(t *testing.T) {
 
 // Control takes 3 s to learn of a death, and may order a move meanwhile.
 func TestASealedNodeCountsThoughARunningVoterWasOrderedToMoveBesideADeadOne(t *testing.T) {
-	if knownbug.Fails(t, "H44", `no node would serve hash 1`) {
-		return
-	}
 	st := sealStage(t, "a")
 	st.kill("c")
 	st.run(time.Second)
 	gatherSeal(st)
 	st.order(1, st.moveOp("a", "d"))
 	st.run(time.Second)
+	st.restart("b", haltSealed(st))
+	st.wantCount(1, 1)
+}
+
+func TestANodeThatStopsForARebootWaitsForAChangeOfVotersToEnd(t *testing.T) {
+	st := sealStage(t, "a")
+	st.order(1, st.moveOp("a", "d"))
+	st.runUntil(time.Second, func() bool { return st.holder("b", 1).applied().MemberOn(st.actors["d"].self.Store).Votes() })
+	st.kill("c")
+	b := st.actors["b"]
+	st.runUntil(time.Second, func() bool { return !b.shard.host.Peer("c").Alive })
+	for end := st.now + time.Second; st.now < end && b.shard.AskForSeals() > 0; { // as the node does
+		st.run(25 * time.Millisecond)
+	}
 	st.restart("b", haltSealed(st))
 	st.wantCount(1, 1)
 }
