@@ -51,7 +51,7 @@ func (gs *globalIndexes) apply(update *wire.TableUpdate, meta *wire.Table) error
 		case g.Stage == wire.GlobalIndex_DROPPING || !g.Billing.EqualVT(resize.Was):
 			return status.Errorf(codes.FailedPrecondition, "Attempt to change a resource which is still in use: another call has just changed or deleted index %s. This call had no effect", resize.Name)
 		default:
-			g.Billing = gs.policy.noLower(g.Billing, resize.Billing)
+			g.Billing = gs.policy.noLowerIndex(g.Billing, resize.Billing, meta.Billing)
 		}
 	}
 	prepared := &wire.Table{GlobalIndexes: update.GlobalIndexes.GetPrepare()}

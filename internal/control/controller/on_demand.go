@@ -18,3 +18,15 @@ func (p Policy) noLower(old, next *wire.Billing) *wire.Billing {
 	kept.ReadUnits, kept.WriteUnits = keep(old.GetReadUnits(), next.ReadUnits), keep(old.GetWriteUnits(), next.WriteUnits)
 	return kept
 }
+
+// noLowerIndex is noLower for a global index. Without a limit that has its table's budget, so it needs none to keep so much.
+func (p Policy) noLowerIndex(old, next, table *wire.Billing) *wire.Billing {
+	beyond := new(wire.Billing)
+	if old.GetReadUnits() > table.GetReadUnits() {
+		beyond.ReadUnits = old.ReadUnits
+	}
+	if old.GetWriteUnits() > table.GetWriteUnits() {
+		beyond.WriteUnits = old.WriteUnits
+	}
+	return p.noLower(beyond, next)
+}

@@ -277,8 +277,10 @@ func (p *pager) take(result *wire.ReadResult) (err error) {
 	for _, it := range result.Items[taken:] {
 		p.bytes -= uint32(p.page.Source.Priced(it))
 	}
-	// Like DynamoDB, a page that stops at its Limit or its size doesn't say whether more follows.
-	if p.full() || result.Stop == wire.ReadResult_FULL {
+	// Like DynamoDB, a page that stops at its Limit or its size doesn't say whether more follows, unless nothing could.
+	if taken > 0 && taken == len(result.Items) && p.cursor.EndsAt(result.LastKey) {
+		p.state = pageLast
+	} else if p.full() || result.Stop == wire.ReadResult_FULL {
 		p.state = pageFull
 	} else if result.Stop == wire.ReadResult_END {
 		p.state = pageLast

@@ -214,6 +214,15 @@ func (c *Cursor) Payment(units uint32) *wire.Request {
 	return &wire.Request{Kind: c.page.kind, Hash: c.Hash, Key: c.partition, Units: units, PageStep: wire.PageStep_PAYMENT}
 }
 
+// EndsAt reports whether a Query's key condition allows no key after this one. In an index, items can share a key.
+func (c *Cursor) EndsAt(key item.Key) bool {
+	if c.page.kind != wire.Request_QUERY || c.page.IndexName != "" {
+		return false
+	}
+	rest := c.keys.After(key, c.page.reverse)
+	return !c.page.Source.table.HasSort() || string(rest.Start) >= string(rest.End)
+}
+
 // Advance moves past what a request read.
 func (c *Cursor) Advance(result *wire.ReadResult) {
 	switch {
