@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"heatsink/internal/data/keyspace"
+	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -163,6 +164,9 @@ func (b *Backups) Create(call uint64, by, table string, backup *wire.Backup) (*w
 	backup.HasRequestIds = true
 	if restore := backup.Table.Restore; restore != nil {
 		restore.AllSettings = false // which has done its work, and would make the previous release refuse the backup
+		if b.earlier.date()-backup.Table.CreatedMs > latecopy.Life.Milliseconds() {
+			restore.FormerNames = nil // likewise
+		}
 	}
 	backup.Table.GlobalIndexes = slices.DeleteFunc(backup.Table.GlobalIndexes, func(g *wire.GlobalIndex) bool { return g.Stage == wire.GlobalIndex_DROPPING })
 	b.save(&wire.BackupJob{Id: call, Backup: backup, By: by})
