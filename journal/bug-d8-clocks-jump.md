@@ -60,7 +60,7 @@ The date that expires items is never later than that, so one node or router that
 The votes may move the remembered date on by less than 5 s at a time. It is made of messages that took time to arrive, and would otherwise stay late for good by the slowest start that the cluster ever had.
 
 **The cost.** A rolling restart was how an operator said that a new time is right, and a test required that. Nothing tells it from a rolling restart under a wrong time, and an item may be late but never early.
-So it now takes a stop of all processes at once (`TestClocksThatAllStartedBehindAreBelievedOnceAllHaveStoppedTogether`). Reports and routers' calls carry one more date.
+So it now takes a stop of all processes at once. Reports and routers' calls carry one more date.
 
 **A stop of every process**, with the clocks ahead, still deleted items early, though the machines had stayed up and their monotonic clocks knew better. It had been left so that operators had a way to say that a time is right.
 But a restart for another reason, or a crash of everything on one machine, says no such thing. Each node now leaves the date, with the kernel's monotonic time, in a mark that is believed only until the next reboot.
@@ -72,7 +72,7 @@ Time asleep is not counted (reasoned). The kernel may take it from the machine's
 ## What no fix can reach
 
 Take two clusters whose machines are all switched off at noon. One is switched on a minute later with its clocks a month ahead, and the other a month later with its clocks right. Their disks, clocks and messages are the same,
-so they do the same. Either the first deletes early, or the second is a month late, and so is every cluster by the sum of all its outages. We believe the clocks after a reboot of everything.
+so they do the same. Either the first deletes early, or the second is a month late, and so is every cluster by the sum of all its outages. We first believed the clocks after a reboot of everything. [K7](bug-k7-items-expire-early-if-most-machines.md) reversed that choice, and moved the date from its mark to the disk.
 
 A step of under 5 s, followed by restarts, is believed too, since it looks like a delayed message.
 

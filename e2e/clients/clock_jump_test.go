@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 	. "heatsink/internal/lab/e2etest"
 	"heatsink/internal/lab/workload"
@@ -97,16 +98,22 @@ func TestNodesThatRestartWithWrongClocksDeleteOnlyWhatIsDue(t *testing.T) {
 // Every clock is a month ahead, and every process is restarted in turn. So none saw the jump, and each has the date only from the others.
 func TestARollingRestartWithWrongClocksDeletesOnlyWhatIsDue(t *testing.T) {
 	t.Parallel()
-	restartWithClocksAhead(t, func(all []*cluster.Member) iter.Seq[[]*cluster.Member] { return slices.Chunk(all, 1) })
+	restartWithClocksAhead(t, false, func(all []*cluster.Member) iter.Seq[[]*cluster.Member] { return slices.Chunk(all, 1) })
 }
 
 // No process lives through it, but the machines do.
 func TestAStopOfEveryProcessWithWrongClocksDeletesOnlyWhatIsDue(t *testing.T) {
 	t.Parallel()
-	restartWithClocksAhead(t, func(all []*cluster.Member) iter.Seq[[]*cluster.Member] { return slices.Chunk(all, len(all)) })
+	restartWithClocksAhead(t, false, func(all []*cluster.Member) iter.Seq[[]*cluster.Member] { return slices.Chunk(all, len(all)) })
 }
 
-func restartWithClocksAhead(t *testing.T, groups func(all []*cluster.Member) iter.Seq[[]*cluster.Member]) {
+// The machines' memories are lost too, as when dev is stopped.
+func TestALossOfEveryMarkWithWrongClocksDeletesOnlyWhatIsDue(t *testing.T) {
+	t.Parallel()
+	restartWithClocksAhead(t, true, func(all []*cluster.Member) iter.Seq[[]*cluster.Member] { return slices.Chunk(all, len(all)) })
+}
+
+func restartWithClocksAhead(t *testing.T, loseMarks bool, groups func(all []*cluster.Member) iter.Seq[[]*cluster.Member]) {
 	const day = 24 * time.Hour
 	rig, traps := startWithClocks(t)
 	ms, ctx := rig.Machines, Patiently(t)
@@ -135,6 +142,9 @@ func restartWithClocksAhead(t *testing.T, groups func(all []*cluster.Member) ite
 		ms.Down(group...)
 		for _, m := range group {
 			traps[m].SetClock(30 * day)
+			if loseMarks {
+				Check(t, m.LoseMark())
+			}
 		}
 		Check(t, errors.Join(ms.Up(group...), ms.AwaitReady(ctx, group...)))
 	}
@@ -145,4 +155,16 @@ func restartWithClocksAhead(t *testing.T, groups func(all []*cluster.Member) ite
 	if awaitExpiry(); !exists("lasting") {
 		t.Error("an acknowledged item with a week to live is gone")
 	}
+}
+
+func TestOnlyADateThatTheClusterSharesIsTrusted(t *testing.T) {
+	t.Parallel()
+	rig, _ := startWithClocks(t)
+	trust := func(ahead time.Duration) error {
+		return rig.Operator.Insist(Patiently(t), client.Operator+"TrustClocks", map[string]int64{"Date": time.Now().Add(ahead).Unix()}, nil)
+	}
+	if err := trust(time.Hour); !client.IsType(err, "ValidationException") {
+		t.Errorf("a date that is an hour ahead got %v", err)
+	}
+	Check(t, trust(0))
 }

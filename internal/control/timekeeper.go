@@ -1,8 +1,14 @@
 package control
 
 import (
+	"context"
+	"errors"
 	"strconv"
 	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/clock"
@@ -22,6 +28,7 @@ func (k *timekeeper) hearNode(report *wire.NodeReport, nodes int, ack *wire.Node
 	now := clock.Now()
 	k.poll.Voters, k.tally.Nodes = nodes, nodes
 	k.poll.Vote(now, report.Node.Address, report.WallMs)
+	k.tally.RemembersBeforeReboot(report.BeforeRebootMs)
 	k.tally.NodeVotes(now, report.Node.Address, report.SteadyMs)
 	k.tally.Remembers(now, report.Node.Address, report.RememberedMs)
 	ack.ClusterMs, ack.AgreedMs = k.poll.Result(now), k.tally.Agreed(now)
@@ -49,4 +56,24 @@ func (k *timekeeper) date() int64 {
 	defer k.mu.Unlock()
 	now := clock.Now()
 	return k.poll.Date(now, k.tally.Agreed(now))
+}
+
+// TrustClocks needs no record: a date that has passed is as true in a late copy of the call.
+func (s *service) TrustClocks(ctx context.Context, date *wire.TrustedDate) (*wire.Empty, error) {
+	if _, err := s.elected(ctx); err != nil {
+		return nil, err
+	}
+	switch err := s.time.trust(time.Unix(date.UnixSeconds, 0)); {
+	case errors.Is(err, clock.ErrTooFewVotes):
+		return nil, keepCaller(ctx, status.Error(codes.Unavailable, err.Error()))
+	case err != nil:
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	return &wire.Empty{}, nil
+}
+
+func (k *timekeeper) trust(date time.Time) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.tally.Trust(clock.Now(), date)
 }

@@ -135,11 +135,11 @@ func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAc
 	defer cancel()
 	asked := clock.Now()
 	report.WallMs, report.SteadyMs, report.RememberedMs = asked.Wall.UnixMilli(), n.steady.Vote(asked), n.remembered.Ms(asked)
+	report.BeforeRebootMs = n.remembered.BeforeRebootMs()
 	ack, err := control.Report(ctx, report)
 	now := clock.Now()
 	n.date.Hear(asked, now, ack.GetClusterMs(), ack.GetAgreedMs())
-	n.remembered.Hear(now, ack.GetAgreedMs())
-	n.dateMark.Set(n.remembered.Save(clock.Now(), clock.Uptime()))
+	n.remembered.hear(now, ack.GetAgreedMs())
 	n.steady.Hear(now, ack.GetRoutersReachedMs())
 	n.passed.Hear(now, n.date.Read(now), ack.GetNodesReachedMs(), ack.GetRoutersReachedMs())
 	return ack, err

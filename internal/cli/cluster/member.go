@@ -118,7 +118,7 @@ func (m *Member) LoseMark() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(os.RemoveAll(mark.Config{}.Path(id, m.Address)), os.RemoveAll(mark.Config{}.DatePath(id, m.Address)))
+	return os.RemoveAll(mark.Config{}.Path(id, m.Address))
 }
 
 // Pause freezes the member, and waits for that to take effect. Its connections stay open.

@@ -35,6 +35,7 @@ type Commands struct {
 	Merge       Merge       `cmd:"" help:"Merge a partition into the one before it."`
 	Move        Move        `cmd:"" help:"Move one replica of a partition to another node."`
 	RebuildMap  RebuildMap  `cmd:"" help:"Replace the catalog's map of a table with what its nodes say."`
+	TrustClocks TrustClocks `cmd:"" help:"Vouch for the date, so that items no longer expire late after every machine has rebooted."`
 	Drain       Drain       `cmd:"" help:"Move everything off a node."`
 	Undrain     Undrain     `cmd:"" help:"Let a drained node hold replicas again."`
 	Remove      Remove      `cmd:"" help:"Forget a node that is empty and stopped, or a router that has died."`

@@ -30,6 +30,7 @@ func (o operatorCalls) addTo(s *Server) {
 	Handle(s, Operation{heatsink + "MergePartitions", Admin, true}, o.mergePartitions)
 	Handle(s, Operation{heatsink + "MovePartition", Cluster, true}, o.movePartition)
 	Handle(s, Operation{heatsink + "RebuildMap", Cluster, true}, o.rebuildMap)
+	Handle(s, Operation{heatsink + "TrustClocks", Cluster, true}, o.trustClocks)
 	for name, action := range map[string]wire.NodeChange_Action{
 		"DrainNode": wire.NodeChange_DRAIN, "UndrainNode": wire.NodeChange_UNDRAIN,
 		"RemoveNode": wire.NodeChange_REMOVE, "DeclareNodeLost": wire.NodeChange_DECLARE_LOST,
@@ -198,6 +199,11 @@ func (o operatorCalls) movePartition(ctx context.Context, scope Scope, in *struc
 		return nil, item.Invalidf("PartitionId: %v", err)
 	}
 	_, err = o.Control().MovePartition(ctx, &wire.PartitionMove{Table: scope.Table, Partition: id, From: in.From, To: in.To})
+	return Object{}, err
+}
+
+func (o operatorCalls) trustClocks(ctx context.Context, _ Scope, in *struct{ Date int64 }) (any, error) {
+	_, err := o.Control().TrustClocks(ctx, &wire.TrustedDate{UnixSeconds: in.Date})
 	return Object{}, err
 }
 

@@ -186,7 +186,7 @@ func (x Backup_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Backup_Status.Descriptor instead.
 func (Backup_Status) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27, 0}
+	return file_control_proto_rawDescGZIP(), []int{28, 0}
 }
 
 type Restore_Stage int32
@@ -235,7 +235,7 @@ func (x Restore_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Restore_Stage.Descriptor instead.
 func (Restore_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31, 0}
+	return file_control_proto_rawDescGZIP(), []int{32, 0}
 }
 
 type NodeChange_Action int32
@@ -287,7 +287,7 @@ func (x NodeChange_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeChange_Action.Descriptor instead.
 func (NodeChange_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38, 0}
+	return file_control_proto_rawDescGZIP(), []int{39, 0}
 }
 
 // An Origin goes in the metadata of a call that a router makes for a client. By it control makes each change at most once.
@@ -2051,6 +2051,50 @@ func (x *PartitionList) GetPartitions() []*PartitionStatus {
 	return nil
 }
 
+type TrustedDate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UnixSeconds   int64                  `protobuf:"varint,1,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrustedDate) Reset() {
+	*x = TrustedDate{}
+	mi := &file_control_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrustedDate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrustedDate) ProtoMessage() {}
+
+func (x *TrustedDate) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrustedDate.ProtoReflect.Descriptor instead.
+func (*TrustedDate) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *TrustedDate) GetUnixSeconds() int64 {
+	if x != nil {
+		return x.UnixSeconds
+	}
+	return 0
+}
+
 type WatchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cursor        uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`                                  // from the last Changes; zero at first
@@ -2066,7 +2110,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2078,7 +2122,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2091,7 +2135,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WatchRequest) GetCursor() uint64 {
@@ -2166,7 +2210,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2222,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2235,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Changes) GetCursor() uint64 {
@@ -2285,7 +2329,7 @@ type TableChange struct {
 
 func (x *TableChange) Reset() {
 	*x = TableChange{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2297,7 +2341,7 @@ func (x *TableChange) String() string {
 func (*TableChange) ProtoMessage() {}
 
 func (x *TableChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2310,7 +2354,7 @@ func (x *TableChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableChange.ProtoReflect.Descriptor instead.
 func (*TableChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TableChange) GetName() string {
@@ -2366,7 +2410,7 @@ type NewBackup struct {
 
 func (x *NewBackup) Reset() {
 	*x = NewBackup{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2378,7 +2422,7 @@ func (x *NewBackup) String() string {
 func (*NewBackup) ProtoMessage() {}
 
 func (x *NewBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2391,7 +2435,7 @@ func (x *NewBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewBackup.ProtoReflect.Descriptor instead.
 func (*NewBackup) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NewBackup) GetTable() string {
@@ -2425,7 +2469,7 @@ type BackupName struct {
 
 func (x *BackupName) Reset() {
 	*x = BackupName{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2481,7 @@ func (x *BackupName) String() string {
 func (*BackupName) ProtoMessage() {}
 
 func (x *BackupName) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2494,7 @@ func (x *BackupName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupName.ProtoReflect.Descriptor instead.
 func (*BackupName) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BackupName) GetTable() string {
@@ -2479,7 +2523,7 @@ type BackupDeletion struct {
 
 func (x *BackupDeletion) Reset() {
 	*x = BackupDeletion{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +2535,7 @@ func (x *BackupDeletion) String() string {
 func (*BackupDeletion) ProtoMessage() {}
 
 func (x *BackupDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +2548,7 @@ func (x *BackupDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupDeletion.ProtoReflect.Descriptor instead.
 func (*BackupDeletion) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BackupDeletion) GetTable() string {
@@ -2547,7 +2591,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2559,7 +2603,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2572,7 +2616,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Backup) GetId() string {
@@ -2659,7 +2703,7 @@ type ListBackupsRequest struct {
 
 func (x *ListBackupsRequest) Reset() {
 	*x = ListBackupsRequest{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2671,7 +2715,7 @@ func (x *ListBackupsRequest) String() string {
 func (*ListBackupsRequest) ProtoMessage() {}
 
 func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2684,7 +2728,7 @@ func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBackupsRequest.ProtoReflect.Descriptor instead.
 func (*ListBackupsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListBackupsRequest) GetTable() string {
@@ -2739,7 +2783,7 @@ type BackupList struct {
 
 func (x *BackupList) Reset() {
 	*x = BackupList{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2751,7 +2795,7 @@ func (x *BackupList) String() string {
 func (*BackupList) ProtoMessage() {}
 
 func (x *BackupList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2764,7 +2808,7 @@ func (x *BackupList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupList.ProtoReflect.Descriptor instead.
 func (*BackupList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BackupList) GetBackups() []*Backup {
@@ -2797,7 +2841,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +2853,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +2866,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RestoreRequest) GetBackup() *BackupName {
@@ -2897,7 +2941,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2909,7 +2953,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2922,7 +2966,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Restore) GetStage() Restore_Stage {
@@ -2998,7 +3042,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +3054,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3067,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AccessKey) GetId() string {
@@ -3101,7 +3145,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3113,7 +3157,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3126,7 +3170,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Usage) GetTables() uint64 {
@@ -3159,7 +3203,7 @@ type AccessKeyId struct {
 
 func (x *AccessKeyId) Reset() {
 	*x = AccessKeyId{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3171,7 +3215,7 @@ func (x *AccessKeyId) String() string {
 func (*AccessKeyId) ProtoMessage() {}
 
 func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3184,7 +3228,7 @@ func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyId.ProtoReflect.Descriptor instead.
 func (*AccessKeyId) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AccessKeyId) GetId() string {
@@ -3204,7 +3248,7 @@ type AccessKeyList struct {
 
 func (x *AccessKeyList) Reset() {
 	*x = AccessKeyList{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3216,7 +3260,7 @@ func (x *AccessKeyList) String() string {
 func (*AccessKeyList) ProtoMessage() {}
 
 func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3229,7 +3273,7 @@ func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyList.ProtoReflect.Descriptor instead.
 func (*AccessKeyList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AccessKeyList) GetKeys() []*AccessKey {
@@ -3276,7 +3320,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3288,7 +3332,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3301,7 +3345,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ClusterStatus) GetPartitionsAstray() uint32 {
@@ -3481,7 +3525,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3493,7 +3537,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3506,7 +3550,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *NodeStatus) GetNode() *Identity {
@@ -3624,7 +3668,7 @@ type NodeChange struct {
 
 func (x *NodeChange) Reset() {
 	*x = NodeChange{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3636,7 +3680,7 @@ func (x *NodeChange) String() string {
 func (*NodeChange) ProtoMessage() {}
 
 func (x *NodeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3649,7 +3693,7 @@ func (x *NodeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeChange.ProtoReflect.Descriptor instead.
 func (*NodeChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *NodeChange) GetAddress() string {
@@ -3678,7 +3722,7 @@ type PartitionMove struct {
 
 func (x *PartitionMove) Reset() {
 	*x = PartitionMove{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3690,7 +3734,7 @@ func (x *PartitionMove) String() string {
 func (*PartitionMove) ProtoMessage() {}
 
 func (x *PartitionMove) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3703,7 +3747,7 @@ func (x *PartitionMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionMove.ProtoReflect.Descriptor instead.
 func (*PartitionMove) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PartitionMove) GetTable() string {
@@ -3745,7 +3789,7 @@ type PartitionBoundary struct {
 
 func (x *PartitionBoundary) Reset() {
 	*x = PartitionBoundary{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3757,7 +3801,7 @@ func (x *PartitionBoundary) String() string {
 func (*PartitionBoundary) ProtoMessage() {}
 
 func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3770,7 +3814,7 @@ func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionBoundary.ProtoReflect.Descriptor instead.
 func (*PartitionBoundary) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PartitionBoundary) GetTable() string {
@@ -3804,7 +3848,7 @@ type SplitCall struct {
 
 func (x *SplitCall) Reset() {
 	*x = SplitCall{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3816,7 +3860,7 @@ func (x *SplitCall) String() string {
 func (*SplitCall) ProtoMessage() {}
 
 func (x *SplitCall) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3829,7 +3873,7 @@ func (x *SplitCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCall.ProtoReflect.Descriptor instead.
 func (*SplitCall) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SplitCall) GetTable() string {
@@ -3856,7 +3900,7 @@ type RelayedCall struct {
 
 func (x *RelayedCall) Reset() {
 	*x = RelayedCall{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3868,7 +3912,7 @@ func (x *RelayedCall) String() string {
 func (*RelayedCall) ProtoMessage() {}
 
 func (x *RelayedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3881,7 +3925,7 @@ func (x *RelayedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedCall.ProtoReflect.Descriptor instead.
 func (*RelayedCall) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RelayedCall) GetMethod() string {
@@ -3907,7 +3951,7 @@ type RelayedAnswer struct {
 
 func (x *RelayedAnswer) Reset() {
 	*x = RelayedAnswer{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3919,7 +3963,7 @@ func (x *RelayedAnswer) String() string {
 func (*RelayedAnswer) ProtoMessage() {}
 
 func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3932,7 +3976,7 @@ func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedAnswer.ProtoReflect.Descriptor instead.
 func (*RelayedAnswer) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RelayedAnswer) GetResponse() []byte {
@@ -4143,7 +4187,9 @@ const file_control_proto_rawDesc = "" +
 	"\rPartitionList\x12<\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1c.heatsink.v1.PartitionStatusR\n" +
-	"partitions\"\xdc\x01\n" +
+	"partitions\"0\n" +
+	"\vTrustedDate\x12!\n" +
+	"\funix_seconds\x18\x01 \x01(\x03R\vunixSeconds\"\xdc\x01\n" +
 	"\fWatchRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x1d\n" +
 	"\n" +
@@ -4330,7 +4376,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\"+\n" +
 	"\rRelayedAnswer\x12\x1a\n" +
-	"\bresponse\x18\x01 \x01(\fR\bresponse2\xcd\x10\n" +
+	"\bresponse\x18\x01 \x01(\fR\bresponse2\x8a\x11\n" +
 	"\aControl\x12=\n" +
 	"\x06Report\x12\x17.heatsink.v1.NodeReport\x1a\x1a.heatsink.v1.NodeReportAck\x12D\n" +
 	"\fReportMember\x12\x19.heatsink.v1.MemberReport\x1a\x19.heatsink.v1.ClusterLevel\x129\n" +
@@ -4362,7 +4408,8 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"ChangeNode\x12\x17.heatsink.v1.NodeChange\x1a\x17.heatsink.v1.NodeStatus\x12?\n" +
 	"\rMovePartition\x12\x1a.heatsink.v1.PartitionMove\x1a\x12.heatsink.v1.Empty\x12E\n" +
-	"\x0fMergePartitions\x12\x1e.heatsink.v1.PartitionBoundary\x1a\x12.heatsink.v1.Empty\x128\n" +
+	"\x0fMergePartitions\x12\x1e.heatsink.v1.PartitionBoundary\x1a\x12.heatsink.v1.Empty\x12;\n" +
+	"\vTrustClocks\x12\x18.heatsink.v1.TrustedDate\x1a\x12.heatsink.v1.Empty\x128\n" +
 	"\n" +
 	"RebuildMap\x12\x16.heatsink.v1.TableName\x1a\x12.heatsink.v1.Table\x12B\n" +
 	"\fReserveSplit\x12\x1e.heatsink.v1.PartitionBoundary\x1a\x12.heatsink.v1.Empty\x129\n" +
@@ -4383,7 +4430,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_control_proto_goTypes = []any{
 	(Table_Status)(0),          // 0: heatsink.v1.Table.Status
 	(GlobalIndex_Stage)(0),     // 1: heatsink.v1.GlobalIndex.Stage
@@ -4411,197 +4458,200 @@ var file_control_proto_goTypes = []any{
 	(*TableRoutes)(nil),        // 23: heatsink.v1.TableRoutes
 	(*EarlierWrites)(nil),      // 24: heatsink.v1.EarlierWrites
 	(*PartitionList)(nil),      // 25: heatsink.v1.PartitionList
-	(*WatchRequest)(nil),       // 26: heatsink.v1.WatchRequest
-	(*Changes)(nil),            // 27: heatsink.v1.Changes
-	(*TableChange)(nil),        // 28: heatsink.v1.TableChange
-	(*NewBackup)(nil),          // 29: heatsink.v1.NewBackup
-	(*BackupName)(nil),         // 30: heatsink.v1.BackupName
-	(*BackupDeletion)(nil),     // 31: heatsink.v1.BackupDeletion
-	(*Backup)(nil),             // 32: heatsink.v1.Backup
-	(*ListBackupsRequest)(nil), // 33: heatsink.v1.ListBackupsRequest
-	(*BackupList)(nil),         // 34: heatsink.v1.BackupList
-	(*RestoreRequest)(nil),     // 35: heatsink.v1.RestoreRequest
-	(*Restore)(nil),            // 36: heatsink.v1.Restore
-	(*AccessKey)(nil),          // 37: heatsink.v1.AccessKey
-	(*Usage)(nil),              // 38: heatsink.v1.Usage
-	(*AccessKeyId)(nil),        // 39: heatsink.v1.AccessKeyId
-	(*AccessKeyList)(nil),      // 40: heatsink.v1.AccessKeyList
-	(*ClusterStatus)(nil),      // 41: heatsink.v1.ClusterStatus
-	(*NodeStatus)(nil),         // 42: heatsink.v1.NodeStatus
-	(*NodeChange)(nil),         // 43: heatsink.v1.NodeChange
-	(*PartitionMove)(nil),      // 44: heatsink.v1.PartitionMove
-	(*PartitionBoundary)(nil),  // 45: heatsink.v1.PartitionBoundary
-	(*SplitCall)(nil),          // 46: heatsink.v1.SplitCall
-	(*RelayedCall)(nil),        // 47: heatsink.v1.RelayedCall
-	(*RelayedAnswer)(nil),      // 48: heatsink.v1.RelayedAnswer
-	nil,                        // 49: heatsink.v1.Table.TagsEntry
-	nil,                        // 50: heatsink.v1.TableUpdate.SetTagsEntry
-	(*KeyAttribute)(nil),       // 51: heatsink.v1.KeyAttribute
-	(*Index)(nil),              // 52: heatsink.v1.Index
-	(*Preparation)(nil),        // 53: heatsink.v1.Preparation
-	(*IndexCount)(nil),         // 54: heatsink.v1.IndexCount
-	(*TableTraffic)(nil),       // 55: heatsink.v1.TableTraffic
-	(*Route)(nil),              // 56: heatsink.v1.Route
-	(*DateRange)(nil),          // 57: heatsink.v1.DateRange
-	(*PartitionStatus)(nil),    // 58: heatsink.v1.PartitionStatus
-	(*BackupFile)(nil),         // 59: heatsink.v1.BackupFile
-	(*IndexChoice)(nil),        // 60: heatsink.v1.IndexChoice
-	(*Revocations)(nil),        // 61: heatsink.v1.Revocations
-	(*Process)(nil),            // 62: heatsink.v1.Process
-	(*Traffic)(nil),            // 63: heatsink.v1.Traffic
-	(*Identity)(nil),           // 64: heatsink.v1.Identity
-	(*NodeReport)(nil),         // 65: heatsink.v1.NodeReport
-	(*MemberReport)(nil),       // 66: heatsink.v1.MemberReport
-	(*Empty)(nil),              // 67: heatsink.v1.Empty
-	(*BackupSetRequest)(nil),   // 68: heatsink.v1.BackupSetRequest
-	(*HistoryRequest)(nil),     // 69: heatsink.v1.HistoryRequest
-	(*UpgradeRequest)(nil),     // 70: heatsink.v1.UpgradeRequest
-	(*NodeReportAck)(nil),      // 71: heatsink.v1.NodeReportAck
-	(*ClusterLevel)(nil),       // 72: heatsink.v1.ClusterLevel
-	(*BackupSet)(nil),          // 73: heatsink.v1.BackupSet
-	(*BackupSetPage)(nil),      // 74: heatsink.v1.BackupSetPage
-	(*BackupSetList)(nil),      // 75: heatsink.v1.BackupSetList
-	(*History)(nil),            // 76: heatsink.v1.History
-	(*UpgradeStatus)(nil),      // 77: heatsink.v1.UpgradeStatus
+	(*TrustedDate)(nil),        // 26: heatsink.v1.TrustedDate
+	(*WatchRequest)(nil),       // 27: heatsink.v1.WatchRequest
+	(*Changes)(nil),            // 28: heatsink.v1.Changes
+	(*TableChange)(nil),        // 29: heatsink.v1.TableChange
+	(*NewBackup)(nil),          // 30: heatsink.v1.NewBackup
+	(*BackupName)(nil),         // 31: heatsink.v1.BackupName
+	(*BackupDeletion)(nil),     // 32: heatsink.v1.BackupDeletion
+	(*Backup)(nil),             // 33: heatsink.v1.Backup
+	(*ListBackupsRequest)(nil), // 34: heatsink.v1.ListBackupsRequest
+	(*BackupList)(nil),         // 35: heatsink.v1.BackupList
+	(*RestoreRequest)(nil),     // 36: heatsink.v1.RestoreRequest
+	(*Restore)(nil),            // 37: heatsink.v1.Restore
+	(*AccessKey)(nil),          // 38: heatsink.v1.AccessKey
+	(*Usage)(nil),              // 39: heatsink.v1.Usage
+	(*AccessKeyId)(nil),        // 40: heatsink.v1.AccessKeyId
+	(*AccessKeyList)(nil),      // 41: heatsink.v1.AccessKeyList
+	(*ClusterStatus)(nil),      // 42: heatsink.v1.ClusterStatus
+	(*NodeStatus)(nil),         // 43: heatsink.v1.NodeStatus
+	(*NodeChange)(nil),         // 44: heatsink.v1.NodeChange
+	(*PartitionMove)(nil),      // 45: heatsink.v1.PartitionMove
+	(*PartitionBoundary)(nil),  // 46: heatsink.v1.PartitionBoundary
+	(*SplitCall)(nil),          // 47: heatsink.v1.SplitCall
+	(*RelayedCall)(nil),        // 48: heatsink.v1.RelayedCall
+	(*RelayedAnswer)(nil),      // 49: heatsink.v1.RelayedAnswer
+	nil,                        // 50: heatsink.v1.Table.TagsEntry
+	nil,                        // 51: heatsink.v1.TableUpdate.SetTagsEntry
+	(*KeyAttribute)(nil),       // 52: heatsink.v1.KeyAttribute
+	(*Index)(nil),              // 53: heatsink.v1.Index
+	(*Preparation)(nil),        // 54: heatsink.v1.Preparation
+	(*IndexCount)(nil),         // 55: heatsink.v1.IndexCount
+	(*TableTraffic)(nil),       // 56: heatsink.v1.TableTraffic
+	(*Route)(nil),              // 57: heatsink.v1.Route
+	(*DateRange)(nil),          // 58: heatsink.v1.DateRange
+	(*PartitionStatus)(nil),    // 59: heatsink.v1.PartitionStatus
+	(*BackupFile)(nil),         // 60: heatsink.v1.BackupFile
+	(*IndexChoice)(nil),        // 61: heatsink.v1.IndexChoice
+	(*Revocations)(nil),        // 62: heatsink.v1.Revocations
+	(*Process)(nil),            // 63: heatsink.v1.Process
+	(*Traffic)(nil),            // 64: heatsink.v1.Traffic
+	(*Identity)(nil),           // 65: heatsink.v1.Identity
+	(*NodeReport)(nil),         // 66: heatsink.v1.NodeReport
+	(*MemberReport)(nil),       // 67: heatsink.v1.MemberReport
+	(*Empty)(nil),              // 68: heatsink.v1.Empty
+	(*BackupSetRequest)(nil),   // 69: heatsink.v1.BackupSetRequest
+	(*HistoryRequest)(nil),     // 70: heatsink.v1.HistoryRequest
+	(*UpgradeRequest)(nil),     // 71: heatsink.v1.UpgradeRequest
+	(*NodeReportAck)(nil),      // 72: heatsink.v1.NodeReportAck
+	(*ClusterLevel)(nil),       // 73: heatsink.v1.ClusterLevel
+	(*BackupSet)(nil),          // 74: heatsink.v1.BackupSet
+	(*BackupSetPage)(nil),      // 75: heatsink.v1.BackupSetPage
+	(*BackupSetList)(nil),      // 76: heatsink.v1.BackupSetList
+	(*History)(nil),            // 77: heatsink.v1.History
+	(*UpgradeStatus)(nil),      // 78: heatsink.v1.UpgradeStatus
 }
 var file_control_proto_depIdxs = []int32{
-	51, // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
-	51, // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
-	16, // 2: heatsink.v1.Table.billing:type_name -> heatsink.v1.Billing
-	49, // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
-	52, // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
-	8,  // 5: heatsink.v1.Table.global_indexes:type_name -> heatsink.v1.GlobalIndex
-	53, // 6: heatsink.v1.Table.preparation:type_name -> heatsink.v1.Preparation
-	0,  // 7: heatsink.v1.Table.status:type_name -> heatsink.v1.Table.Status
-	54, // 8: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
-	36, // 9: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
-	14, // 10: heatsink.v1.Table.spread:type_name -> heatsink.v1.Spread
-	11, // 11: heatsink.v1.Table.index_of:type_name -> heatsink.v1.IndexOf
-	55, // 12: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
-	52, // 13: heatsink.v1.GlobalIndex.definition:type_name -> heatsink.v1.Index
-	16, // 14: heatsink.v1.GlobalIndex.billing:type_name -> heatsink.v1.Billing
-	1,  // 15: heatsink.v1.GlobalIndex.stage:type_name -> heatsink.v1.GlobalIndex.Stage
-	9,  // 16: heatsink.v1.GlobalIndex.state:type_name -> heatsink.v1.IndexState
-	0,  // 17: heatsink.v1.IndexState.status:type_name -> heatsink.v1.Table.Status
-	10, // 18: heatsink.v1.IndexState.lag:type_name -> heatsink.v1.IndexLag
-	51, // 19: heatsink.v1.IndexOf.partition_key:type_name -> heatsink.v1.KeyAttribute
-	51, // 20: heatsink.v1.IndexOf.sort_key:type_name -> heatsink.v1.KeyAttribute
-	52, // 21: heatsink.v1.IndexOf.definition:type_name -> heatsink.v1.Index
-	8,  // 22: heatsink.v1.IndexUpdate.create:type_name -> heatsink.v1.GlobalIndex
-	13, // 23: heatsink.v1.IndexUpdate.resize:type_name -> heatsink.v1.IndexResize
-	8,  // 24: heatsink.v1.IndexUpdate.prepare:type_name -> heatsink.v1.GlobalIndex
-	16, // 25: heatsink.v1.IndexResize.billing:type_name -> heatsink.v1.Billing
-	16, // 26: heatsink.v1.IndexResize.was:type_name -> heatsink.v1.Billing
-	14, // 27: heatsink.v1.Announcement.spread:type_name -> heatsink.v1.Spread
-	16, // 28: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
-	50, // 29: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
-	6,  // 30: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
-	16, // 31: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
-	53, // 32: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
-	12, // 33: heatsink.v1.TableUpdate.global_indexes:type_name -> heatsink.v1.IndexUpdate
-	7,  // 34: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
-	23, // 35: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
-	7,  // 36: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
-	56, // 37: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
-	24, // 38: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
-	57, // 39: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
-	57, // 40: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
-	58, // 41: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
-	28, // 42: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
-	40, // 43: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
-	2,  // 44: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
-	7,  // 45: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
-	59, // 46: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
-	32, // 47: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
-	30, // 48: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
-	16, // 49: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
-	6,  // 50: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
-	60, // 51: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
-	8,  // 52: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
-	3,  // 53: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
-	30, // 54: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
-	32, // 55: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
-	38, // 56: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
-	37, // 57: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	61, // 58: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
-	42, // 59: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	10, // 60: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
-	62, // 61: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	63, // 62: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
-	15, // 63: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
-	64, // 64: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
-	4,  // 65: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	65, // 66: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	66, // 67: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
-	64, // 68: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
-	7,  // 69: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
-	18, // 70: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
-	17, // 71: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
-	17, // 72: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
-	19, // 73: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
-	21, // 74: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	17, // 75: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	26, // 76: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	37, // 77: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	67, // 78: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	39, // 79: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	29, // 80: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	30, // 81: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	33, // 82: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	31, // 83: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	35, // 84: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	68, // 85: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	68, // 86: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	68, // 87: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
-	68, // 88: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	67, // 89: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	69, // 90: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	70, // 91: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
-	43, // 92: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	44, // 93: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	45, // 94: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	17, // 95: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	45, // 96: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	46, // 97: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
-	47, // 98: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	71, // 99: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	72, // 100: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
-	67, // 101: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
-	7,  // 102: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	7,  // 103: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	7,  // 104: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	7,  // 105: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	20, // 106: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	22, // 107: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	25, // 108: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	27, // 109: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	37, // 110: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	40, // 111: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	67, // 112: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	32, // 113: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	32, // 114: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	34, // 115: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	32, // 116: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	7,  // 117: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	73, // 118: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
-	74, // 119: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
-	75, // 120: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
-	73, // 121: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
-	41, // 122: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	76, // 123: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	77, // 124: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
-	42, // 125: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	67, // 126: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	67, // 127: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	7,  // 128: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	67, // 129: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	67, // 130: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
-	48, // 131: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	99, // [99:132] is the sub-list for method output_type
-	66, // [66:99] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	52,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
+	52,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
+	16,  // 2: heatsink.v1.Table.billing:type_name -> heatsink.v1.Billing
+	50,  // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
+	53,  // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
+	8,   // 5: heatsink.v1.Table.global_indexes:type_name -> heatsink.v1.GlobalIndex
+	54,  // 6: heatsink.v1.Table.preparation:type_name -> heatsink.v1.Preparation
+	0,   // 7: heatsink.v1.Table.status:type_name -> heatsink.v1.Table.Status
+	55,  // 8: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
+	37,  // 9: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
+	14,  // 10: heatsink.v1.Table.spread:type_name -> heatsink.v1.Spread
+	11,  // 11: heatsink.v1.Table.index_of:type_name -> heatsink.v1.IndexOf
+	56,  // 12: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
+	53,  // 13: heatsink.v1.GlobalIndex.definition:type_name -> heatsink.v1.Index
+	16,  // 14: heatsink.v1.GlobalIndex.billing:type_name -> heatsink.v1.Billing
+	1,   // 15: heatsink.v1.GlobalIndex.stage:type_name -> heatsink.v1.GlobalIndex.Stage
+	9,   // 16: heatsink.v1.GlobalIndex.state:type_name -> heatsink.v1.IndexState
+	0,   // 17: heatsink.v1.IndexState.status:type_name -> heatsink.v1.Table.Status
+	10,  // 18: heatsink.v1.IndexState.lag:type_name -> heatsink.v1.IndexLag
+	52,  // 19: heatsink.v1.IndexOf.partition_key:type_name -> heatsink.v1.KeyAttribute
+	52,  // 20: heatsink.v1.IndexOf.sort_key:type_name -> heatsink.v1.KeyAttribute
+	53,  // 21: heatsink.v1.IndexOf.definition:type_name -> heatsink.v1.Index
+	8,   // 22: heatsink.v1.IndexUpdate.create:type_name -> heatsink.v1.GlobalIndex
+	13,  // 23: heatsink.v1.IndexUpdate.resize:type_name -> heatsink.v1.IndexResize
+	8,   // 24: heatsink.v1.IndexUpdate.prepare:type_name -> heatsink.v1.GlobalIndex
+	16,  // 25: heatsink.v1.IndexResize.billing:type_name -> heatsink.v1.Billing
+	16,  // 26: heatsink.v1.IndexResize.was:type_name -> heatsink.v1.Billing
+	14,  // 27: heatsink.v1.Announcement.spread:type_name -> heatsink.v1.Spread
+	16,  // 28: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
+	51,  // 29: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
+	6,   // 30: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
+	16,  // 31: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
+	54,  // 32: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
+	12,  // 33: heatsink.v1.TableUpdate.global_indexes:type_name -> heatsink.v1.IndexUpdate
+	7,   // 34: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
+	23,  // 35: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
+	7,   // 36: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
+	57,  // 37: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
+	24,  // 38: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
+	58,  // 39: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
+	58,  // 40: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
+	59,  // 41: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
+	29,  // 42: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
+	41,  // 43: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
+	2,   // 44: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
+	7,   // 45: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
+	60,  // 46: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
+	33,  // 47: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
+	31,  // 48: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
+	16,  // 49: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
+	6,   // 50: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
+	61,  // 51: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
+	8,   // 52: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
+	3,   // 53: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
+	31,  // 54: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
+	33,  // 55: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
+	39,  // 56: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
+	38,  // 57: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
+	62,  // 58: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
+	43,  // 59: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	10,  // 60: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
+	63,  // 61: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	64,  // 62: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	15,  // 63: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
+	65,  // 64: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	4,   // 65: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
+	66,  // 66: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	67,  // 67: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	65,  // 68: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
+	7,   // 69: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
+	18,  // 70: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
+	17,  // 71: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
+	17,  // 72: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
+	19,  // 73: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
+	21,  // 74: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
+	17,  // 75: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	27,  // 76: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	38,  // 77: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	68,  // 78: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	40,  // 79: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	30,  // 80: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	31,  // 81: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	34,  // 82: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	32,  // 83: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	36,  // 84: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	69,  // 85: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	69,  // 86: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	69,  // 87: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
+	69,  // 88: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	68,  // 89: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	70,  // 90: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	71,  // 91: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
+	44,  // 92: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	45,  // 93: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	46,  // 94: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	26,  // 95: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
+	17,  // 96: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	46,  // 97: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	47,  // 98: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
+	48,  // 99: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	72,  // 100: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	73,  // 101: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
+	68,  // 102: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
+	7,   // 103: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	7,   // 104: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	7,   // 105: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	7,   // 106: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	20,  // 107: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	22,  // 108: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	25,  // 109: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	28,  // 110: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	38,  // 111: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	41,  // 112: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	68,  // 113: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	33,  // 114: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	33,  // 115: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	35,  // 116: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	33,  // 117: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	7,   // 118: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	74,  // 119: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
+	75,  // 120: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
+	76,  // 121: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
+	74,  // 122: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
+	42,  // 123: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	77,  // 124: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	78,  // 125: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
+	43,  // 126: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	68,  // 127: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	68,  // 128: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	68,  // 129: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
+	7,   // 130: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	68,  // 131: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	68,  // 132: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
+	49,  // 133: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	100, // [100:134] is the sub-list for method output_type
+	66,  // [66:100] is the sub-list for method input_type
+	66,  // [66:66] is the sub-list for extension type_name
+	66,  // [66:66] is the sub-list for extension extendee
+	0,   // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -4624,7 +4674,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -60,6 +60,7 @@ const (
 	Control_ChangeNode_FullMethodName         = "/heatsink.v1.Control/ChangeNode"
 	Control_MovePartition_FullMethodName      = "/heatsink.v1.Control/MovePartition"
 	Control_MergePartitions_FullMethodName    = "/heatsink.v1.Control/MergePartitions"
+	Control_TrustClocks_FullMethodName        = "/heatsink.v1.Control/TrustClocks"
 	Control_RebuildMap_FullMethodName         = "/heatsink.v1.Control/RebuildMap"
 	Control_ReserveSplit_FullMethodName       = "/heatsink.v1.Control/ReserveSplit"
 	Control_RejectSplit_FullMethodName        = "/heatsink.v1.Control/RejectSplit"
@@ -109,6 +110,8 @@ type ControlClient interface {
 	MovePartition(ctx context.Context, in *PartitionMove, opts ...grpc.CallOption) (*Empty, error)
 	// MergePartitions returns once the partition that started at the hash is gone. It makes progress only while it is being called.
 	MergePartitions(ctx context.Context, in *PartitionBoundary, opts ...grpc.CallOption) (*Empty, error)
+	// TrustClocks lets time to live go on from a date: see clock.Tally.Trust.
+	TrustClocks(ctx context.Context, in *TrustedDate, opts ...grpc.CallOption) (*Empty, error)
 	// RebuildMap replaces the catalog's map of a table with what its leaders say, and has routers drop theirs.
 	RebuildMap(ctx context.Context, in *TableName, opts ...grpc.CallOption) (*Table, error)
 	// ReserveSplit counts a split that a router is about to make against the limits of the key that asked for it.
@@ -415,6 +418,16 @@ func (c *controlClient) MergePartitions(ctx context.Context, in *PartitionBounda
 	return out, nil
 }
 
+func (c *controlClient) TrustClocks(ctx context.Context, in *TrustedDate, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Control_TrustClocks_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *controlClient) RebuildMap(ctx context.Context, in *TableName, opts ...grpc.CallOption) (*Table, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Table)
@@ -489,6 +502,8 @@ type ControlServer interface {
 	MovePartition(context.Context, *PartitionMove) (*Empty, error)
 	// MergePartitions returns once the partition that started at the hash is gone. It makes progress only while it is being called.
 	MergePartitions(context.Context, *PartitionBoundary) (*Empty, error)
+	// TrustClocks lets time to live go on from a date: see clock.Tally.Trust.
+	TrustClocks(context.Context, *TrustedDate) (*Empty, error)
 	// RebuildMap replaces the catalog's map of a table with what its leaders say, and has routers drop theirs.
 	RebuildMap(context.Context, *TableName) (*Table, error)
 	// ReserveSplit counts a split that a router is about to make against the limits of the key that asked for it.
@@ -591,6 +606,9 @@ func (UnimplementedControlServer) MovePartition(context.Context, *PartitionMove)
 }
 func (UnimplementedControlServer) MergePartitions(context.Context, *PartitionBoundary) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method MergePartitions not implemented")
+}
+func (UnimplementedControlServer) TrustClocks(context.Context, *TrustedDate) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method TrustClocks not implemented")
 }
 func (UnimplementedControlServer) RebuildMap(context.Context, *TableName) (*Table, error) {
 	return nil, status.Error(codes.Unimplemented, "method RebuildMap not implemented")
@@ -1144,6 +1162,24 @@ func _Control_MergePartitions_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Control_TrustClocks_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TrustedDate)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).TrustClocks(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_TrustClocks_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).TrustClocks(ctx, req.(*TrustedDate))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Control_RebuildMap_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(TableName)
 	if err := dec(in); err != nil {
@@ -1320,6 +1356,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "MergePartitions",
 			Handler:    _Control_MergePartitions_Handler,
+		},
+		{
+			MethodName: "TrustClocks",
+			Handler:    _Control_TrustClocks_Handler,
 		},
 		{
 			MethodName: "RebuildMap",

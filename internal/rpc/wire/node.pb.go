@@ -2764,6 +2764,7 @@ type NodeReport struct {
 	WallMs            int64                  `protobuf:"varint,15,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`                                      // by the machine's own clock, uncorrected
 	SteadyMs          int64                  `protobuf:"varint,40,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`                                // the same, ignoring jumps: see clock.Steady
 	RememberedMs      int64                  `protobuf:"varint,45,opt,name=remembered_ms,json=rememberedMs,proto3" json:"remembered_ms,omitempty"`                    // see clock.Memory
+	BeforeRebootMs    int64                  `protobuf:"varint,80,opt,name=before_reboot_ms,json=beforeRebootMs,proto3" json:"before_reboot_ms,omitempty"`            // likewise
 	QueueingNs        int64                  `protobuf:"varint,12,opt,name=queueing_ns,json=queueingNs,proto3" json:"queueing_ns,omitempty"`                          // how long cold requests wait to be taken up; zero unless there are a great many
 	Version           string                 `protobuf:"bytes,90,opt,name=version,proto3" json:"version,omitempty"`
 	AsksIfReplicated  bool                   `protobuf:"varint,91,opt,name=asks_if_replicated,json=asksIfReplicated,proto3" json:"asks_if_replicated,omitempty"` // it is ready, and has not yet been told so in this run
@@ -2945,6 +2946,13 @@ func (x *NodeReport) GetSteadyMs() int64 {
 func (x *NodeReport) GetRememberedMs() int64 {
 	if x != nil {
 		return x.RememberedMs
+	}
+	return 0
+}
+
+func (x *NodeReport) GetBeforeRebootMs() int64 {
+	if x != nil {
+		return x.BeforeRebootMs
 	}
 	return 0
 }
@@ -3526,7 +3534,7 @@ const file_node_proto_rawDesc = "" +
 	"\vcatching_up\x18d \x01(\bR\n" +
 	"catchingUp\x12\x18\n" +
 	"\adeleted\x18e \x01(\bR\adeleted\x12%\n" +
-	"\x04cuts\x18\xe2\x04 \x03(\v2\x10.heatsink.v1.CutR\x04cutsJ\x04\b\x16\x10\x19\"\x95\t\n" +
+	"\x04cuts\x18\xe2\x04 \x03(\v2\x10.heatsink.v1.CutR\x04cutsJ\x04\b\x16\x10\x19\"\xbf\t\n" +
 	"\n" +
 	"NodeReport\x128\n" +
 	"\n" +
@@ -3556,7 +3564,8 @@ const file_node_proto_rawDesc = "" +
 	" \x01(\bR\x04slow\x12\x17\n" +
 	"\awall_ms\x18\x0f \x01(\x03R\x06wallMs\x12\x1b\n" +
 	"\tsteady_ms\x18( \x01(\x03R\bsteadyMs\x12#\n" +
-	"\rremembered_ms\x18- \x01(\x03R\frememberedMs\x12\x1f\n" +
+	"\rremembered_ms\x18- \x01(\x03R\frememberedMs\x12(\n" +
+	"\x10before_reboot_ms\x18P \x01(\x03R\x0ebeforeRebootMs\x12\x1f\n" +
 	"\vqueueing_ns\x18\f \x01(\x03R\n" +
 	"queueingNs\x12\x18\n" +
 	"\aversion\x18Z \x01(\tR\aversion\x12,\n" +

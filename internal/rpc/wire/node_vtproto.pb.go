@@ -990,6 +990,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.WallMs = m.WallMs
 	r.SteadyMs = m.SteadyMs
 	r.RememberedMs = m.RememberedMs
+	r.BeforeRebootMs = m.BeforeRebootMs
 	r.QueueingNs = m.QueueingNs
 	r.Version = m.Version
 	r.AsksIfReplicated = m.AsksIfReplicated
@@ -3049,6 +3050,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 		}
 	}
 	if this.CrowdedBySetAside != that.CrowdedBySetAside {
+		return false
+	}
+	if this.BeforeRebootMs != that.BeforeRebootMs {
 		return false
 	}
 	if this.Version != that.Version {
@@ -6075,6 +6079,13 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.BeforeRebootMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeforeRebootMs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.CrowdedBySetAside {
 		i--
 		if m.CrowdedBySetAside {
@@ -7731,6 +7742,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	}
 	if m.CrowdedBySetAside {
 		n += 3
+	}
+	if m.BeforeRebootMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BeforeRebootMs))
 	}
 	l = len(m.Version)
 	if l > 0 {
@@ -14191,6 +14205,25 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CrowdedBySetAside = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeforeRebootMs", wireType)
+			}
+			m.BeforeRebootMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeforeRebootMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)

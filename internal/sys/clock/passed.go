@@ -1,7 +1,8 @@
 package clock
 
 import (
-	"encoding/binary"
+	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -14,8 +15,8 @@ import (
 //  1. Each node and router keeps a [Steady] date, which ignores jumps of its wall clock.
 //  2. Control's [Tally] takes the date that most nodes have reached, and most routers too.
 //  3. Once the two have agreed, every process keeps that date in a [Memory], and hands it on to those that restart. The Tally
-//     never runs ahead of it. A node also leaves it for its own next run. So it is not enough for all clocks to jump:
-//     every node's machine must also reboot, while the routers are down.
+//     never runs ahead of it. A node also keeps it on its disk. If every machine reboots, nothing has timed the outage, so the
+//     date goes on from where it stopped until an operator says that the clocks are right ([Tally.Trust]).
 //  4. Each node carries the result forward in a [Passed], on its monotonic clock.
 //
 // Every doubt makes the date earlier. See journal/bug-d8-clocks-jump.md.
@@ -69,37 +70,6 @@ func (s *Steady) follow(now Instant) {
 	}
 }
 
-// A Memory is the date of [Tally.Agreed], carried forward on the monotonic clock. No wall clock has a say in it. It is for one goroutine.
-type Memory struct{ date *sample }
-
-// Ms returns the date in Unix milliseconds, or zero if none has been heard.
-func (m *Memory) Ms(now Instant) int64 { return m.date.msAt(now) }
-
-// Hear keeps the later date. A message's delay makes a date earlier, and that would add up as it goes round.
-func (m *Memory) Hear(now Instant, agreedMs int64) {
-	if agreedMs > m.Ms(now) {
-		m.date = &sample{time.UnixMilli(agreedMs), now}
-	}
-}
-
-// Save returns the date for a later process on this running machine, or nil if there is none. See [Uptime].
-func (m *Memory) Save(now Instant, uptime time.Duration) []byte {
-	if m.date == nil {
-		return nil
-	}
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(m.Ms(now))), uint64(uptime))
-}
-
-// Load takes what Save returned, which must have been since the machine's last boot.
-func (m *Memory) Load(now Instant, uptime time.Duration, saved []byte) {
-	if len(saved) != 16 {
-		return
-	}
-	if since := uptime - time.Duration(binary.BigEndian.Uint64(saved[8:])); since >= 0 {
-		m.Hear(now, int64(binary.BigEndian.Uint64(saved))+since.Milliseconds())
-	}
-}
-
 // A Tally counts the [Steady] dates of nodes and of routers. All are in Unix milliseconds, and zero is none. The zero Tally is ready.
 type Tally struct {
 	// Nodes is how many there are, heard or not.
@@ -107,6 +77,8 @@ type Tally struct {
 
 	nodes, routers     ballots
 	memories           ballots
+	beforeRebootMs     int64         // the latest that any node has reported
+	trusted            Memory        // an operator's word, which the others' memories have yet to follow
 	routersSince       time.Duration // when the first of the present routers' votes came
 	own                Steady        // this machine's date
 	counted            *Instant
@@ -130,6 +102,28 @@ func (t *Tally) Remembers(now Instant, process string, ms int64) {
 	if t.memories.cast(now, process, ms); t.agreed == nil && ms != 0 {
 		t.counted = nil
 	}
+}
+
+// RemembersBeforeReboot takes a node's [Memory.BeforeRebootMs]. It must come before that node's vote.
+func (t *Tally) RemembersBeforeReboot(ms int64) { t.beforeRebootMs = max(t.beforeRebootMs, ms) }
+
+// ErrTooFewVotes passes once most nodes, and a router, have been in touch for some seconds.
+var ErrTooFewVotes = errors.New("too few nodes and routers have told their dates yet")
+
+// Trust takes an operator's word that a date has passed. The nodes and the routers must agree with it.
+func (t *Tally) Trust(now Instant, date time.Time) error {
+	t.count(now)
+	if t.byNodes == nil || t.byRouters == nil {
+		return ErrTooFewVotes
+	}
+	byNodes, byRouters := t.byNodes.carriedTo(now), t.byRouters.carriedTo(now)
+	if !agree(date, byNodes) || !agree(date, byRouters) {
+		return fmt.Errorf("that date is %v ahead of the nodes', and %v ahead of the routers'. Set whichever clocks are wrong, and restart, "+
+			"one at a time, the processes whose clocks were set or slept while they ran", date.Sub(byNodes).Round(time.Second), date.Sub(byRouters).Round(time.Second))
+	}
+	t.trusted.Hear(now, min(date.UnixMilli(), byNodes.UnixMilli(), byRouters.UnixMilli()))
+	t.counted = nil
+	return nil
 }
 
 // Agreed returns the date that nodes and routers once agreed on, as it has run on since, or zero if nobody remembers one.
@@ -162,13 +156,18 @@ func (t *Tally) countMemories(now Instant) {
 	if dates := t.memories.dates(now); len(dates) > 0 {
 		t.agreed = reachedByMost(now, dates, len(dates))
 	}
+	if t.trusted.Ms(now) > t.agreed.msAt(now) {
+		t.agreed = t.trusted.date
+	}
 	if t.byNodes == nil || t.byRouters == nil {
 		return
 	}
 	both := []time.Time{t.byNodes.said, t.byRouters.said}
 	slices.SortFunc(both, time.Time.Compare)
 	if t.agreed == nil {
-		if agree(both[0], both[1]) { // the later, or a clock that started a little slow could never be put right
+		if t.beforeRebootMs != 0 { // by now any process that lived through it has been heard
+			t.agreed = &sample{time.UnixMilli(min(t.beforeRebootMs, both[1].UnixMilli())), now}
+		} else if agree(both[0], both[1]) { // the later, or a clock that started a little slow could never be put right
 			t.agreed = &sample{both[1], now}
 		}
 	} else if lead := both[0].Sub(t.agreed.carriedTo(now)); 0 < lead && lead < largestCatchUp {
@@ -236,8 +235,8 @@ func (p *Passed) Hear(now Instant, date Reading, byNodes, byRouters int64) {
 	p.last.Store(&sample{passed, now})
 	lag, wasLagging := date.Best.Sub(passed), p.lagging
 	if p.lagging = lag > tolerance; p.lagging && !wasLagging {
-		slog.Warn("time to live goes by an earlier date than the nodes' clocks, which have jumped or are ahead of the routers'; "+
-			"if every clock is right, stop every process of the cluster, delete the files heatsink-*-date in each node's --mark-dir (/dev/shm), and start them again", "earlier_by", lag.Round(time.Second))
+		slog.Warn("time to live goes by an earlier date than the nodes' clocks, which may be ahead: they have jumped, or differ from the routers', or every machine has rebooted. "+
+			"If every clock is right, run heatsink trust-clocks", "earlier_by", lag.Round(time.Second))
 	}
 }
 

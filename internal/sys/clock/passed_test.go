@@ -74,6 +74,7 @@ func (f *fleet) exchange() {
 	for i, n := range f.nodes {
 		now := f.now(n)
 		c.poll.Vote(at, fmt.Sprint(i), now.Wall.UnixMilli())
+		c.tally.RemembersBeforeReboot(n.agreed.BeforeRebootMs())
 		c.tally.NodeVotes(at, fmt.Sprint(i), n.steady.Vote(now))
 		c.tally.Remembers(at, fmt.Sprint(i), n.agreed.Ms(now))
 		byNodes, byRouters := c.tally.Reached(at)
@@ -191,14 +192,17 @@ func TestOneMachineThatStartsBehindDelaysNoDeletion(t *testing.T) {
 }
 
 // That looks just like a bad time server, so it takes an operator to say that the new time is right.
-func TestClocksThatAllStartedBehindAreBelievedOnceAllHaveStoppedTogether(t *testing.T) {
+func TestClocksThatAllStartedBehindAreBelievedOnAnOperatorsWord(t *testing.T) {
 	f := newFleet(t, 3)
 	f.restart(-month, f.all()...)
 	f.set(0, f.all()...)
 	if lag := f.lag(f.nodes[0]); lag != month {
 		t.Errorf("before the restart, the date is %v late", lag)
 	}
-	f.restart(0, f.all()...)
+	f.restartAll(0)
+	if err := f.trust(0); err != nil {
+		t.Fatal(err)
+	}
 	if lag := f.lag(f.nodes[0]); lag != 0 {
 		t.Errorf("after it, the date is %v late", lag)
 	}
@@ -293,14 +297,14 @@ func TestTheDateOutlivesAStopOfEveryProcess(t *testing.T) {
 			f.run()
 			var saved [][]byte
 			for _, n := range f.nodes[:marks] {
-				saved = append(saved, n.agreed.Save(f.now(n), f.elapsed))
+				saved = append(saved, n.agreed.Save(f.now(n), Boot{"first", f.elapsed}))
 			}
 			f.elapsed += time.Hour
 			for _, p := range f.all() {
 				*p = process{off: by}
 			}
 			for i, n := range f.nodes[:marks] {
-				n.agreed.Load(f.now(n), f.elapsed, saved[i])
+				n.agreed.Load(f.now(n), Boot{"first", f.elapsed}, saved[i])
 			}
 			if f.run(); f.lag(f.nodes[0]) != 0 {
 				t.Errorf("with %d marks, and clocks that are off by %v, the date is %v late", marks, by, f.lag(f.nodes[0]))
@@ -309,12 +313,12 @@ func TestTheDateOutlivesAStopOfEveryProcess(t *testing.T) {
 	}
 }
 
-// restartAll stops every process, and starts it again with its wall clock so far off. The nodes' marks survive.
+// restartAll stops every process, and starts it again with its wall clock so far off. The machines stay up.
 func (f *fleet) restartAll(off time.Duration) {
 	for _, p := range f.all() {
-		saved := p.agreed.Save(f.now(p), f.elapsed)
+		saved := p.agreed.Save(f.now(p), Boot{"first", f.elapsed})
 		if *p = (process{off: off}); slices.Contains(f.nodes, p) {
-			p.agreed.Load(f.now(p), f.elapsed, saved)
+			p.agreed.Load(f.now(p), Boot{"first", f.elapsed}, saved)
 		}
 	}
 	f.run()
@@ -362,5 +366,58 @@ func TestARouterKnowsTheDateAfterAllHaveRestartedWithTheirClocksAhead(t *testing
 	if date := r.date.Read(f.now(r)); !agree(date.Best, f.truth()) && !agree(date.Other, f.truth()) {
 		remembered := time.UnixMilli(r.agreed.Ms(f.now(r)))
 		t.Errorf("its dates are off by %v and %v, and the one that it was handed by %v", date.Best.Sub(f.truth()), date.Other.Sub(f.truth()), remembered.Sub(f.truth()))
+	}
+}
+
+// powerCut reboots every machine after an outage, with its wall clock so far off.
+func (f *fleet) powerCut(outage, off time.Duration, machines ...*process) {
+	f.t.Helper()
+	for _, p := range machines {
+		saved := p.agreed.Save(f.now(p), Boot{"before", time.Minute})
+		if *p = (process{off: off}); slices.Contains(f.nodes, p) {
+			p.agreed.Load(f.now(p), Boot{"after", year}, saved) // the disk may have moved to a machine that has long been up
+		}
+	}
+	f.elapsed += outage
+	f.run()
+}
+
+func (f *fleet) trust(off time.Duration) error {
+	f.t.Helper()
+	defer f.run()
+	return f.control.tally.Trust(f.now(f.control), f.truth().Add(off))
+}
+
+func TestAfterEveryMachineHasRebootedTheDateWaitsForAnOperator(t *testing.T) {
+	for _, by := range []time.Duration{0, 2 * time.Minute, month, 50 * year} {
+		f := newFleet(t, 3)
+		f.run()
+		f.powerCut(time.Hour, by, f.all()...)
+		f.powerCut(time.Hour, by, f.all()...)
+		f.restart(by, f.control)
+		if lag := f.lag(f.nodes[0]); lag > 2*time.Hour+10*time.Second {
+			t.Errorf("after two hours of outages, the date is %v late", lag)
+		}
+		if by != 0 && f.trust(0) == nil {
+			t.Errorf("clocks that are %v ahead of the operator's were trusted", by)
+		}
+		f.restartAll(0)
+		if f.trust(month) == nil {
+			t.Error("an operator's wrong clock was trusted")
+		}
+		err := f.trust(0)
+		f.restart(0, f.control)
+		if lag := f.lag(f.nodes[0]); err != nil || lag != 0 {
+			t.Errorf("the operator's word got %v, and the date is %v late", err, lag)
+		}
+	}
+}
+
+func TestARouterThatLivesThroughTheNodesRebootHasTimedIt(t *testing.T) {
+	f := newFleet(t, 1)
+	f.run()
+	f.powerCut(time.Hour, month, append(f.nodes, f.control)...)
+	if lag := f.lag(f.nodes[0]); lag != 0 {
+		t.Errorf("the date is %v late", lag)
 	}
 }

@@ -36,8 +36,8 @@ func (c Config) Path(cluster, address string) string {
 	return filepath.Join(c.dir(), "heatsink-"+cluster+"-"+strings.ReplaceAll(address, "/", "_"))
 }
 
-// DatePath names the mark in which a node leaves the date. It is a file of its own, so that an operator can delete it and keep the proof.
-func (c Config) DatePath(cluster, address string) string { return c.Path(cluster, address) + "-date" }
+// BootID returns what tells this boot of the machine from all others, or nothing if the kernel doesn't say.
+func BootID() string { return string(machineBoot("")) }
 
 // Prepare makes the folder for marks, and refuses one that a copy of the data folder, or a snapshot
 // of its disk, would include. Such a copy would carry its own proof. The data folder must exist.
