@@ -115,6 +115,7 @@ func TestRights(t *testing.T) {
 		{"Heatsink.DescribePartitions Heatsink.LocateKeys Heatsink.SplitPartition Heatsink.MergePartitions Heatsink.PrepareTable", players, "admin ruler"},
 		{"Heatsink.MovePartition", players, "ruler"},
 		{"Heatsink.RebuildMap", players, "ruler"},
+		{"Heatsink.TrustClocks", `{}`, "ruler"},
 		{"Heatsink.DrainNode Heatsink.UndrainNode Heatsink.RemoveNode Heatsink.DeclareNodeLost", `{}`, "ruler"},
 		{"Heatsink.CreateAccessKey Heatsink.ListAccessKeys Heatsink.RevokeAccessKey", `{}`, "ruler"},
 	} {
