@@ -81,6 +81,7 @@ type readFile struct {
 	vfs.File
 	engine *Engine
 	name   string
+	sum    *fileSum // nil if it has none
 }
 
 func (f readFile) Read(p []byte) (int, error) {
@@ -92,7 +93,15 @@ func (f readFile) Read(p []byte) (int, error) {
 func (f readFile) ReadAt(p []byte, offset int64) (int, error) {
 	defer beginRead(f.engine).end()
 	n, err := f.File.ReadAt(p, offset)
-	return n, f.engine.noteRead(f.name, err)
+	if err != nil {
+		return n, f.engine.noteRead(f.name, err)
+	}
+	if err := f.checkSum(); isDamage(err) {
+		f.engine.fail(err)
+	} else if err != nil {
+		return 0, err
+	}
+	return n, nil
 }
 
 func (f readFile) Stat() (vfs.FileInfo, error) {

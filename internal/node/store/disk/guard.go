@@ -44,7 +44,7 @@ func (g guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 		g.engine.syncRing() // or a crash could keep a batch's other writes, and lose its entries
 	}
 	create := func() (vfs.File, error) {
-		return g.guard(category, func() (vfs.File, error) { return g.FS.Create(name, category) })
+		return g.guard(category, func() (vfs.File, error) { return g.createSummed(name, category) })
 	}
 	if isBlob(name) && isAbandonable(category) {
 		file, err := create()
@@ -71,6 +71,15 @@ func (g guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	return marker, nil
 }
 
+func (g guardedFS) createSummed(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := g.FS.Create(name, category)
+	if err != nil || !isSummed(name) {
+		return file, err
+	}
+	g.engine.sums.forget(name)
+	return &summedFile{File: file, sums: &g.engine.sums, path: name}, nil
+}
+
 func (g guardedFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if h := &g.engine.history; h.ring.Load() != nil { // Pebble reuses only its logs
 		_ = g.FS.Remove(old) // it seldom exists, and whatever stays goes at the next start
@@ -85,18 +94,23 @@ func (g guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error
 	if strings.HasPrefix(filepath.Base(name), "OPTIONS-") {
 		return vfs.NewMemFile(nil), nil
 	}
-	defer beginRead(g.engine).end()
-	file, err := g.FS.Open(name, options...)
+	file, err := g.openForReading(name, options...)
 	if isBlob(name) && errors.Is(err, fs.ErrNotExist) { // Pebble would panic
 		g.engine.fail(fmt.Errorf("%w: %w", errDamaged, err))
 	}
 	if err != nil {
-		return nil, g.engine.noteRead(name, err)
+		return nil, err
 	}
 	if isBlob(name) {
-		return &blobReader{readFile: readFile{file, g.engine, name}}, nil
+		return &blobReader{readFile: file}, nil
 	}
-	return readFile{file, g.engine, name}, nil
+	return file, nil
+}
+
+func (g guardedFS) openForReading(name string, options ...vfs.OpenOption) (readFile, error) {
+	defer beginRead(g.engine).end()
+	file, err := g.FS.Open(name, options...)
+	return readFile{file, g.engine, name, g.engine.sums.of(name)}, g.engine.noteRead(name, err)
 }
 
 func (g guardedFS) List(dir string) ([]string, error) {
@@ -117,6 +131,7 @@ func (g guardedFS) OpenDir(name string) (vfs.File, error) {
 
 func (g guardedFS) Remove(name string) error {
 	defer beginChange(g.engine).end()
+	g.engine.sums.forget(name)
 	return g.FS.Remove(name)
 }
 
@@ -131,6 +146,9 @@ func (g guardedFS) Link(old, name string) error {
 	err := g.FS.Link(old, name)
 	if errors.Is(err, syscall.EPERM) {
 		return fmt.Errorf("link %s: %w", name, syscall.ENOTSUP)
+	}
+	if sum := g.engine.sums.of(old); err == nil && sum != nil {
+		g.engine.sums.add(name, sum)
 	}
 	return err
 }

@@ -122,5 +122,5 @@ func (r ringFS) OpenReadWrite(name string, _ vfs.DiskWriteCategory, options ...v
 	if err != nil {
 		return nil, e.noteRead(name, err)
 	}
-	return guardedFile{logFile{readFile{file, e, name}, &e.logCall}, e, ringCategory}, nil
+	return guardedFile{logFile{readFile{File: file, engine: e, name: name}, &e.logCall}, e, ringCategory}, nil
 }
