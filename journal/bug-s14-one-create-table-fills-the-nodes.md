@@ -16,4 +16,10 @@
 
 **The same mistake:** by reading, large budgets on each index do the same, and so do 21 plain tables. Until then, give every tenant's key `--max-partitions`.
 
-**It is open.** No fix has been tried. `TestOneCreateTableCannotFillTheNodes` shows it.
+**The fix** ([`partition_bounds.go`](../internal/control/controller/partition_bounds.go)) bounds both sums, in the one check that creations, changes and restores share. A table and its indexes may call for 10,000 partitions together.
+And no call may add partitions beyond 50,000 replicas for each node, which is about 1 GiB. That goes by the zone that would fill first.
+The first bound counts what budgets and tags call for, not what there is, or a table that had split for its size could never gain an index.
+
+**What it costs.** Calls that 0.3 accepted get a `LimitExceededException`, and so does the restore of such a table. Splits, whether automatic or asked for one at a time, are counted but not refused, since they must work with control down.
+
+**Tests.** `TestATablesPartitionsAreBoundedWithItsIndexes`, `TestTablesCannotOutgrowTheNodes` and `TestCapacityIsThatOfWhatFillsFirst`. They are quicker than the tester's script, which passes too.

@@ -105,7 +105,7 @@ func newController(cfg Config) *Controller {
 	s.leftovers = &leftovers{nodes: s.nodes, out: s.out}
 	s.Limits = &Limits{
 		keys: s.Keys, tables: s.tables, tallies: &tallies{byKey: map[string]*tally{}, tables: s.tables},
-		leftovers: s.leftovers, reserving: map[*table]struct{}{},
+		leftovers: s.leftovers, placement: s.placement, reserving: map[*table]struct{}{},
 	}
 	s.partitions = &partitionMap{history: s.history, window: cfg.MergeAfter, tables: s.tables, placement: s.placement, out: s.out}
 	s.directories = &directories{stale: map[*table]struct{}{}, tables: s.tables, nodes: s.nodes, placement: s.placement, levels: s.Levels}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"heatsink/internal/control/placement"
 	"heatsink/internal/fairness/split"
 	"heatsink/internal/rpc/wire"
 )
@@ -26,6 +27,7 @@ type Limits struct {
 	tables    *tableSet
 	tallies   *tallies
 	leftovers *leftovers
+	placement *placement.Cluster
 	reserving map[*table]struct{} // those with ReservedSplits
 }
 
@@ -101,7 +103,7 @@ func (l *Limits) allowAll(id string, policy Policy, changes []plannedChange) (no
 		addUsage(after, c.usage(next))
 		notYet = cmp.Or(notYet, l.awaitSplits(id, c.table, next))
 	}
-	return cmp.Or(l.allow(id, before, after), notYet)
+	return cmp.Or(l.boundTable(policy, changes), l.allow(id, before, after), l.boundCluster(before, after), notYet)
 }
 
 func addUsage(sum, more *wire.Usage) {
@@ -196,7 +198,7 @@ func (t *table) startsAt(hash uint64) bool {
 
 // initialUsage is the usage of a table that has yet to be placed.
 func initialUsage(t *table, bytes int64) *wire.Usage {
-	u, n := t.usage(t.Settings), initialPartitions(t.Table, t.Settings, bytes)
-	u.Partitions = uint64(n) * split.EventualPartitions(t.Settings, 1/float64(n))
+	u := t.usage(t.Settings)
+	u.Partitions = eventualPartitions(t.Table, t.Settings, bytes)
 	return u
 }

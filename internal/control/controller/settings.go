@@ -35,7 +35,7 @@ const (
 )
 
 const (
-	// MaxPartitions is the most that a table's budget or its tag may call for.
+	// MaxPartitions is the most that a table's budget or its tag may call for, with those of its global indexes.
 	// A slip of the finger shouldn't be able to fill every node's memory.
 	MaxPartitions = 10000
 	// maxBudget keeps sums of units far from overflowing.

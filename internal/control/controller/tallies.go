@@ -87,7 +87,7 @@ func (ts *tallies) walk(key *wire.AccessKey) (sum share) {
 // review forgets revoked keys, and keeps short what the next call has to take in.
 func (ts *tallies) review(keys []*wire.AccessKey) {
 	kept := make(map[string]*tally, len(ts.byKey))
-	for _, key := range keys {
+	for _, key := range append(slices.Clip(keys), everyTable) {
 		if tally := ts.byKey[key.Id]; tally != nil {
 			kept[key.Id] = tally
 		}
