@@ -7,6 +7,7 @@ import (
 
 	"heatsink/internal/fairness/heat"
 	"heatsink/internal/fairness/queue"
+	"heatsink/internal/node/feed"
 	"heatsink/internal/node/incarnation"
 	"heatsink/internal/node/intake"
 	"heatsink/internal/node/peers"
@@ -26,6 +27,7 @@ type process struct {
 	tracker     *peers.Tracker
 	effort      peers.Effort // which has no CPU here
 	workers     []*worker
+	backlogs    feed.Room
 	hints       heat.Bulletin
 	losses      intake.Losses
 	hintsTold   uint64        // the cursor of the clients that come directly
@@ -58,7 +60,7 @@ func newProcess(m *machine, self *wire.Identity, run *incarnation.Incarnation) *
 		k := &worker{process: p, view: peers.NewView(self), requests: intake.NewRequests(), sampler: intake.Sampler{Congestion: &p.congestion, Clock: p.now}}
 		p.workers = append(p.workers, k)
 		k.shard = shard.Open(p.now(), shard.Config{
-			Self: self, FirstBoot: run.First, Index: i, Count: count, Engine: watchedDisk{m.disk.Engine, p}, Env: k, Hints: &p.hints, LogLimits: m.logLimits,
+			Self: self, FirstBoot: run.First, Index: i, Count: count, Engine: watchedDisk{m.disk.Engine, p}, Env: k, Hints: &p.hints, Backlogs: &p.backlogs, LogLimits: m.logLimits,
 			ItemCache: m.itemCache, Minted: p.minted, Level: w.level, TombstoneReview: pick(w, ms, 3*time.Second),
 			Nodes: func() []string { return m.allNodes },
 			Rand:  rand.New(rand.NewPCG(w.id(), 0)), Log: slog.New(slog.DiscardHandler), Background: snapshotRate(self),

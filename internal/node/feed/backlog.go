@@ -73,6 +73,7 @@ type changeKey struct{ key, item string }
 type backlog struct {
 	seed    keyspace.Seed
 	outlets *outlets
+	room    *Room
 
 	changes map[changeKey]*change
 	items   map[string]itemChanges
@@ -80,9 +81,11 @@ type backlog struct {
 	bytes   int
 }
 
-func newBacklog(seed keyspace.Seed, outlets *outlets) backlog {
-	return backlog{seed: seed, outlets: outlets, changes: map[changeKey]*change{}, items: map[string]itemChanges{}, lanes: map[string]*lane{}}
+func newBacklog(seed keyspace.Seed, outlets *outlets, room *Room) backlog {
+	return backlog{seed: seed, outlets: outlets, room: room, changes: map[changeKey]*change{}, items: map[string]itemChanges{}, lanes: map[string]*lane{}}
 }
+
+func (b *backlog) roomBytes() int { return b.room.of(b.bytes) }
 
 func (b *backlog) has(item []byte) bool { return b.items[string(item)] != itemChanges{} }
 
@@ -132,6 +135,7 @@ func (b *backlog) count(c *change, sign int) {
 		b.items[string(c.Change.Item)] = it
 	}
 	b.bytes += sign * c.bytes()
+	b.room.taken.Add(int64(sign * c.bytes()))
 	if c.lane != nil {
 		c.lane.count(c, sign)
 	}

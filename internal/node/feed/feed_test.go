@@ -34,7 +34,7 @@ type rig struct {
 func newRig() *rig {
 	r := &rig{now: time.Second, disk: memory.New(), down: map[string]bool{}, most: math.MaxInt}
 	r.state = &wire.PartitionState{Desc: &wire.Descriptor{Table: tableID, Last: math.MaxUint64}, Settings: &wire.Settings{}}
-	r.feeder = New(r, tableID, rand.New(rand.NewPCG(1, 1)))
+	r.feeder = New(r, tableID, rand.New(rand.NewPCG(1, 1)), new(Room))
 	r.source = r.feeder.Open(r)
 	return r
 }

@@ -9,6 +9,7 @@
 //	sender   the batches that are on their way to one index                    sender.go
 //	outlet   one partition of an index, and the search for its leader          outlets.go
 //	limits   which writes to refuse                                            limits.go
+//	Room     the memory that a node's backlogs share                           room.go
 //	Delivery a batch at the index's leader, while it is paid for               delivery.go
 //
 // # Why an index never goes back
@@ -51,6 +52,7 @@ type Feeder struct {
 	host   Host
 	table  uint64
 	random *rand.Rand
+	room   *Room
 	// epoch is the one under which batches are sent. A Source's changes wait until it has logged that.
 	epoch     uint64
 	lastBatch uint64
@@ -61,8 +63,8 @@ type Feeder struct {
 }
 
 // New returns a Feeder. Its batches are numbered from a random start, so that no receipt for an earlier run's is taken for one of its own.
-func New(host Host, table uint64, random *rand.Rand) *Feeder {
-	return &Feeder{host: host, table: table, random: random, lastBatch: random.Uint64() >> 1}
+func New(host Host, table uint64, random *rand.Rand, room *Room) *Feeder {
+	return &Feeder{host: host, table: table, random: random, room: room, lastBatch: random.Uint64() >> 1}
 }
 
 // about returns a rest that is so long on average. Nodes that all rested alike would keep their order, and the last would always find the tokens gone.
@@ -110,6 +112,9 @@ func (f *Feeder) Backlog() partition.Backlog {
 	if f == nil {
 		return nil
 	}
+	if f.room.exhausted() {
+		return func(uint64, item.Key) wire.Refusal { return wire.Refusal_BUSY }
+	}
 	var all []*refusals
 	for _, x := range f.senders {
 		if x.limits.refused != nil {
@@ -131,5 +136,6 @@ func (f *Feeder) Backlog() partition.Backlog {
 
 // Crowded reports whether an index is so far behind that work which can wait, such as expiry, shouldn't add to that. It accepts nil.
 func (f *Feeder) Crowded() bool {
-	return f != nil && slices.ContainsFunc(f.senders, func(x *sender) bool { return x.backlog.bytes >= roomBytes/4 })
+	behind := func(x *sender) bool { return x.backlog.bytes >= x.backlog.roomBytes()/4 }
+	return f != nil && (f.room.exhausted() || slices.ContainsFunc(f.senders, behind))
 }

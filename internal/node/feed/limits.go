@@ -24,8 +24,6 @@ const (
 	indexLag  = 10 * time.Second
 	leastRoom = 4 * shortQueue
 
-	// Whatever holds it up, it may fall behind by roomBytes. Beyond that, only its partitions that keep up are fed, and beyond twice that, none.
-	roomBytes = 32 << 20
 	// One key may take half of the room that is free, or leastKeyBytes.
 	leastKeyBytes = 512 << 10
 )
@@ -111,12 +109,12 @@ func (ls *limits) review(now time.Duration, index uint64, b *backlog) {
 	}
 	// A review looks at every lane, and must stay a small part of the shard's time.
 	ls.reviewAt = now + max(reviewEvery, time.Duration(len(b.lanes))*5*time.Microsecond)
-	late := survey(now, b)
+	late, room := survey(now, b), b.roomBytes()
 	r := &refusals{index: index, seed: b.seed, keys: map[string]wire.Refusal{}, rations: map[string]*atomic.Int64{}}
 	longestAllowed := 2 * shortQueue * (1 - ls.fullness(now, b, late.weight)) // from half full on, that is ever shorter
 	for _, l := range b.lanes {
 		switch o := b.outlets.at(l.hash); {
-		case l.bytes > max((roomBytes-b.bytes)/2, leastKeyBytes):
+		case l.bytes > max((room-b.bytes)/2, leastKeyBytes):
 			r.keys[l.key] = wire.Refusal_HOT_KEY
 		case !l.isLate(now):
 		case l.weight > shortQueue && late.room(now, o, l) < 0:
@@ -135,7 +133,7 @@ func (ls *limits) review(now time.Duration, index uint64, b *backlog) {
 	// A key that has nothing waiting is refused only once keys like it have taken all the room.
 	if ls.fullness(now, b, late.coldWeight) >= 1 {
 		for hashes, o := range b.outlets.byHash.Overlapping(keyspace.All) {
-			if _, isLate := late.longQueues[o]; isLate || b.bytes >= 2*roomBytes {
+			if _, isLate := late.longQueues[o]; isLate || b.bytes >= 2*room {
 				r.partitions.Set(hashes, ls.cause(now, o))
 			}
 		}
@@ -147,7 +145,7 @@ func (ls *limits) review(now time.Duration, index uint64, b *backlog) {
 
 // fullness returns the part of the index's room that is taken, if so much is late.
 func (ls *limits) fullness(now time.Duration, b *backlog, lateWeight int) float64 {
-	full := float64(b.bytes) / roomBytes
+	full := float64(b.bytes) / float64(b.roomBytes())
 	if now < ls.limitedUntil {
 		full = max(full, float64(lateWeight)/max(leastRoom, ls.delivered.read(now)*float64(indexLag/keyLag)))
 	}

@@ -54,7 +54,7 @@ func newSender(f *Feeder, feed *wire.Feed) *sender {
 	x := &sender{f: f, feed: feed, outlets: newOutlets()}
 	var seed keyspace.Seed
 	copy(seed[:], feed.Seed)
-	x.backlog = newBacklog(seed, x.outlets)
+	x.backlog = newBacklog(seed, x.outlets, f.room)
 	return x
 }
 

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -85,7 +86,7 @@ func (f *feeding) review() {
 	}
 	if t := l.g.table; wanted && f.source == nil {
 		if t.feeder == nil {
-			t.feeder = feed.New(&feeder{s: l.s, table: t}, t.id, l.s.host.Rand())
+			t.feeder = feed.New(&feeder{s: l.s, table: t}, t.id, l.s.host.Rand(), cmp.Or(l.s.host.cfg.Backlogs, new(feed.Room)))
 		}
 		f.source = t.feeder.Open(f)
 	}

@@ -11,6 +11,7 @@ import (
 	"heatsink/internal/fairness/heat"
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/node/background"
+	"heatsink/internal/node/feed"
 	"heatsink/internal/node/replica"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
@@ -71,6 +72,7 @@ type Config struct {
 	Nodes           func() []string    // the addresses of all the cluster's; may be nil
 	Minted          admission.Ledger   // may be nil
 	Background      *background.Budget // the node's; may be nil
+	Backlogs        *feed.Room         // likewise
 	RoomWithoutLogs func() int64       // that of replica.Host; may be nil
 }
 

@@ -1,0 +1,24 @@
+package feed
+
+import "sync/atomic"
+
+const (
+	// Whatever holds an index up, it may fall behind by its room. Beyond that, only its partitions that keep up are fed, and beyond twice that, none.
+	// Its room is roomBytes, or a quarter of what the node's other indexes have left of sharedBytes, if that is less.
+	roomBytes, sharedBytes = 32 << 20, 192 << 20
+	// An index that keeps up needs no more than leastRoomBytes, and always has that. So those that lag cost only their own writers.
+	leastRoomBytes = 128 << 10
+	// Enough indexes can add up to any amount even so. At nodeBytes, no write may add to any of them.
+	nodeBytes = 512 << 20
+)
+
+// A Room is the memory of all the changes that wait on one node. Its shards share it. The zero Room is empty.
+type Room struct{ taken atomic.Int64 }
+
+// of returns the room of an index for which so many bytes are waiting.
+func (r *Room) of(waiting int) int {
+	others := int(r.taken.Load()) - waiting
+	return min(roomBytes, max(leastRoomBytes, (sharedBytes-others)/4))
+}
+
+func (r *Room) exhausted() bool { return r.taken.Load() >= nodeBytes }

@@ -1,0 +1,60 @@
+package feed
+
+import (
+	"testing"
+	"time"
+)
+
+func rigIn(room *Room) *rig {
+	r := newRig()
+	r.feeder.room = room
+	return r.setIndex(true)
+}
+
+// laggingIn returns a table whose index is down, and has taken all that it will.
+func laggingIn(room *Room) *rig {
+	r := rigIn(room)
+	r.down["low"], r.down["high"] = true, true
+	for i := 0; r.join(i, i, 390_000) == 0; i++ {
+		r.wait(reviewEvery)
+	}
+	return r
+}
+
+func TestIndexesThatLagShareANodesRoomAndSpareOneThatKeepsUp(t *testing.T) {
+	room := new(Room)
+	var lagging []*rig
+	for range 10 {
+		lagging = append(lagging, laggingIn(room))
+	}
+	if taken := room.taken.Load(); taken > sharedBytes {
+		t.Errorf("they hold %d MiB", taken>>20)
+	}
+	sound := rigIn(room)
+	for i := range 1000 {
+		if cause := sound.join(i, i, 1000); cause != 0 {
+			t.Fatalf("write %d to a sound index was refused as %v", i, cause)
+		}
+		sound.wait(Period)
+	}
+	sound.wait(time.Second)
+	for _, r := range lagging {
+		r.source.Close()
+	}
+	if taken := room.taken.Load(); taken != 0 {
+		t.Errorf("%d bytes are taken, though nothing waits", taken)
+	}
+}
+
+func TestNoIndexIsFedWhileANodesRoomIsExhausted(t *testing.T) {
+	room := new(Room)
+	r := rigIn(room)
+	room.taken.Add(nodeBytes)
+	if r.join(1, 1, 0) == 0 || !r.feeder.Crowded() {
+		t.Error("a write, or expiry, may add to it")
+	}
+	room.taken.Add(-1)
+	if cause := r.join(1, 1, 0); cause != 0 {
+		t.Errorf("with room again, a write was refused as %v", cause)
+	}
+}
