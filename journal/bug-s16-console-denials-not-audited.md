@@ -12,4 +12,8 @@
 
 **Cause:** `Server.View` (`internal/router/dynamo/handle.go`) never calls `auditor.rejected`, which only `call.run` does. `loggedIn` (`internal/router/console/session.go`) logs no bad cookie.
 
-**It is open.** No fix has been tried. `TestDenialsAtTheConsoleAreAudited` shows it.
+**The fix.** The console's calls go to the same auditor as signed ones. A cookie that is forged, has ended or is a revoked key's is logged as `login`, and so is a request from another site's page. A request with no cookie isn't, since every visit begins with one.
+
+**What it costs.** A browser that holds another cluster's cookie for the same host causes such lines too.
+
+**The test.** `TestDenialsAtTheConsoleAreAudited` runs the tester's script.

@@ -34,7 +34,7 @@ var calls = []string{inspect.DescribeCluster, inspect.ProbeCluster, inspect.Find
 
 // A Door answers calls that change nothing, as dynamo.Server does.
 type Door interface {
-	View(caller *wire.AccessKey, target string, body []byte) (status int, answer []byte)
+	View(caller *wire.AccessKey, from, target string, body []byte) (status int, answer []byte)
 }
 
 // Keys finds valid access keys, as dynamo.Backend does.
@@ -63,7 +63,13 @@ func New(door Door, keys Keys, now func() time.Time) http.Handler {
 	mux.HandleFunc("POST "+Path+"calls/{target}", c.loggedIn(c.call))
 
 	// SameSite cookies alone would trust every other port and subdomain of the site.
-	sameOrigin := http.NewCrossOriginProtection().Handler(mux)
+	origins := http.NewCrossOriginProtection()
+	origins.SetDenyHandler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		const why = "The request came from another site's page"
+		c.logFailure(r, nil, why)
+		fail(w, http.StatusForbidden, why)
+	}))
+	sameOrigin := origins.Handler(mux)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		h := w.Header()
 		h.Set("Content-Security-Policy", policy)
@@ -83,7 +89,7 @@ func (c console) call(w http.ResponseWriter, r *http.Request, caller *wire.Acces
 		fail(w, http.StatusNotFound, "The console makes no such call")
 		return
 	}
-	status, answer := c.door.View(caller, target, body)
+	status, answer := c.door.View(caller, r.RemoteAddr, target, body)
 	respond(w, status, json.RawMessage(answer))
 }
 

@@ -26,7 +26,7 @@ func newRouter() *fakeRouter {
 	}}
 }
 
-func (f *fakeRouter) View(caller *wire.AccessKey, _ string, _ []byte) (int, []byte) {
+func (f *fakeRouter) View(caller *wire.AccessKey, _, _ string, _ []byte) (int, []byte) {
 	return http.StatusOK, fmt.Appendf(nil, "%q", caller.Id)
 }
 

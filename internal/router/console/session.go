@@ -39,15 +39,23 @@ func (c console) caller(r *http.Request) (*wire.AccessKey, error) {
 	}
 	id, rest, _ := strings.Cut(cookie.Value, ":")
 	date, _, _ := strings.Cut(rest, ":")
-	expiry, err := strconv.ParseInt(date, 10, 64)
-	if err != nil || c.now().Unix() >= expiry {
-		return nil, nil
-	}
-	key, err := c.keys.AccessKey(id)
-	if key == nil || !hmac.Equal([]byte(cookie.Value), []byte(token(key, expiry))) {
+	expiry, _ := strconv.ParseInt(date, 10, 64) // if it is no number, the token won't match
+	switch key, err := c.keys.AccessKey(id); {
+	case err != nil:
 		return nil, err
+	case key == nil || !hmac.Equal([]byte(cookie.Value), []byte(token(key, expiry))):
+		c.logFailure(r, key, "The session's cookie was not made with the secret of a valid access key")
+	case c.now().Unix() >= expiry:
+		c.logFailure(r, key, "The session has ended")
+	default:
+		return key, nil
 	}
-	return key, nil
+	return nil, nil
+}
+
+// logFailure takes the key that the request named, or nil if there is none such.
+func (c console) logFailure(r *http.Request, key *wire.AccessKey, why string) {
+	c.badLogins.Log(func() audit.Failure { return audit.Failure{By: key.GetId(), From: r.RemoteAddr, Why: why} })
 }
 
 const keysUnknown = "This router has not yet heard from control"
@@ -81,7 +89,7 @@ func (c console) logIn(w http.ResponseWriter, r *http.Request) {
 	offered := token(&wire.AccessKey{Id: in.ID, Secret: in.Secret}, expiry)
 	if key == nil || !hmac.Equal([]byte(offered), []byte(token(key, expiry))) {
 		const why = "There is no such access key, or that is not its secret"
-		c.badLogins.Log(func() audit.Failure { return audit.Failure{By: key.GetId(), From: r.RemoteAddr, Why: why} })
+		c.logFailure(r, key, why)
 		fail(w, http.StatusUnauthorized, why)
 		return
 	}

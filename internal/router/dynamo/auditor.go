@@ -16,19 +16,20 @@ func newAuditor() auditor {
 	return auditor{audit.NewFailures("signature"), audit.NewFailures("denied")}
 }
 
-// rejected logs a call if it failed for its signature, its key's rights, or a limit.
 func (a auditor) rejected(c *call, f *failure) {
-	log := a.denials
-	switch f.kind {
-	case kindMissingToken, kindIncompleteSignature, kindInvalidSignature, kindUnrecognizedClient:
-		log = a.badSignatures
-	case kindAccessDenied, kindLimitExceeded:
-	default:
-		return
-	}
-	log.Log(func() audit.Failure {
+	a.log(f, func() audit.Failure {
 		return audit.Failure{By: c.server.backend.KnownKey(c.auth.KeyID).GetId(), From: c.http.From(), Why: f.message}
 	})
+}
+
+// log logs a call if it failed for its signature, its key's rights, or a limit.
+func (a auditor) log(f *failure, describe func() audit.Failure) {
+	switch f.kind {
+	case kindMissingToken, kindIncompleteSignature, kindInvalidSignature, kindUnrecognizedClient:
+		a.badSignatures.Log(describe)
+	case kindAccessDenied, kindLimitExceeded:
+		a.denials.Log(describe)
+	}
 }
 
 // describe returns what is to be logged of a change. It shows the input as it was decoded,

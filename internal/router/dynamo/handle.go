@@ -103,10 +103,14 @@ func Handle[In any](s *Server, op Operation, answer func(context.Context, Scope,
 
 // View makes a call that changes nothing, for a caller who was authenticated in some other
 // way than by a signature. Rights are checked, and the answer is, as for a signed call.
-func (s *Server) View(caller *wire.AccessKey, target string, body []byte) (status int, answer []byte) {
+func (s *Server) View(caller *wire.AccessKey, from, target string, body []byte) (status int, answer []byte) {
 	c := &call{server: s, http: new(httpd.Exchange), caller: caller, body: body, mayWait: true}
 	if view := s.views[target]; view != nil {
-		c.respond(c.guarded(view))
+		err := c.guarded(view)
+		if f, rejected := err.(*failure); rejected {
+			s.auditor.log(f, func() audit.Failure { return audit.Failure{By: caller.Id, From: from, Why: f.message} })
+		}
+		c.respond(err)
 	} else {
 		c.respond(unknownCall(c))
 	}
