@@ -6,4 +6,8 @@
 
 **Cause**, from reading. `callOnce` tries one endpoint, even if no connection was made.
 
-**It is open.** No fix has been tried. `TestKeysCreateTriesEveryRouter` shows it.
+**The fix.** `callOnce` is gone. It dated from before control made each change at most once, and the command now retries through every router under one request ID, like all others.
+
+**What it costs.** Nothing. If an answer is lost, the retry names the key that was made, so that it can be revoked.
+
+**The test.** `TestKeysCreateTriesEveryRouter` runs the tester's script.

@@ -54,9 +54,9 @@ type CreateKey struct {
 }
 
 // Run runs the command.
-func (c *CreateKey) Run() error {
+func (c *CreateKey) Run(ctx context.Context) error {
 	var out struct{ AccessKey accessKey }
-	if err := c.callOnce(client.Operator+"CreateAccessKey", object{"Tables": c.Tables, "Rights": c.Rights, "Comment": c.Comment, "Limits": c.Limits}, &out); err != nil {
+	if err := c.call(ctx, client.Operator+"CreateAccessKey", object{"Tables": c.Tables, "Rights": c.Rights, "Comment": c.Comment, "Limits": c.Limits}, &out); err != nil {
 		return err
 	}
 	return c.say(out, "# The secret can't be shown again.\nAWS_ACCESS_KEY_ID=%s\nAWS_SECRET_ACCESS_KEY=%s", out.AccessKey.ID, out.AccessKey.Secret)

@@ -5,7 +5,6 @@ package terminal
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -109,19 +108,6 @@ func (a *Access) call(ctx context.Context, target string, in, out any) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return a.advise(a.client.Call(ctx, target, in, out))
-}
-
-// callOnce is for a call that isn't.
-func (a *Access) callOnce(target string, in, out any) error {
-	body, err := json.Marshal(in)
-	if err != nil {
-		return err
-	}
-	var answer client.Answer
-	if a.client.Send(client.Request{Target: target, ID: []byte(rand.Text()), Body: body}, &answer); answer.Err() != nil {
-		return a.advise(answer.Err())
-	}
-	return json.Unmarshal(answer.Body(), out)
 }
 
 // advise adds to an error what to do about it.
