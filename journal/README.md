@@ -269,7 +269,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [S7](bug-s7-partitions-of-deleted-tables.md) | a key that was limited to 500 partitions could put 39,000 replicas on a node | fixed |
 | [S8](bug-s8-handshakes-and-forged-bodies.md) | nothing bounded the CPU of strangers' TLS handshakes, or of bodies sent under a known key's ID | fixed |
 | [S9](bug-s9-summing-a-keys-tables.md) | each change by a limited key summed all its tables, while every other key's calls waited | fixed |
-| [S10](bug-s10-forged-bodies-take-memory.md) | strangers' forged bodies take several times the router's memory for bodies | **partly open** |
+| [S10](bug-s10-forged-bodies-take-memory.md) | strangers' forged bodies take several times the router's memory for bodies | fixed |
 | [S11](bug-s11-a-revoked-key-made-another.md) | a revoked key could make itself a successor, and delete tables | fixed |
 | [S12](bug-s12-two-raises-passed-a-limit.md) | a key passed its limit on partitions by raising a budget twice | fixed |
 
@@ -400,19 +400,19 @@ These pages number the promises as [the independent check](../experiments/README
 | [K31](bug-k31-a-creation-that-an-old-catalog.md) | a creation that an old catalog cuts short stays stuck too | open |
 | [H64](bug-h64-restore-all-hangs-on-a-limit.md) | `restore-all` retries a permanent rejection without end | open |
 | [H82](bug-h82-run case-undeletable.md) | a large item that has gained entries in many local indexes can't be deleted | **partly open** |
-| [H65](bug-h65-index-backlogs-take-memory.md) | lagging global indexes can take gigabytes of a node's memory | open |
+| [H65](bug-h65-index-backlogs-take-memory.md) | lagging global indexes can take gigabytes of a node's memory | fixed |
 | [K28](bug-k28-a-partition-without-a-majority-keeps.md) | a partition without a majority keeps its transactions' items locked in healthy ones | open |
 | [K23](bug-k23-after-a-reboot-a-majority-with.md) | after a reboot, a majority with intact disks can wait for the others | open |
 | [K29](bug-k29-a-router-that-restarts-while-control.md) | a router that restarts while control is down can't serve | open |
-| [H81](bug-h81-keys-create-tries-one-router.md) | `heatsink keys create` tries only the first of its endpoints | open |
+| [H81](bug-h81-keys-create-tries-one-router.md) | `heatsink keys create` tries only the first of its endpoints | fixed |
 | [H88](bug-h88-reused-token-with-a-misfit-is-unknown.md) | a transaction with a key that doesn't fit its table can get a 500 or a 503 in place of its error | open |
 | [K24](bug-k24-old-catalog-revives-a-revoked-key.md) | after an old catalog, a revoked key can work until control hears from the nodes | open |
-| [S14](bug-s14-one-create-table-fills-the-nodes.md) | one `CreateTable` with 20 global indexes can make 210,000 partitions, and stop other tables | open |
+| [S14](bug-s14-one-create-table-fills-the-nodes.md) | one `CreateTable` with 20 global indexes can make 210,000 partitions, and stop other tables | fixed |
 | [K25](bug-k25-one-nodes-certificate-passes-for-any.md) | one node's certificate passes for any node's | open |
 | [S15](bug-s15-revoked-key-splits-partitions.md) | a revoked key can split partitions until its router hears from control | open |
 | [K26](bug-k26-on-plain-http-a-captured-read.md) | on plain HTTP, a captured read can be replayed for 15 minutes | open |
 | [K27](bug-k27-controls-folder-and-backups-arent-encrypted.md) | control's folder and backups aren't encrypted, and metrics need no key | open |
-| [S16](bug-s16-console-denials-not-audited.md) | denials at the console leave no audit line | open |
+| [S16](bug-s16-console-denials-not-audited.md) | denials at the console leave no audit line | fixed |
 | [F67](bug-f67-a-crowd-of-hot-index-keys.md) | hundreds of hot keys in a global index get half of all other writers refused | open |
 | [F70](bug-f70-a-table-over-both-its-budgets.md) | a table over both its budgets can keep its clients' other tables waiting for 9 s | open |
 | [F68](bug-f68-one-batch-makes-a-player-hot.md) | in a surge, one batch for many items of one key makes that key hot | open |

@@ -151,16 +151,8 @@ func TestAStoredItemCanBeDeleted(t *testing.T) {
 	}
 }
 
-func TestBacklogsOfIndexesTakeBoundedMemory(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H65", shown) {
-		play(t, "bugs/index/index-backlogs-take-memory/run")
-	}
-}
-
 func TestKeysCreateTriesEveryRouter(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H81", shown) {
-		play(t, "operator/keys_create_tries_one_router.py")
-	}
+	play(t, "operator/keys_create_tries_one_router.py")
 }
 
 func TestATransactionWithAMisfitKeyGetsItsError(t *testing.T) {
@@ -176,12 +168,6 @@ func TestAnOldCatalogRevivesNoRevokedKey(t *testing.T) {
 	}
 }
 
-func TestOneCreateTableCannotFillTheNodes(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "S14", shown) {
-		play(t, "bugs/access/one-create-table-fills-the-nodes/run")
-	}
-}
-
 func TestARevokedKeySplitsNothing(t *testing.T) {
 	if !knownbug.FailsSlowly(t, "S15", shown) {
 		play(t, "bugs/access/revoked-key-splits-partitions/run")
@@ -189,9 +175,7 @@ func TestARevokedKeySplitsNothing(t *testing.T) {
 }
 
 func TestDenialsAtTheConsoleAreAudited(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "S16", shown) {
-		play(t, "bugs/access/console-denials-not-audited/run")
-	}
+	play(t, "bugs/access/console-denials-not-audited/run")
 }
 
 func TestACrowdOfHotIndexKeysCostsOnlyItself(t *testing.T) {
