@@ -1,6 +1,6 @@
 # S10: strangers' forged bodies take several times the router's memory for bodies
 
-**The memory is fixed. The wait at a router with few files is [open](#routers-with-few-files).** A tester found both while attacking [the last fix of S8](bug-s8-handshakes-and-forged-bodies.md).
+**Both the memory and [the wait at a router with few files](#routers-with-few-files) are fixed.** A tester found both while attacking [the last fix of S8](bug-s8-handshakes-and-forged-bodies.md).
 
 **How it showed.** 4,000 TLS connections from one address each streamed a forged body of 1 MB, under a key's ID, and reconnected. The router reached 2.9 GB resident, where bodies may take 512 MiB. Trusted connections were unharmed.
 It did so before that fix too. But with 8,000 it reached 0.6 to 0.8 GB before, and 2.1 to 2.9 GB after, since such strangers now keep their places for longer.

@@ -287,7 +287,7 @@ func (x NodeChange_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeChange_Action.Descriptor instead.
 func (NodeChange_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39, 0}
+	return file_control_proto_rawDescGZIP(), []int{40, 0}
 }
 
 // An Origin goes in the metadata of a call that a router makes for a client. By it control makes each change at most once.
@@ -1071,6 +1071,7 @@ type IndexUpdate struct {
 	Resize        []*IndexResize         `protobuf:"bytes,2,rep,name=resize,proto3" json:"resize,omitempty"`
 	Delete        []string               `protobuf:"bytes,3,rep,name=delete,proto3" json:"delete,omitempty"`
 	Prepare       []*GlobalIndex         `protobuf:"bytes,4,rep,name=prepare,proto3" json:"prepare,omitempty"` // with a Preparation: their names and prepared_hashes
+	Beside        []*Index               `protobuf:"bytes,5,rep,name=beside,proto3" json:"beside,omitempty"`   // with create: the global indexes from which its keys may have taken their types
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1129,6 +1130,13 @@ func (x *IndexUpdate) GetDelete() []string {
 func (x *IndexUpdate) GetPrepare() []*GlobalIndex {
 	if x != nil {
 		return x.Prepare
+	}
+	return nil
+}
+
+func (x *IndexUpdate) GetBeside() []*Index {
+	if x != nil {
+		return x.Beside
 	}
 	return nil
 }
@@ -2935,6 +2943,7 @@ type Restore struct {
 	BarsSet       bool                   `protobuf:"varint,6,opt,name=bars_set,json=barsSet,proto3" json:"bars_set,omitempty"`                // on late copies of the writes that it restores. False if release 0.2 began it
 	Source        *Backup                `protobuf:"bytes,100,opt,name=source,proto3" json:"source,omitempty"`                                // while it is LOADING, so that a catalog which has missed the job can carry it on
 	AllSettings   bool                   `protobuf:"varint,470,opt,name=all_settings,json=allSettings,proto3" json:"all_settings,omitempty"`  // it has all of the backup's tags, and gets its time to live and deletion protection once it is loaded
+	FormerNames   []*FormerName          `protobuf:"bytes,7,rep,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"`     // the oldest first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3025,6 +3034,82 @@ func (x *Restore) GetAllSettings() bool {
 	return false
 }
 
+func (x *Restore) GetFormerNames() []*FormerName {
+	if x != nil {
+		return x.FormerNames
+	}
+	return nil
+}
+
+// A FormerName is one under which a restored table's items were once written. The IDs of those writes were left behind.
+type FormerName struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Table           uint64                 `protobuf:"fixed64,2,opt,name=table,proto3" json:"table,omitempty"`                                             // the last that had both the name and the items; zero if unknown
+	LastWriteMs     int64                  `protobuf:"varint,3,opt,name=last_write_ms,json=lastWriteMs,proto3" json:"last_write_ms,omitempty"`             // every write to it that can still be retried took effect by then; zero if there is none
+	ForgottenUuidMs uint64                 `protobuf:"varint,4,opt,name=forgotten_uuid_ms,json=forgottenUuidMs,proto3" json:"forgotten_uuid_ms,omitempty"` // the latest date of a UUIDv7 that it had forgotten
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *FormerName) Reset() {
+	*x = FormerName{}
+	mi := &file_control_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerName) ProtoMessage() {}
+
+func (x *FormerName) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerName.ProtoReflect.Descriptor instead.
+func (*FormerName) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *FormerName) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *FormerName) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *FormerName) GetLastWriteMs() int64 {
+	if x != nil {
+		return x.LastWriteMs
+	}
+	return 0
+}
+
+func (x *FormerName) GetForgottenUuidMs() uint64 {
+	if x != nil {
+		return x.ForgottenUuidMs
+	}
+	return 0
+}
+
 type AccessKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -3042,7 +3127,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3054,7 +3139,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3067,7 +3152,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AccessKey) GetId() string {
@@ -3145,7 +3230,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3157,7 +3242,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3170,7 +3255,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Usage) GetTables() uint64 {
@@ -3203,7 +3288,7 @@ type AccessKeyId struct {
 
 func (x *AccessKeyId) Reset() {
 	*x = AccessKeyId{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3215,7 +3300,7 @@ func (x *AccessKeyId) String() string {
 func (*AccessKeyId) ProtoMessage() {}
 
 func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3228,7 +3313,7 @@ func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyId.ProtoReflect.Descriptor instead.
 func (*AccessKeyId) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AccessKeyId) GetId() string {
@@ -3248,7 +3333,7 @@ type AccessKeyList struct {
 
 func (x *AccessKeyList) Reset() {
 	*x = AccessKeyList{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3260,7 +3345,7 @@ func (x *AccessKeyList) String() string {
 func (*AccessKeyList) ProtoMessage() {}
 
 func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3273,7 +3358,7 @@ func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyList.ProtoReflect.Descriptor instead.
 func (*AccessKeyList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AccessKeyList) GetKeys() []*AccessKey {
@@ -3320,7 +3405,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3332,7 +3417,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3345,7 +3430,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ClusterStatus) GetPartitionsAstray() uint32 {
@@ -3525,7 +3610,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3537,7 +3622,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3550,7 +3635,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *NodeStatus) GetNode() *Identity {
@@ -3668,7 +3753,7 @@ type NodeChange struct {
 
 func (x *NodeChange) Reset() {
 	*x = NodeChange{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3680,7 +3765,7 @@ func (x *NodeChange) String() string {
 func (*NodeChange) ProtoMessage() {}
 
 func (x *NodeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3693,7 +3778,7 @@ func (x *NodeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeChange.ProtoReflect.Descriptor instead.
 func (*NodeChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *NodeChange) GetAddress() string {
@@ -3722,7 +3807,7 @@ type PartitionMove struct {
 
 func (x *PartitionMove) Reset() {
 	*x = PartitionMove{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3734,7 +3819,7 @@ func (x *PartitionMove) String() string {
 func (*PartitionMove) ProtoMessage() {}
 
 func (x *PartitionMove) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3747,7 +3832,7 @@ func (x *PartitionMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionMove.ProtoReflect.Descriptor instead.
 func (*PartitionMove) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PartitionMove) GetTable() string {
@@ -3789,7 +3874,7 @@ type PartitionBoundary struct {
 
 func (x *PartitionBoundary) Reset() {
 	*x = PartitionBoundary{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3801,7 +3886,7 @@ func (x *PartitionBoundary) String() string {
 func (*PartitionBoundary) ProtoMessage() {}
 
 func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3814,7 +3899,7 @@ func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionBoundary.ProtoReflect.Descriptor instead.
 func (*PartitionBoundary) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PartitionBoundary) GetTable() string {
@@ -3848,7 +3933,7 @@ type SplitCall struct {
 
 func (x *SplitCall) Reset() {
 	*x = SplitCall{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3860,7 +3945,7 @@ func (x *SplitCall) String() string {
 func (*SplitCall) ProtoMessage() {}
 
 func (x *SplitCall) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3873,7 +3958,7 @@ func (x *SplitCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCall.ProtoReflect.Descriptor instead.
 func (*SplitCall) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SplitCall) GetTable() string {
@@ -3900,7 +3985,7 @@ type RelayedCall struct {
 
 func (x *RelayedCall) Reset() {
 	*x = RelayedCall{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3912,7 +3997,7 @@ func (x *RelayedCall) String() string {
 func (*RelayedCall) ProtoMessage() {}
 
 func (x *RelayedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3925,7 +4010,7 @@ func (x *RelayedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedCall.ProtoReflect.Descriptor instead.
 func (*RelayedCall) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RelayedCall) GetMethod() string {
@@ -3951,7 +4036,7 @@ type RelayedAnswer struct {
 
 func (x *RelayedAnswer) Reset() {
 	*x = RelayedAnswer{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3963,7 +4048,7 @@ func (x *RelayedAnswer) String() string {
 func (*RelayedAnswer) ProtoMessage() {}
 
 func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3976,7 +4061,7 @@ func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedAnswer.ProtoReflect.Descriptor instead.
 func (*RelayedAnswer) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RelayedAnswer) GetResponse() []byte {
@@ -4093,12 +4178,13 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"definition\x18\x04 \x01(\v2\x12.heatsink.v1.IndexR\n" +
 	"definition\x12 \n" +
-	"\vbackfilling\x18\x05 \x01(\bR\vbackfilling\"\xbd\x01\n" +
+	"\vbackfilling\x18\x05 \x01(\bR\vbackfilling\"\xe9\x01\n" +
 	"\vIndexUpdate\x120\n" +
 	"\x06create\x18\x01 \x03(\v2\x18.heatsink.v1.GlobalIndexR\x06create\x120\n" +
 	"\x06resize\x18\x02 \x03(\v2\x18.heatsink.v1.IndexResizeR\x06resize\x12\x16\n" +
 	"\x06delete\x18\x03 \x03(\tR\x06delete\x122\n" +
-	"\aprepare\x18\x04 \x03(\v2\x18.heatsink.v1.GlobalIndexR\aprepare\"y\n" +
+	"\aprepare\x18\x04 \x03(\v2\x18.heatsink.v1.GlobalIndexR\aprepare\x12*\n" +
+	"\x06beside\x18\x05 \x03(\v2\x12.heatsink.v1.IndexR\x06beside\"y\n" +
 	"\vIndexResize\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\abilling\x18\x02 \x01(\v2\x14.heatsink.v1.BillingR\abilling\x12&\n" +
@@ -4270,7 +4356,7 @@ const file_control_proto_rawDesc = "" +
 	"\aindexes\x18\x96\x01 \x01(\v2\x18.heatsink.v1.IndexChoiceR\aindexes\x12@\n" +
 	"\x0eglobal_indexes\x18\xfa\x01 \x03(\v2\x18.heatsink.v1.GlobalIndexR\rglobalIndexes\x12\"\n" +
 	"\fall_settings\x18\xd6\x03 \x01(\bR\vallSettings\x12\x0e\n" +
-	"\x02by\x18P \x01(\tR\x02by\"\xe1\x02\n" +
+	"\x02by\x18P \x01(\tR\x02by\"\x9d\x03\n" +
 	"\aRestore\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.heatsink.v1.Restore.StageR\x05stage\x12/\n" +
 	"\x06backup\x18\x02 \x01(\v2\x17.heatsink.v1.BackupNameR\x06backup\x12\x1b\n" +
@@ -4279,11 +4365,18 @@ const file_control_proto_rawDesc = "" +
 	"\runrecorded_ms\x18\x05 \x01(\x03R\funrecordedMs\x12\x19\n" +
 	"\bbars_set\x18\x06 \x01(\bR\abarsSet\x12+\n" +
 	"\x06source\x18d \x01(\v2\x13.heatsink.v1.BackupR\x06source\x12\"\n" +
-	"\fall_settings\x18\xd6\x03 \x01(\bR\vallSettings\"+\n" +
+	"\fall_settings\x18\xd6\x03 \x01(\bR\vallSettings\x12:\n" +
+	"\fformer_names\x18\a \x03(\v2\x17.heatsink.v1.FormerNameR\vformerNames\"+\n" +
 	"\x05Stage\x12\v\n" +
 	"\aLOADING\x10\x00\x12\v\n" +
 	"\aOPENING\x10\x01\x12\b\n" +
-	"\x04DONE\x10\x02\"\xf0\x01\n" +
+	"\x04DONE\x10\x02\"\x86\x01\n" +
+	"\n" +
+	"FormerName\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05table\x18\x02 \x01(\x06R\x05table\x12\"\n" +
+	"\rlast_write_ms\x18\x03 \x01(\x03R\vlastWriteMs\x12*\n" +
+	"\x11forgotten_uuid_ms\x18\x04 \x01(\x04R\x0fforgottenUuidMs\"\xf0\x01\n" +
 	"\tAccessKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\x12\x16\n" +
@@ -4430,7 +4523,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_control_proto_goTypes = []any{
 	(Table_Status)(0),          // 0: heatsink.v1.Table.Status
 	(GlobalIndex_Stage)(0),     // 1: heatsink.v1.GlobalIndex.Stage
@@ -4470,188 +4563,191 @@ var file_control_proto_goTypes = []any{
 	(*BackupList)(nil),         // 35: heatsink.v1.BackupList
 	(*RestoreRequest)(nil),     // 36: heatsink.v1.RestoreRequest
 	(*Restore)(nil),            // 37: heatsink.v1.Restore
-	(*AccessKey)(nil),          // 38: heatsink.v1.AccessKey
-	(*Usage)(nil),              // 39: heatsink.v1.Usage
-	(*AccessKeyId)(nil),        // 40: heatsink.v1.AccessKeyId
-	(*AccessKeyList)(nil),      // 41: heatsink.v1.AccessKeyList
-	(*ClusterStatus)(nil),      // 42: heatsink.v1.ClusterStatus
-	(*NodeStatus)(nil),         // 43: heatsink.v1.NodeStatus
-	(*NodeChange)(nil),         // 44: heatsink.v1.NodeChange
-	(*PartitionMove)(nil),      // 45: heatsink.v1.PartitionMove
-	(*PartitionBoundary)(nil),  // 46: heatsink.v1.PartitionBoundary
-	(*SplitCall)(nil),          // 47: heatsink.v1.SplitCall
-	(*RelayedCall)(nil),        // 48: heatsink.v1.RelayedCall
-	(*RelayedAnswer)(nil),      // 49: heatsink.v1.RelayedAnswer
-	nil,                        // 50: heatsink.v1.Table.TagsEntry
-	nil,                        // 51: heatsink.v1.TableUpdate.SetTagsEntry
-	(*KeyAttribute)(nil),       // 52: heatsink.v1.KeyAttribute
-	(*Index)(nil),              // 53: heatsink.v1.Index
-	(*Preparation)(nil),        // 54: heatsink.v1.Preparation
-	(*IndexCount)(nil),         // 55: heatsink.v1.IndexCount
-	(*TableTraffic)(nil),       // 56: heatsink.v1.TableTraffic
-	(*Route)(nil),              // 57: heatsink.v1.Route
-	(*DateRange)(nil),          // 58: heatsink.v1.DateRange
-	(*PartitionStatus)(nil),    // 59: heatsink.v1.PartitionStatus
-	(*BackupFile)(nil),         // 60: heatsink.v1.BackupFile
-	(*IndexChoice)(nil),        // 61: heatsink.v1.IndexChoice
-	(*Revocations)(nil),        // 62: heatsink.v1.Revocations
-	(*Process)(nil),            // 63: heatsink.v1.Process
-	(*Traffic)(nil),            // 64: heatsink.v1.Traffic
-	(*Identity)(nil),           // 65: heatsink.v1.Identity
-	(*NodeReport)(nil),         // 66: heatsink.v1.NodeReport
-	(*MemberReport)(nil),       // 67: heatsink.v1.MemberReport
-	(*Empty)(nil),              // 68: heatsink.v1.Empty
-	(*BackupSetRequest)(nil),   // 69: heatsink.v1.BackupSetRequest
-	(*HistoryRequest)(nil),     // 70: heatsink.v1.HistoryRequest
-	(*UpgradeRequest)(nil),     // 71: heatsink.v1.UpgradeRequest
-	(*NodeReportAck)(nil),      // 72: heatsink.v1.NodeReportAck
-	(*ClusterLevel)(nil),       // 73: heatsink.v1.ClusterLevel
-	(*BackupSet)(nil),          // 74: heatsink.v1.BackupSet
-	(*BackupSetPage)(nil),      // 75: heatsink.v1.BackupSetPage
-	(*BackupSetList)(nil),      // 76: heatsink.v1.BackupSetList
-	(*History)(nil),            // 77: heatsink.v1.History
-	(*UpgradeStatus)(nil),      // 78: heatsink.v1.UpgradeStatus
+	(*FormerName)(nil),         // 38: heatsink.v1.FormerName
+	(*AccessKey)(nil),          // 39: heatsink.v1.AccessKey
+	(*Usage)(nil),              // 40: heatsink.v1.Usage
+	(*AccessKeyId)(nil),        // 41: heatsink.v1.AccessKeyId
+	(*AccessKeyList)(nil),      // 42: heatsink.v1.AccessKeyList
+	(*ClusterStatus)(nil),      // 43: heatsink.v1.ClusterStatus
+	(*NodeStatus)(nil),         // 44: heatsink.v1.NodeStatus
+	(*NodeChange)(nil),         // 45: heatsink.v1.NodeChange
+	(*PartitionMove)(nil),      // 46: heatsink.v1.PartitionMove
+	(*PartitionBoundary)(nil),  // 47: heatsink.v1.PartitionBoundary
+	(*SplitCall)(nil),          // 48: heatsink.v1.SplitCall
+	(*RelayedCall)(nil),        // 49: heatsink.v1.RelayedCall
+	(*RelayedAnswer)(nil),      // 50: heatsink.v1.RelayedAnswer
+	nil,                        // 51: heatsink.v1.Table.TagsEntry
+	nil,                        // 52: heatsink.v1.TableUpdate.SetTagsEntry
+	(*KeyAttribute)(nil),       // 53: heatsink.v1.KeyAttribute
+	(*Index)(nil),              // 54: heatsink.v1.Index
+	(*Preparation)(nil),        // 55: heatsink.v1.Preparation
+	(*IndexCount)(nil),         // 56: heatsink.v1.IndexCount
+	(*TableTraffic)(nil),       // 57: heatsink.v1.TableTraffic
+	(*Route)(nil),              // 58: heatsink.v1.Route
+	(*DateRange)(nil),          // 59: heatsink.v1.DateRange
+	(*PartitionStatus)(nil),    // 60: heatsink.v1.PartitionStatus
+	(*BackupFile)(nil),         // 61: heatsink.v1.BackupFile
+	(*IndexChoice)(nil),        // 62: heatsink.v1.IndexChoice
+	(*Revocations)(nil),        // 63: heatsink.v1.Revocations
+	(*Process)(nil),            // 64: heatsink.v1.Process
+	(*Traffic)(nil),            // 65: heatsink.v1.Traffic
+	(*Identity)(nil),           // 66: heatsink.v1.Identity
+	(*NodeReport)(nil),         // 67: heatsink.v1.NodeReport
+	(*MemberReport)(nil),       // 68: heatsink.v1.MemberReport
+	(*Empty)(nil),              // 69: heatsink.v1.Empty
+	(*BackupSetRequest)(nil),   // 70: heatsink.v1.BackupSetRequest
+	(*HistoryRequest)(nil),     // 71: heatsink.v1.HistoryRequest
+	(*UpgradeRequest)(nil),     // 72: heatsink.v1.UpgradeRequest
+	(*NodeReportAck)(nil),      // 73: heatsink.v1.NodeReportAck
+	(*ClusterLevel)(nil),       // 74: heatsink.v1.ClusterLevel
+	(*BackupSet)(nil),          // 75: heatsink.v1.BackupSet
+	(*BackupSetPage)(nil),      // 76: heatsink.v1.BackupSetPage
+	(*BackupSetList)(nil),      // 77: heatsink.v1.BackupSetList
+	(*History)(nil),            // 78: heatsink.v1.History
+	(*UpgradeStatus)(nil),      // 79: heatsink.v1.UpgradeStatus
 }
 var file_control_proto_depIdxs = []int32{
-	52,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
-	52,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
+	53,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
+	53,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
 	16,  // 2: heatsink.v1.Table.billing:type_name -> heatsink.v1.Billing
-	50,  // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
-	53,  // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
+	51,  // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
+	54,  // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
 	8,   // 5: heatsink.v1.Table.global_indexes:type_name -> heatsink.v1.GlobalIndex
-	54,  // 6: heatsink.v1.Table.preparation:type_name -> heatsink.v1.Preparation
+	55,  // 6: heatsink.v1.Table.preparation:type_name -> heatsink.v1.Preparation
 	0,   // 7: heatsink.v1.Table.status:type_name -> heatsink.v1.Table.Status
-	55,  // 8: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
+	56,  // 8: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
 	37,  // 9: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
 	14,  // 10: heatsink.v1.Table.spread:type_name -> heatsink.v1.Spread
 	11,  // 11: heatsink.v1.Table.index_of:type_name -> heatsink.v1.IndexOf
-	56,  // 12: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
-	53,  // 13: heatsink.v1.GlobalIndex.definition:type_name -> heatsink.v1.Index
+	57,  // 12: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
+	54,  // 13: heatsink.v1.GlobalIndex.definition:type_name -> heatsink.v1.Index
 	16,  // 14: heatsink.v1.GlobalIndex.billing:type_name -> heatsink.v1.Billing
 	1,   // 15: heatsink.v1.GlobalIndex.stage:type_name -> heatsink.v1.GlobalIndex.Stage
 	9,   // 16: heatsink.v1.GlobalIndex.state:type_name -> heatsink.v1.IndexState
 	0,   // 17: heatsink.v1.IndexState.status:type_name -> heatsink.v1.Table.Status
 	10,  // 18: heatsink.v1.IndexState.lag:type_name -> heatsink.v1.IndexLag
-	52,  // 19: heatsink.v1.IndexOf.partition_key:type_name -> heatsink.v1.KeyAttribute
-	52,  // 20: heatsink.v1.IndexOf.sort_key:type_name -> heatsink.v1.KeyAttribute
-	53,  // 21: heatsink.v1.IndexOf.definition:type_name -> heatsink.v1.Index
+	53,  // 19: heatsink.v1.IndexOf.partition_key:type_name -> heatsink.v1.KeyAttribute
+	53,  // 20: heatsink.v1.IndexOf.sort_key:type_name -> heatsink.v1.KeyAttribute
+	54,  // 21: heatsink.v1.IndexOf.definition:type_name -> heatsink.v1.Index
 	8,   // 22: heatsink.v1.IndexUpdate.create:type_name -> heatsink.v1.GlobalIndex
 	13,  // 23: heatsink.v1.IndexUpdate.resize:type_name -> heatsink.v1.IndexResize
 	8,   // 24: heatsink.v1.IndexUpdate.prepare:type_name -> heatsink.v1.GlobalIndex
-	16,  // 25: heatsink.v1.IndexResize.billing:type_name -> heatsink.v1.Billing
-	16,  // 26: heatsink.v1.IndexResize.was:type_name -> heatsink.v1.Billing
-	14,  // 27: heatsink.v1.Announcement.spread:type_name -> heatsink.v1.Spread
-	16,  // 28: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
-	51,  // 29: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
-	6,   // 30: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
-	16,  // 31: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
-	54,  // 32: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
-	12,  // 33: heatsink.v1.TableUpdate.global_indexes:type_name -> heatsink.v1.IndexUpdate
-	7,   // 34: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
-	23,  // 35: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
-	7,   // 36: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
-	57,  // 37: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
-	24,  // 38: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
-	58,  // 39: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
-	58,  // 40: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
-	59,  // 41: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
-	29,  // 42: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
-	41,  // 43: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
-	2,   // 44: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
-	7,   // 45: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
-	60,  // 46: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
-	33,  // 47: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
-	31,  // 48: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
-	16,  // 49: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
-	6,   // 50: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
-	61,  // 51: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
-	8,   // 52: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
-	3,   // 53: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
-	31,  // 54: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
-	33,  // 55: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
-	39,  // 56: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
-	38,  // 57: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	62,  // 58: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
-	43,  // 59: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	10,  // 60: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
-	63,  // 61: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	64,  // 62: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
-	15,  // 63: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
-	65,  // 64: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
-	4,   // 65: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	66,  // 66: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	67,  // 67: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
-	65,  // 68: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
-	7,   // 69: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
-	18,  // 70: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
-	17,  // 71: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
-	17,  // 72: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
-	19,  // 73: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
-	21,  // 74: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	17,  // 75: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	27,  // 76: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	38,  // 77: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	68,  // 78: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	40,  // 79: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	30,  // 80: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	31,  // 81: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	34,  // 82: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	32,  // 83: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	36,  // 84: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	69,  // 85: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	69,  // 86: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	69,  // 87: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
-	69,  // 88: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	68,  // 89: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	70,  // 90: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	71,  // 91: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
-	44,  // 92: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	45,  // 93: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	46,  // 94: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	26,  // 95: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
-	17,  // 96: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	46,  // 97: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	47,  // 98: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
-	48,  // 99: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	72,  // 100: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	73,  // 101: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
-	68,  // 102: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
-	7,   // 103: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	7,   // 104: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	7,   // 105: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	7,   // 106: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	20,  // 107: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	22,  // 108: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	25,  // 109: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	28,  // 110: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	38,  // 111: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	41,  // 112: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	68,  // 113: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	33,  // 114: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	33,  // 115: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	35,  // 116: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	33,  // 117: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	7,   // 118: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	74,  // 119: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
-	75,  // 120: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
-	76,  // 121: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
-	74,  // 122: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
-	42,  // 123: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	77,  // 124: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	78,  // 125: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
-	43,  // 126: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	68,  // 127: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	68,  // 128: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	68,  // 129: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
-	7,   // 130: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	68,  // 131: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	68,  // 132: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
-	49,  // 133: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	100, // [100:134] is the sub-list for method output_type
-	66,  // [66:100] is the sub-list for method input_type
-	66,  // [66:66] is the sub-list for extension type_name
-	66,  // [66:66] is the sub-list for extension extendee
-	0,   // [0:66] is the sub-list for field type_name
+	54,  // 25: heatsink.v1.IndexUpdate.beside:type_name -> heatsink.v1.Index
+	16,  // 26: heatsink.v1.IndexResize.billing:type_name -> heatsink.v1.Billing
+	16,  // 27: heatsink.v1.IndexResize.was:type_name -> heatsink.v1.Billing
+	14,  // 28: heatsink.v1.Announcement.spread:type_name -> heatsink.v1.Spread
+	16,  // 29: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
+	52,  // 30: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
+	6,   // 31: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
+	16,  // 32: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
+	55,  // 33: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
+	12,  // 34: heatsink.v1.TableUpdate.global_indexes:type_name -> heatsink.v1.IndexUpdate
+	7,   // 35: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
+	23,  // 36: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
+	7,   // 37: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
+	58,  // 38: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
+	24,  // 39: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
+	59,  // 40: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
+	59,  // 41: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
+	60,  // 42: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
+	29,  // 43: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
+	42,  // 44: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
+	2,   // 45: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
+	7,   // 46: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
+	61,  // 47: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
+	33,  // 48: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
+	31,  // 49: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
+	16,  // 50: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
+	6,   // 51: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
+	62,  // 52: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
+	8,   // 53: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
+	3,   // 54: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
+	31,  // 55: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
+	33,  // 56: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
+	38,  // 57: heatsink.v1.Restore.former_names:type_name -> heatsink.v1.FormerName
+	40,  // 58: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
+	39,  // 59: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
+	63,  // 60: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
+	44,  // 61: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	10,  // 62: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
+	64,  // 63: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	65,  // 64: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	15,  // 65: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
+	66,  // 66: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	4,   // 67: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
+	67,  // 68: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	68,  // 69: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	66,  // 70: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
+	7,   // 71: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
+	18,  // 72: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
+	17,  // 73: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
+	17,  // 74: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
+	19,  // 75: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
+	21,  // 76: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
+	17,  // 77: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	27,  // 78: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	39,  // 79: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	69,  // 80: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	41,  // 81: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	30,  // 82: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	31,  // 83: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	34,  // 84: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	32,  // 85: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	36,  // 86: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	70,  // 87: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	70,  // 88: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	70,  // 89: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
+	70,  // 90: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	69,  // 91: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	71,  // 92: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	72,  // 93: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
+	45,  // 94: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	46,  // 95: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	47,  // 96: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	26,  // 97: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
+	17,  // 98: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	47,  // 99: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	48,  // 100: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
+	49,  // 101: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	73,  // 102: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	74,  // 103: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
+	69,  // 104: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
+	7,   // 105: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	7,   // 106: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	7,   // 107: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	7,   // 108: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	20,  // 109: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	22,  // 110: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	25,  // 111: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	28,  // 112: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	39,  // 113: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	42,  // 114: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	69,  // 115: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	33,  // 116: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	33,  // 117: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	35,  // 118: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	33,  // 119: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	7,   // 120: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	75,  // 121: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
+	76,  // 122: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
+	77,  // 123: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
+	75,  // 124: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
+	43,  // 125: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	78,  // 126: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	79,  // 127: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
+	44,  // 128: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	69,  // 129: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	69,  // 130: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	69,  // 131: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
+	7,   // 132: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	69,  // 133: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	69,  // 134: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
+	50,  // 135: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	102, // [102:136] is the sub-list for method output_type
+	68,  // [68:102] is the sub-list for method input_type
+	68,  // [68:68] is the sub-list for extension type_name
+	68,  // [68:68] is the sub-list for extension extendee
+	0,   // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -4674,7 +4770,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
