@@ -143,6 +143,7 @@ func TestABlobFileThatIsMissingOrShortIsFoundAtStart(t *testing.T) {
 func TestAFlippedBitInABlobFileCostsTheStoreAndIsNeverAnAnswer(t *testing.T) {
 	const items = 100
 	files, id := separatedStore(t, items)
+	files = files.without(ledgerName) // or the start would notice, since a copy of a file has a new stamp, and a file that rots has not
 	name := blobsOf(files)[0]
 	size := len(files[name])
 	for part, at := range map[string]int{"a value": size / 2, "the index": size - footerSize - 10, "the footer": size - 20} {
