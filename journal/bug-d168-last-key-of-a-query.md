@@ -1,0 +1,9 @@
+# D168: a `Query` has a `LastEvaluatedKey` where no key can follow
+
+**Found by** an independent tester of clients, at `27c4f313`. Release 0.3 has it too.
+
+**How it showed.** A `Query` for one whole key with `Limit` 1 returned a `LastEvaluatedKey`. ScyllaDB's `test_query_no_sort_key_paging` and `test_query_exclusivestartkey_last_key_of_condition` record that DynamoDB gives none. We didn't run them against DynamoDB. It costs a client one empty page.
+
+**Cause**, from reading. `pager.take` calls a page full at its `Limit`, even if nothing is left of the key range.
+
+**Script.** `experiments/sdks/last_key_of_a_query.py`. It showed in 3 runs of 3, and in none of 3 controls.
