@@ -186,7 +186,7 @@ func (x Backup_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Backup_Status.Descriptor instead.
 func (Backup_Status) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27, 0}
+	return file_control_proto_rawDescGZIP(), []int{28, 0}
 }
 
 type Restore_Stage int32
@@ -235,7 +235,7 @@ func (x Restore_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Restore_Stage.Descriptor instead.
 func (Restore_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31, 0}
+	return file_control_proto_rawDescGZIP(), []int{32, 0}
 }
 
 type NodeChange_Action int32
@@ -290,7 +290,7 @@ func (x NodeChange_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeChange_Action.Descriptor instead.
 func (NodeChange_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39, 0}
+	return file_control_proto_rawDescGZIP(), []int{40, 0}
 }
 
 // An Origin goes in the metadata of a call that a router makes for a client. By it control makes each change at most once.
@@ -2054,6 +2054,50 @@ func (x *PartitionList) GetPartitions() []*PartitionStatus {
 	return nil
 }
 
+type TrustedDate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UnixSeconds   int64                  `protobuf:"varint,1,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrustedDate) Reset() {
+	*x = TrustedDate{}
+	mi := &file_control_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrustedDate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrustedDate) ProtoMessage() {}
+
+func (x *TrustedDate) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrustedDate.ProtoReflect.Descriptor instead.
+func (*TrustedDate) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *TrustedDate) GetUnixSeconds() int64 {
+	if x != nil {
+		return x.UnixSeconds
+	}
+	return 0
+}
+
 type WatchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cursor        uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`                                  // from the last Changes; zero at first
@@ -2069,7 +2113,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2125,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2138,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WatchRequest) GetCursor() uint64 {
@@ -2169,7 +2213,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2225,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2238,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Changes) GetCursor() uint64 {
@@ -2288,7 +2332,7 @@ type TableChange struct {
 
 func (x *TableChange) Reset() {
 	*x = TableChange{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2300,7 +2344,7 @@ func (x *TableChange) String() string {
 func (*TableChange) ProtoMessage() {}
 
 func (x *TableChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2313,7 +2357,7 @@ func (x *TableChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableChange.ProtoReflect.Descriptor instead.
 func (*TableChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TableChange) GetName() string {
@@ -2369,7 +2413,7 @@ type NewBackup struct {
 
 func (x *NewBackup) Reset() {
 	*x = NewBackup{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2381,7 +2425,7 @@ func (x *NewBackup) String() string {
 func (*NewBackup) ProtoMessage() {}
 
 func (x *NewBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2394,7 +2438,7 @@ func (x *NewBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewBackup.ProtoReflect.Descriptor instead.
 func (*NewBackup) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NewBackup) GetTable() string {
@@ -2428,7 +2472,7 @@ type BackupName struct {
 
 func (x *BackupName) Reset() {
 	*x = BackupName{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2484,7 @@ func (x *BackupName) String() string {
 func (*BackupName) ProtoMessage() {}
 
 func (x *BackupName) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2453,7 +2497,7 @@ func (x *BackupName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupName.ProtoReflect.Descriptor instead.
 func (*BackupName) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BackupName) GetTable() string {
@@ -2482,7 +2526,7 @@ type BackupDeletion struct {
 
 func (x *BackupDeletion) Reset() {
 	*x = BackupDeletion{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2494,7 +2538,7 @@ func (x *BackupDeletion) String() string {
 func (*BackupDeletion) ProtoMessage() {}
 
 func (x *BackupDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2507,7 +2551,7 @@ func (x *BackupDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupDeletion.ProtoReflect.Descriptor instead.
 func (*BackupDeletion) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BackupDeletion) GetTable() string {
@@ -2550,7 +2594,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2562,7 +2606,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2575,7 +2619,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Backup) GetId() string {
@@ -2662,7 +2706,7 @@ type ListBackupsRequest struct {
 
 func (x *ListBackupsRequest) Reset() {
 	*x = ListBackupsRequest{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2674,7 +2718,7 @@ func (x *ListBackupsRequest) String() string {
 func (*ListBackupsRequest) ProtoMessage() {}
 
 func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2687,7 +2731,7 @@ func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBackupsRequest.ProtoReflect.Descriptor instead.
 func (*ListBackupsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListBackupsRequest) GetTable() string {
@@ -2742,7 +2786,7 @@ type BackupList struct {
 
 func (x *BackupList) Reset() {
 	*x = BackupList{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2754,7 +2798,7 @@ func (x *BackupList) String() string {
 func (*BackupList) ProtoMessage() {}
 
 func (x *BackupList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2767,7 +2811,7 @@ func (x *BackupList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupList.ProtoReflect.Descriptor instead.
 func (*BackupList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BackupList) GetBackups() []*Backup {
@@ -2800,7 +2844,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2812,7 +2856,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2825,7 +2869,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RestoreRequest) GetBackup() *BackupName {
@@ -2901,7 +2945,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2913,7 +2957,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2926,7 +2970,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Restore) GetStage() Restore_Stage {
@@ -3005,7 +3049,7 @@ type FormerName struct {
 
 func (x *FormerName) Reset() {
 	*x = FormerName{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3017,7 +3061,7 @@ func (x *FormerName) String() string {
 func (*FormerName) ProtoMessage() {}
 
 func (x *FormerName) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3030,7 +3074,7 @@ func (x *FormerName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerName.ProtoReflect.Descriptor instead.
 func (*FormerName) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FormerName) GetName() string {
@@ -3078,7 +3122,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3090,7 +3134,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3103,7 +3147,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AccessKey) GetId() string {
@@ -3181,7 +3225,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3193,7 +3237,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3206,7 +3250,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Usage) GetTables() uint64 {
@@ -3239,7 +3283,7 @@ type AccessKeyId struct {
 
 func (x *AccessKeyId) Reset() {
 	*x = AccessKeyId{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3251,7 +3295,7 @@ func (x *AccessKeyId) String() string {
 func (*AccessKeyId) ProtoMessage() {}
 
 func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3264,7 +3308,7 @@ func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyId.ProtoReflect.Descriptor instead.
 func (*AccessKeyId) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AccessKeyId) GetId() string {
@@ -3284,7 +3328,7 @@ type AccessKeyList struct {
 
 func (x *AccessKeyList) Reset() {
 	*x = AccessKeyList{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3296,7 +3340,7 @@ func (x *AccessKeyList) String() string {
 func (*AccessKeyList) ProtoMessage() {}
 
 func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3309,7 +3353,7 @@ func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyList.ProtoReflect.Descriptor instead.
 func (*AccessKeyList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AccessKeyList) GetKeys() []*AccessKey {
@@ -3356,7 +3400,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3368,7 +3412,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3381,7 +3425,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ClusterStatus) GetPartitionsAstray() uint32 {
@@ -3562,7 +3606,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3574,7 +3618,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3587,7 +3631,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *NodeStatus) GetNode() *Identity {
@@ -3712,7 +3756,7 @@ type NodeChange struct {
 
 func (x *NodeChange) Reset() {
 	*x = NodeChange{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3724,7 +3768,7 @@ func (x *NodeChange) String() string {
 func (*NodeChange) ProtoMessage() {}
 
 func (x *NodeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3737,7 +3781,7 @@ func (x *NodeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeChange.ProtoReflect.Descriptor instead.
 func (*NodeChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *NodeChange) GetAddress() string {
@@ -3766,7 +3810,7 @@ type PartitionMove struct {
 
 func (x *PartitionMove) Reset() {
 	*x = PartitionMove{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3778,7 +3822,7 @@ func (x *PartitionMove) String() string {
 func (*PartitionMove) ProtoMessage() {}
 
 func (x *PartitionMove) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3791,7 +3835,7 @@ func (x *PartitionMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionMove.ProtoReflect.Descriptor instead.
 func (*PartitionMove) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PartitionMove) GetTable() string {
@@ -3833,7 +3877,7 @@ type PartitionBoundary struct {
 
 func (x *PartitionBoundary) Reset() {
 	*x = PartitionBoundary{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3845,7 +3889,7 @@ func (x *PartitionBoundary) String() string {
 func (*PartitionBoundary) ProtoMessage() {}
 
 func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3858,7 +3902,7 @@ func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionBoundary.ProtoReflect.Descriptor instead.
 func (*PartitionBoundary) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PartitionBoundary) GetTable() string {
@@ -3892,7 +3936,7 @@ type SplitCall struct {
 
 func (x *SplitCall) Reset() {
 	*x = SplitCall{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3904,7 +3948,7 @@ func (x *SplitCall) String() string {
 func (*SplitCall) ProtoMessage() {}
 
 func (x *SplitCall) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3917,7 +3961,7 @@ func (x *SplitCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCall.ProtoReflect.Descriptor instead.
 func (*SplitCall) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SplitCall) GetTable() string {
@@ -3944,7 +3988,7 @@ type RelayedCall struct {
 
 func (x *RelayedCall) Reset() {
 	*x = RelayedCall{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3956,7 +4000,7 @@ func (x *RelayedCall) String() string {
 func (*RelayedCall) ProtoMessage() {}
 
 func (x *RelayedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3969,7 +4013,7 @@ func (x *RelayedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedCall.ProtoReflect.Descriptor instead.
 func (*RelayedCall) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RelayedCall) GetMethod() string {
@@ -3995,7 +4039,7 @@ type RelayedAnswer struct {
 
 func (x *RelayedAnswer) Reset() {
 	*x = RelayedAnswer{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4007,7 +4051,7 @@ func (x *RelayedAnswer) String() string {
 func (*RelayedAnswer) ProtoMessage() {}
 
 func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4020,7 +4064,7 @@ func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedAnswer.ProtoReflect.Descriptor instead.
 func (*RelayedAnswer) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RelayedAnswer) GetResponse() []byte {
@@ -4231,7 +4275,9 @@ const file_control_proto_rawDesc = "" +
 	"\rPartitionList\x12<\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1c.heatsink.v1.PartitionStatusR\n" +
-	"partitions\"\xdc\x01\n" +
+	"partitions\"0\n" +
+	"\vTrustedDate\x12!\n" +
+	"\funix_seconds\x18\x01 \x01(\x03R\vunixSeconds\"\xdc\x01\n" +
 	"\fWatchRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x1d\n" +
 	"\n" +
@@ -4427,7 +4473,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\"+\n" +
 	"\rRelayedAnswer\x12\x1a\n" +
-	"\bresponse\x18\x01 \x01(\fR\bresponse2\xcd\x10\n" +
+	"\bresponse\x18\x01 \x01(\fR\bresponse2\x8a\x11\n" +
 	"\aControl\x12=\n" +
 	"\x06Report\x12\x17.heatsink.v1.NodeReport\x1a\x1a.heatsink.v1.NodeReportAck\x12D\n" +
 	"\fReportMember\x12\x19.heatsink.v1.MemberReport\x1a\x19.heatsink.v1.ClusterLevel\x129\n" +
@@ -4459,7 +4505,8 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"ChangeNode\x12\x17.heatsink.v1.NodeChange\x1a\x17.heatsink.v1.NodeStatus\x12?\n" +
 	"\rMovePartition\x12\x1a.heatsink.v1.PartitionMove\x1a\x12.heatsink.v1.Empty\x12E\n" +
-	"\x0fMergePartitions\x12\x1e.heatsink.v1.PartitionBoundary\x1a\x12.heatsink.v1.Empty\x128\n" +
+	"\x0fMergePartitions\x12\x1e.heatsink.v1.PartitionBoundary\x1a\x12.heatsink.v1.Empty\x12;\n" +
+	"\vTrustClocks\x12\x18.heatsink.v1.TrustedDate\x1a\x12.heatsink.v1.Empty\x128\n" +
 	"\n" +
 	"RebuildMap\x12\x16.heatsink.v1.TableName\x1a\x12.heatsink.v1.Table\x12B\n" +
 	"\fReserveSplit\x12\x1e.heatsink.v1.PartitionBoundary\x1a\x12.heatsink.v1.Empty\x129\n" +
@@ -4480,7 +4527,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_control_proto_goTypes = []any{
 	(Table_Status)(0),          // 0: heatsink.v1.Table.Status
 	(GlobalIndex_Stage)(0),     // 1: heatsink.v1.GlobalIndex.Stage
@@ -4508,83 +4555,84 @@ var file_control_proto_goTypes = []any{
 	(*TableRoutes)(nil),        // 23: heatsink.v1.TableRoutes
 	(*EarlierWrites)(nil),      // 24: heatsink.v1.EarlierWrites
 	(*PartitionList)(nil),      // 25: heatsink.v1.PartitionList
-	(*WatchRequest)(nil),       // 26: heatsink.v1.WatchRequest
-	(*Changes)(nil),            // 27: heatsink.v1.Changes
-	(*TableChange)(nil),        // 28: heatsink.v1.TableChange
-	(*NewBackup)(nil),          // 29: heatsink.v1.NewBackup
-	(*BackupName)(nil),         // 30: heatsink.v1.BackupName
-	(*BackupDeletion)(nil),     // 31: heatsink.v1.BackupDeletion
-	(*Backup)(nil),             // 32: heatsink.v1.Backup
-	(*ListBackupsRequest)(nil), // 33: heatsink.v1.ListBackupsRequest
-	(*BackupList)(nil),         // 34: heatsink.v1.BackupList
-	(*RestoreRequest)(nil),     // 35: heatsink.v1.RestoreRequest
-	(*Restore)(nil),            // 36: heatsink.v1.Restore
-	(*FormerName)(nil),         // 37: heatsink.v1.FormerName
-	(*AccessKey)(nil),          // 38: heatsink.v1.AccessKey
-	(*Usage)(nil),              // 39: heatsink.v1.Usage
-	(*AccessKeyId)(nil),        // 40: heatsink.v1.AccessKeyId
-	(*AccessKeyList)(nil),      // 41: heatsink.v1.AccessKeyList
-	(*ClusterStatus)(nil),      // 42: heatsink.v1.ClusterStatus
-	(*NodeStatus)(nil),         // 43: heatsink.v1.NodeStatus
-	(*NodeChange)(nil),         // 44: heatsink.v1.NodeChange
-	(*PartitionMove)(nil),      // 45: heatsink.v1.PartitionMove
-	(*PartitionBoundary)(nil),  // 46: heatsink.v1.PartitionBoundary
-	(*SplitCall)(nil),          // 47: heatsink.v1.SplitCall
-	(*RelayedCall)(nil),        // 48: heatsink.v1.RelayedCall
-	(*RelayedAnswer)(nil),      // 49: heatsink.v1.RelayedAnswer
-	nil,                        // 50: heatsink.v1.Table.TagsEntry
-	nil,                        // 51: heatsink.v1.TableUpdate.SetTagsEntry
-	(*KeyAttribute)(nil),       // 52: heatsink.v1.KeyAttribute
-	(*Index)(nil),              // 53: heatsink.v1.Index
-	(*Preparation)(nil),        // 54: heatsink.v1.Preparation
-	(*IndexCount)(nil),         // 55: heatsink.v1.IndexCount
-	(*TableTraffic)(nil),       // 56: heatsink.v1.TableTraffic
-	(*Route)(nil),              // 57: heatsink.v1.Route
-	(*DateRange)(nil),          // 58: heatsink.v1.DateRange
-	(*PartitionStatus)(nil),    // 59: heatsink.v1.PartitionStatus
-	(*BackupFile)(nil),         // 60: heatsink.v1.BackupFile
-	(*IndexChoice)(nil),        // 61: heatsink.v1.IndexChoice
-	(*Revocations)(nil),        // 62: heatsink.v1.Revocations
-	(*Process)(nil),            // 63: heatsink.v1.Process
-	(*Traffic)(nil),            // 64: heatsink.v1.Traffic
-	(*Identity)(nil),           // 65: heatsink.v1.Identity
-	(*NodeReport)(nil),         // 66: heatsink.v1.NodeReport
-	(*MemberReport)(nil),       // 67: heatsink.v1.MemberReport
-	(*Empty)(nil),              // 68: heatsink.v1.Empty
-	(*BackupSetRequest)(nil),   // 69: heatsink.v1.BackupSetRequest
-	(*HistoryRequest)(nil),     // 70: heatsink.v1.HistoryRequest
-	(*UpgradeRequest)(nil),     // 71: heatsink.v1.UpgradeRequest
-	(*NodeReportAck)(nil),      // 72: heatsink.v1.NodeReportAck
-	(*ClusterLevel)(nil),       // 73: heatsink.v1.ClusterLevel
-	(*BackupSet)(nil),          // 74: heatsink.v1.BackupSet
-	(*BackupSetPage)(nil),      // 75: heatsink.v1.BackupSetPage
-	(*BackupSetList)(nil),      // 76: heatsink.v1.BackupSetList
-	(*History)(nil),            // 77: heatsink.v1.History
-	(*UpgradeStatus)(nil),      // 78: heatsink.v1.UpgradeStatus
+	(*TrustedDate)(nil),        // 26: heatsink.v1.TrustedDate
+	(*WatchRequest)(nil),       // 27: heatsink.v1.WatchRequest
+	(*Changes)(nil),            // 28: heatsink.v1.Changes
+	(*TableChange)(nil),        // 29: heatsink.v1.TableChange
+	(*NewBackup)(nil),          // 30: heatsink.v1.NewBackup
+	(*BackupName)(nil),         // 31: heatsink.v1.BackupName
+	(*BackupDeletion)(nil),     // 32: heatsink.v1.BackupDeletion
+	(*Backup)(nil),             // 33: heatsink.v1.Backup
+	(*ListBackupsRequest)(nil), // 34: heatsink.v1.ListBackupsRequest
+	(*BackupList)(nil),         // 35: heatsink.v1.BackupList
+	(*RestoreRequest)(nil),     // 36: heatsink.v1.RestoreRequest
+	(*Restore)(nil),            // 37: heatsink.v1.Restore
+	(*FormerName)(nil),         // 38: heatsink.v1.FormerName
+	(*AccessKey)(nil),          // 39: heatsink.v1.AccessKey
+	(*Usage)(nil),              // 40: heatsink.v1.Usage
+	(*AccessKeyId)(nil),        // 41: heatsink.v1.AccessKeyId
+	(*AccessKeyList)(nil),      // 42: heatsink.v1.AccessKeyList
+	(*ClusterStatus)(nil),      // 43: heatsink.v1.ClusterStatus
+	(*NodeStatus)(nil),         // 44: heatsink.v1.NodeStatus
+	(*NodeChange)(nil),         // 45: heatsink.v1.NodeChange
+	(*PartitionMove)(nil),      // 46: heatsink.v1.PartitionMove
+	(*PartitionBoundary)(nil),  // 47: heatsink.v1.PartitionBoundary
+	(*SplitCall)(nil),          // 48: heatsink.v1.SplitCall
+	(*RelayedCall)(nil),        // 49: heatsink.v1.RelayedCall
+	(*RelayedAnswer)(nil),      // 50: heatsink.v1.RelayedAnswer
+	nil,                        // 51: heatsink.v1.Table.TagsEntry
+	nil,                        // 52: heatsink.v1.TableUpdate.SetTagsEntry
+	(*KeyAttribute)(nil),       // 53: heatsink.v1.KeyAttribute
+	(*Index)(nil),              // 54: heatsink.v1.Index
+	(*Preparation)(nil),        // 55: heatsink.v1.Preparation
+	(*IndexCount)(nil),         // 56: heatsink.v1.IndexCount
+	(*TableTraffic)(nil),       // 57: heatsink.v1.TableTraffic
+	(*Route)(nil),              // 58: heatsink.v1.Route
+	(*DateRange)(nil),          // 59: heatsink.v1.DateRange
+	(*PartitionStatus)(nil),    // 60: heatsink.v1.PartitionStatus
+	(*BackupFile)(nil),         // 61: heatsink.v1.BackupFile
+	(*IndexChoice)(nil),        // 62: heatsink.v1.IndexChoice
+	(*Revocations)(nil),        // 63: heatsink.v1.Revocations
+	(*Process)(nil),            // 64: heatsink.v1.Process
+	(*Traffic)(nil),            // 65: heatsink.v1.Traffic
+	(*Identity)(nil),           // 66: heatsink.v1.Identity
+	(*NodeReport)(nil),         // 67: heatsink.v1.NodeReport
+	(*MemberReport)(nil),       // 68: heatsink.v1.MemberReport
+	(*Empty)(nil),              // 69: heatsink.v1.Empty
+	(*BackupSetRequest)(nil),   // 70: heatsink.v1.BackupSetRequest
+	(*HistoryRequest)(nil),     // 71: heatsink.v1.HistoryRequest
+	(*UpgradeRequest)(nil),     // 72: heatsink.v1.UpgradeRequest
+	(*NodeReportAck)(nil),      // 73: heatsink.v1.NodeReportAck
+	(*ClusterLevel)(nil),       // 74: heatsink.v1.ClusterLevel
+	(*BackupSet)(nil),          // 75: heatsink.v1.BackupSet
+	(*BackupSetPage)(nil),      // 76: heatsink.v1.BackupSetPage
+	(*BackupSetList)(nil),      // 77: heatsink.v1.BackupSetList
+	(*History)(nil),            // 78: heatsink.v1.History
+	(*UpgradeStatus)(nil),      // 79: heatsink.v1.UpgradeStatus
 }
 var file_control_proto_depIdxs = []int32{
-	52,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
-	52,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
+	53,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
+	53,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
 	16,  // 2: heatsink.v1.Table.billing:type_name -> heatsink.v1.Billing
-	50,  // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
-	53,  // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
+	51,  // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
+	54,  // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
 	8,   // 5: heatsink.v1.Table.global_indexes:type_name -> heatsink.v1.GlobalIndex
-	54,  // 6: heatsink.v1.Table.preparation:type_name -> heatsink.v1.Preparation
+	55,  // 6: heatsink.v1.Table.preparation:type_name -> heatsink.v1.Preparation
 	0,   // 7: heatsink.v1.Table.status:type_name -> heatsink.v1.Table.Status
-	55,  // 8: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
-	36,  // 9: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
+	56,  // 8: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
+	37,  // 9: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
 	14,  // 10: heatsink.v1.Table.spread:type_name -> heatsink.v1.Spread
 	11,  // 11: heatsink.v1.Table.index_of:type_name -> heatsink.v1.IndexOf
-	56,  // 12: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
-	53,  // 13: heatsink.v1.GlobalIndex.definition:type_name -> heatsink.v1.Index
+	57,  // 12: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
+	54,  // 13: heatsink.v1.GlobalIndex.definition:type_name -> heatsink.v1.Index
 	16,  // 14: heatsink.v1.GlobalIndex.billing:type_name -> heatsink.v1.Billing
 	1,   // 15: heatsink.v1.GlobalIndex.stage:type_name -> heatsink.v1.GlobalIndex.Stage
 	9,   // 16: heatsink.v1.GlobalIndex.state:type_name -> heatsink.v1.IndexState
 	0,   // 17: heatsink.v1.IndexState.status:type_name -> heatsink.v1.Table.Status
 	10,  // 18: heatsink.v1.IndexState.lag:type_name -> heatsink.v1.IndexLag
-	52,  // 19: heatsink.v1.IndexOf.partition_key:type_name -> heatsink.v1.KeyAttribute
-	52,  // 20: heatsink.v1.IndexOf.sort_key:type_name -> heatsink.v1.KeyAttribute
-	53,  // 21: heatsink.v1.IndexOf.definition:type_name -> heatsink.v1.Index
+	53,  // 19: heatsink.v1.IndexOf.partition_key:type_name -> heatsink.v1.KeyAttribute
+	53,  // 20: heatsink.v1.IndexOf.sort_key:type_name -> heatsink.v1.KeyAttribute
+	54,  // 21: heatsink.v1.IndexOf.definition:type_name -> heatsink.v1.Index
 	8,   // 22: heatsink.v1.IndexUpdate.create:type_name -> heatsink.v1.GlobalIndex
 	13,  // 23: heatsink.v1.IndexUpdate.resize:type_name -> heatsink.v1.IndexResize
 	8,   // 24: heatsink.v1.IndexUpdate.prepare:type_name -> heatsink.v1.GlobalIndex
@@ -4592,47 +4640,47 @@ var file_control_proto_depIdxs = []int32{
 	16,  // 26: heatsink.v1.IndexResize.was:type_name -> heatsink.v1.Billing
 	14,  // 27: heatsink.v1.Announcement.spread:type_name -> heatsink.v1.Spread
 	16,  // 28: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
-	51,  // 29: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
+	52,  // 29: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
 	6,   // 30: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
 	16,  // 31: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
-	54,  // 32: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
+	55,  // 32: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
 	12,  // 33: heatsink.v1.TableUpdate.global_indexes:type_name -> heatsink.v1.IndexUpdate
 	7,   // 34: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
 	23,  // 35: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
 	7,   // 36: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
-	57,  // 37: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
+	58,  // 37: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
 	24,  // 38: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
-	58,  // 39: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
-	58,  // 40: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
-	59,  // 41: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
-	28,  // 42: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
-	41,  // 43: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
+	59,  // 39: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
+	59,  // 40: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
+	60,  // 41: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
+	29,  // 42: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
+	42,  // 43: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
 	2,   // 44: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
 	7,   // 45: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
-	60,  // 46: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
-	32,  // 47: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
-	30,  // 48: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
+	61,  // 46: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
+	33,  // 47: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
+	31,  // 48: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
 	16,  // 49: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
 	6,   // 50: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
-	61,  // 51: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
+	62,  // 51: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
 	8,   // 52: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
 	3,   // 53: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
-	30,  // 54: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
-	32,  // 55: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
-	37,  // 56: heatsink.v1.Restore.former_names:type_name -> heatsink.v1.FormerName
-	39,  // 57: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
-	38,  // 58: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	62,  // 59: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
-	43,  // 60: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	31,  // 54: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
+	33,  // 55: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
+	38,  // 56: heatsink.v1.Restore.former_names:type_name -> heatsink.v1.FormerName
+	40,  // 57: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
+	39,  // 58: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
+	63,  // 59: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
+	44,  // 60: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
 	10,  // 61: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
-	63,  // 62: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	64,  // 63: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	64,  // 62: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	65,  // 63: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
 	15,  // 64: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
-	65,  // 65: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	66,  // 65: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
 	4,   // 66: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	66,  // 67: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	67,  // 68: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
-	65,  // 69: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
+	67,  // 67: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	68,  // 68: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	66,  // 69: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
 	7,   // 70: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
 	18,  // 71: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
 	17,  // 72: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
@@ -4640,64 +4688,66 @@ var file_control_proto_depIdxs = []int32{
 	19,  // 74: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
 	21,  // 75: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
 	17,  // 76: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	26,  // 77: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	38,  // 78: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	68,  // 79: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	40,  // 80: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	29,  // 81: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	30,  // 82: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	33,  // 83: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	31,  // 84: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	35,  // 85: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	69,  // 86: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	69,  // 87: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	69,  // 88: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
-	69,  // 89: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	68,  // 90: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	70,  // 91: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	71,  // 92: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
-	44,  // 93: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	45,  // 94: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	46,  // 95: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	17,  // 96: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	46,  // 97: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	47,  // 98: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
-	48,  // 99: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	72,  // 100: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	73,  // 101: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
-	68,  // 102: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
-	7,   // 103: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	7,   // 104: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	7,   // 105: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	7,   // 106: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	20,  // 107: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	22,  // 108: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	25,  // 109: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	27,  // 110: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	38,  // 111: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	41,  // 112: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	68,  // 113: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	32,  // 114: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	32,  // 115: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	34,  // 116: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	32,  // 117: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	7,   // 118: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	74,  // 119: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
-	75,  // 120: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
-	76,  // 121: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
-	74,  // 122: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
-	42,  // 123: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	77,  // 124: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	78,  // 125: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
-	43,  // 126: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	68,  // 127: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	68,  // 128: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	7,   // 129: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	68,  // 130: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	68,  // 131: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
-	49,  // 132: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	100, // [100:133] is the sub-list for method output_type
-	67,  // [67:100] is the sub-list for method input_type
+	27,  // 77: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	39,  // 78: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	69,  // 79: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	41,  // 80: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	30,  // 81: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	31,  // 82: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	34,  // 83: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	32,  // 84: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	36,  // 85: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	70,  // 86: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	70,  // 87: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	70,  // 88: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
+	70,  // 89: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	69,  // 90: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	71,  // 91: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	72,  // 92: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
+	45,  // 93: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	46,  // 94: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	47,  // 95: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	26,  // 96: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
+	17,  // 97: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	47,  // 98: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	48,  // 99: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
+	49,  // 100: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	73,  // 101: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	74,  // 102: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
+	69,  // 103: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
+	7,   // 104: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	7,   // 105: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	7,   // 106: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	7,   // 107: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	20,  // 108: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	22,  // 109: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	25,  // 110: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	28,  // 111: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	39,  // 112: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	42,  // 113: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	69,  // 114: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	33,  // 115: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	33,  // 116: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	35,  // 117: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	33,  // 118: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	7,   // 119: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	75,  // 120: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
+	76,  // 121: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
+	77,  // 122: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
+	75,  // 123: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
+	43,  // 124: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	78,  // 125: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	79,  // 126: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
+	44,  // 127: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	69,  // 128: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	69,  // 129: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	69,  // 130: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
+	7,   // 131: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	69,  // 132: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	69,  // 133: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
+	50,  // 134: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	101, // [101:135] is the sub-list for method output_type
+	67,  // [67:101] is the sub-list for method input_type
 	67,  // [67:67] is the sub-list for extension type_name
 	67,  // [67:67] is the sub-list for extension extendee
 	0,   // [0:67] is the sub-list for field type_name
@@ -4723,7 +4773,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
