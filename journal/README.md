@@ -355,6 +355,12 @@ These pages number the promises as [the independent check](../experiments/README
 | [H85](bug-h85-a-quota.md) | under a quota, no room is kept for deleting | open |
 | [K1](bug-k1-half-a-transaction-in-a-backup.md) | a backup held half of a transaction | fixed |
 | [K15](bug-k15-retry-without-id-applies-twice.md) | a retry with no request ID applied twice | fixed |
+| [D165](bug-d165-index-gets-another-type.md) | an index that is asked for on a number is silently made on a string | fixed |
+| [D166](bug-d166-indexes-disagree-on-a-type.md) | a slow `UpdateTable` gives an attribute two types, and sound writes are rejected | fixed |
+| [D167](bug-d167-import-limits-an-index.md) | `import --from` gives an on-demand index a write limit that the source lacks | fixed |
+| [D168](bug-d168-last-key-of-a-query.md) | a `Query` has a `LastEvaluatedKey` where no key can follow | fixed |
+| [H105](bug-h105-command-waits-for-a-paused-router.md) | one paused router makes commands fail, though another is up | fixed |
+| [F95](bug-f95-command-signs-the-default-port.md) | commands are told that their secret is wrong behind a proxy that serves SDKs | fixed |
 | [S13](bug-s13-invalid-expressions.md) | invalid expressions took a router's memory and lanes | fixed |
 | [K2](bug-k2-old-catalog-undoes-a-change.md) | an old catalog can undo an acknowledged change to a table | open |
 | [K6](bug-k6-old-catalog-loses-an-access-key.md) | an old catalog loses later access keys, drains and unfinished backups | open |

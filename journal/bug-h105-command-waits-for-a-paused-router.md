@@ -7,3 +7,9 @@
 **Cause**, from reading. `CallAs` in `cli/client` begins at a random router, and gives that attempt up to 30 s. The command has 18 s in all, so no second router is tried.
 
 **Script.** `experiments/sdks/command_waits_for_a_paused_router.py`. It showed in 3 runs of 3, and in none of 3 controls.
+
+**Fix.** With several routers, an attempt gets half of the time that is left.
+
+**Cost.** A call that takes over 9 s is sent again, under its ID.
+
+**Test.** `TestACallWithADeadlineGetsPastASilentRouter`.
