@@ -250,6 +250,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [H31](bug-h31-results-fill-the-disk.md) | disks stayed full though what had filled them was gone: results of writes, small replicas, logs | **partly open** |
 | [H32](bug-h32-the-way-back-during-a-refill.md) | the way back from two stores that were set aside left a partition waiting for an operator | **partly open** |
 | [H44](bug-h44-a-move-beside-a-dead-voter.md) | a planned reboot just after another node's death waited for that node | fixed |
+| [H90](bug-h90-a-broken-join-costs-the-proof.md) | four control processes of five waited if one rebooted during a second founding | fixed |
 | [H33](bug-h33-a-node-at-a-new-ip-address.md) | control couldn't command a node for up to 30 s after it came back at another IP address | fixed |
 | [a rebuilt map](bug-a-rebuilt-map-and-no-control.md) | a router that has dropped a map refuses its table if control then goes down | deliberate |
 | [H34](bug-h34-a-late-copy-made-a-router-forget.md) | a late copy of a call made a router forget a live table, which it couldn't serve with control down | fixed |

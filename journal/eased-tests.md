@@ -30,7 +30,7 @@ With syncs of 20 ms, routers refuse 8% of the payments into two hot pools, since
 
 ## H90
 
-A pause can make control's processes found the catalog a second time, and a newcomer may join that founding first. If another process reboots just then, it finds fewer than three others voting, and waits for all five. [H16](bug-h16-three-of-five.md) has the reasons for that wait.
+A pause can make control's processes found the catalog a second time, and a newcomer may join that founding first. If another process reboots just then, it finds fewer than three others voting, and waits for all five. [H16](bug-h16-three-of-five.md) has the reasons for that wait. It has since been [fixed](bug-h90-a-broken-join-costs-the-proof.md).
 
 ## The seeds of F9
 

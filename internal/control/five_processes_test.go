@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"heatsink/internal/cli/cluster"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -38,9 +37,7 @@ func TestOneCommandEndsTheWaitOfThreeOfFive(t *testing.T) {
 
 // A rebooted process rejoins only if three others vote, and a newcomer may have joined a second founding ahead of them.
 func TestFourOfFiveServeThoughOneRebootsAsTheFourthJoins(t *testing.T) {
-	if knownbug.FailsSometimes(t, "H90", `the one that rebooted says`) {
-		return
-	}
+	t.Parallel()
 	endTheWaitOfThreeOfFive(t, func(r *rig, up []*cluster.Member) {
 		r.must(up[1].Reboot())
 		if !r.becomeReadyIn(time.Minute, up[1]) {

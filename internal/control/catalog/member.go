@@ -95,6 +95,7 @@ type Member struct {
 	obstacle   atomic.Pointer[string]               // to its latest term; nil if that began
 	handedOver atomic.Pointer[time.Time]            // when it was last out of reach as the leader
 	stalled    atomic.Bool
+	servedIn   atomic.Uint64 // the last founding in which this process has served, unless it has since set that log aside
 	door       door
 	pledges    pledges
 }
@@ -201,6 +202,7 @@ func (m *Member) live(ctx context.Context) (err error) {
 		e.stop()
 	}
 	if errors.Is(err, errOutvoted) {
+		m.servedIn.Store(0)
 		err = errors.Join(err, setAside(e.dir, damagedPrefix, err.Error()))
 	}
 	return err
@@ -311,7 +313,7 @@ func (m *Member) enter(ctx context.Context) (*etcd, error) {
 		Controls: m.cfg.Controls, Spell: rand.Uint64() | 1,
 		LastTerm: best.term, LastIndex: best.index, NoRoom: noRoom != nil, Damaged: damaged,
 		Vouched: wire.Vouched(vouched),
-		Proven:  damaged == "" && m.isLatest(best.dir), LogMember: best.member, LogMembers: members,
+		Proven:  damaged == "" && (m.isLatest(best.dir) || m.hasKept(best)), LogMember: best.member, LogMembers: members,
 	})
 	defer m.standing.Store(nil)
 	for before := (view)(nil); wait.For(ctx, lookEvery); {

@@ -84,6 +84,7 @@ func (m *Member) settle(e *etcd) {
 	m.latest.Store(&e.dir)
 	m.hasLog.Store(true)
 	m.marker.behind.Store(false)
+	m.servedIn.Store(e.founding())
 	m.vouched.Store(int32(wire.Vouched_NOT_VOUCHED)) // an operator's word is for one wait
 	m.waitsFor("")
 }

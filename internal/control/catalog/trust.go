@@ -11,6 +11,13 @@ func (m *Member) Serving() bool {
 // Old reports whether the process waits with a log that its mark has shown to be an old copy.
 func (m *Member) Old() bool { return m.hasLog.Load() && m.marker.behind.Load() }
 
+// hasKept reports whether the process has served since it started, and so knows its best log to hold all that it has acknowledged.
+// It needs no mark for that, whatever joins it has broken off since: it discards a log only for one that outranks it.
+func (m *Member) hasKept(best log) bool {
+	founding := m.servedIn.Load()
+	return founding != 0 && foundingOf(best.term) >= founding
+}
+
 // Trust vouches for this process alone, and reports whether that was needed. A majority that are vouched for or have proof
 // may found the cluster anew without hearing from the rest. If one of them has an old disk, the latest changes may be lost.
 // A disk that is known to be old or empty is taken for the latest only if the operator has accepted that.
