@@ -28,3 +28,5 @@ Lines are appended without a sync, so a power cut can leave the newest files in 
 **What it costs.** One `fstat` for each block that misses the cache, and a CRC of all that flushes and compactions write. Neither was timed. A folder that was copied is read whole at its first start.
 
 **Tests.** `TestASwappedFileCostsTheStore`, `TestAFileThatIsSwappedUnderARunningStoreIsNotServed`, `TestACopyOfAFolderKeepsItsStore` and `TestFilesWhoseSumsAreDamagedAreKeptAndGetNewOnes`.
+
+**An independent tester's verdict:** the argument on 0.2's gap holds for one store alone, but overlooks the other two replicas, whose digests at one applied index would show the gap.

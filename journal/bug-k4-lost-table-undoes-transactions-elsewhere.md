@@ -39,3 +39,5 @@ So the script now checks that no read denies an acknowledged payment after the d
 | Acknowledge only once the locks have committed | Every transaction would take three rounds for two. With two locks, one could still be committed and the other in doubt |
 | Commit whatever is in doubt, and answer a refusal only once its aborts are logged | It would carry out a transaction whose condition was false: a credit with no debit |
 | Log each decision in a second partition too | It costs the same third round, and both can be on the same two disks |
+
+**An independent tester's verdict:** the argument holds once the decision is lost, but the first option would keep every *acknowledged* transaction with no operator, so for those this is a choice of speed, and no proof.

@@ -33,3 +33,5 @@ An operator's word still outlasts a restart that the mark proves, since that dis
 
 Let A and C acknowledge a write while B is down. C dies, and A's machine reboots on a copy from just before the write. Compare that with a history in which the power failed just before the write. A's and B's disks and memories are the same in both, and C is silent in both.
 Any command that lets A and B serve in the second does so in the first, and loses the write. So the only choices are to wait for C, which is the default, or to ask the operator.
+
+**An independent tester's verdict:** the argument holds, since nothing that A, B or control can read need differ between the two histories.

@@ -26,3 +26,5 @@ A date is saved only once nodes and routers have agreed on one, about 4 s into a
 
 **Tests.** `TestAfterEveryMachineHasRebootedTheDateWaitsForAnOperator` and `TestARouterThatLivesThroughTheNodesRebootHasTimedIt` use a fake clock.
 `TestALossOfEveryMarkWithWrongClocksDeletesOnlyWhatIsDue` runs real processes, but in one boot of the kernel.
+
+**An independent tester's verdict:** the delay is proved only where every machine has rebooted and clients' clocks may be as wrong as the cluster's, since a remote client's signed date is otherwise a safe witness, and the code also delays where one machine has timed the outage ([H112](bug-h112-an-exact-date-is-outvoted.md)).

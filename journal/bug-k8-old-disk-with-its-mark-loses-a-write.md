@@ -35,3 +35,5 @@ No fix is possible while a restarted process must count at once. Take two histor
 2. A's machine is copied whole at *t*. A starts, and acknowledges a write with C. C dies, the copy is restored, and A and B start.
 
 Every bit that A and B can read is the same in both, so they serve in the second too. The clock doesn't help, since a machine that was suspended shows the same jump. Control could be a third witness only if every write waited for it, and requests must need no control process.
+
+**An independent tester's verdict:** the argument holds for a true snapshot that no hypervisor announces, but not for old bytes written into the file, whose time of change gives them away ([D181](bug-d181-a-mark-copied-in-place.md)).
