@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -85,7 +86,34 @@ func (r *Run) outliveIDs() {
 	}
 }
 
+// awaitForgetting leaves some writes alone, so that nothing prolongs their IDs' lives, and then signs them afresh.
+func (r *Run) awaitForgetting() {
+	t := r.table("counters", false, 1000, 1000, "partitions", "4", "reshape", "off")
+	writes := slices.DeleteFunc(r.keepWrites(t.Name), func(w keptWrite) bool { return !w.dated })
+	r.rest(unless(r, 33*time.Minute, 0))
+	r.reshape(t)
+	for range 3 {
+		forgotten := 0
+		for _, w := range writes {
+			if r.control {
+				w.id = uuidV7(time.Now())
+			}
+			if r.resend(w, time.Now()).is("ValidationException") {
+				forgotten++
+			}
+			for _, key := range w.keys {
+				n := r.stored(t.Name, key)["n"].N
+				r.judge(7, n == "1", "%s %s has applied %s times", w.call, w.id, n)
+			}
+		}
+		r.say("%d of %d IDs are forgotten", forgotten, len(writes))
+		r.spoil("empty", r.leader(t))
+	}
+}
+
 func init() {
+	scenarios = append(scenarios, &Scenario{Name: "idle-ids", Play: (*Run).awaitForgetting, Nodes: 3,
+		About: "writes and transactions under UUIDv7s are sent again after 33 idle minutes; control: under new IDs, which must fail"})
 	scenarios = append(scenarios, &Scenario{Name: "forgotten-ids", Play: (*Run).outliveIDs, Nodes: 4,
 		About: "writes and transactions are sent again until their IDs are forgotten (45 minutes); control: under new IDs, which must fail"})
 }

@@ -32,6 +32,10 @@ var titles = map[int]string{
 	54: "no log holds a secret", 68: "a stopping router answers or does nothing", 70: "a sealed node counts at once", 85: "announced keys are spread", 86: "one key passes the ceiling",
 	87: "a refusal names the tag", 89: "hot keys get equal shares", 96: "a backup protects its table", 105: "rebuild-map", 109: "a write needs a signed ID",
 	110: "no right implies another", 111: "a key's limits", 112: "a secret is shown once", 117: "Server-Timing",
+	10: "no wall clock breaks a promise", 15: "types and numbers", 50: "a release runs on the last one's folders", 51: "a bad signature has no effect",
+	56: "a stopped import goes on", 58: "nothing expires early, though clocks jump", 63: "an upgrade refuses nothing", 92: "a refused page is continued",
+	95: "a schedule deletes only its own", 97: "import --from", 101: "a damaged store is kept", 106: "the level, and --finish",
+	107: "an old release leaves a folder alone", 108: "old folders and backups open whole", 114: "one zone at a time loses nothing",
 }
 
 // A Verdict is what a record shows of one promise.

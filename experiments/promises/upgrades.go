@@ -1,0 +1,84 @@
+package main
+
+import (
+	"context"
+	"os/exec"
+	"slices"
+	"syscall"
+	"time"
+)
+
+func (r *Run) level() int {
+	var reply struct{ Level int }
+	r.admin("Heatsink.DescribeUpgrade", object{}, &reply)
+	return reply.Level
+}
+
+func (r *Run) roll(bin string, members ...*Member) {
+	for _, m := range members {
+		r.use(bin, m)
+		r.restart(m)
+		r.rest(time.Second)
+	}
+}
+
+// fingerprint covers the names and contents of a folder's files.
+func fingerprint(dir string) string {
+	out, err := exec.Command("sh", "-ec", `find "$0" -type f -exec cksum {} + | sort`, dir).Output()
+	must(err)
+	return string(out)
+}
+
+// probeOldRelease expects it to exit on a member's folder, and to leave that alone.
+func (r *Run) probeOldRelease(old string, m *Member) {
+	defer r.down(syscall.SIGKILL, m)()
+	before := fingerprint(m.dir)
+	r.use(old, m)
+	defer r.use(r.newBin, m)
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	out, err := exec.CommandContext(ctx, m.argv[0], m.argv[1:]...).CombinedOutput()
+	r.judge(107, err != nil && ctx.Err() == nil && len(out) > 0, "the old release did not exit on the folder of %s", m.Name)
+	r.judge(107, fingerprint(m.dir) == before, "the old release changed the folder of %s", m.Name)
+}
+
+// upgradeUnderLoad goes from $OLD_BIN to the new release, partly back, and on to the end.
+func (r *Run) upgradeUnderLoad() {
+	old, first := r.bin, r.level()
+	gold, goods := r.market(Trade{Rate: 150, Keys: 8, Lifetime: 3 * time.Second, Hasty: true})
+	r.players(r.table("players", false, 500, 500), 100)
+	r.rest(4 * time.Second)
+	span := Span{Start: r.now()}
+	arn := r.backUp(gold.Name)
+	span.End, r.bin = r.now(), r.newBin
+	order := r.some(len(r.members()), r.members())
+	r.roll(r.newBin, order...)
+	r.roll(old, unless(r, order[:5], nil)...)
+	r.roll(r.newBin, order[1:5]...)
+	if r.control {
+		r.probeOldRelease(old, r.nodes[0])
+	}
+	out, err := r.cli(30*time.Second, "upgrade", "--finish")
+	r.judge(106, err != nil && r.level() == first, "--finish was not refused for %s: %s", order[0].Name, out)
+	r.roll(r.newBin, order[0])
+	r.judge(106, r.await(60*time.Second, func() bool {
+		out, err = r.cli(30*time.Second, "upgrade", "--finish")
+		return err == nil
+	}), "--finish is still refused: %s", out)
+	r.backUpLedger(goods)
+	r.probeOldRelease(old, r.nodes[0])
+	r.probeOldRelease(old, r.controls[0])
+	r.inflict(1, 1, r.leaderFaults(gold, goods)...)
+	r.reboot(r.members()...)()
+	r.judge(106, r.level() > first, "the level is %d again", first)
+	if r.judge(108, arn != "" && r.restore(arn, "from-old"), "the old release's backup was not restored") {
+		r.readWhole(OldBackupScan, span, gold.Name, object{"TableName": "from-old", "ConsistentRead": true})
+	}
+}
+
+func init() {
+	whole := slices.Concat(ledgerSafety, []int{23, 39, 93})
+	scenarios = append(scenarios, &Scenario{Name: "tx-upgrade", Nodes: 3, Network: true, Old: true, Play: (*Run).upgradeUnderLoad,
+		About: "transactions and indexes through a rolling upgrade from $OLD_BIN, partly back, and --finish; control: its probes come at the wrong times, and must fail",
+		Shows: map[int][]int{50: whole, 108: whole, 63: service}})
+}
