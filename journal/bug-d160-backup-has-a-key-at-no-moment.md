@@ -10,3 +10,9 @@ A backup must hold all of a key's items as they were at one moment.
 The attempt can be decided well after that, since an anchor that isn't at the cut doesn't make it void. So the backup gets a later write to the key and lacks an earlier one. Point 4 of the argument is about each item, and the promise is about each key.
 
 **Script.** `experiments/promises/run case-key-moment --promise 23`, and `case-key-moment-pause`. Both pass with `--control`, and on 0.3.
+
+**Fix.** While a partition key has a lock from before the cut, its plain writes aren't hidden, and new transactions and expiry on it wait for that lock. The key's moment is then the release of its last such lock. A write that was evaluated before that release, and would be logged after it, is evaluated again.
+
+**Cost.** At the start of a backup, a transaction can wait for a lock on another item of its key.
+
+**Test.** `TestABackupHoldsAKeyAsItWasAtOneMomentThoughALockStraddlesItsCut` (`internal/node/shard`).

@@ -11,8 +11,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"heatsink/internal/backup/archive"
 	"heatsink/internal/control/controller"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // A cutAgent notes the cut of each call, and has lost one of them by the time that it is asked for a table's third segment.
@@ -122,6 +124,27 @@ func TestAMemberThatLosesAFileOnceSealedIsCopiedAgainAtItsSetsCut(t *testing.T) 
 			time.Sleep(2 * segmentsInTable * time.Second)
 			if set := c.after(s, 0)[0]; set.Status != wire.BackupSet_AVAILABLE || len(agent.calls()) != 1 {
 				c.Errorf("the set is %v, and the calls at each cut are %v", set, agent.calls())
+			}
+		})
+	})
+}
+
+func TestASetPairsNoOldItemsWithANewTimeToLive(t *testing.T) {
+	withSets(t, Schedule{}, func(c *setCluster) {
+		c.catalog["level"], _ = (&wire.ClusterLevel{Level: uint32(level.BackupCuts)}).MarshalVT()
+		c.elect(func(s *Sets) {
+			c.look(s, func(s *controller.Controller, now time.Duration) {
+				c.check(s.BackupSets.Begin(now, &wire.BackupSet{Id: archive.NewID(c.dateMs.Load(), 1), CreatedMs: c.dateMs.Load()}))
+				_, err := s.UpdateTable(now, &wire.TableUpdate{Name: "players", TtlAttribute: new("until")})
+				c.check(err)
+			})
+			c.after(s, time.Minute)
+			c.create(s)
+			sets := c.after(s, 0)
+			for i, want := range []string{"", "until"} {
+				if backup, err := s.m.Describe(c.Context(), c.firstBackup(sets[i])); err != nil || backup.Table.TtlAttribute != want {
+					t.Errorf("set %d has %v: %v", i, backup, err)
+				}
 			}
 		})
 	})

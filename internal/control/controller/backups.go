@@ -177,7 +177,7 @@ func (b *Backups) Create(call uint64, by, table string, backup *wire.Backup) (*w
 // elected one after another may each finish one, but only the present one can commit.
 func (b *Backups) Seal(id uint64, sealed *wire.Backup) {
 	if job := b.jobs[id]; job != nil && job.Stage == wire.BackupJob_WRITING {
-		b.save(&wire.BackupJob{Id: id, Stage: wire.BackupJob_PUBLISHING, Backup: sealed, By: job.By})
+		b.save(&wire.BackupJob{Id: id, Stage: wire.BackupJob_PUBLISHING, Backup: b.withSafeExpiry(job, sealed), By: job.By})
 	}
 }
 

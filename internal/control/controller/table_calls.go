@@ -174,6 +174,7 @@ func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*
 	if err := s.indexes.admit(now, update.By, t, meta, 0); err != nil {
 		return nil, err
 	}
+	s.BackupSets.noteChange(t, meta)
 	t.hold()
 	s.lifecycle.revise(t, meta)
 	s.indexes.propagate(t)

@@ -579,18 +579,19 @@ func (x *CatalogRoster) GetMembers() []*CatalogMember {
 
 // The catalog also holds a copy of each partition's Descriptor.
 type TableRecord struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Table           *Table                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	Settings        *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
-	Directory       *Directory             `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
-	Changed         uint64                 `protobuf:"varint,4,opt,name=changed,proto3" json:"changed,omitempty"`                                              // the cursor of its latest change that routers are told of
-	DeletedBy       uint64                 `protobuf:"fixed64,5,opt,name=deleted_by,json=deletedBy,proto3" json:"deleted_by,omitempty"`                        // the call
-	Lowered         bool                   `protobuf:"varint,6,opt,name=lowered,proto3" json:"lowered,omitempty"`                                              // a budget has been, since the table was last ACTIVE
-	Held            *Usage                 `protobuf:"bytes,80,opt,name=held,proto3" json:"held,omitempty"`                                                    // what it took before its latest update, which counts for as long as it is UPDATING
-	ReservedSplits  []uint64               `protobuf:"fixed64,81,rep,packed,name=reserved_splits,json=reservedSplits,proto3" json:"reserved_splits,omitempty"` // hashes
-	CurrentFounding uint64                 `protobuf:"varint,100,opt,name=current_founding,json=currentFounding,proto3" json:"current_founding,omitempty"`     // the latest founding since which no partition can know of a later record
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Table              *Table                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Settings           *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	Directory          *Directory             `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
+	Changed            uint64                 `protobuf:"varint,4,opt,name=changed,proto3" json:"changed,omitempty"`                                                       // the cursor of its latest change that routers are told of
+	DeletedBy          uint64                 `protobuf:"fixed64,5,opt,name=deleted_by,json=deletedBy,proto3" json:"deleted_by,omitempty"`                                 // the call
+	Lowered            bool                   `protobuf:"varint,6,opt,name=lowered,proto3" json:"lowered,omitempty"`                                                       // a budget has been, since the table was last ACTIVE
+	Held               *Usage                 `protobuf:"bytes,80,opt,name=held,proto3" json:"held,omitempty"`                                                             // what it took before its latest update, which counts for as long as it is UPDATING
+	ReservedSplits     []uint64               `protobuf:"fixed64,81,rep,packed,name=reserved_splits,json=reservedSplits,proto3" json:"reserved_splits,omitempty"`          // hashes
+	CurrentFounding    uint64                 `protobuf:"varint,100,opt,name=current_founding,json=currentFounding,proto3" json:"current_founding,omitempty"`              // the latest founding since which no partition can know of a later record
+	ExpiryChangedAtCut uint64                 `protobuf:"varint,612,opt,name=expiry_changed_at_cut,json=expiryChangedAtCut,proto3" json:"expiry_changed_at_cut,omitempty"` // that of the last backup set during which its time to live was changed
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *TableRecord) Reset() {
@@ -682,6 +683,13 @@ func (x *TableRecord) GetReservedSplits() []uint64 {
 func (x *TableRecord) GetCurrentFounding() uint64 {
 	if x != nil {
 		return x.CurrentFounding
+	}
+	return 0
+}
+
+func (x *TableRecord) GetExpiryChangedAtCut() uint64 {
+	if x != nil {
+		return x.ExpiryChangedAtCut
 	}
 	return 0
 }
@@ -1478,7 +1486,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
 	"\bpeer_url\x18\x02 \x01(\tR\apeerUrl\"E\n" +
 	"\rCatalogRoster\x124\n" +
-	"\amembers\x18\x01 \x03(\v2\x1a.heatsink.v1.CatalogMemberR\amembers\"\xef\x02\n" +
+	"\amembers\x18\x01 \x03(\v2\x1a.heatsink.v1.CatalogMemberR\amembers\"\xa3\x03\n" +
 	"\vTableRecord\x12(\n" +
 	"\x05table\x18\x01 \x01(\v2\x12.heatsink.v1.TableR\x05table\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x124\n" +
@@ -1489,7 +1497,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\alowered\x18\x06 \x01(\bR\alowered\x12&\n" +
 	"\x04held\x18P \x01(\v2\x12.heatsink.v1.UsageR\x04held\x12'\n" +
 	"\x0freserved_splits\x18Q \x03(\x06R\x0ereservedSplits\x12)\n" +
-	"\x10current_founding\x18d \x01(\x04R\x0fcurrentFounding\"\xa1\x01\n" +
+	"\x10current_founding\x18d \x01(\x04R\x0fcurrentFounding\x122\n" +
+	"\x15expiry_changed_at_cut\x18\xe4\x04 \x01(\x04R\x12expiryChangedAtCut\"\xa1\x01\n" +
 	"\n" +
 	"StrayTable\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +

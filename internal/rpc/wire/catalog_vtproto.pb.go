@@ -176,6 +176,7 @@ func (m *TableRecord) CloneVT() *TableRecord {
 	r.Lowered = m.Lowered
 	r.Held = m.Held.CloneVT()
 	r.CurrentFounding = m.CurrentFounding
+	r.ExpiryChangedAtCut = m.ExpiryChangedAtCut
 	if rhs := m.ReservedSplits; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -689,6 +690,9 @@ func (this *TableRecord) EqualVT(that *TableRecord) bool {
 		}
 	}
 	if this.CurrentFounding != that.CurrentFounding {
+		return false
+	}
+	if this.ExpiryChangedAtCut != that.ExpiryChangedAtCut {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1495,6 +1499,13 @@ func (m *TableRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpiryChangedAtCut != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryChangedAtCut))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.CurrentFounding != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CurrentFounding))
@@ -2491,6 +2502,9 @@ func (m *TableRecord) SizeVT() (n int) {
 	}
 	if m.CurrentFounding != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CurrentFounding))
+	}
+	if m.ExpiryChangedAtCut != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiryChangedAtCut))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3975,6 +3989,25 @@ func (m *TableRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CurrentFounding |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 612:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryChangedAtCut", wireType)
+			}
+			m.ExpiryChangedAtCut = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiryChangedAtCut |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

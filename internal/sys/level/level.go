@@ -115,7 +115,7 @@ var introduced = map[Level][]string{
 		"WriteResult.BLAMELESS", "WriteResult.reasons", "StepResult.TOO_LARGE", "Step.QUOTE", "Step.unquoted", "Request.bar_result",
 
 		// What control remembers of restores, schedules and deletions.
-		"Restore.former_names", "BackupSchedule.controls", "Decision.deleted",
+		"Restore.former_names", "BackupSchedule.controls", "Decision.deleted", "TableRecord.expiry_changed_at_cut",
 
 		// Backups that hold whole transactions.
 		"ExportRequest.cut", "BackupJob.cut", "BackupSetRecord.cut", "BackupSetRecord.last_started", "AdminOp.release_cut", "PartitionStatus.cuts",
