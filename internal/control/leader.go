@@ -108,12 +108,28 @@ func (l *leader) census() (c *controller.Census) {
 
 func (l *leader) nudge() { wait.Wake(l.wake) }
 
-// decide returns f's answer once everything that it rests on is committed.
-func decide[T any](ctx context.Context, l *leader, f func(*controller.Controller, time.Duration) (T, error)) (T, error) {
-	return decideIn(ctx, l, l.with, f)
+// decide returns f's answer once everything that it rests on is committed. A client's change must also have reached the nodes.
+func decide[T any](ctx context.Context, l *leader, f func(*controller.Controller, time.Duration) (T, error)) (none T, _ error) {
+	var receipt func() error
+	answer, err := decideIn(ctx, l, l.with, func(s *controller.Controller, now time.Duration) (T, error) {
+		defer func() { receipt = s.Escrow.TakeReceipt() }()
+		return f(s, now)
+	})
+	if receipt != nil && err != errDeposed {
+		if err := l.pass(ctx, receipt); err != nil {
+			return none, err
+		}
+	}
+	return answer, err
 }
 
-// decideIn is decide, with the way to get at the controller.
+// pass gives a check of the controller a moment to pass, and returns its last result.
+func (l *leader) pass(ctx context.Context, check func() error) (err error) {
+	l.poll(ctx, settleWait, func(*controller.Controller) bool { err = check(); return err == nil })
+	return err
+}
+
+// decideIn waits only for the commit, and takes the way to get at the controller.
 func decideIn[T any](ctx context.Context, l *leader, turn func(func(*controller.Controller, time.Duration)), f func(*controller.Controller, time.Duration) (T, error)) (answer T, err error) {
 	var committed chan struct{}
 	turn(func(s *controller.Controller, now time.Duration) {

@@ -105,7 +105,7 @@ func (s *service) openController(ctx context.Context, term *catalog.Term) (*cont
 	cryptorand.Read(seed[:])
 	return controller.Open(controller.Config{
 		Policy: s.cfg.Policy, Founding: term.FoundingNumber(), Rand: rand.New(rand.NewChaCha8(seed)), Log: slog.Default(), Controls: s.cfg.Control, Date: s.time.date,
-		Level: s.level.Gate, OwnerPlans: true,
+		Level: s.level.Gate, OwnerPlans: true, EscrowKey: s.secrets.EscrowKey(),
 		FirstKey: &wire.AccessKey{
 			Id: s.secrets.AccessKey, Secret: string(s.secrets.SecretKey), Tables: []string{"*"}, Read: true, Write: true, Admin: true,
 			Comment: "made by heatsink init", CreatedMs: s.time.date(),
@@ -349,9 +349,14 @@ func (s *service) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.
 		return nil, err
 	}
 	s.time.hearRouter(request)
-	// A router that has run before remembers what was revoked. A new one must not be given an old catalog's keys.
-	if request.Founding == 0 && !l.poll(ctx, client.WatchHold, func(st *controller.Controller) bool { return !st.Keys.Revocations.Unsure() }) {
-		return nil, keepCaller(ctx, status.Error(codes.Unavailable, "the nodes have yet to say which keys were revoked"))
+	var caughtUp func() error // a router must not be given an old catalog's keys
+	l.besidePlan(func(st *controller.Controller, _ time.Duration) {
+		caughtUp, err = st.Escrow.CheckCaughtUp, st.Escrow.CheckCaughtUp()
+	})
+	if err != nil {
+		if err := l.pass(ctx, caughtUp); err != nil {
+			return nil, keepCaller(ctx, err)
+		}
 	}
 	if request.Founding != 0 && request.Founding != l.term.Founding() {
 		request.Cursor = 0
@@ -392,7 +397,7 @@ func (s *service) CreateAccessKey(ctx context.Context, key *wire.AccessKey) (*wi
 
 func (s *service) ListAccessKeys(ctx context.Context, _ *wire.Empty) (*wire.AccessKeyList, error) {
 	return call(ctx, s, func(st *controller.Controller, _ time.Duration) (*wire.AccessKeyList, error) {
-		return st.Keys.List(), nil
+		return st.Keys.List(), st.Escrow.CheckCaughtUp()
 	})
 }
 
@@ -412,7 +417,7 @@ func (s *service) RevokeAccessKey(ctx context.Context, key *wire.AccessKeyId) (*
 			func(*wire.Decision) (*wire.Empty, error) { return &wire.Empty{}, nil })
 	})
 	if err == nil {
-		l.poll(ctx, settleWait, func(*controller.Controller) bool { err = receipt(); return err == nil })
+		err = l.pass(ctx, receipt)
 	}
 	return answer, keepCaller(ctx, err)
 }
@@ -439,6 +444,9 @@ func (s *service) DescribeHistory(ctx context.Context, request *wire.HistoryRequ
 // TrustDisk needs no elected process. One that is elected also names the nodes.
 func (s *service) TrustDisk(ctx context.Context, _ *wire.Empty) (*wire.DiskTrusted, error) {
 	answer := &wire.DiskTrusted{WasWaiting: s.member.Trust(), Others: slices.Clone(s.cfg.Control)}
+	if l := s.leader.Load(); l != nil {
+		l.with(func(st *controller.Controller, _ time.Duration) { st.Escrow.Trust() })
+	}
 	cluster, err := s.DescribeCluster(ctx, nil)
 	answer.Elected, answer.AskAgain = err == nil, err != nil
 	for _, n := range cluster.GetNodes() { // just after an election, those that are up have yet to say so
@@ -451,8 +459,12 @@ func (s *service) TrustDisk(ctx context.Context, _ *wire.Empty) (*wire.DiskTrust
 }
 
 func (s *service) ChangeNode(ctx context.Context, change *wire.NodeChange) (*wire.NodeStatus, error) {
+	once := controller.Once[*wire.NodeStatus]
+	if change.Action == wire.NodeChange_DECLARE_LOST || change.Action == wire.NodeChange_REMOVE {
+		once = controller.OnceWithoutNodes
+	}
 	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.NodeStatus, error) {
-		return controller.Once(st, now, client.OriginOf(ctx),
+		return once(st, now, client.OriginOf(ctx),
 			func() (*wire.NodeStatus, error) { return st.ChangeNode(now, change) },
 			func(*wire.Decision) (*wire.NodeStatus, error) { return st.DescribeNode(now, change.Address), nil })
 	})

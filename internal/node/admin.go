@@ -70,7 +70,11 @@ func (n *node) administer(ctx context.Context, ops []*wire.AdminOp) []*wire.Admi
 // order gives an operation to the shard that it is for, if any.
 func (n *node) order(op *wire.AdminOp, done func(*wire.AdminResult)) {
 	if more := op.GetKeepRevocations(); more != nil {
-		n.tasks.Go(func() { done(n.revoked.keep(n.marked, more)) })
+		n.tasks.Go(func() { done(n.keepRevocations(more)) })
+		return
+	}
+	if more := op.GetKeepDeposits(); more != nil {
+		n.tasks.Go(func() { done(n.keepDeposits(more)) })
 		return
 	}
 	w := n.workerOf(op.Table)
@@ -116,6 +120,7 @@ func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAc
 	report.NodesDigest, report.Membership = n.allNodes.latest.Load().GetDigest(), n.allNodes.latest.Load().GetMembership()
 	if full {
 		report.Nodes, report.Revocations = n.allNodes.latest.Load().GetAddresses(), n.revoked.saved.Load()
+		report.Deposits = n.deposits.saved.Load()
 	}
 	report.CrowdedBySetAside = n.disk.CrowdedBySetAside()
 	for _, w := range n.workers {

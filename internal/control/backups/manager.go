@@ -108,6 +108,7 @@ func (m *Manager) Run(ctx context.Context) {
 		m.mu.Unlock()
 		select {
 		case <-m.wake:
+		case <-time.After(longestPause): // a catalog that catches up starts jobs with no call
 		case <-ctx.Done():
 			return
 		}

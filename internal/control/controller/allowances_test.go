@@ -18,7 +18,9 @@ func (w *world) tag(by, table string, tags map[string]string) (bytes int, err er
 	_, err = Once(w.Controller, w.clock, origin, func() (*wire.Table, error) {
 		return w.UpdateTable(w.clock, &wire.TableUpdate{Name: table, SetTags: tags})
 	}, nil)
-	for _, value := range w.Flush(w.clock).Records {
+	records := w.Flush(w.clock).Records
+	delete(records, escrowKey) // one small record for each commit, however many calls share that
+	for _, value := range records {
 		bytes += len(value)
 	}
 	return bytes, err

@@ -26,6 +26,7 @@ type catchUp struct {
 	tables     *tableSet
 	nodes      *nodeSet
 	roll       *rollCall
+	escrow     *Escrow
 	lifecycle  *lifecycle
 	decisions  *decisions
 	backups    *Backups
@@ -119,7 +120,7 @@ func (c *catchUp) flush(now time.Duration) {
 	warm := c.nodes.warm(now)
 	for _, t := range inOrder(maps.Keys(c.due)) {
 		q, ahead := c.behind[t], t.ahead()
-		if q != nil && len(q.later) == 0 && !t.vouched {
+		if q != nil && len(q.later) == 0 && !t.vouched && c.onePartitionVouches(t) {
 			t.vouched = slices.ContainsFunc(slices.Collect(t.all()), c.heard)
 		}
 		switch {
@@ -140,6 +141,12 @@ func (c *catchUp) flush(now time.Duration) {
 	c.due = map[*table]struct{}{} // not clear: a map that was once large stays slow to walk
 }
 
+// onePartitionVouches reports whether the catalog is known to have missed no call since it was last sure of the table.
+// If it has, any one partition may be alone in having logged a change.
+func (c *catchUp) onePartitionVouches(t *table) bool {
+	return c.escrow.caughtUp && t.CurrentFounding >= c.escrow.record.MissedFounding
+}
+
 // heardAll doesn't wait for a partition that can never have a leader again, unless it may have moved to nodes that have yet to report.
 func (c *catchUp) heardAll(t *table, warm bool) bool {
 	for p := range t.all() {
@@ -147,7 +154,7 @@ func (c *catchUp) heardAll(t *table, warm bool) bool {
 			return false
 		}
 	}
-	return true
+	return c.escrow.caughtUp
 }
 
 func (c *catchUp) heard(p *partition) bool { return p.leaderHeard && c.majorityReported(p) }
@@ -240,14 +247,18 @@ func (c *catchUp) ask(address string, t *table, then func(*wire.AdminResult)) {
 		switch then(result); {
 		case !c.tables.holds(t):
 		case result.GetTableDropped() && t.unsure:
-			c.log.Warn("the catalog had missed that a table was deleted", "table", t.Table.Name)
-			c.decisions.noteMissed(now)
-			t.take(&wire.RecentWrites{TooMany: true})
-			c.lifecycle.finishDeleting(now, t)
+			c.takeDeletion(now, t)
 		case result.GetSettings().GetVersion() > t.Settings.Version:
 			c.take(now, t, result.Settings)
 		}
 	})
+}
+
+func (c *catchUp) takeDeletion(now time.Duration, t *table) {
+	c.log.Warn("the catalog had missed that a table was deleted", "table", t.Table.Name)
+	c.decisions.noteMissed(now)
+	t.take(&wire.RecentWrites{TooMany: true})
+	c.lifecycle.finishDeleting(now, t)
 }
 
 // take replaces the table's record with a later one that a partition has logged.

@@ -410,7 +410,7 @@ func TestAFalseReportEndsNoRestore(t *testing.T) {
 
 // loseAMove has the catalog miss a change of settings, and the move of a table's only partition to three other nodes.
 func loseAMove(t *testing.T, oldNodesStay bool) *world {
-	w := newWorld(t, 6)
+	w := newWorldWithoutEscrow(t, 6)
 	w.activeTable("players", 1)
 	g := w.groups[0]
 	w.losing(func() {
@@ -542,7 +542,7 @@ func TestARebuildOfAFalseMapLetsTheCatalogCatchUp(t *testing.T) {
 }
 
 func TestATableThatWasGoneIsNeverDescribedAgain(t *testing.T) {
-	w := newWorld(t, 3)
+	w := newWorldWithoutEscrow(t, 3)
 	w.missing(func() {
 		w.activeTable("players", 1)
 		w.deliver = func(c Command) bool { return c.Op.GetDropTable() == nil }

@@ -65,6 +65,9 @@ func (s *Controller) DescribeNode(now time.Duration, address string) *wire.NodeS
 
 // ReserveSplit counts a split against the limits of the key that asks for it. A second try changes nothing.
 func (s *Controller) ReserveSplit(now time.Duration, origin *wire.Origin, at *wire.PartitionBoundary) error {
+	if err := s.Escrow.CheckCaughtUp(); err != nil {
+		return err
+	}
 	_, err := attempt(s, now, origin, func() error { return s.Limits.ReserveSplit(now, at) })
 	return err
 }
@@ -192,7 +195,7 @@ func (s *Controller) DescribeCluster(now time.Duration) *wire.ClusterStatus {
 func (s *Controller) describeMembers(now time.Duration) *wire.ClusterStatus {
 	c := &wire.ClusterStatus{
 		PartitionsAstray: uint32(s.placement.Astray()),
-		Ceiling:          s.cfg.Ceiling, CanCreateTables: s.nodes.warm(now) && s.roll.sure && s.placement.CanPlace(), Waiting: s.strays.waiting(),
+		Ceiling:          s.cfg.Ceiling, CanCreateTables: s.nodes.warm(now) && s.roll.sure && s.placement.CanPlace(), Waiting: append(s.strays.waiting(), s.Escrow.waiting(now)...),
 		Lagging: s.tables.lagging(), Moves: uint32(s.placement.Moves()), Processes: s.processes.describe(now),
 	}
 	for _, address := range slices.Sorted(maps.Keys(s.nodes.byAddress)) {

@@ -216,7 +216,7 @@ func TestControlVouchesForNoDescriptorThatAMoveMayHaveOutdated(t *testing.T) {
 		if ask(); told != nil {
 			t.Fatalf("with the newcomer down, control vouched for generations %v", told)
 		}
-		if waiting := w.DescribeCluster(w.clock).Waiting; len(waiting) != 1 || !strings.Contains(waiting[0], "word from "+newcomer.id.Address) {
+		if waiting := w.DescribeCluster(w.clock).Waiting; len(waiting) != 2 || !strings.Contains(waiting[0], "confirms no change") || !strings.Contains(waiting[1], "word from "+newcomer.id.Address) {
 			t.Errorf("the status says %q", waiting)
 		}
 		newcomer.down = false

@@ -38,6 +38,8 @@ type Config struct {
 	CellSize int          // zero for placement.CellSize; only tests have another
 	Controls []string     // the addresses of all control processes
 	Date     func() int64 // milliseconds since 1970, for the history and for the dates of signatures; nil stops that clock
+	// EscrowKey encrypts what control leaves with the nodes. With nil it leaves nothing, as in simulations whose catalog never goes back.
+	EscrowKey *[32]byte
 	// OwnerPlans has Flush return each [Plan] unmade, for an owner that answers routers meanwhile.
 	OwnerPlans bool
 }
@@ -51,6 +53,7 @@ type Controller struct {
 	BackupCuts *BackupCuts
 	Limits     *Limits
 	Levels     *Levels
+	Escrow     *Escrow
 
 	cfg           Config
 	out           *outbox
@@ -126,14 +129,19 @@ func newController(cfg Config) *Controller {
 	s.BackupSets = &BackupSets{record: new(wire.BackupSetRecord), cuts: cuts, backups: s.Backups, tables: s.tables, levels: s.Levels, out: s.out}
 	s.BackupCuts = &BackupCuts{keepers: map[*partition]bool{}, numbers: cuts, backups: s.Backups, sets: s.BackupSets, tables: s.tables, levels: s.Levels, out: s.out}
 	s.roll = &rollCall{founding: cfg.Founding, nodes: s.nodes}
+	s.Escrow = &Escrow{
+		record: newEscrowRecord(), held: map[*node]*holding{}, founding: cfg.Founding, cipher: escrowCipher(cfg.EscrowKey),
+		nodes: s.nodes, roll: s.roll, levels: s.Levels, out: s.out, log: cfg.Log, advanced: s.lifecycle.retrySoon,
+	}
+	s.lifecycle.receipt = s.Escrow.receipt
 	s.Keys.Revocations = &Revocations{
 		held: map[*node]*wire.Revocations{}, sending: map[*node]bool{},
-		keys: s.Keys, firstKey: cfg.FirstKey, date: s.date, nodes: s.nodes, roll: s.roll, levels: s.Levels, out: s.out, log: cfg.Log,
+		keys: s.Keys, firstKey: cfg.FirstKey, date: s.date, nodes: s.nodes, escrow: s.Escrow, levels: s.Levels, out: s.out, log: cfg.Log,
 	}
 	s.cells = &cellSet{nodes: s.nodes, roll: s.roll, levels: s.Levels, directories: s.directories}
 	s.catchUp = &catchUp{
 		founding: cfg.Founding, behind: map[*table]*inquiry{}, due: map[*table]struct{}{},
-		tables: s.tables, nodes: s.nodes, roll: s.roll, lifecycle: s.lifecycle, decisions: s.decisions, backups: s.Backups, out: s.out, log: cfg.Log, reconsider: s.reconsider,
+		tables: s.tables, nodes: s.nodes, roll: s.roll, escrow: s.Escrow, lifecycle: s.lifecycle, decisions: s.decisions, backups: s.Backups, out: s.out, log: cfg.Log, reconsider: s.reconsider,
 	}
 	s.strays = &strays{
 		byID: map[uint64]*stray{}, byName: map[string][]*stray{}, due: map[*stray]struct{}{}, adopting: map[*stray]struct{}{}, awaited: map[*node]map[*stray]struct{}{},
@@ -142,6 +150,9 @@ func newController(cfg Config) *Controller {
 	s.indexes = &globalIndexes{
 		pending: map[*table]struct{}{}, due: map[*table]struct{}{}, policy: cfg.Policy, random: cfg.Rand, date: s.date,
 		tables: s.tables, nodes: s.nodes, lifecycle: s.lifecycle, strays: s.strays, directories: s.directories, log: cfg.Log, levels: s.Levels, limits: s.Limits, reconsider: s.reconsider,
+	}
+	s.Escrow.contents = escrowContents{
+		keys: s.Keys, firstKey: cfg.FirstKey, nodes: s.nodes, decisions: s.decisions, tables: s.tables, lifecycle: s.lifecycle, catchUp: s.catchUp, strays: s.strays, log: cfg.Log,
 	}
 	s.BackupSets.strays = s.strays
 	s.lifecycle.advanced = s.indexes.consider
@@ -162,7 +173,7 @@ func (s *Controller) Flush(now time.Duration) Output {
 		plan = nil
 	}
 	s.strays.flush(now)
-	s.roll.count(now)
+	s.Escrow.callRoll(now)
 	s.catchUp.flush(now)
 	s.Keys.Revocations.flush(now)
 	if s.nodes.warm(now) {
@@ -172,6 +183,7 @@ func (s *Controller) Flush(now time.Duration) Output {
 	s.lifecycle.flush(now)
 	s.indexes.flush(now)
 	s.decisions.flush(now)
+	s.Escrow.flush(now)
 	out := s.out.take()
 	out.Level, out.Plan = s.Levels.current, plan
 	return out
@@ -188,6 +200,7 @@ func (s *Controller) review(now time.Duration) (plan *Plan) {
 	s.strays.review()
 	s.catchUp.review()
 	s.Keys.Revocations.review()
+	s.Escrow.review()
 	s.indexes.review(now)
 	s.leftovers.review(now)
 	s.Limits.review(now)

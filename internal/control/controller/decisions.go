@@ -2,6 +2,8 @@ package controller
 
 import (
 	"cmp"
+	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -23,6 +25,8 @@ const (
 	assuredBytes = 16 << 10
 	// maxRejection cuts short the message of a rejection that is remembered.
 	maxRejection = 200
+	// escrowedDecisions is how many an old catalog gets back. It refuses copies of the others by their dates.
+	escrowedDecisions = 1024
 	// batchesForgottenAtOnce keeps a commit small.
 	batchesForgottenAtOnce = 64
 )
@@ -40,6 +44,9 @@ type decisions struct {
 	total     int
 	forgotten *wire.ForgottenDates
 
+	latest         []*wire.Decision // the escrowedDecisions that were signed last, in that order
+	othersSignedMs int64            // the latest date among the rest
+
 	uptime *uptime
 	date   func() int64
 	out    *outbox
@@ -52,6 +59,18 @@ func newDecisions(out *outbox, uptime *uptime, date func() int64) *decisions {
 // Once makes a change, unless it has been decided before. Then it repeats the rejection,
 // or has again make an answer from the first decision. Nothing else may change the catalog for a client.
 func Once[T any](s *Controller, now time.Duration, origin *wire.Origin, change func() (T, error), again func(first *wire.Decision) (T, error)) (none T, _ error) {
+	if err := s.Escrow.CheckCaughtUp(); err != nil {
+		return none, err
+	}
+	answer, err := OnceWithoutNodes(s, now, origin, change, again)
+	if s.decisions.byName[string(origin.Id)] != nil {
+		s.Escrow.owed = s.Escrow.receipt()
+	}
+	return answer, err
+}
+
+// OnceWithoutNodes is Once for giving a node up. That is how a wait for nodes is ended, so it can't wait for them.
+func OnceWithoutNodes[T any](s *Controller, now time.Duration, origin *wire.Origin, change func() (T, error), again func(first *wire.Decision) (T, error)) (none T, _ error) {
 	d := s.decisions
 	first := d.byName[string(origin.Id)]
 	if first == nil {
@@ -116,11 +135,25 @@ func (d *decisions) checkRefused(origin *wire.Origin) error {
 // noteMissed is for a catalog that has turned out to be an old copy. It has missed decisions too, so any
 // call that was signed before this controller began may be a late copy, which would undo a later change.
 func (d *decisions) noteMissed(now time.Duration) {
-	began := &wire.Origin{Id: []byte(missedCalls), SignedMs: (d.date() - now.Milliseconds()) / 1000 * 1000} // as signatures are dated
-	if began.SignedMs > max(d.missedUntil(), 0) {
+	d.barUntil(now, (d.date()-now.Milliseconds())/1000*1000) // as signatures are dated
+}
+
+func (d *decisions) barUntil(now time.Duration, signedMs int64) {
+	if last := (&wire.Origin{Id: []byte(missedCalls), SignedMs: signedMs}); signedMs > max(d.missedUntil(), 0) {
 		why := status.Error(codes.Unknown, "control has gone back to an old catalog since the call was signed, so it may be a late copy; sign it anew, and check the client's clock")
-		d.remember(now, began, decisionOf(began, nil, why))
+		d.remember(now, last, decisionOf(last, nil, why))
 	}
+}
+
+// takeMissed takes a later catalog's decisions. A fast clock may have dated them after this controller began.
+func (d *decisions) takeMissed(now time.Duration, latest []*wire.Decision, othersSignedMs int64) {
+	for _, theirs := range latest {
+		if mine := d.byName[string(theirs.Name)]; mine == nil || mine.SignedMs < theirs.SignedMs {
+			d.remember(now, &wire.Origin{Id: theirs.Name, By: theirs.By}, theirs)
+		}
+	}
+	d.noteMissed(now)
+	d.barUntil(now, min(othersSignedMs, d.date()+latecopy.MaxSkewMs))
 }
 
 // missedUntil returns the latest date at which a request may have been signed that the catalog has missed, or zero.
@@ -222,6 +255,11 @@ func (d *decisions) index(decision *wire.Decision) {
 	d.byName[string(decision.Name)] = decision
 	d.held[decision.By] += decision.SizeVT()
 	d.total += decision.SizeVT()
+	after := sort.Search(len(d.latest), func(i int) bool { return d.latest[i].SignedMs > decision.SignedMs })
+	d.latest = slices.Insert(d.latest, after, decision)
+	if len(d.latest) > escrowedDecisions {
+		d.othersSignedMs, d.latest = max(d.othersSignedMs, d.latest[0].SignedMs), d.latest[1:]
+	}
 }
 
 // load takes the batches in order.
@@ -256,6 +294,9 @@ func (d *decisions) flush(now time.Duration) {
 func (d *decisions) forget(decision *wire.Decision) {
 	if d.byName[string(decision.Name)] == decision {
 		delete(d.byName, string(decision.Name))
+	}
+	if i := slices.Index(d.latest, decision); i >= 0 {
+		d.latest = slices.Delete(d.latest, i, i+1)
 	}
 	d.total -= decision.SizeVT()
 	d.held[decision.By] -= decision.SizeVT()

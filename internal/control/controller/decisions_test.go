@@ -25,7 +25,7 @@ func (w *world) attempt(origin *wire.Origin, err error) (made bool, answer error
 	_, answer = Once(w.Controller, w.clock, origin,
 		func() (any, error) { made = true; return nil, err },
 		func(*wire.Decision) (any, error) { return nil, nil })
-	w.commit()
+	w.round()
 	return made, answer
 }
 

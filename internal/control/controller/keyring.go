@@ -52,9 +52,6 @@ func (k *Keyring) Create(call uint64, key *wire.AccessKey) (*wire.AccessKey, err
 	case len(k.record.Keys) >= maxKeys:
 		return nil, status.Errorf(codes.ResourceExhausted, "the cluster has %d access keys; revoke one first", maxKeys)
 	}
-	if err := k.Revocations.checkHeard(); err != nil {
-		return nil, err
-	}
 	k.record.Keys = append(k.record.Keys, key)
 	k.save(call, key.Id)
 	return key, nil

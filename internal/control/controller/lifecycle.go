@@ -58,7 +58,8 @@ type lifecycle struct {
 	earlier     *earlierWrites
 	leftovers   *leftovers
 	out         *outbox
-	advanced    func(*table) // hears of each table that has been looked at, or is gone
+	receipt     func() (check func() error) // the escrow's
+	advanced    func(*table)                // hears of each table that has been looked at, or is gone
 }
 
 // newTable returns a table that has yet to be placed.
@@ -86,6 +87,9 @@ func (l *lifecycle) adopt(t *table) {
 }
 
 func (l *lifecycle) wake(t *table) { l.due[t] = struct{}{} }
+
+// retrySoon has the next flush look at every unsettled table.
+func (l *lifecycle) retrySoon() { l.nextRetry = 0 }
 
 // flush takes the next step with every table that has news, or has waited long enough.
 func (l *lifecycle) flush(now time.Duration) {
@@ -180,7 +184,7 @@ func (l *lifecycle) arrived(now time.Duration, t *table) bool {
 	step, arrived := l.configure, true
 	switch t.Table.Status {
 	case wire.Table_CREATING:
-		if step = l.create; l.tables.contested(t) {
+		if step = l.create; l.tables.contested(t) || !l.planKept(t) {
 			return false
 		}
 	case wire.Table_DELETING:
@@ -192,6 +196,14 @@ func (l *lifecycle) arrived(now time.Duration, t *table) bool {
 		arrived = step(now, p) && arrived
 	}
 	return arrived
+}
+
+// planKept reports whether the escrow has a new table's partitions. None is made sooner, or an old catalog could find some, and not know the rest.
+func (l *lifecycle) planKept(t *table) bool {
+	if t.planReceipt == nil {
+		t.planReceipt = l.receipt()
+	}
+	return t.planReceipt() == nil
 }
 
 // activate settles a table whose partitions have arrived, unless it must wait for time to pass.

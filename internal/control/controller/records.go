@@ -18,6 +18,7 @@ import (
 // a move costs the same however large its table is.
 const (
 	keyringKey           = "keys"
+	escrowKey            = "escrow"
 	levelKey             = "level"
 	lostKey              = "lost"
 	archiveKey           = "archive"
@@ -66,8 +67,10 @@ func Open(cfg Config, records map[string][]byte) (*Controller, error) {
 	s.history.unsaved = false // a node that the records show to be dead is no news
 	s.tickHistory(0)
 	s.tables.loaded()
-	s.roll.resume()
 	s.changes.loaded(s.Keys.record.Changed)
+	s.Escrow.caughtUp = s.Escrow.record.CaughtUpFounding == cfg.Founding
+	s.Escrow.callRoll(0)
+	s.roll.over = s.roll.sure // one that an earlier controller has finished doesn't begin again
 	s.Keys.Revocations.keepAnAdministrator()
 	for _, t := range inOrder(maps.Values(s.tables.byID)) {
 		for p := range t.all() {
@@ -88,6 +91,9 @@ func (s *Controller) load(key string, value []byte) (err error) {
 	case key == keyringKey:
 		s.Keys.record = new(wire.Keyring)
 		return s.Keys.record.UnmarshalVT(value)
+	case key == escrowKey:
+		s.Escrow.record = new(wire.EscrowRecord)
+		return s.Escrow.record.UnmarshalVT(value)
 	case key == levelKey:
 		return s.Levels.load(value)
 	case key == lostKey:

@@ -31,10 +31,11 @@ func (s *Controller) Report(now time.Duration, report *wire.NodeReport) (wantFul
 	}
 	if report.Full {
 		s.Keys.Revocations.hear(n, report.Revocations)
+		s.Escrow.hear(now, n, report.Deposits)
 		s.roll.hearOfOthers(now, n, report.Nodes)
 		s.strays.hearOfDropped(now, n, report.LastDropped)
 		s.strays.hear(n, s.reconcile(now, report))
-		s.roll.count(now)
+		s.Escrow.callRoll(now)
 	}
 	return n.wantsFull(now)
 }

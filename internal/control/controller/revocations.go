@@ -26,7 +26,7 @@ type Revocations struct {
 	firstKey *wire.AccessKey
 	date     func() int64
 	nodes    *nodeSet
-	roll     *rollCall
+	escrow   *Escrow
 	levels   *Levels
 	out      *outbox
 	log      *slog.Logger
@@ -66,10 +66,10 @@ func (r *Revocations) hear(n *node, theirs *wire.Revocations) {
 	}
 }
 
-// keepAnAdministrator falls back on the key in control's secrets, since the keys that were made after an old catalog are lost.
+// keepAnAdministrator falls back on the key in control's secrets. Below level.Escrow, the keys that were made after an old catalog are lost.
 func (r *Revocations) keepAnAdministrator() {
 	switch record := r.keys.record; {
-	case r.list() == nil || slices.ContainsFunc(record.Keys, (*wire.AccessKey).RulesCluster):
+	case !r.escrow.caughtUp || r.list() == nil || slices.ContainsFunc(record.Keys, (*wire.AccessKey).RulesCluster):
 	case r.list().Has(r.firstKey):
 		r.log.Error("all of this catalog's administrators' keys have been revoked; run heatsink secrets new-key, and restart control with those secrets")
 	default:
@@ -118,17 +118,4 @@ func (r *Revocations) Receipt() (check func() error) {
 		}
 		return nil
 	}
-}
-
-// Unsure reports whether the nodes that are up may know of a revocation that the catalog has missed. That lasts for seconds at most.
-func (r *Revocations) Unsure() bool {
-	return !r.roll.sure && !r.roll.waited && len(r.nodes.byAddress) > 0
-}
-
-// checkHeard must pass before a key is made. While no node has been heard, a revoked key could make itself a successor.
-func (r *Revocations) checkHeard() error {
-	if r.Unsure() || !r.roll.sure && len(r.roll.absent) > 0 && len(r.roll.absent) == len(r.nodes.byAddress) {
-		return status.Error(codes.Unavailable, "the catalog may be an old copy, so control makes no key until it has heard from a node which keys were revoked")
-	}
-	return nil
 }

@@ -35,14 +35,14 @@ func (w *world) wantRoutersToGet(want ...string) {
 	for _, key := range w.Changes(0).Keys.Keys {
 		got = append(got, key.Id)
 	}
-	if !slices.Equal(got, want) || w.Keys.Revocations.Unsure() {
-		w.t.Fatalf("routers get the keys %v, want %v; they must wait: %v", got, want, w.Keys.Revocations.Unsure())
+	if !slices.Equal(got, want) || w.Escrow.CheckCaughtUp() != nil {
+		w.t.Fatalf("routers get the keys %v, want %v; they must wait: %v", got, want, w.Escrow.CheckCaughtUp())
 	}
 }
 
 func TestNeitherAnOldCatalogNorAnEmptyOneBringsARevokedKeyBack(t *testing.T) {
 	for _, empty := range []bool{false, true} {
-		w := newWorld(t, 3)
+		w := newWorldWithoutEscrow(t, 3)
 		w.replaceKey("first", "stolen")
 		old := maps.Clone(w.catalog)
 		w.hosts[0].down = true
@@ -51,7 +51,7 @@ func TestNeitherAnOldCatalogNorAnEmptyOneBringsARevokedKeyBack(t *testing.T) {
 			clear(old)
 		}
 		w.goBack(old)
-		if !empty && !w.Keys.Revocations.Unsure() {
+		if !empty && w.Escrow.CheckCaughtUp() == nil {
 			t.Error("a new router would be given the old keys")
 		}
 		w.run(2 * time.Second)
@@ -89,12 +89,12 @@ func TestARevokedKeyMakesNoSuccessorWhileNoNodeCanSaySo(t *testing.T) {
 		h.down = true
 	}
 	w.run(time.Minute)
-	if _, err := w.Keys.Create(w.call(), administrator("the thief's")); status.Code(err) != codes.Unavailable {
+	if _, err := w.makeKey("the thief's"); status.Code(err) != codes.Unavailable {
 		t.Fatalf("got %v", err)
 	}
-	w.hosts[0].down = false
+	setDown(false, w.hosts[:2]...)
 	w.run(2 * time.Second)
-	w.wantRoutersToGet()
+	w.wantRoutersToGet("second")
 }
 
 func TestTheFirstKeysRevocationOutlastsAnyNumberOfOthers(t *testing.T) {

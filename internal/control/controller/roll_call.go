@@ -15,11 +15,12 @@ import (
 // A table serves only once a majority of each partition's nodes hold it. So when all nodes but one have
 // said which tables they hold, no table has been missed, and a name that the catalog doesn't know is free.
 type rollCall struct {
-	founding uint64
-	sure     bool     // all but one are accounted for, and at least a partition's majority: a catalog that knows no node may just not have heard from one yet
-	over     bool     // it is sure, and every node has had time to report. Those that join from then on are not waited for
-	waited   bool     // every node that is up has had time to report
-	absent   []string // as of the last count, while it isn't over
+	founding  uint64
+	sure      bool     // allButOne, of all the nodes that the escrow names
+	half      bool     // half are accounted for, and at least two
+	allButOne bool     // all but one are accounted for, and at least a partition's majority: a catalog that knows no node may just not have heard from one yet
+	over      bool     // it is sure, and every node has had time to report. Those that join from then on are not waited for
+	absent    []string // as of the last count, while it isn't over
 
 	nodes *nodeSet
 }
@@ -64,7 +65,7 @@ func (r *rollCall) hearOfMembers(now time.Duration, desc *wire.Descriptor) {
 	}
 }
 
-func (r *rollCall) count(now time.Duration) {
+func (r *rollCall) count(now time.Duration, nodesKnown bool) {
 	if r.over {
 		return
 	}
@@ -75,30 +76,31 @@ func (r *rollCall) count(now time.Duration) {
 		}
 	}
 	const majority = placement.Replicas/2 + 1
-	r.sure = len(r.absent) < majority && len(r.nodes.byAddress)-len(r.absent) >= majority
-	r.waited = now >= silence
-	r.over = r.sure && r.waited // the first to report may be new nodes, which know of no others
-}
-
-// resume takes up the roll call from the records. One that an earlier controller has finished doesn't begin again.
-func (r *rollCall) resume() {
-	r.count(0)
-	r.over = r.sure
+	present := len(r.nodes.byAddress) - len(r.absent)
+	r.allButOne, r.half = present >= majority && len(r.absent) < majority, present >= majority && present >= len(r.absent)
+	r.sure = r.allButOne && nodesKnown
+	r.over = r.sure && now >= silence // the first to report may be new nodes, which know of no others
 }
 
 // waitingFor says why the catalog may lack tables, or returns "".
 func (r *rollCall) waitingFor() string {
-	const shown = 8
-	switch slices.Sort(r.absent); {
+	switch {
 	case r.sure:
 		return ""
 	case len(r.absent) < 2:
 		return "the nodes have yet to say which tables they hold"
 	}
-	list := strings.Join(r.absent[:min(len(r.absent), shown)], ", ")
-	if len(r.absent) > shown {
-		list += fmt.Sprintf(" and %d more", len(r.absent)-shown)
-	}
-	return "the catalog may be an old copy, and the nodes " + list + " may hold tables that it lacks. " +
+	return "the catalog may be an old copy, and the nodes " + someOf(r.absent) + " may hold tables that it lacks. " +
 		"Bring back all but one of them, or run heatsink declare-lost for those whose disks are gone for good"
+}
+
+// someOf lists a few addresses for an operator.
+func someOf(addresses []string) string {
+	const shown = 8
+	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
+	list := strings.Join(addresses[:min(len(addresses), shown)], ", ")
+	if len(addresses) > shown {
+		list += fmt.Sprintf(" and %d more", len(addresses)-shown)
+	}
+	return list
 }

@@ -117,6 +117,23 @@ func (ss *strays) hearOfDropped(now time.Duration, n *node, dropped []uint64) {
 	}
 }
 
+// hearOfPending takes the escrow's record of a table that the catalog lacks. A creation is carried on, since some partitions may be on no node yet.
+func (ss *strays) hearOfPending(meta *wire.Table, pending *wire.PendingTable) {
+	s := ss.byID[meta.Id]
+	if s == nil {
+		s = ss.add(&wire.StrayTable{Id: meta.Id})
+	}
+	if pending.Settings.Version >= s.Settings.GetVersion() {
+		s.Settings, s.Planned, s.Ordered = pending.Settings, pending.Partitions, true
+		ss.name(s, meta)
+	}
+	if pending.Directory.GetVersion() > s.Directory.GetVersion() {
+		s.Directory = pending.Directory
+	}
+	s.addHosts(pending.Directory.GetHosts()...)
+	ss.believe(s)
+}
+
 // described counts a node as having answered the roll call once the names of all its strays are on record.
 func (ss *strays) described(n *node, s *stray) {
 	if awaited := ss.awaited[n]; awaited != nil {
@@ -232,7 +249,7 @@ func (ss *strays) learn(s *stray, address string, result *wire.AdminResult) {
 	switch meta := describedIn(result.Settings); {
 	case result.Settings.GetVersion() <= s.Settings.GetVersion():
 	case wellFormed(result.Settings, meta, s.Id) && (s.meta == nil || s.meta.Name == meta.Name):
-		s.Settings = result.Settings
+		s.Settings, s.Planned = result.Settings, nil // a table has no second record until it has been created
 		ss.name(s, meta)
 	case s.meta == nil:
 		ss.log.Warn("a node holds a table that the catalog has never heard of, and that has no record of its name; leaving it alone", "node", address, "id", keyspace.Format(s.Id))
@@ -240,8 +257,11 @@ func (ss *strays) learn(s *stray, address string, result *wire.AdminResult) {
 	ss.save(s)
 }
 
-// replicas returns all that its nodes have described.
+// replicas returns all that its nodes have described, and all that were to be made.
 func (s *stray) replicas() (all []*wire.PartitionStatus) {
+	for _, desc := range s.Planned {
+		all = append(all, &wire.PartitionStatus{Route: &wire.Route{Desc: desc}})
+	}
 	for _, address := range s.hosts {
 		all = append(all, s.answers[address]...)
 	}
@@ -261,7 +281,7 @@ func (s *stray) whole() bool {
 }
 
 // unfinished reports whether its creation was cut short: a partition in its first generation has no leader, and lacks a replica.
-func (s *stray) unfinished() bool { return s.lacksReplicaOn(s.heardFrom) }
+func (s *stray) unfinished() bool { return s.Planned != nil || s.lacksReplicaOn(s.heardFrom) }
 
 // mayBeUnfinished reports whether only a node that is up, and whose answer was lost, could show that it is. Taken for finished, it would never get its replicas.
 func (ss *strays) mayBeUnfinished(now time.Duration, s *stray) bool {
@@ -378,6 +398,9 @@ func (ss *strays) waiting() (lines []string) {
 // adopt makes a table of a stray. That is unsure until its leaders have been heard, like any other after a founding.
 func (ss *strays) adopt(now time.Duration, found *stray) {
 	t := &table{TableRecord: &wire.TableRecord{Table: found.meta, Settings: found.Settings, Directory: found.Directory}}
+	if found.Ordered {
+		t.OrderedVersion = t.Settings.Version
+	}
 	replicas := found.replicas()
 	for _, status := range newest(replicas).Overlapping(keyspace.All) {
 		ss.roll.hearOfMembers(now, status.Route.Desc)

@@ -154,7 +154,7 @@ func TestNoNameIsGivenOutWhileTwoNodesAreUnheard(t *testing.T) {
 
 // joinedSinceTheCopy has the catalog miss three nodes and a table that only they hold. They are then cut off.
 func joinedSinceTheCopy(t *testing.T, listsSurvive bool) (w *world, late []*host, was *wire.Table) {
-	w = newWorld(t, 3)
+	w = newWorldWithoutEscrow(t, 3)
 	w.losing(func() {
 		late = w.join(3)
 		setDown(true, w.hosts[:3]...)
@@ -328,7 +328,7 @@ func TestASecondGoingBackCreatesNoTableOverALaterOne(t *testing.T) {
 
 // No node is left that could say that the earlier one was deleted.
 func TestALaterTableGetsItsNameThoughTheEarliersNodesAreGone(t *testing.T) {
-	w := newWorld(t, 6)
+	w := newWorldWithoutEscrow(t, 6)
 	w.activeTable("players", 1)
 	var later *wire.Table
 	w.losing(func() {
@@ -344,7 +344,7 @@ func TestALaterTableGetsItsNameThoughTheEarliersNodesAreGone(t *testing.T) {
 }
 
 func TestATableThatLacksAPartitionCanBeDeleted(t *testing.T) {
-	w := newWorld(t, 3)
+	w := newWorldWithoutEscrow(t, 3)
 	w.losing(func() {
 		w.deliver = func(c Command) bool { return c.Op.Hash == 0 }
 		w.must(w.CreateTable(w.clock, w.call(), 0, spec("players", 500)))

@@ -136,7 +136,7 @@ func (s *Controller) mayCreate(now time.Duration, meta *wire.Table) error {
 	case len(s.out.dirty) > maxDirty:
 		return status.Error(codes.Unavailable, "it is busy creating other tables")
 	}
-	return s.strays.checkFree(meta.Name)
+	return cmp.Or(s.strays.checkFree(meta.Name), s.Escrow.checkRoom())
 }
 
 // UpdateTable changes a table. An update may overtake another that is still on its way to the partitions.
@@ -166,11 +166,15 @@ func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*
 	if meta.Status == wire.Table_DELETING || (meta.Status == wire.Table_CREATING || meta.Restoring()) && (update.GlobalIndexes != nil || !s.cfg.inForce(t, meta)) {
 		return nil, status.Errorf(codes.FailedPrecondition, "Attempt to change a resource which is still in use: Table %s is %s", meta.Name, t.describe().Status)
 	}
+	if err := s.Escrow.checkRoom(); err != nil {
+		return nil, err
+	}
 	if err := s.indexes.admit(now, update.By, t, meta, 0); err != nil {
 		return nil, err
 	}
 	t.hold()
 	s.lifecycle.revise(t, meta)
+	s.Escrow.noteOrdered(t)
 	s.indexes.propagate(t)
 	s.reconsider(t)
 	return s.tables.describe(t), nil
@@ -199,6 +203,7 @@ func (s *Controller) DeleteTable(now time.Duration, call uint64, name string) (*
 	if t.Table.Status != wire.Table_DELETING {
 		t.DeletedBy = call
 		s.lifecycle.beginDeleting(now, t)
+		s.Escrow.noteOrdered(t)
 	}
 	return s.tables.describe(t), nil
 }

@@ -21,16 +21,17 @@ const maxListed = 1000
 // A table's record is changed in place. The messages in it are shared, and only ever replaced.
 type table struct {
 	*wire.TableRecord
-	partitions keyspace.Map[*partition] // without gaps
-	unsure     bool                     // since the catalog was founded, some partition has yet to show that it has no later record: see catchUp
-	vouched    bool                     // while it is unsure: at least one has shown that
-	unseen     bool                     // it was read from the records, and no node has said that it holds any of it
-	doomed     bool                     // some partition has logged its deletion
-	loggedAt   time.Duration            // when all its partitions were first seen to have its settings, or zero
-	reservedAt map[uint64]time.Duration // for each of ReservedSplits that this controller has granted
-	recent     *wire.RecentWrites       // while it is being deleted: what its partitions have told this controller
-	answered   traffic.Outcomes         // as routers have reported to this controller
-	tallied    share                    // what keys' tallies hold of it
+	partitions  keyspace.Map[*partition] // without gaps
+	unsure      bool                     // since the catalog was founded, some partition has yet to show that it has no later record: see catchUp
+	vouched     bool                     // while it is unsure: at least one has shown that
+	unseen      bool                     // it was read from the records, and no node has said that it holds any of it
+	doomed      bool                     // some partition has logged its deletion
+	loggedAt    time.Duration            // when all its partitions were first seen to have its settings, or zero
+	reservedAt  map[uint64]time.Duration // for each of ReservedSplits that this controller has granted
+	recent      *wire.RecentWrites       // while it is being deleted: what its partitions have told this controller
+	answered    traffic.Outcomes         // as routers have reported to this controller
+	planReceipt func() error             // while it is being created: see planKept
+	tallied     share                    // what keys' tallies hold of it
 }
 
 func (t *table) all() iter.Seq[*partition] {

@@ -47,6 +47,7 @@ type host struct {
 	nodes       []string // as control last listed them
 	membership  *wire.Membership
 	revoked     *wire.Revocations
+	deposits    *wire.Deposits
 }
 
 type group struct {
@@ -62,12 +63,17 @@ type group struct {
 	signedMs     int64    // the latest of them
 }
 
-func newWorld(t testing.TB, nodes int) *world {
+func newWorld(t testing.TB, nodes int) *world { return newWorldWith(t, nodes, new([32]byte)) }
+
+// newWorldWithoutEscrow is a cluster below level.Escrow, whose old catalogs have only partitions and lists of nodes to go by.
+func newWorldWithoutEscrow(t testing.TB, nodes int) *world { return newWorldWith(t, nodes, nil) }
+
+func newWorldWith(t testing.TB, nodes int, escrowKey *[32]byte) *world {
 	w := &world{t: t, catalog: map[string][]byte{}, cfg: Config{
 		Policy:   Policy{Ceiling: 500, DefaultBudget: 2000, SplitBytes: 1 << 30, Grace: 20 * time.Second, MergeAfter: 5 * time.Minute},
 		FirstKey: &wire.AccessKey{Id: "first", Secret: "s", Tables: []string{"*"}, Admin: true},
-		Founding: 1,
-		Rand:     rand.New(rand.NewPCG(1, 2)), Log: slog.New(slog.DiscardHandler),
+		Founding: 1, EscrowKey: escrowKey,
+		Rand: rand.New(rand.NewPCG(1, 2)), Log: slog.New(slog.DiscardHandler),
 	}}
 	for i := range uint64(nodes) {
 		id := &wire.Identity{Address: fmt.Sprintf("n%d", i), Store: 1000 + i, Boot: 1000 + i}
@@ -149,6 +155,7 @@ func (w *world) report() {
 			}
 			if h.full {
 				report.Nodes, report.LastDropped, report.Revocations = h.nodes, h.lastDropped, h.revoked
+				report.Deposits = h.deposits
 			}
 			report.Membership = h.membership
 			h.full = w.Report(w.clock, report)
@@ -205,6 +212,14 @@ func (w *world) group(table, hash uint64) *group {
 func (w *world) perform(h *host, op *wire.AdminOp) *wire.AdminResult {
 	if more := op.GetKeepRevocations(); more != nil {
 		h.revoked = h.revoked.With(more)
+		return &wire.AdminResult{Status: wire.AdminResult_OK}
+	}
+	if more := op.GetKeepDeposits(); more != nil {
+		all, ok := h.deposits.With(more)
+		if !ok {
+			return new(wire.AdminResult)
+		}
+		h.deposits = all
 		return &wire.AdminResult{Status: wire.AdminResult_OK}
 	}
 	address, result := h.id.Address, &wire.AdminResult{Status: wire.AdminResult_OK}

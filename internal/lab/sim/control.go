@@ -83,8 +83,8 @@ func newControl(w *world, policy controller.Policy) *control {
 func (c *control) failOver() {
 	successor, err := controller.Open(controller.Config{
 		Policy: c.policy, Founding: c.founding, CellSize: c.w.CellSize, Level: cmp.Or(c.w.level, level.NewGate(level.Newest)),
-		FirstKey: &wire.AccessKey{Id: "first"},
-		Rand:     rand.New(rand.NewPCG(c.w.id(), 0)), Log: slog.New(slog.DiscardHandler), Date: c.w.wallMs,
+		FirstKey: &wire.AccessKey{Id: "first"}, EscrowKey: escrowKey(c.w.history.Seed),
+		Rand: rand.New(rand.NewPCG(c.w.id(), 0)), Log: slog.New(slog.DiscardHandler), Date: c.w.wallMs,
 	}, maps.Clone(c.catalog))
 	must(err)
 	if c.w.owner != nil {
@@ -236,6 +236,10 @@ func (p *process) administer(ops []*wire.AdminOp, answer func(*wire.AdminRespons
 }
 
 func (p *process) order(op *wire.AdminOp, done func(*wire.AdminResult)) {
+	if more := op.GetKeepDeposits(); more != nil {
+		p.keep(more, done)
+		return
+	}
 	k := p.workerOf(op.Table)
 	k.post(func() { k.shard.Admin(k.now(), op, done) })
 }
@@ -246,7 +250,7 @@ func (p *process) report(full bool) {
 	report.PaceNs, report.Slow = int64(liveness.Pace(p.tracker.Lateness())), p.tracker.Slow()
 	report.Membership = p.machine.membership
 	if full {
-		report.Nodes = p.machine.allNodes
+		report.Nodes, report.Deposits = p.machine.allNodes, p.machine.disk.deposits
 	}
 	report.QueueingNs = int64(p.congestion.Queueing(p.now()))
 	left := len(p.workers)

@@ -40,7 +40,8 @@ type machine struct {
 
 type disk struct {
 	*memory.Engine
-	store uint64 // zero until it is formatted
+	store    uint64 // zero until it is formatted
+	deposits *wire.Deposits
 }
 
 func newMachine(w *world, index int) *machine {
@@ -115,14 +116,14 @@ func (m *machine) crash(powerCut bool) {
 }
 
 func (m *machine) backUp() disk {
-	m.backups = append(m.backups, disk{m.disk.Clone(), m.disk.store})
+	m.backups = append(m.backups, disk{m.disk.Clone(), m.disk.store, m.disk.deposits})
 	return m.backups[len(m.backups)-1]
 }
 
 // swapDisk crashes the machine and gives it a copy of the disk.
 func (m *machine) swapDisk(d disk) {
 	m.crash(m.w.oneIn(2))
-	m.disk, m.w.swapped = disk{d.Clone(), d.store}, m
+	m.disk, m.w.swapped = disk{d.Clone(), d.store, d.deposits}, m
 }
 
 func (m *machine) wallMs() int64 { return m.w.wallMs() + m.wallError.Milliseconds() }

@@ -15,6 +15,29 @@ import (
 // firstOldCatalogSeed begins the seeds in which control goes back to old copies of its catalog, amid all the other faults.
 const firstOldCatalogSeed = 21_000_000_000
 
+func catalogGoesBack(seed uint64) bool {
+	return among(seed, firstOldCatalogSeed) || among(seed, firstCellSeed) && seed%3 == 0
+}
+
+// escrowKey is nil in the runs that would never read the escrow.
+func escrowKey(seed uint64) *[32]byte {
+	if catalogGoesBack(seed) {
+		return new([32]byte)
+	}
+	return nil
+}
+
+// keep is a node's part in the escrow.
+func (p *process) keep(more *wire.Deposits, done func(*wire.AdminResult)) {
+	p.after(p.machine.syncTime, func() {
+		result := new(wire.AdminResult)
+		if all, ok := p.machine.disk.deposits.With(more); ok && more.ToStore == p.self.Store {
+			p.machine.disk.deposits, result.Status = all, wire.AdminResult_OK
+		}
+		done(result)
+	})
+}
+
 const serialTag, passingTable = "serial", "passing"
 
 // An owner changes tables while the catalog goes back. It counts on a change once every partition has logged that.

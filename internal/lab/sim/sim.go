@@ -217,7 +217,7 @@ func (w *world) play() {
 	if hasIndexes(w.history.Seed) {
 		w.control.addIndexes()
 	}
-	if among(w.history.Seed, firstOldCatalogSeed) || among(w.history.Seed, firstCellSeed) && w.history.Seed%3 == 0 {
+	if catalogGoesBack(w.history.Seed) {
 		w.goBackNowAndThen()
 	}
 	if among(w.history.Seed, firstGlobalIndexSeed) || w.bank != nil && w.history.Seed%3 == 0 {

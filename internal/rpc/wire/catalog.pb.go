@@ -596,6 +596,7 @@ type TableRecord struct {
 	Lowered         bool                   `protobuf:"varint,6,opt,name=lowered,proto3" json:"lowered,omitempty"`                                              // a budget has been, since the table was last ACTIVE
 	Held            *Usage                 `protobuf:"bytes,80,opt,name=held,proto3" json:"held,omitempty"`                                                    // what it took before its latest update, which counts for as long as it is UPDATING
 	ReservedSplits  []uint64               `protobuf:"fixed64,81,rep,packed,name=reserved_splits,json=reservedSplits,proto3" json:"reserved_splits,omitempty"` // hashes
+	OrderedVersion  uint64                 `protobuf:"varint,40,opt,name=ordered_version,json=orderedVersion,proto3" json:"ordered_version,omitempty"`         // of the settings, as a client last changed them
 	CurrentFounding uint64                 `protobuf:"varint,100,opt,name=current_founding,json=currentFounding,proto3" json:"current_founding,omitempty"`     // the latest founding since which no partition can know of a later record
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -687,6 +688,13 @@ func (x *TableRecord) GetReservedSplits() []uint64 {
 	return nil
 }
 
+func (x *TableRecord) GetOrderedVersion() uint64 {
+	if x != nil {
+		return x.OrderedVersion
+	}
+	return 0
+}
+
 func (x *TableRecord) GetCurrentFounding() uint64 {
 	if x != nil {
 		return x.CurrentFounding
@@ -701,6 +709,8 @@ type StrayTable struct {
 	Settings      *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"` // the latest that have been heard of
 	Directory     *Directory             `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
 	Believed      bool                   `protobuf:"varint,4,opt,name=believed,proto3" json:"believed,omitempty"` // it needs no operator's word to be adopted
+	Ordered       bool                   `protobuf:"varint,40,opt,name=ordered,proto3" json:"ordered,omitempty"`  // its settings came from the escrow, and must stay there
+	Planned       []*Descriptor          `protobuf:"bytes,41,rep,name=planned,proto3" json:"planned,omitempty"`   // its first partitions, if the escrow shows it as being created
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -761,6 +771,20 @@ func (x *StrayTable) GetBelieved() bool {
 		return x.Believed
 	}
 	return false
+}
+
+func (x *StrayTable) GetOrdered() bool {
+	if x != nil {
+		return x.Ordered
+	}
+	return false
+}
+
+func (x *StrayTable) GetPlanned() []*Descriptor {
+	if x != nil {
+		return x.Planned
+	}
+	return nil
 }
 
 // A TableTombstone is the only proof on which a table's data is dropped.
@@ -1472,7 +1496,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
 	"\bpeer_url\x18\x02 \x01(\tR\apeerUrl\"E\n" +
 	"\rCatalogRoster\x124\n" +
-	"\amembers\x18\x01 \x03(\v2\x1a.heatsink.v1.CatalogMemberR\amembers\"\xef\x02\n" +
+	"\amembers\x18\x01 \x03(\v2\x1a.heatsink.v1.CatalogMemberR\amembers\"\x98\x03\n" +
 	"\vTableRecord\x12(\n" +
 	"\x05table\x18\x01 \x01(\v2\x12.heatsink.v1.TableR\x05table\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x124\n" +
@@ -1482,14 +1506,17 @@ const file_catalog_proto_rawDesc = "" +
 	"deleted_by\x18\x05 \x01(\x06R\tdeletedBy\x12\x18\n" +
 	"\alowered\x18\x06 \x01(\bR\alowered\x12&\n" +
 	"\x04held\x18P \x01(\v2\x12.heatsink.v1.UsageR\x04held\x12'\n" +
-	"\x0freserved_splits\x18Q \x03(\x06R\x0ereservedSplits\x12)\n" +
-	"\x10current_founding\x18d \x01(\x04R\x0fcurrentFounding\"\xa1\x01\n" +
+	"\x0freserved_splits\x18Q \x03(\x06R\x0ereservedSplits\x12'\n" +
+	"\x0fordered_version\x18( \x01(\x04R\x0eorderedVersion\x12)\n" +
+	"\x10current_founding\x18d \x01(\x04R\x0fcurrentFounding\"\xee\x01\n" +
 	"\n" +
 	"StrayTable\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x124\n" +
 	"\tdirectory\x18\x03 \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\x12\x1a\n" +
-	"\bbelieved\x18\x04 \x01(\bR\bbelieved\"\x92\x01\n" +
+	"\bbelieved\x18\x04 \x01(\bR\bbelieved\x12\x18\n" +
+	"\aordered\x18( \x01(\bR\aordered\x121\n" +
+	"\aplanned\x18) \x03(\v2\x17.heatsink.v1.DescriptorR\aplanned\"\x92\x01\n" +
 	"\x0eTableTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1601,15 +1628,16 @@ var file_catalog_proto_goTypes = []any{
 	(*Settings)(nil),        // 21: heatsink.v1.Settings
 	(*Directory)(nil),       // 22: heatsink.v1.Directory
 	(*Usage)(nil),           // 23: heatsink.v1.Usage
-	(*Backup)(nil),          // 24: heatsink.v1.Backup
-	(*Cut)(nil),             // 25: heatsink.v1.Cut
-	(*Identity)(nil),        // 26: heatsink.v1.Identity
-	(*Membership)(nil),      // 27: heatsink.v1.Membership
-	(*AccessKey)(nil),       // 28: heatsink.v1.AccessKey
-	(*Revocations)(nil),     // 29: heatsink.v1.Revocations
-	(*Rejection)(nil),       // 30: heatsink.v1.Rejection
-	(*DateRange)(nil),       // 31: heatsink.v1.DateRange
-	(*Empty)(nil),           // 32: heatsink.v1.Empty
+	(*Descriptor)(nil),      // 24: heatsink.v1.Descriptor
+	(*Backup)(nil),          // 25: heatsink.v1.Backup
+	(*Cut)(nil),             // 26: heatsink.v1.Cut
+	(*Identity)(nil),        // 27: heatsink.v1.Identity
+	(*Membership)(nil),      // 28: heatsink.v1.Membership
+	(*AccessKey)(nil),       // 29: heatsink.v1.AccessKey
+	(*Revocations)(nil),     // 30: heatsink.v1.Revocations
+	(*Rejection)(nil),       // 31: heatsink.v1.Rejection
+	(*DateRange)(nil),       // 32: heatsink.v1.DateRange
+	(*Empty)(nil),           // 33: heatsink.v1.Empty
 }
 var file_catalog_proto_depIdxs = []int32{
 	0,  // 0: heatsink.v1.CatalogStanding.vouched:type_name -> heatsink.v1.Vouched
@@ -1620,34 +1648,35 @@ var file_catalog_proto_depIdxs = []int32{
 	23, // 5: heatsink.v1.TableRecord.held:type_name -> heatsink.v1.Usage
 	21, // 6: heatsink.v1.StrayTable.settings:type_name -> heatsink.v1.Settings
 	22, // 7: heatsink.v1.StrayTable.directory:type_name -> heatsink.v1.Directory
-	1,  // 8: heatsink.v1.BackupJob.stage:type_name -> heatsink.v1.BackupJob.Stage
-	24, // 9: heatsink.v1.BackupJob.backup:type_name -> heatsink.v1.Backup
-	25, // 10: heatsink.v1.BackupJob.cut:type_name -> heatsink.v1.Cut
-	26, // 11: heatsink.v1.NodeRecord.node:type_name -> heatsink.v1.Identity
-	27, // 12: heatsink.v1.NodeRecord.membership:type_name -> heatsink.v1.Membership
-	28, // 13: heatsink.v1.Keyring.keys:type_name -> heatsink.v1.AccessKey
-	14, // 14: heatsink.v1.Keyring.calls:type_name -> heatsink.v1.KeyCall
-	29, // 15: heatsink.v1.Keyring.revocations:type_name -> heatsink.v1.Revocations
-	30, // 16: heatsink.v1.Decision.rejection:type_name -> heatsink.v1.Rejection
-	15, // 17: heatsink.v1.DecisionBatch.decisions:type_name -> heatsink.v1.Decision
-	31, // 18: heatsink.v1.ForgottenDates.signed:type_name -> heatsink.v1.DateRange
-	32, // 19: heatsink.v1.Catalog.Standing:input_type -> heatsink.v1.Empty
-	5,  // 20: heatsink.v1.Catalog.Join:input_type -> heatsink.v1.CatalogJoin
-	6,  // 21: heatsink.v1.Catalog.Promote:input_type -> heatsink.v1.CatalogMember
-	32, // 22: heatsink.v1.Catalog.Verify:input_type -> heatsink.v1.Empty
-	4,  // 23: heatsink.v1.Catalog.Pledge:input_type -> heatsink.v1.CatalogPledge
-	32, // 24: heatsink.v1.Catalog.Summarize:input_type -> heatsink.v1.Empty
-	3,  // 25: heatsink.v1.Catalog.Standing:output_type -> heatsink.v1.CatalogStanding
-	7,  // 26: heatsink.v1.Catalog.Join:output_type -> heatsink.v1.CatalogRoster
-	32, // 27: heatsink.v1.Catalog.Promote:output_type -> heatsink.v1.Empty
-	32, // 28: heatsink.v1.Catalog.Verify:output_type -> heatsink.v1.Empty
-	32, // 29: heatsink.v1.Catalog.Pledge:output_type -> heatsink.v1.Empty
-	2,  // 30: heatsink.v1.Catalog.Summarize:output_type -> heatsink.v1.CatalogSummary
-	25, // [25:31] is the sub-list for method output_type
-	19, // [19:25] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	24, // 8: heatsink.v1.StrayTable.planned:type_name -> heatsink.v1.Descriptor
+	1,  // 9: heatsink.v1.BackupJob.stage:type_name -> heatsink.v1.BackupJob.Stage
+	25, // 10: heatsink.v1.BackupJob.backup:type_name -> heatsink.v1.Backup
+	26, // 11: heatsink.v1.BackupJob.cut:type_name -> heatsink.v1.Cut
+	27, // 12: heatsink.v1.NodeRecord.node:type_name -> heatsink.v1.Identity
+	28, // 13: heatsink.v1.NodeRecord.membership:type_name -> heatsink.v1.Membership
+	29, // 14: heatsink.v1.Keyring.keys:type_name -> heatsink.v1.AccessKey
+	14, // 15: heatsink.v1.Keyring.calls:type_name -> heatsink.v1.KeyCall
+	30, // 16: heatsink.v1.Keyring.revocations:type_name -> heatsink.v1.Revocations
+	31, // 17: heatsink.v1.Decision.rejection:type_name -> heatsink.v1.Rejection
+	15, // 18: heatsink.v1.DecisionBatch.decisions:type_name -> heatsink.v1.Decision
+	32, // 19: heatsink.v1.ForgottenDates.signed:type_name -> heatsink.v1.DateRange
+	33, // 20: heatsink.v1.Catalog.Standing:input_type -> heatsink.v1.Empty
+	5,  // 21: heatsink.v1.Catalog.Join:input_type -> heatsink.v1.CatalogJoin
+	6,  // 22: heatsink.v1.Catalog.Promote:input_type -> heatsink.v1.CatalogMember
+	33, // 23: heatsink.v1.Catalog.Verify:input_type -> heatsink.v1.Empty
+	4,  // 24: heatsink.v1.Catalog.Pledge:input_type -> heatsink.v1.CatalogPledge
+	33, // 25: heatsink.v1.Catalog.Summarize:input_type -> heatsink.v1.Empty
+	3,  // 26: heatsink.v1.Catalog.Standing:output_type -> heatsink.v1.CatalogStanding
+	7,  // 27: heatsink.v1.Catalog.Join:output_type -> heatsink.v1.CatalogRoster
+	33, // 28: heatsink.v1.Catalog.Promote:output_type -> heatsink.v1.Empty
+	33, // 29: heatsink.v1.Catalog.Verify:output_type -> heatsink.v1.Empty
+	33, // 30: heatsink.v1.Catalog.Pledge:output_type -> heatsink.v1.Empty
+	2,  // 31: heatsink.v1.Catalog.Summarize:output_type -> heatsink.v1.CatalogSummary
+	26, // [26:32] is the sub-list for method output_type
+	20, // [20:26] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }

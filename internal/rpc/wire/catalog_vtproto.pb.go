@@ -176,6 +176,7 @@ func (m *TableRecord) CloneVT() *TableRecord {
 	r.DeletedBy = m.DeletedBy
 	r.Lowered = m.Lowered
 	r.Held = m.Held.CloneVT()
+	r.OrderedVersion = m.OrderedVersion
 	r.CurrentFounding = m.CurrentFounding
 	if rhs := m.ReservedSplits; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -202,6 +203,14 @@ func (m *StrayTable) CloneVT() *StrayTable {
 	r.Settings = m.Settings.CloneVT()
 	r.Directory = m.Directory.CloneVT()
 	r.Believed = m.Believed
+	r.Ordered = m.Ordered
+	if rhs := m.Planned; rhs != nil {
+		tmpContainer := make([]*Descriptor, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Planned = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -678,6 +687,9 @@ func (this *TableRecord) EqualVT(that *TableRecord) bool {
 	if this.Lowered != that.Lowered {
 		return false
 	}
+	if this.OrderedVersion != that.OrderedVersion {
+		return false
+	}
 	if !this.Held.EqualVT(that.Held) {
 		return false
 	}
@@ -720,6 +732,26 @@ func (this *StrayTable) EqualVT(that *StrayTable) bool {
 	}
 	if this.Believed != that.Believed {
 		return false
+	}
+	if this.Ordered != that.Ordered {
+		return false
+	}
+	if len(this.Planned) != len(that.Planned) {
+		return false
+	}
+	for i, vx := range this.Planned {
+		vy := that.Planned[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Descriptor{}
+			}
+			if q == nil {
+				q = &Descriptor{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1532,6 +1564,13 @@ func (m *TableRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.OrderedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OrderedVersion))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Lowered {
 		i--
 		if m.Lowered {
@@ -1615,6 +1654,32 @@ func (m *StrayTable) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Planned) > 0 {
+		for iNdEx := len(m.Planned) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Planned[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xca
+		}
+	}
+	if m.Ordered {
+		i--
+		if m.Ordered {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Believed {
 		i--
@@ -2469,6 +2534,9 @@ func (m *TableRecord) SizeVT() (n int) {
 	if m.Lowered {
 		n += 2
 	}
+	if m.OrderedVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OrderedVersion))
+	}
 	if m.Held != nil {
 		l = m.Held.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2502,6 +2570,15 @@ func (m *StrayTable) SizeVT() (n int) {
 	}
 	if m.Believed {
 		n += 2
+	}
+	if m.Ordered {
+		n += 3
+	}
+	if len(m.Planned) > 0 {
+		for _, e := range m.Planned {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3872,6 +3949,25 @@ func (m *TableRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Lowered = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OrderedVersion", wireType)
+			}
+			m.OrderedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OrderedVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Held", wireType)
@@ -4132,6 +4228,60 @@ func (m *StrayTable) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Believed = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ordered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Ordered = bool(v != 0)
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Planned", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Planned = append(m.Planned, &Descriptor{})
+			if err := m.Planned[len(m.Planned)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -72,6 +72,55 @@ func (AdminResult_Status) EnumDescriptor() ([]byte, []int) {
 	return file_node_proto_rawDescGZIP(), []int{24, 0}
 }
 
+type Deposit_Part int32
+
+const (
+	Deposit_NODES Deposit_Part = 0 // a NodesDeposit, which every node holds
+	Deposit_KEYS  Deposit_Part = 1 // a KeysDeposit
+	Deposit_CALLS Deposit_Part = 2 // a CallsDeposit
+)
+
+// Enum value maps for Deposit_Part.
+var (
+	Deposit_Part_name = map[int32]string{
+		0: "NODES",
+		1: "KEYS",
+		2: "CALLS",
+	}
+	Deposit_Part_value = map[string]int32{
+		"NODES": 0,
+		"KEYS":  1,
+		"CALLS": 2,
+	}
+)
+
+func (x Deposit_Part) Enum() *Deposit_Part {
+	p := new(Deposit_Part)
+	*p = x
+	return p
+}
+
+func (x Deposit_Part) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Deposit_Part) Descriptor() protoreflect.EnumDescriptor {
+	return file_node_proto_enumTypes[1].Descriptor()
+}
+
+func (Deposit_Part) Type() protoreflect.EnumType {
+	return &file_node_proto_enumTypes[1]
+}
+
+func (x Deposit_Part) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Deposit_Part.Descriptor instead.
+func (Deposit_Part) EnumDescriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{32, 0}
+}
+
 // An Identity names one run of one store.
 type Identity struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1756,6 +1805,7 @@ type AdminOp struct {
 	//	*AdminOp_ListWrites
 	//	*AdminOp_Recall
 	//	*AdminOp_KeepRevocations
+	//	*AdminOp_KeepDeposits
 	//	*AdminOp_DescribeHeat
 	//	*AdminOp_Merge
 	//	*AdminOp_ReleaseCut
@@ -1955,6 +2005,15 @@ func (x *AdminOp) GetKeepRevocations() *Revocations {
 	return nil
 }
 
+func (x *AdminOp) GetKeepDeposits() *Deposits {
+	if x != nil {
+		if x, ok := x.Kind.(*AdminOp_KeepDeposits); ok {
+			return x.KeepDeposits
+		}
+	}
+	return nil
+}
+
 func (x *AdminOp) GetDescribeHeat() *HeatQuestion {
 	if x != nil {
 		if x, ok := x.Kind.(*AdminOp_DescribeHeat); ok {
@@ -2042,6 +2101,10 @@ type AdminOp_KeepRevocations struct {
 	KeepRevocations *Revocations `protobuf:"bytes,330,opt,name=keep_revocations,json=keepRevocations,proto3,oneof"` // any node, for no table: answered once synced
 }
 
+type AdminOp_KeepDeposits struct {
+	KeepDeposits *Deposits `protobuf:"bytes,40,opt,name=keep_deposits,json=keepDeposits,proto3,oneof"` // likewise
+}
+
 type AdminOp_DescribeHeat struct {
 	DescribeHeat *HeatQuestion `protobuf:"bytes,30,opt,name=describe_heat,json=describeHeat,proto3,oneof"` // any host
 }
@@ -2081,6 +2144,8 @@ func (*AdminOp_ListWrites) isAdminOp_Kind() {}
 func (*AdminOp_Recall) isAdminOp_Kind() {}
 
 func (*AdminOp_KeepRevocations) isAdminOp_Kind() {}
+
+func (*AdminOp_KeepDeposits) isAdminOp_Kind() {}
 
 func (*AdminOp_DescribeHeat) isAdminOp_Kind() {}
 
@@ -2755,6 +2820,7 @@ type NodeReport struct {
 	SettingsVersions  map[uint64]uint64      `protobuf:"bytes,101,rep,name=settings_versions,json=settingsVersions,proto3" json:"settings_versions,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // in a full report: for each table, the latest that any of its replicas has applied
 	LastDropped       []uint64               `protobuf:"fixed64,102,rep,packed,name=last_dropped,json=lastDropped,proto3" json:"last_dropped,omitempty"`                                                                                    // in a full report: the table that each shard dropped last, which an old catalog may never have heard of
 	Revocations       *Revocations           `protobuf:"bytes,330,opt,name=revocations,proto3" json:"revocations,omitempty"`                                                                                                                // in a full report: all that it has been told to keep
+	Deposits          *Deposits              `protobuf:"bytes,41,opt,name=deposits,proto3" json:"deposits,omitempty"`                                                                                                                       // likewise
 	Nodes             []string               `protobuf:"bytes,100,rep,name=nodes,proto3" json:"nodes,omitempty"`                                                                                                                            // in a full report: its NodeList, which may name nodes that an old catalog lacks
 	Stopping          bool                   `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	DiskFull          bool                   `protobuf:"varint,8,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
@@ -2882,6 +2948,13 @@ func (x *NodeReport) GetLastDropped() []uint64 {
 func (x *NodeReport) GetRevocations() *Revocations {
 	if x != nil {
 		return x.Revocations
+	}
+	return nil
+}
+
+func (x *NodeReport) GetDeposits() *Deposits {
+	if x != nil {
+		return x.Deposits
 	}
 	return nil
 }
@@ -3268,6 +3341,119 @@ func (x *Revocations) GetRevokedMs() map[uint64]int64 {
 	return nil
 }
 
+// A Deposit is one version of a part of the escrow (escrow.proto). Only control can read or make one.
+type Deposit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Part          Deposit_Part           `protobuf:"varint,1,opt,name=part,proto3,enum=heatsink.v1.Deposit_Part" json:"part,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Sealed        []byte                 `protobuf:"bytes,3,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deposit) Reset() {
+	*x = Deposit{}
+	mi := &file_node_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deposit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deposit) ProtoMessage() {}
+
+func (x *Deposit) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deposit.ProtoReflect.Descriptor instead.
+func (*Deposit) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *Deposit) GetPart() Deposit_Part {
+	if x != nil {
+		return x.Part
+	}
+	return Deposit_NODES
+}
+
+func (x *Deposit) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Deposit) GetSealed() []byte {
+	if x != nil {
+		return x.Sealed
+	}
+	return nil
+}
+
+type Deposits struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Parts         []*Deposit             `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	ToStore       uint64                 `protobuf:"fixed64,2,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"` // in an order
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deposits) Reset() {
+	*x = Deposits{}
+	mi := &file_node_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deposits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deposits) ProtoMessage() {}
+
+func (x *Deposits) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deposits.ProtoReflect.Descriptor instead.
+func (*Deposits) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Deposits) GetParts() []*Deposit {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *Deposits) GetToStore() uint64 {
+	if x != nil {
+		return x.ToStore
+	}
+	return 0
+}
+
 var File_node_proto protoreflect.FileDescriptor
 
 const file_node_proto_rawDesc = "" +
@@ -3428,7 +3614,7 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"leaderless\x18\x03 \x01(\rR\n" +
 	"leaderless\x12\x18\n" +
-	"\awaiting\x18\x04 \x01(\tR\awaiting\"\xfe\a\n" +
+	"\awaiting\x18\x04 \x01(\tR\awaiting\"\xbc\b\n" +
 	"\aAdminOp\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x1e\n" +
@@ -3453,7 +3639,8 @@ const file_node_proto_rawDesc = "" +
 	"\vlist_writes\x18\x0f \x01(\rH\x00R\n" +
 	"listWrites\x12-\n" +
 	"\x06recall\x18d \x01(\v2\x13.heatsink.v1.RecallH\x00R\x06recall\x12F\n" +
-	"\x10keep_revocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsH\x00R\x0fkeepRevocations\x12@\n" +
+	"\x10keep_revocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsH\x00R\x0fkeepRevocations\x12<\n" +
+	"\rkeep_deposits\x18( \x01(\v2\x15.heatsink.v1.DepositsH\x00R\fkeepDeposits\x12@\n" +
 	"\rdescribe_heat\x18\x1e \x01(\v2\x19.heatsink.v1.HeatQuestionH\x00R\fdescribeHeat\x12/\n" +
 	"\x05merge\x182 \x01(\v2\x17.heatsink.v1.MergeOrderH\x00R\x05merge\x124\n" +
 	"\vrelease_cut\x18\xe2\x04 \x01(\v2\x10.heatsink.v1.CutH\x00R\n" +
@@ -3526,7 +3713,7 @@ const file_node_proto_rawDesc = "" +
 	"\vcatching_up\x18d \x01(\bR\n" +
 	"catchingUp\x12\x18\n" +
 	"\adeleted\x18e \x01(\bR\adeleted\x12%\n" +
-	"\x04cuts\x18\xe2\x04 \x03(\v2\x10.heatsink.v1.CutR\x04cutsJ\x04\b\x16\x10\x19\"\x95\t\n" +
+	"\x04cuts\x18\xe2\x04 \x03(\v2\x10.heatsink.v1.CutR\x04cutsJ\x04\b\x16\x10\x19\"\xc8\t\n" +
 	"\n" +
 	"NodeReport\x128\n" +
 	"\n" +
@@ -3546,7 +3733,8 @@ const file_node_proto_rawDesc = "" +
 	"tombstones\x12Z\n" +
 	"\x11settings_versions\x18e \x03(\v2-.heatsink.v1.NodeReport.SettingsVersionsEntryR\x10settingsVersions\x12!\n" +
 	"\flast_dropped\x18f \x03(\x06R\vlastDropped\x12;\n" +
-	"\vrevocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsR\vrevocations\x12\x14\n" +
+	"\vrevocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsR\vrevocations\x121\n" +
+	"\bdeposits\x18) \x01(\v2\x15.heatsink.v1.DepositsR\bdeposits\x12\x14\n" +
 	"\x05nodes\x18d \x03(\tR\x05nodes\x12\x1a\n" +
 	"\bstopping\x18\a \x01(\bR\bstopping\x12\x1b\n" +
 	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12/\n" +
@@ -3600,7 +3788,18 @@ const file_node_proto_rawDesc = "" +
 	"revoked_ms\x18\x01 \x03(\v2'.heatsink.v1.Revocations.RevokedMsEntryR\trevokedMs\x1a<\n" +
 	"\x0eRevokedMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x012F\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x92\x01\n" +
+	"\aDeposit\x12-\n" +
+	"\x04part\x18\x01 \x01(\x0e2\x19.heatsink.v1.Deposit.PartR\x04part\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06sealed\x18\x03 \x01(\fR\x06sealed\"&\n" +
+	"\x04Part\x12\t\n" +
+	"\x05NODES\x10\x00\x12\b\n" +
+	"\x04KEYS\x10\x01\x12\t\n" +
+	"\x05CALLS\x10\x02\"Q\n" +
+	"\bDeposits\x12*\n" +
+	"\x05parts\x18\x01 \x03(\v2\x14.heatsink.v1.DepositR\x05parts\x12\x19\n" +
+	"\bto_store\x18\x02 \x01(\x06R\atoStore2F\n" +
 	"\x04Node\x12>\n" +
 	"\x05Admin\x12\x19.heatsink.v1.AdminRequest\x1a\x1a.heatsink.v1.AdminResponseB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
@@ -3616,146 +3815,153 @@ func file_node_proto_rawDescGZIP() []byte {
 	return file_node_proto_rawDescData
 }
 
-var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_node_proto_goTypes = []any{
 	(AdminResult_Status)(0),  // 0: heatsink.v1.AdminResult.Status
-	(*Identity)(nil),         // 1: heatsink.v1.Identity
-	(*Ping)(nil),             // 2: heatsink.v1.Ping
-	(*Effort)(nil),           // 3: heatsink.v1.Effort
-	(*Lineage)(nil),          // 4: heatsink.v1.Lineage
-	(*PeerBatch)(nil),        // 5: heatsink.v1.PeerBatch
-	(*PeerMessage)(nil),      // 6: heatsink.v1.PeerMessage
-	(*RecoveryRequest)(nil),  // 7: heatsink.v1.RecoveryRequest
-	(*RecoveryResponse)(nil), // 8: heatsink.v1.RecoveryResponse
-	(*SealRequest)(nil),      // 9: heatsink.v1.SealRequest
-	(*SealOffer)(nil),        // 10: heatsink.v1.SealOffer
-	(*SnapshotHeader)(nil),   // 11: heatsink.v1.SnapshotHeader
-	(*SnapshotChunk)(nil),    // 12: heatsink.v1.SnapshotChunk
-	(*SnapshotAck)(nil),      // 13: heatsink.v1.SnapshotAck
-	(*Delegation)(nil),       // 14: heatsink.v1.Delegation
-	(*DelegationResult)(nil), // 15: heatsink.v1.DelegationResult
-	(*AdminRequest)(nil),     // 16: heatsink.v1.AdminRequest
-	(*AdminResponse)(nil),    // 17: heatsink.v1.AdminResponse
-	(*NodeHealth)(nil),       // 18: heatsink.v1.NodeHealth
-	(*AdminOp)(nil),          // 19: heatsink.v1.AdminOp
-	(*Empty)(nil),            // 20: heatsink.v1.Empty
-	(*Recall)(nil),           // 21: heatsink.v1.Recall
-	(*CreateReplica)(nil),    // 22: heatsink.v1.CreateReplica
-	(*MergeOrder)(nil),       // 23: heatsink.v1.MergeOrder
-	(*MoveReplica)(nil),      // 24: heatsink.v1.MoveReplica
-	(*AdminResult)(nil),      // 25: heatsink.v1.AdminResult
-	(*RecentWrites)(nil),     // 26: heatsink.v1.RecentWrites
-	(*PartitionStatus)(nil),  // 27: heatsink.v1.PartitionStatus
-	(*NodeReport)(nil),       // 28: heatsink.v1.NodeReport
-	(*NodeReportAck)(nil),    // 29: heatsink.v1.NodeReportAck
-	(*NodeList)(nil),         // 30: heatsink.v1.NodeList
-	(*Membership)(nil),       // 31: heatsink.v1.Membership
-	(*Revocations)(nil),      // 32: heatsink.v1.Revocations
-	nil,                      // 33: heatsink.v1.NodeReport.DirectoriesEntry
-	nil,                      // 34: heatsink.v1.NodeReport.SettingsVersionsEntry
-	nil,                      // 35: heatsink.v1.Revocations.RevokedMsEntry
-	(*RaftMessage)(nil),      // 36: heatsink.v1.RaftMessage
-	(*AdmissionMessage)(nil), // 37: heatsink.v1.AdmissionMessage
-	(*LogPosition)(nil),      // 38: heatsink.v1.LogPosition
-	(*Descriptor)(nil),       // 39: heatsink.v1.Descriptor
-	(*Settlement)(nil),       // 40: heatsink.v1.Settlement
-	(*FeedBatch)(nil),        // 41: heatsink.v1.FeedBatch
-	(*FeedReceipt)(nil),      // 42: heatsink.v1.FeedReceipt
-	(*PartitionState)(nil),   // 43: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 44: heatsink.v1.Directory
-	(*Levels)(nil),           // 45: heatsink.v1.Levels
-	(*Settings)(nil),         // 46: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 47: heatsink.v1.HeatQuestion
-	(*Cut)(nil),              // 48: heatsink.v1.Cut
-	(*HeatReport)(nil),       // 49: heatsink.v1.HeatReport
-	(*DateRange)(nil),        // 50: heatsink.v1.DateRange
-	(*Route)(nil),            // 51: heatsink.v1.Route
-	(*IndexCount)(nil),       // 52: heatsink.v1.IndexCount
-	(*FeedStatus)(nil),       // 53: heatsink.v1.FeedStatus
+	(Deposit_Part)(0),        // 1: heatsink.v1.Deposit.Part
+	(*Identity)(nil),         // 2: heatsink.v1.Identity
+	(*Ping)(nil),             // 3: heatsink.v1.Ping
+	(*Effort)(nil),           // 4: heatsink.v1.Effort
+	(*Lineage)(nil),          // 5: heatsink.v1.Lineage
+	(*PeerBatch)(nil),        // 6: heatsink.v1.PeerBatch
+	(*PeerMessage)(nil),      // 7: heatsink.v1.PeerMessage
+	(*RecoveryRequest)(nil),  // 8: heatsink.v1.RecoveryRequest
+	(*RecoveryResponse)(nil), // 9: heatsink.v1.RecoveryResponse
+	(*SealRequest)(nil),      // 10: heatsink.v1.SealRequest
+	(*SealOffer)(nil),        // 11: heatsink.v1.SealOffer
+	(*SnapshotHeader)(nil),   // 12: heatsink.v1.SnapshotHeader
+	(*SnapshotChunk)(nil),    // 13: heatsink.v1.SnapshotChunk
+	(*SnapshotAck)(nil),      // 14: heatsink.v1.SnapshotAck
+	(*Delegation)(nil),       // 15: heatsink.v1.Delegation
+	(*DelegationResult)(nil), // 16: heatsink.v1.DelegationResult
+	(*AdminRequest)(nil),     // 17: heatsink.v1.AdminRequest
+	(*AdminResponse)(nil),    // 18: heatsink.v1.AdminResponse
+	(*NodeHealth)(nil),       // 19: heatsink.v1.NodeHealth
+	(*AdminOp)(nil),          // 20: heatsink.v1.AdminOp
+	(*Empty)(nil),            // 21: heatsink.v1.Empty
+	(*Recall)(nil),           // 22: heatsink.v1.Recall
+	(*CreateReplica)(nil),    // 23: heatsink.v1.CreateReplica
+	(*MergeOrder)(nil),       // 24: heatsink.v1.MergeOrder
+	(*MoveReplica)(nil),      // 25: heatsink.v1.MoveReplica
+	(*AdminResult)(nil),      // 26: heatsink.v1.AdminResult
+	(*RecentWrites)(nil),     // 27: heatsink.v1.RecentWrites
+	(*PartitionStatus)(nil),  // 28: heatsink.v1.PartitionStatus
+	(*NodeReport)(nil),       // 29: heatsink.v1.NodeReport
+	(*NodeReportAck)(nil),    // 30: heatsink.v1.NodeReportAck
+	(*NodeList)(nil),         // 31: heatsink.v1.NodeList
+	(*Membership)(nil),       // 32: heatsink.v1.Membership
+	(*Revocations)(nil),      // 33: heatsink.v1.Revocations
+	(*Deposit)(nil),          // 34: heatsink.v1.Deposit
+	(*Deposits)(nil),         // 35: heatsink.v1.Deposits
+	nil,                      // 36: heatsink.v1.NodeReport.DirectoriesEntry
+	nil,                      // 37: heatsink.v1.NodeReport.SettingsVersionsEntry
+	nil,                      // 38: heatsink.v1.Revocations.RevokedMsEntry
+	(*RaftMessage)(nil),      // 39: heatsink.v1.RaftMessage
+	(*AdmissionMessage)(nil), // 40: heatsink.v1.AdmissionMessage
+	(*LogPosition)(nil),      // 41: heatsink.v1.LogPosition
+	(*Descriptor)(nil),       // 42: heatsink.v1.Descriptor
+	(*Settlement)(nil),       // 43: heatsink.v1.Settlement
+	(*FeedBatch)(nil),        // 44: heatsink.v1.FeedBatch
+	(*FeedReceipt)(nil),      // 45: heatsink.v1.FeedReceipt
+	(*PartitionState)(nil),   // 46: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 47: heatsink.v1.Directory
+	(*Levels)(nil),           // 48: heatsink.v1.Levels
+	(*Settings)(nil),         // 49: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 50: heatsink.v1.HeatQuestion
+	(*Cut)(nil),              // 51: heatsink.v1.Cut
+	(*HeatReport)(nil),       // 52: heatsink.v1.HeatReport
+	(*DateRange)(nil),        // 53: heatsink.v1.DateRange
+	(*Route)(nil),            // 54: heatsink.v1.Route
+	(*IndexCount)(nil),       // 55: heatsink.v1.IndexCount
+	(*FeedStatus)(nil),       // 56: heatsink.v1.FeedStatus
 }
 var file_node_proto_depIdxs = []int32{
-	3,  // 0: heatsink.v1.Ping.effort:type_name -> heatsink.v1.Effort
-	1,  // 1: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
-	4,  // 2: heatsink.v1.PeerBatch.lineage:type_name -> heatsink.v1.Lineage
-	2,  // 3: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
-	6,  // 4: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
-	36, // 5: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
-	7,  // 6: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
-	8,  // 7: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
-	37, // 8: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	38, // 9: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
-	39, // 10: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
-	9,  // 11: heatsink.v1.PeerMessage.seal_request:type_name -> heatsink.v1.SealRequest
-	10, // 12: heatsink.v1.PeerMessage.seal_offer:type_name -> heatsink.v1.SealOffer
-	40, // 13: heatsink.v1.PeerMessage.settlement:type_name -> heatsink.v1.Settlement
-	41, // 14: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
-	42, // 15: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
-	14, // 16: heatsink.v1.PeerMessage.delegation:type_name -> heatsink.v1.Delegation
-	15, // 17: heatsink.v1.PeerMessage.delegation_result:type_name -> heatsink.v1.DelegationResult
-	38, // 18: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	39, // 19: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	39, // 20: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	38, // 21: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
-	1,  // 22: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	43, // 23: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	44, // 24: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
-	11, // 25: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
-	11, // 26: heatsink.v1.Delegation.header:type_name -> heatsink.v1.SnapshotHeader
-	19, // 27: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	45, // 28: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
-	25, // 29: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
-	18, // 30: heatsink.v1.AdminResponse.health:type_name -> heatsink.v1.NodeHealth
-	22, // 31: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	46, // 32: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
-	20, // 33: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	24, // 34: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
-	20, // 35: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
-	20, // 36: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	44, // 37: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
-	20, // 38: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	39, // 39: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	21, // 40: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
-	32, // 41: heatsink.v1.AdminOp.keep_revocations:type_name -> heatsink.v1.Revocations
-	47, // 42: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	23, // 43: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	48, // 44: heatsink.v1.AdminOp.release_cut:type_name -> heatsink.v1.Cut
-	39, // 45: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	46, // 46: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	44, // 47: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 48: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 49: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	27, // 50: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	49, // 51: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	26, // 52: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	46, // 53: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
-	44, // 54: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
-	50, // 55: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	50, // 56: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	51, // 57: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	52, // 58: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
-	53, // 59: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
-	48, // 60: heatsink.v1.PartitionStatus.cuts:type_name -> heatsink.v1.Cut
-	31, // 61: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
-	1,  // 62: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	45, // 63: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
-	27, // 64: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	27, // 65: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	33, // 66: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	39, // 67: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	34, // 68: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
-	32, // 69: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
-	19, // 70: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	30, // 71: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	31, // 72: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
-	35, // 73: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
-	16, // 74: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	17, // 75: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	75, // [75:76] is the sub-list for method output_type
-	74, // [74:75] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	4,  // 0: heatsink.v1.Ping.effort:type_name -> heatsink.v1.Effort
+	2,  // 1: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
+	5,  // 2: heatsink.v1.PeerBatch.lineage:type_name -> heatsink.v1.Lineage
+	3,  // 3: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
+	7,  // 4: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
+	39, // 5: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
+	8,  // 6: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
+	9,  // 7: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
+	40, // 8: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
+	41, // 9: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
+	42, // 10: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
+	10, // 11: heatsink.v1.PeerMessage.seal_request:type_name -> heatsink.v1.SealRequest
+	11, // 12: heatsink.v1.PeerMessage.seal_offer:type_name -> heatsink.v1.SealOffer
+	43, // 13: heatsink.v1.PeerMessage.settlement:type_name -> heatsink.v1.Settlement
+	44, // 14: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
+	45, // 15: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
+	15, // 16: heatsink.v1.PeerMessage.delegation:type_name -> heatsink.v1.Delegation
+	16, // 17: heatsink.v1.PeerMessage.delegation_result:type_name -> heatsink.v1.DelegationResult
+	41, // 18: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	42, // 19: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	42, // 20: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	41, // 21: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	2,  // 22: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
+	46, // 23: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	47, // 24: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	12, // 25: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
+	12, // 26: heatsink.v1.Delegation.header:type_name -> heatsink.v1.SnapshotHeader
+	20, // 27: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
+	48, // 28: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
+	26, // 29: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	19, // 30: heatsink.v1.AdminResponse.health:type_name -> heatsink.v1.NodeHealth
+	23, // 31: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
+	49, // 32: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	21, // 33: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
+	25, // 34: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	21, // 35: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
+	21, // 36: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
+	47, // 37: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	21, // 38: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
+	42, // 39: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	22, // 40: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
+	33, // 41: heatsink.v1.AdminOp.keep_revocations:type_name -> heatsink.v1.Revocations
+	35, // 42: heatsink.v1.AdminOp.keep_deposits:type_name -> heatsink.v1.Deposits
+	50, // 43: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	24, // 44: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	51, // 45: heatsink.v1.AdminOp.release_cut:type_name -> heatsink.v1.Cut
+	42, // 46: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	49, // 47: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	47, // 48: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	2,  // 49: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 50: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	28, // 51: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	52, // 52: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	27, // 53: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	49, // 54: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
+	47, // 55: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
+	53, // 56: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	53, // 57: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	54, // 58: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	55, // 59: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
+	56, // 60: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
+	51, // 61: heatsink.v1.PartitionStatus.cuts:type_name -> heatsink.v1.Cut
+	32, // 62: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
+	2,  // 63: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	48, // 64: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
+	28, // 65: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	28, // 66: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	36, // 67: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	42, // 68: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	37, // 69: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
+	33, // 70: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
+	35, // 71: heatsink.v1.NodeReport.deposits:type_name -> heatsink.v1.Deposits
+	20, // 72: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	31, // 73: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	32, // 74: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
+	38, // 75: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
+	1,  // 76: heatsink.v1.Deposit.part:type_name -> heatsink.v1.Deposit.Part
+	34, // 77: heatsink.v1.Deposits.parts:type_name -> heatsink.v1.Deposit
+	17, // 78: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	18, // 79: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	79, // [79:80] is the sub-list for method output_type
+	78, // [78:79] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -3805,6 +4011,7 @@ func file_node_proto_init() {
 		(*AdminOp_ListWrites)(nil),
 		(*AdminOp_Recall)(nil),
 		(*AdminOp_KeepRevocations)(nil),
+		(*AdminOp_KeepDeposits)(nil),
 		(*AdminOp_DescribeHeat)(nil),
 		(*AdminOp_Merge)(nil),
 		(*AdminOp_ReleaseCut)(nil),
@@ -3814,8 +4021,8 @@ func file_node_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   35,
+			NumEnums:      2,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -46,6 +46,8 @@ const (
 	WholeOutcomes Level = 4 // a cancelled transaction's outcome is recorded with every reason
 	Quotes        Level = 4 // a large transaction asks for its items' prices before it pays
 
+	Escrow Level = 4 // nodes keep, encrypted, what an old catalog could not learn from partitions
+
 	BackupCuts Level = 4 // a backup holds each transaction whole or not at all
 
 	latest Level = 4
@@ -105,6 +107,12 @@ var introduced = map[Level][]string{
 		// Outcomes of transactions.
 		"Step.RECALL", "Step.reasons", "Step.positions", "StepResult.reasons", "Commitment.reasons", "Settlement.reasons",
 		"WriteResult.BLAMELESS", "WriteResult.reasons", "StepResult.TOO_LARGE", "Step.QUOTE", "Step.unquoted", "Request.bar_result",
+
+		// The escrow.
+		"AdminOp.keep_deposits", "NodeReport.deposits", "TableRecord.ordered_version", "StrayTable.ordered", "StrayTable.planned",
+		"EscrowRecord.caught_up_founding", "EscrowRecord.missed_founding", "EscrowRecord.first_version", "EscrowRecord.parts", "EscrowRecord.keepers",
+		"NodesDeposit.keepers", "NodesDeposit.nodes", "NodesDeposit.lost", "KeysDeposit.keys", "KeysDeposit.first_key",
+		"CallsDeposit.decisions", "CallsDeposit.others_signed_ms", "CallsDeposit.tables", "CallsDeposit.deleted",
 
 		// Backups that hold whole transactions.
 		"ExportRequest.cut", "BackupJob.cut", "BackupSetRecord.cut", "BackupSetRecord.last_started", "AdminOp.release_cut", "PartitionStatus.cuts",

@@ -47,7 +47,7 @@ func Init(dir, accessKey, secretKey string) (*Secrets, error) {
 	if _, err := os.Stat(filepath.Join(dir, identityFile)); err == nil {
 		return nil, fmt.Errorf("%s holds a cluster's secrets, which its data needs; choose another folder: %w", dir, fs.ErrExist)
 	}
-	id := identity{Version: secretsVersion, ClusterID: rand.Text()[:16], AccessKey: accessKey, SecretKey: secretKey}
+	id := identity{Version: secretsVersion, ClusterID: rand.Text()[:16], AccessKey: accessKey, SecretKey: secretKey, EscrowSecret: rand.Text()}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -73,6 +73,7 @@ func ReplaceFirstKey(dir string) error {
 	if err != nil {
 		return err
 	}
+	id.EscrowSecret = id.escrowSecret()
 	id.AccessKey, id.SecretKey = NewAccessKey()
 	// The old key may still be the only administrator's, and this its only copy.
 	old, err := os.ReadFile(filepath.Join(dir, identityFile))

@@ -1,6 +1,11 @@
 package secrets
 
-import "strings"
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"strings"
+)
 
 // fromRelease01 is the way forward for a cluster whose folders no later release opens.
 const fromRelease01 = `Leave that cluster running on 0.1, start a new one, and copy its tables with "heatsink import --from ENDPOINT"`
@@ -25,4 +30,9 @@ func differsInOneByte(text []byte, claim string) bool {
 		}
 	}
 	return differences == 1
+}
+
+// escrowSecret falls back, in a folder from before 0.4, on the only lasting secret that all control processes have and no node has.
+func (id identity) escrowSecret() string {
+	return cmp.Or(id.EscrowSecret, fmt.Sprintf("%x", sha256.Sum256([]byte("escrow/"+id.ClusterID+"/"+id.AccessKey+"/"+id.SecretKey))))
 }

@@ -85,5 +85,11 @@ func Export(dir string, role Role, to string) error {
 			return err
 		}
 	}
-	return writeIdentity(to, identity{Version: secretsVersion, ClusterID: s.ClusterID, AccessKey: s.AccessKey, SecretKey: string(s.SecretKey)})
+	id := identity{Version: secretsVersion, ClusterID: s.ClusterID}
+	if role == Control {
+		if id, err = readIdentity(dir); err != nil {
+			return err
+		}
+	}
+	return writeIdentity(to, id)
 }

@@ -4,6 +4,7 @@ package secrets
 
 import (
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -41,16 +42,18 @@ type Secrets struct {
 	AccessKey string
 	SecretKey Secret
 
+	escrowKey   *[32]byte // only control has it
 	dir         string
 	role        Role
 	credentials *reload.Value[credentials] // behind a pointer, where no format verb shows them
 }
 
 type identity struct {
-	Version   int    `json:"version"`
-	ClusterID string `json:"cluster_id"`
-	AccessKey string `json:"access_key,omitempty"`
-	SecretKey string `json:"secret_key,omitempty"`
+	Version      int    `json:"version"`
+	ClusterID    string `json:"cluster_id"`
+	AccessKey    string `json:"access_key,omitempty"`
+	SecretKey    string `json:"secret_key,omitempty"`
+	EscrowSecret string `json:"escrow_secret,omitempty"`
 }
 
 const secretsVersion = 2
@@ -88,6 +91,7 @@ func load(dir string, role Role) (*Secrets, error) {
 	s := &Secrets{ClusterID: id.ClusterID, dir: dir, role: role}
 	if role == Control {
 		s.AccessKey, s.SecretKey = id.AccessKey, Secret(id.SecretKey)
+		s.escrowKey = new(sha256.Sum256([]byte(id.escrowSecret())))
 	}
 	authorities, certificate := s.Files()
 	s.credentials, err = reload.Open(func(texts []string) (*credentials, error) {
@@ -120,6 +124,9 @@ func writeIdentity(dir string, id identity) error {
 	}
 	return WriteFile(filepath.Join(dir, identityFile), append(text, '\n'))
 }
+
+// EscrowKey encrypts what control leaves with the nodes. It outlasts rotations, and is nil for any other role.
+func (s *Secrets) EscrowKey() *[32]byte { return s.escrowKey }
 
 // Follow takes up each step of a rotation, until ctx ends.
 func (s *Secrets) Follow(ctx context.Context) { s.credentials.Follow(ctx) }

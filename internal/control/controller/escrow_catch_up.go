@@ -1,0 +1,141 @@
+package controller
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/rpc/wire"
+)
+
+// opened is a deposit that control has decrypted, and so knows to be its own.
+type opened struct {
+	part    wire.Deposit_Part
+	version uint64
+	plain   []byte
+}
+
+// hear takes the deposits in a full report.
+func (e *Escrow) hear(now time.Duration, n *node, theirs *wire.Deposits) {
+	h := new(holding)
+	e.held[n], e.unsent = h, true
+	for _, d := range theirs.GetParts() {
+		plain, err := e.cipher.Open(nil, nil, d.Sealed, labelOf(d))
+		if err != nil || uint(d.Part) >= uint(escrowParts) {
+			h.illegible = true
+			e.log.Error("can't decrypt what a node keeps for the catalog; do all control processes have the same cluster.json?", "node", n.identity().Address)
+			continue
+		}
+		h.versions[d.Part] = d.Version
+		switch o, newest := (&opened{d.Part, d.Version, plain}), e.newest[d.Part]; {
+		case e.caughtUp && e.missed(o):
+			e.take(now, o)
+		case !e.caughtUp && (newest == nil || o.version > newest.version):
+			e.newest[d.Part] = o
+			e.followKeepers(now, o)
+		}
+	}
+}
+
+// missed reports whether another copy of the catalog issued the deposit.
+func (e *Escrow) missed(o *opened) bool {
+	p := e.record.Parts[o.part]
+	return o.version > p.Version || p.Inherited < o.version && o.version < e.record.FirstVersion
+}
+
+// followKeepers has the catch-up wait for the latest keepers that it has heard of.
+func (e *Escrow) followKeepers(now time.Duration, o *opened) {
+	nodes := new(wire.NodesDeposit)
+	if o.part != wire.Deposit_NODES || nodes.UnmarshalVT(o.plain) != nil || !e.missed(o) && o.version != e.record.Parts[o.part].Version {
+		return
+	}
+	e.record.Keepers = nodes.Keepers
+	e.save()
+	if e.missed(o) {
+		for _, k := range slices.Concat(nodes.Keepers.Present, nodes.Keepers.Former) {
+			e.contents.introduce(now, k)
+		}
+	}
+}
+
+func (e *Escrow) take(now time.Duration, o *opened) {
+	p := e.record.Parts[o.part]
+	if digest := sha256.Sum256(o.plain); !bytes.Equal(digest[:], p.Digest) {
+		e.contents.take(now, o, e.caughtUp)
+		if o.part == wire.Deposit_CALLS {
+			e.record.MissedFounding = e.founding
+		}
+	}
+	p.Version, p.Inherited, p.Digest, e.outdated = max(p.Version, o.version), o.version, nil, true
+	e.save()
+}
+
+// unheard returns the keepers that may hold a change of which no other has told, and whether it has had to do without some whose disks are gone.
+func (e *Escrow) unheard() (addresses []string, short bool) {
+	for _, keepers := range [][]*wire.Identity{e.record.Keepers.Present, e.record.Keepers.Former} {
+		c := e.nodes.countKeepers(keepers, func(n *node) bool { return e.held[n] != nil && !e.held[n].illegible })
+		if len(keepers) > 0 && c.yes < readQuorum(len(keepers)) {
+			addresses, short = append(addresses, c.no...), true
+		}
+	}
+	return addresses, short
+}
+
+// heardEnough also gives every node that is up time to report, in case a keeper's disk has gone back with the catalog.
+func (e *Escrow) heardEnough(now time.Duration) bool {
+	waited := now >= silence
+	switch unheard, short := e.unheard(); {
+	case e.trusted && waited:
+		return true
+	case len(e.record.Keepers.Present) == 0: // a new cluster, or one below level.Escrow, in which all nodes are told of revocations
+		return e.roll.allButOne || waited && e.roll.half
+	default:
+		return len(unheard) == 0 && (waited || !short && e.nodes.warm(now))
+	}
+}
+
+// catchUp takes what the catalog has missed.
+func (e *Escrow) catchUp(now time.Duration) {
+	for _, o := range e.newest {
+		if o != nil && e.missed(o) {
+			e.take(now, o)
+		}
+	}
+	// A founding's number leans on a clock, so it alone might not outrank what the nodes hold.
+	epoch := e.founding
+	for _, p := range e.record.Parts {
+		p.Inherited, epoch = p.Version, max(epoch, p.Version>>versionShift+1)
+	}
+	e.record.CaughtUpFounding, e.record.FirstVersion = e.founding, epoch<<versionShift
+	e.caughtUp, e.outdated, e.newest = true, true, [escrowParts]*opened{}
+	e.contents.catchUp.review()
+	e.contents.keys.Revocations.keepAnAdministrator()
+}
+
+// CheckCaughtUp must pass before the catalog is changed for a client, or says which access keys there are.
+func (e *Escrow) CheckCaughtUp() error {
+	if e.caughtUp {
+		return nil
+	}
+	whom := "half of the nodes"
+	if unheard, _ := e.unheard(); len(unheard) > 0 {
+		whom = "more of the nodes " + someOf(unheard)
+	}
+	return status.Errorf(codes.Unavailable, "the catalog may be an old copy, and control has yet to hear from %s what it has missed. If they won't return, run heatsink trust-disks", whom)
+}
+
+// Trust takes an operator's word that the nodes which are down know of no later catalog. Those that are up are still heard.
+func (e *Escrow) Trust() { e.trusted = true }
+
+// callRoll follows whatever nodes have said of themselves.
+func (e *Escrow) callRoll(now time.Duration) {
+	e.roll.count(now, e.caughtUp)
+	if !e.caughtUp && e.heardEnough(now) {
+		e.catchUp(now)
+		e.roll.count(now, true) // the escrow may have named more nodes
+	}
+}

@@ -1,0 +1,167 @@
+package controller
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"heatsink/internal/rpc/wire"
+)
+
+const (
+	// escrowedDeletions covers those of which no node may have heard yet. Nodes remember the rest.
+	escrowedDeletions = 256
+	// maxPendingBytes holds changes to tables back while so much waits for partitions, since keepers are sent it whole.
+	maxPendingBytes = 16 << 20
+)
+
+// escrowContents gathers each part of the escrow from the catalog, and puts back what an old catalog has missed.
+type escrowContents struct {
+	keys      *Keyring
+	firstKey  *wire.AccessKey
+	nodes     *nodeSet
+	decisions *decisions
+	tables    *tableSet
+	lifecycle *lifecycle
+	catchUp   *catchUp
+	strays    *strays
+	log       *slog.Logger
+}
+
+// noteOrdered follows a client's change, which the escrow holds until a partition has logged it.
+func (e *Escrow) noteOrdered(t *table) {
+	if e.inUse() {
+		t.OrderedVersion = t.Settings.Version
+	}
+}
+
+// checkRoom must pass before a table is created or updated.
+func (e *Escrow) checkRoom() error {
+	if len(e.deposits[wire.Deposit_CALLS].GetSealed()) > maxPendingBytes {
+		return status.Error(codes.Unavailable, "too many changes to tables are waiting for their partitions")
+	}
+	return nil
+}
+
+func (c escrowContents) gather(part wire.Deposit_Part, keepers *wire.Keepers) message {
+	switch part {
+	case wire.Deposit_NODES:
+		d := &wire.NodesDeposit{Keepers: keepers, Lost: c.nodes.lost}
+		for _, address := range slices.Sorted(maps.Keys(c.nodes.byAddress)) {
+			n := c.nodes.byAddress[address]
+			d.Nodes = append(d.Nodes, &wire.NodeRecord{Node: n.store(), Draining: n.record.Draining})
+		}
+		return d
+	case wire.Deposit_KEYS:
+		return &wire.KeysDeposit{Keys: c.keys.record.Keys, FirstKey: c.firstKey.Fingerprint()}
+	default:
+		d := &wire.CallsDeposit{Decisions: c.decisions.latest, OthersSignedMs: c.decisions.othersSignedMs, Tables: c.pendingTables()}
+		d.Deleted = c.tables.buried[max(0, len(c.tables.buried)-escrowedDeletions):]
+		return d
+	}
+}
+
+func (c escrowContents) pendingTables() (all []*wire.PendingTable) {
+	for _, t := range inOrder(maps.Keys(c.lifecycle.unsettled)) {
+		pending, logged := &wire.PendingTable{Settings: t.Settings, Directory: t.Directory}, false
+		for p := range t.all() {
+			logged = logged || p.settings >= t.OrderedVersion
+			if t.Table.Status == wire.Table_CREATING {
+				pending.Partitions = append(pending.Partitions, p.route.Desc)
+			}
+		}
+		if !logged || pending.Partitions != nil {
+			all = append(all, pending)
+		}
+	}
+	for _, s := range slices.SortedFunc(maps.Values(c.strays.byID), compareStrays) {
+		if s.Ordered {
+			all = append(all, &wire.PendingTable{Settings: s.Settings, Directory: s.Directory, Partitions: s.Planned})
+		}
+	}
+	return all
+}
+
+// take puts back a part that the catalog has missed.
+//
+// One that turns up late, once the catalog has gone on, was never acknowledged, unless the catch-up was cut short.
+// It then only adds keys and bars copies of calls. To delete a table that its owner has seen alive since would lose data.
+func (c escrowContents) take(now time.Duration, o *opened, late bool) {
+	nodes, keys, calls := new(wire.NodesDeposit), new(wire.KeysDeposit), new(wire.CallsDeposit)
+	switch {
+	case o.part == wire.Deposit_NODES && !late && nodes.UnmarshalVT(o.plain) == nil:
+		c.takeNodes(now, nodes)
+	case o.part == wire.Deposit_KEYS && keys.UnmarshalVT(o.plain) == nil:
+		c.log.Warn("the catalog had missed changes to access keys, and has taken them from the nodes")
+		c.takeKeys(keys, late)
+	case o.part == wire.Deposit_CALLS && calls.UnmarshalVT(o.plain) == nil:
+		c.log.Warn("the catalog had missed calls, and has taken their outcomes from the nodes")
+		c.decisions.takeMissed(now, calls.Decisions, calls.OthersSignedMs)
+		if !late {
+			c.takeTables(now, calls)
+		}
+	}
+}
+
+// introduce records a store that a later catalog knew, unless its node has since spoken for itself.
+func (c escrowContents) introduce(now time.Duration, store *wire.Identity) *node {
+	c.nodes.introduce(now, store)
+	n := c.nodes.byAddress[store.Address]
+	if n.heard == 0 && !n.synced && store.Store != 0 && n.identity().Store != store.Store {
+		n.record.Node = store
+		c.nodes.save(n)
+	}
+	return n
+}
+
+func (c escrowContents) takeNodes(now time.Duration, d *wire.NodesDeposit) {
+	for _, theirs := range d.Nodes {
+		n := c.introduce(now, theirs.Node)
+		if store := n.identity().Store; slices.Contains(d.Lost, store) && n.heard == 0 && !n.synced && !c.nodes.isLost(n) {
+			c.nodes.setLost(append(slices.Clone(c.nodes.lost), store))
+		}
+		n.record.Draining = theirs.Draining
+		c.nodes.save(n)
+		c.nodes.assess(now, n)
+	}
+}
+
+func (c escrowContents) takeKeys(d *wire.KeysDeposit, late bool) {
+	record := c.keys.record
+	for _, key := range record.Keys {
+		replacesFirst := key.Fingerprint() == c.firstKey.Fingerprint() && key.Fingerprint() != d.FirstKey // by heatsink secrets new-key
+		if (late || replacesFirst) && !slices.ContainsFunc(d.Keys, func(theirs *wire.AccessKey) bool { return theirs.Id == key.Id }) {
+			d.Keys = append(d.Keys, key)
+		}
+	}
+	record.Keys = slices.DeleteFunc(d.Keys, record.Revocations.Has)
+	c.keys.publish()
+}
+
+func (c escrowContents) takeTables(now time.Duration, d *wire.CallsDeposit) {
+	for _, gone := range d.Deleted {
+		switch t, s := c.tables.byID[gone.Id], c.strays.byID[gone.Id]; {
+		case t != nil:
+			c.catchUp.takeDeletion(now, t)
+		case s != nil:
+			c.strays.bury(now, s)
+		case !c.tables.deleted(gone.Id):
+			c.tables.entomb(&wire.TableTombstone{Id: gone.Id, Name: gone.Name})
+		}
+	}
+	for _, pending := range d.Tables {
+		meta := describedIn(pending.Settings)
+		switch t := c.tables.byID[meta.GetId()]; {
+		case meta == nil || c.tables.deleted(meta.Id):
+		case t == nil:
+			c.strays.hearOfPending(meta, pending)
+		case pending.Settings.Version > t.Settings.Version:
+			c.catchUp.take(now, t, pending.Settings)
+			t.OrderedVersion = t.Settings.Version
+		}
+	}
+}

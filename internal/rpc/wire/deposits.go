@@ -1,0 +1,20 @@
+package wire
+
+import "slices"
+
+// With returns the deposits with those of more in their places, and changes neither. It accepts nil.
+// It fails if any would replace a later version: the order is a late one, or its sender has yet to catch up.
+func (d *Deposits) With(more *Deposits) (_ *Deposits, ok bool) {
+	all := slices.Clone(d.GetParts())
+	for _, next := range more.Parts {
+		switch i := slices.IndexFunc(all, func(held *Deposit) bool { return held.Part == next.Part }); {
+		case i < 0:
+			all = append(all, next)
+		case all[i].Version > next.Version:
+			return d, false
+		default:
+			all[i] = next
+		}
+	}
+	return &Deposits{Parts: all}, true
+}
