@@ -209,6 +209,9 @@ func (l *leader) run(commit func(context.Context, map[string][]byte) error) erro
 		l.besidePlan(func(*controller.Controller, time.Duration) { l.lost = lost })
 		_ = l.level.Raise(out.Level) // it is supported
 		l.sender.dispatch(out.Commands)
+		if out.JobsChanged {
+			l.backups.Wake()
+		}
 		for _, event := range waiting {
 			close(event)
 		}

@@ -108,12 +108,14 @@ func (m *Manager) Run(ctx context.Context) {
 		m.mu.Unlock()
 		select {
 		case <-m.wake:
-		case <-time.After(longestPause): // a catalog that catches up starts jobs with no call
 		case <-ctx.Done():
 			return
 		}
 	}
 }
+
+// Wake has Run look at the jobs again. One can begin with no call, as an old catalog catches up.
+func (m *Manager) Wake() { wait.Wake(m.wake) }
 
 func (m *Manager) forgetEnded() {
 	m.mu.Lock()

@@ -65,6 +65,23 @@ func (c escrowContents) gather(part wire.Deposit_Part, keepers *wire.Keepers) me
 	}
 }
 
+// forEscrow leaves out what a repeated DeleteTable doesn't show, and then whatever makes the decision large.
+func forEscrow(decision *wire.Decision) *wire.Decision {
+	const largestDescription = 2 << 10
+	if decision.Deleted == nil {
+		return decision
+	}
+	decision = decision.CloneVT()
+	table := decision.Deleted
+	if table.Tags = nil; table.Restore != nil {
+		table.Restore.Source = nil
+	}
+	if table.SizeVT() > largestDescription {
+		table.Indexes, table.IndexCounts, table.GlobalIndexes = nil, nil, nil
+	}
+	return decision
+}
+
 func (c escrowContents) pendingTables() (all []*wire.PendingTable) {
 	for _, t := range inOrder(maps.Keys(c.lifecycle.unsettled)) {
 		pending, logged := &wire.PendingTable{Settings: t.Settings, Directory: t.Directory}, false

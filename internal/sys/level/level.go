@@ -48,7 +48,10 @@ const (
 
 	Escrow Level = 4 // nodes keep, encrypted, what an old catalog could not learn from partitions
 
-	BackupCuts Level = 4 // a backup holds each transaction whole or not at all
+	BackupCuts       Level = 4 // a backup holds each transaction whole or not at all
+	FormerNames      Level = 4 // a restored table knows the names that its items have had
+	ScheduleHomes    Level = 4 // a schedule of backups knows which control processes run it
+	LastDescriptions Level = 4 // control can describe a deleted table to a retry
 
 	latest Level = 4
 )
@@ -113,6 +116,9 @@ var introduced = map[Level][]string{
 		"EscrowRecord.caught_up_founding", "EscrowRecord.missed_founding", "EscrowRecord.first_version", "EscrowRecord.parts", "EscrowRecord.keepers",
 		"NodesDeposit.keepers", "NodesDeposit.nodes", "NodesDeposit.lost", "KeysDeposit.keys", "KeysDeposit.first_key",
 		"CallsDeposit.decisions", "CallsDeposit.others_signed_ms", "CallsDeposit.tables", "CallsDeposit.deleted",
+
+		// What control remembers of restores, schedules and deletions.
+		"Restore.former_names", "BackupSchedule.controls", "Decision.deleted",
 
 		// Backups that hold whole transactions.
 		"ExportRequest.cut", "BackupJob.cut", "BackupSetRecord.cut", "BackupSetRecord.last_started", "AdminOp.release_cut", "PartitionStatus.cuts",
