@@ -69,6 +69,10 @@ func (n *node) administer(ctx context.Context, ops []*wire.AdminOp) []*wire.Admi
 
 // order gives an operation to the shard that it is for, if any.
 func (n *node) order(op *wire.AdminOp, done func(*wire.AdminResult)) {
+	if op.Caller != 0 && n.revoked.saved.Load().HasFingerprint(op.Caller) {
+		done(&wire.AdminResult{Error: "the access key has been revoked", CallerRevoked: true})
+		return
+	}
 	if more := op.GetKeepRevocations(); more != nil {
 		n.tasks.Go(func() { done(n.keepRevocations(more)) })
 		return

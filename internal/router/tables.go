@@ -314,9 +314,9 @@ func (t *table) Partitions(ctx context.Context) ([]*wire.PartitionStatus, error)
 }
 
 // Split implements dynamo.Table.
-func (t *table) Split(ctx context.Context, hash uint64, wanted func() error) error {
+func (t *table) Split(ctx context.Context, hash, caller uint64, wanted func() error) error {
 	var unwanted error
-	err := t.Table.Split(ctx, hash, func() error { unwanted = wanted(); return unwanted })
+	err := t.Table.Split(ctx, hash, caller, func() error { unwanted = wanted(); return unwanted })
 	return cmp.Or(unwanted, asStatus(err))
 }
 
@@ -326,6 +326,8 @@ func asStatus(err error) error {
 		return nil
 	case errors.Is(err, dispatch.ErrNoTable):
 		return status.Error(codes.NotFound, err.Error())
+	case err == dispatch.ErrRevoked:
+		return status.Error(codes.Unauthenticated, err.Error())
 	default:
 		return status.Error(codes.Unavailable, err.Error())
 	}

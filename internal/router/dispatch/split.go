@@ -19,23 +19,27 @@ const (
 
 var errNoLeader = errors.New("the partition has no leader")
 
-// Split returns once a partition starts at the hash. It keeps trying until ctx ends.
+// ErrRevoked means that the leader knows the caller's key to be revoked, and that no try has had an effect.
+var ErrRevoked = errors.New("the access key has been revoked")
+
+// Split returns once a partition starts at the hash. It keeps trying until ctx ends. The caller is an access key's fingerprint.
 //
 // It asks wanted before each try, and gives up with its error. A try has no effect if the partition has changed
 // since that question, so one that is held up can't undo a merge.
-func (t *Table) Split(ctx context.Context, hash uint64, wanted func() error) error {
-	for {
+func (t *Table) Split(ctx context.Context, hash, caller uint64, wanted func() error) error {
+	for tries := 0; ; {
 		leader, generation, err := t.findLeader(ctx, hash)
 		if err == nil {
 			if err := wanted(); err != nil {
 				return err
 			}
-			err = t.askLeader(ctx, leader, &wire.AdminOp{Table: t.id, Hash: hash, Generation: generation, Kind: &wire.AdminOp_Split{Split: &wire.Empty{}}})
+			tries++
+			err = t.askLeader(ctx, leader, &wire.AdminOp{Table: t.id, Hash: hash, Generation: generation, Caller: caller, Kind: &wire.AdminOp_Split{Split: &wire.Empty{}}})
 		}
-		if err == nil || errors.Is(err, ErrNoTable) {
+		if err == nil || errors.Is(err, ErrNoTable) || err == ErrRevoked && tries == 1 {
 			return err
 		}
-		if !wait.For(ctx, adminPause) {
+		if err == ErrRevoked || !wait.For(ctx, adminPause) {
 			return fmt.Errorf("not split yet: %w", err)
 		}
 	}
@@ -71,6 +75,9 @@ func (t *Table) askLeader(ctx context.Context, leader string, op *wire.AdminOp) 
 		case wire.AdminResult_OK:
 			return nil
 		case wire.AdminResult_FAILED:
+			if result.CallerRevoked {
+				return ErrRevoked
+			}
 			return errors.New(result.Error)
 		}
 	}

@@ -484,7 +484,7 @@ func TestSplitFindsTheLeader(t *testing.T) {
 		w.control = errors.New("down")
 		w.set("a", dead)
 		time.AfterFunc(time.Second, func() { w.elect(0, "b") })
-		if err := w.Split(w.t.Context(), 100, func() error { return nil }); err != nil {
+		if err := w.Split(w.t.Context(), 100, 0, func() error { return nil }); err != nil {
 			t.Fatal(err)
 		}
 		if got, want := w.describe(), `[1 from 0 led by "b" true][101 from 100 led by "b" true]`; got != want {

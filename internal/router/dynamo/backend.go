@@ -87,7 +87,7 @@ type Table interface {
 
 	// Split returns once a partition starts at the hash. It asks wanted before each try, and gives up with its error.
 	// A try has no effect if the partition has changed since that question.
-	Split(ctx context.Context, hash uint64, wanted func() error) error
+	Split(ctx context.Context, hash, caller uint64, wanted func() error) error
 
 	// Heat asks the nodes that are known to hold the table, and names those that didn't answer.
 	Heat(ctx context.Context, q *wire.HeatQuestion) (reports []*wire.HeatReport, silent []string)

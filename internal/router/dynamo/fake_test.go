@@ -243,7 +243,7 @@ func (t *fakeTable) Partitions(context.Context) (list []*wire.PartitionStatus, _
 	return list, nil
 }
 
-func (t *fakeTable) Split(_ context.Context, _ uint64, wanted func() error) error {
+func (t *fakeTable) Split(_ context.Context, _, _ uint64, wanted func() error) error {
 	err := wanted()
 	if err == nil {
 		t.with(func() { t.splits++ })

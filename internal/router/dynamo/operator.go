@@ -184,7 +184,7 @@ func (o operatorCalls) split(ctx context.Context, scope Scope, hash uint64) erro
 					return err
 				}
 			}
-			return table.Split(ctx, hash, wanted)
+			return table.Split(ctx, hash, scope.Caller.Fingerprint(), wanted)
 		})
 	})
 }

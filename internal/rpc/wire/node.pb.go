@@ -1788,6 +1788,7 @@ type AdminOp struct {
 	Table      uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
 	Hash       uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
 	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`                  // if not zero, the partition must be at this generation
+	Caller     uint64                 `protobuf:"fixed64,41,opt,name=caller,proto3" json:"caller,omitempty"`                        // with split: the Fingerprint of the access key that asked, which the router may not know to be revoked
 	VouchedTo  uint64                 `protobuf:"fixed64,70,opt,name=vouched_to,json=vouchedTo,proto3" json:"vouched_to,omitempty"` // with collect: the run of the node to which control vouches that the partition has no other voters
 	// Types that are valid to be assigned to Kind:
 	//
@@ -1861,6 +1862,13 @@ func (x *AdminOp) GetHash() uint64 {
 func (x *AdminOp) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *AdminOp) GetCaller() uint64 {
+	if x != nil {
+		return x.Caller
 	}
 	return 0
 }
@@ -2403,10 +2411,11 @@ type AdminResult struct {
 	Status        AdminResult_Status     `protobuf:"varint,1,opt,name=status,proto3,enum=heatsink.v1.AdminResult_Status" json:"status,omitempty"`
 	Error         string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	Partitions    []*PartitionStatus     `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"`
-	Heat          *HeatReport            `protobuf:"bytes,30,opt,name=heat,proto3" json:"heat,omitempty"`                                     // for describe_heat, if the node holds the table
-	Writes        *RecentWrites          `protobuf:"bytes,4,opt,name=writes,proto3" json:"writes,omitempty"`                                  // for list_writes
-	TableDropped  bool                   `protobuf:"varint,5,opt,name=table_dropped,json=tableDropped,proto3" json:"table_dropped,omitempty"` // with MISADDRESSED, and for recall: the node has dropped the table, so its deletion has been finished
-	Settings      *Settings              `protobuf:"bytes,100,opt,name=settings,proto3" json:"settings,omitempty"`                            // for recall
+	Heat          *HeatReport            `protobuf:"bytes,30,opt,name=heat,proto3" json:"heat,omitempty"`                                         // for describe_heat, if the node holds the table
+	Writes        *RecentWrites          `protobuf:"bytes,4,opt,name=writes,proto3" json:"writes,omitempty"`                                      // for list_writes
+	TableDropped  bool                   `protobuf:"varint,5,opt,name=table_dropped,json=tableDropped,proto3" json:"table_dropped,omitempty"`     // with MISADDRESSED, and for recall: the node has dropped the table, so its deletion has been finished
+	CallerRevoked bool                   `protobuf:"varint,40,opt,name=caller_revoked,json=callerRevoked,proto3" json:"caller_revoked,omitempty"` // with FAILED
+	Settings      *Settings              `protobuf:"bytes,100,opt,name=settings,proto3" json:"settings,omitempty"`                                // for recall
 	Directory     *Directory             `protobuf:"bytes,101,opt,name=directory,proto3" json:"directory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2480,6 +2489,13 @@ func (x *AdminResult) GetWrites() *RecentWrites {
 func (x *AdminResult) GetTableDropped() bool {
 	if x != nil {
 		return x.TableDropped
+	}
+	return false
+}
+
+func (x *AdminResult) GetCallerRevoked() bool {
+	if x != nil {
+		return x.CallerRevoked
 	}
 	return false
 }
@@ -3614,13 +3630,14 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"leaderless\x18\x03 \x01(\rR\n" +
 	"leaderless\x12\x18\n" +
-	"\awaiting\x18\x04 \x01(\tR\awaiting\"\xbc\b\n" +
+	"\awaiting\x18\x04 \x01(\tR\awaiting\"\xd4\b\n" +
 	"\aAdminOp\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\x12\x1d\n" +
+	"generation\x12\x16\n" +
+	"\x06caller\x18) \x01(\x06R\x06caller\x12\x1d\n" +
 	"\n" +
 	"vouched_to\x18F \x01(\x06R\tvouchedTo\x124\n" +
 	"\x06create\x18\x04 \x01(\v2\x1a.heatsink.v1.CreateReplicaH\x00R\x06create\x125\n" +
@@ -3660,7 +3677,7 @@ const file_node_proto_rawDesc = "" +
 	"\vMoveReplica\x12\x1d\n" +
 	"\n" +
 	"from_store\x18\x01 \x01(\x06R\tfromStore\x12%\n" +
-	"\x02to\x18\x02 \x01(\v2\x15.heatsink.v1.IdentityR\x02to\"\xb8\x03\n" +
+	"\x02to\x18\x02 \x01(\v2\x15.heatsink.v1.IdentityR\x02to\"\xdf\x03\n" +
 	"\vAdminResult\x127\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1f.heatsink.v1.AdminResult.StatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12<\n" +
@@ -3669,7 +3686,8 @@ const file_node_proto_rawDesc = "" +
 	"partitions\x12+\n" +
 	"\x04heat\x18\x1e \x01(\v2\x17.heatsink.v1.HeatReportR\x04heat\x121\n" +
 	"\x06writes\x18\x04 \x01(\v2\x19.heatsink.v1.RecentWritesR\x06writes\x12#\n" +
-	"\rtable_dropped\x18\x05 \x01(\bR\ftableDropped\x121\n" +
+	"\rtable_dropped\x18\x05 \x01(\bR\ftableDropped\x12%\n" +
+	"\x0ecaller_revoked\x18( \x01(\bR\rcallerRevoked\x121\n" +
 	"\bsettings\x18d \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x124\n" +
 	"\tdirectory\x18e \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\".\n" +
 	"\x06Status\x12\n" +

@@ -586,6 +586,7 @@ func (m *AdminOp) CloneVT() *AdminOp {
 	r.Table = m.Table
 	r.Hash = m.Hash
 	r.Generation = m.Generation
+	r.Caller = m.Caller
 	r.VouchedTo = m.VouchedTo
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isAdminOp_Kind }).CloneVT()
@@ -861,6 +862,7 @@ func (m *AdminResult) CloneVT() *AdminResult {
 	r.Heat = m.Heat.CloneVT()
 	r.Writes = m.Writes.CloneVT()
 	r.TableDropped = m.TableDropped
+	r.CallerRevoked = m.CallerRevoked
 	r.Settings = m.Settings.CloneVT()
 	r.Directory = m.Directory.CloneVT()
 	if rhs := m.Partitions; rhs != nil {
@@ -2230,6 +2232,9 @@ func (this *AdminOp) EqualVT(that *AdminOp) bool {
 	if this.Generation != that.Generation {
 		return false
 	}
+	if this.Caller != that.Caller {
+		return false
+	}
 	if this.VouchedTo != that.VouchedTo {
 		return false
 	}
@@ -2809,6 +2814,9 @@ func (this *AdminResult) EqualVT(that *AdminResult) bool {
 		return false
 	}
 	if !this.Heat.EqualVT(that.Heat) {
+		return false
+	}
+	if this.CallerRevoked != that.CallerRevoked {
 		return false
 	}
 	if !this.Settings.EqualVT(that.Settings) {
@@ -5087,6 +5095,14 @@ func (m *AdminOp) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb1
 	}
+	if m.Caller != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Caller))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc9
+	}
 	if m.Generation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
 		i--
@@ -5722,6 +5738,18 @@ func (m *AdminResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.CallerRevoked {
+		i--
+		if m.CallerRevoked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Heat != nil {
 		size, err := m.Heat.MarshalToSizedBufferVT(dAtA[:i])
@@ -7494,6 +7522,9 @@ func (m *AdminOp) SizeVT() (n int) {
 	if vtmsg, ok := m.Kind.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if m.Caller != 0 {
+		n += 10
+	}
 	if m.VouchedTo != 0 {
 		n += 10
 	}
@@ -7816,6 +7847,9 @@ func (m *AdminResult) SizeVT() (n int) {
 	if m.Heat != nil {
 		l = m.Heat.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CallerRevoked {
+		n += 3
 	}
 	if m.Settings != nil {
 		l = m.Settings.SizeVT()
@@ -12288,6 +12322,16 @@ func (m *AdminOp) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &AdminOp_KeepDeposits{KeepDeposits: v}
 			}
 			iNdEx = postIndex
+		case 41:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Caller", wireType)
+			}
+			m.Caller = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Caller = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Merge", wireType)
@@ -13169,6 +13213,26 @@ func (m *AdminResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallerRevoked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CallerRevoked = bool(v != 0)
 		case 100:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Settings", wireType)

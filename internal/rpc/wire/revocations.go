@@ -18,8 +18,11 @@ func (k *AccessKey) Fingerprint() uint64 {
 }
 
 // Has accepts nil, as do the other methods.
-func (r *Revocations) Has(key *AccessKey) bool {
-	_, revoked := r.GetRevokedMs()[key.Fingerprint()]
+func (r *Revocations) Has(key *AccessKey) bool { return r.HasFingerprint(key.Fingerprint()) }
+
+// HasFingerprint is Has for those who don't hold the key.
+func (r *Revocations) HasFingerprint(fingerprint uint64) bool {
+	_, revoked := r.GetRevokedMs()[fingerprint]
 	return revoked
 }
 
