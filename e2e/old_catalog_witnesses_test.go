@@ -102,3 +102,17 @@ func TestTimeToLiveStaysOffThoughADeposedLeaderIsHeardFirst(t *testing.T) {
 	Check(t, errors.Join(update(), describe()))
 	c.wantTTLStillOff()
 }
+
+// K2.
+func TestAnAcknowledgedChangeThatReachedNoPartitionOutlivesTheCatalog(t *testing.T) {
+	t.Parallel()
+	c := startOldCatalog(t, 6)
+	leader, followers := LeaderOf(t, c.Rig)
+	holders := append(followers, leader)
+	c.Machines.Down(holders...)
+	Check(t, c.answer(0, "UpdateTable", budget(10_001)).Err())
+	c.loseCatalog()
+	Check(t, c.Machines.Up(holders...))
+	c.want(0, "DescribeTable", named(Table), "10001")
+	c.await("DescribeTable", named(Table), `"ACTIVE"`)
+}

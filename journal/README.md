@@ -83,6 +83,7 @@ wrong answers don't suffer from that. Latencies do.
 - [api-model](api-model.md): what the API model, OpenTofu and other stores' habits showed that our own clients never had
 - [protocol](protocol.md), [routing](routing.md)
 - [catching-up](catching-up.md): an old catalog takes from the nodes what it has missed, where it used to overrule them
+- [escrow](escrow.md): a few nodes keep keys and recent calls, encrypted, so that a catalog can prove itself current
 - [revoked-keys](revoked-keys.md): nodes remember revocations for an old catalog
 - [a-blocked-log](a-blocked-log.md): no process waits for standard error
 - [cluster-levels](cluster-levels.md): two releases side by side, and a process that stops on what it doesn't know
@@ -211,7 +212,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D70, D71](bug-d70-d71-wrong-copies-verified.md) | `import --from` overwrote newer writes, left some items unchecked, and called the copy verified | fixed |
 | [D60 to D64](old-catalogs-and-upgrades-checked.md) | after an old or empty catalog, a moved partition passed for lost, live tables for missing, old settings for the latest, a deleted table for live, and late copies reached the next table of a name | fixed |
 | [D80](bug-d80-a-deposed-leader-denies-a-write.md) | a leader behind a firewall throttles the retry of a write that its successor stored | fixed |
-| [D91](bug-d91-nodes-that-have-just-joined.md) | an empty catalog can deny a table of nodes that have just joined | open |
+| [D91](bug-d91-nodes-that-have-just-joined.md) | fixed |
 | [time to live's status](bug-disabled-too-soon.md) | it was `DISABLED` while items could still be deleted | fixed |
 
 **Hangs, crashes, and majorities that don't serve**
@@ -356,10 +357,10 @@ These pages number the promises as [the independent check](../experiments/README
 | [K1](bug-k1-half-a-transaction-in-a-backup.md) | a backup held half of a transaction | fixed |
 | [K15](bug-k15-retry-without-id-applies-twice.md) | a retry with no request ID applied twice | fixed |
 | [S13](bug-s13-invalid-expressions.md) | invalid expressions took a router's memory and lanes | fixed |
-| [K2](bug-k2-old-catalog-undoes-a-change.md) | an old catalog can undo an acknowledged change to a table | open |
-| [K6](bug-k6-old-catalog-loses-an-access-key.md) | an old catalog loses later access keys, drains and unfinished backups | open |
-| [K17](bug-k17-late-delete-table-deletes-its-successor.md) | after an old catalog, a late `DeleteTable` can delete the next table of that name | open |
-| [K9](bug-k9-an-absent-control-processs-old-catalog.md) | an absent control process's old catalog can win | open |
+| [K2](bug-k2-old-catalog-undoes-a-change.md) | fixed |
+| [K6](bug-k6-old-catalog-loses-an-access-key.md) | an old catalog loses later access keys, drains and unfinished backups | **partly open** |
+| [K17](bug-k17-late-delete-table-deletes-its-successor.md) | fixed |
+| [K9](bug-k9-an-absent-control-processs-old-catalog.md) | fixed |
 | [K4](bug-k4-lost-table-undoes-transactions-elsewhere.md) | deleting a table that has lost its disks undoes acknowledged transactions in other tables | open |
 | [K5](bug-k5-trust-disks-loses-a-write.md) | `trust-disks` and `declare-lost` lose writes if a waiting disk is an old copy | open |
 | [K3](bug-k3-a-sealed-old-disk-can-vote.md) | a sealed old disk can vote after either command | open |
@@ -396,8 +397,8 @@ These pages number the promises as [the independent check](../experiments/README
 | [H86](bug-h86-a-stall-during-a-start.md) | a node's start can hang on a stalled disk, in a few of its calls | **partly open** |
 | [K30](bug-k30-control-cant-recover-from-a-power.md) | control can't recover from a power cut while its best log is on a full disk | open |
 | [H80](bug-h80-full-store-cannot-be-freed.md) | a full store of backups can't be freed while a set is under way | open |
-| [H63](bug-h63-restore-stuck-after-lost-catalog.md) | a restore that an old catalog has missed never resumes, and `status` shows nothing | open |
-| [K31](bug-k31-a-creation-that-an-old-catalog.md) | a creation that an old catalog cuts short stays stuck too | open |
+| [H63](bug-h63-restore-stuck-after-lost-catalog.md) | fixed |
+| [K31](bug-k31-a-creation-that-an-old-catalog.md) | fixed |
 | [H64](bug-h64-restore-all-hangs-on-a-limit.md) | `restore-all` retries a permanent rejection without end | fixed |
 | [H82](bug-h82-run case-undeletable.md) | a large item that has gained entries in many local indexes can't be deleted | **partly open** |
 | [H65](bug-h65-index-backlogs-take-memory.md) | lagging global indexes can take gigabytes of a node's memory | open |
@@ -406,10 +407,10 @@ These pages number the promises as [the independent check](../experiments/README
 | [K29](bug-k29-a-router-that-restarts-while-control.md) | a router that restarts while control is down can't serve | open |
 | [H81](bug-h81-keys-create-tries-one-router.md) | `heatsink keys create` tries only the first of its endpoints | open |
 | [H88](bug-h88-reused-token-with-a-misfit-is-unknown.md) | a transaction with a key that doesn't fit its table can get a 500 or a 503 in place of its error | open |
-| [K24](bug-k24-old-catalog-revives-a-revoked-key.md) | after an old catalog, a revoked key can work until control hears from the nodes | open |
+| [K24](bug-k24-old-catalog-revives-a-revoked-key.md) | fixed |
 | [S14](bug-s14-one-create-table-fills-the-nodes.md) | one `CreateTable` with 20 global indexes can make 210,000 partitions, and stop other tables | open |
 | [K25](bug-k25-one-nodes-certificate-passes-for-any.md) | one node's certificate passes for any node's | open |
-| [S15](bug-s15-revoked-key-splits-partitions.md) | a revoked key can split partitions until its router hears from control | open |
+| [S15](bug-s15-revoked-key-splits-partitions.md) | fixed |
 | [K26](bug-k26-on-plain-http-a-captured-read.md) | on plain HTTP, a captured read can be replayed for 15 minutes | open |
 | [K27](bug-k27-controls-folder-and-backups-arent-encrypted.md) | control's folder and backups aren't encrypted, and metrics need no key | open |
 | [S16](bug-s16-console-denials-not-audited.md) | denials at the console leave no audit line | open |

@@ -7,9 +7,12 @@ Here the first three to report had lists from before the other two joined. So co
 
 It takes a catalog that lacks two nodes, and a table on both, before the others have been told of them. It is akin to [the limit](old-catalogs-and-upgrades-checked.md) that an empty catalog takes new nodes for a new cluster.
 
-## What is open
+## The fix
 
-Neither cure was tried, since the bug showed after the last change to the store.
+The list of nodes is in [escrow](escrow.md), and no replica of a new table is made until the keepers have a list that names its nodes (level 4). The roll call ends only once the catalog has that list.
+`TestNoTableOfNodesThatHaveJustJoinedIsDeniedOrMadeAgain` tries `DescribeTable`, `CreateTable` and `UpdateTable` throughout the window. The seed is `TestAnEmptyCatalogDeniesNoTableOfNodesThatHaveJustJoined`. It costs a creation one more sync.
+
+Two other cures were only reasoned.
 
 | option | cost |
 |---|---|

@@ -18,4 +18,8 @@ This isn't K31. There a partition lacks replicas, and `status` says so. Here eve
 
 **Cause:** `Backups.follow` (`internal/control/controller/backups.go:257`) records the new job while the controller handles nodes' answers. But `Manager.Run` (`internal/control/backups/manager.go:107`) reads the jobs again only on `m.wake`, which only a change to backups (`calls.go:65`) or another job's end (`manager.go:159`) signals. So no goroutine starts, and `HeldUp` looks only at running ones. `restore-all`'s patience needs a `Problem`, so it never gives up either.
 
-**It is open.** No fix has been tried. `TestARestoreResumesAfterALostCatalog` shows it.
+**Fix.** The controller's output says when a job has begun, whatever began it, and the manager is woken once that is committed.
+
+**Cost.** None.
+
+**Test.** `TestARestoreResumesAfterALostCatalog`, on real processes.

@@ -16,4 +16,8 @@ The documents had called this a limit. **Shown on real processes by** an indepen
 
 **Cause:** an old catalog bars the calls that it missed only if they are dated before it began to run (`internal/control/controller/decisions.go:118-127`). Signatures that are dated ahead of that are still accepted.
 
-**It is open.** No fix has been tried. `TestALateDeleteTableSparesItsSuccessorAfterAnOldCatalog` shows it.
+**Fix.** The [escrow](escrow.md) holds the outcomes of the 1,024 calls that were signed last, rejections included, and the latest date among the rest (level 4). An old catalog gives a copy its first outcome, or refuses it by that date.
+
+**Cost.** If an old catalog has missed over 1,024 calls from fast clocks, it refuses changes until the true time has passed their dates.
+
+**Tests.** `TestALateDeleteTableSparesTheNextTableThoughItsClockWasFast`, and on real processes `TestALateDeleteTableSparesItsSuccessorAfterAnOldCatalog`.

@@ -16,4 +16,8 @@ The documents had called this a limit. **Shown on real processes by** an indepen
 
 **Cause:** a router that starts believes the first list of keys that it gets (`internal/router/keys.go:55-57`), and control gives one out before it has heard from any node. The nodes keep revocations (`internal/node/revocations.go`), and the router can reach them here.
 
-**It is open.** No fix has been tried. `TestAnOldCatalogRevivesNoRevokedKey` shows it.
+**Fix.** Control used to wait 3 s for the nodes, and then give up. Now routers get no keys until the catalog has caught up with the [escrow](escrow.md), however long that takes. A running router keeps the keys that it has.
+
+**Cost.** After control's machines have rebooted, a router that starts serves nobody while half of the keepers are out of control's reach. `trust-disks` ends that wait.
+
+**Tests.** `TestRoutersGetNoKeysUntilMostKeepersAreHeard`, and on real processes `TestAnOldCatalogRevivesNoRevokedKey`.

@@ -6,4 +6,10 @@
 
 An old catalog. Source: `journal/old-catalogs-and-upgrades-checked.md`, where it was shown.
 
-**It is open.** No fix has been tried. It has no test yet.
+**Cause.** Only the lost catalog knew where the missing partitions were to be. The nodes can't tell a partition that was never made from one whose disks are away.
+
+**Fix.** A new table's partitions are put in [escrow](escrow.md) before any replica is made, and stay there until all serve. An old catalog finishes the creation from that (level 4).
+
+**Cost.** A creation waits for one more sync.
+
+**Test.** `TestACreationThatAnOldCatalogCutsShortIsFinished`.

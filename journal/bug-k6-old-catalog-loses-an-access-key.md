@@ -16,4 +16,12 @@ The documents had called this a limit. **Shown on real processes by** an indepen
 
 **Cause:** nodes keep tables and revocations for control (`internal/node/admin.go:118`), but no keys.
 
-**It is open.** No fix has been tried. `TestAnOldCatalogLosesNoAccessKey` shows it.
+**Fix.** Access keys, drains and lost nodes are kept in [escrow](escrow.md), encrypted with a key that no node has (level 4).
+
+**Cost.** `CreateAccessKey` and `drain` get a 503 if control reaches too few keepers.
+
+**Tests.** `TestAnOldCatalogGetsBackKeysDrainsAndLostNodes`, `TestANodeCanNeitherReadNorForgeTheEscrow`, and on real processes `TestAnOldCatalogLosesNoAccessKey`.
+
+## What is open
+
+A backup that was still being written is forgotten. It was never `AVAILABLE`.

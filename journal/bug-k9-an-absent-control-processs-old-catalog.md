@@ -6,4 +6,9 @@
 
 Loss; several faults and an operator's action. Source: `journal/bug-d7-a-founder-takes-the-catalog-back.md`. Cause: the order of foundings leans on the clock.
 
-**It is open.** No fix has been tried. It has no test yet.
+**Fix.** The forgotten founding's log still wins among the control processes, which [can't be helped](bug-d7-a-founder-takes-the-catalog-back.md). But that is now one more old catalog, which takes what it has missed from the [escrow](escrow.md) and the partitions (level 4).
+The escrow's versions don't lean on the clock: a catalog that has caught up goes on above the highest that it has seen. It also knows which lower versions are not its own.
+
+**Cost.** None beyond the escrow's.
+
+**Test.** `TestAForgottenFoundingsCatalogUndoesNothing`. It was not run on real processes.

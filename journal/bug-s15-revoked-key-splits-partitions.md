@@ -14,4 +14,9 @@
 
 **Cause:** `internal/router/dynamo/operator.go`, `operatorCalls.split`. Only a key with a limit on partitions calls `ReserveSplit`. Any other never meets control's `Keyring.Admit`. Splits without control are deliberate, but the documents don't except them from this promise. Nodes record revocations, and could check the caller.
 
-**It is open.** No fix has been tried. `TestARevokedKeySplitsNothing` shows it.
+**Fix.** The router sends the key's fingerprint with the split, and the leader's node checks it against the revocations that it keeps. Asking control would have been simpler, but splits are promised to work without it.
+Control sends a revocation to every node that it reaches. If it has reached neither the router nor the leader, nothing on the call's path knows of it, as for a write.
+
+**Cost.** One lookup for each split. A node of 0.3 ignores the fingerprint.
+
+**Test.** `TestARevokedKeySplitsNothing`, on real processes.

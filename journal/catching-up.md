@@ -79,7 +79,7 @@ These are rough figures from a busy machine: four cores, six real nodes and 2,00
 
 ## What stays lost
 
-Only tables are logged by partitions. Access keys, drains, declarations of lost nodes and backups that were being written go back with the catalog.
+Only tables are logged by partitions. Access keys, drains, declarations of lost nodes and backups that were being written go back with the catalog. [The escrow](escrow.md) has since mended that, and the next section's loss.
 
 ## A change that has reached no partition
 

@@ -25,3 +25,5 @@ Now any revocation also lists the key in control's secrets, unless the catalog h
 
 **Limits.** While control hears no node that has the revocation, a router that starts is given the key. Control then makes no new key, unless its catalog is empty, which looks like a new cluster.
 The list has the latest 10,000 keys, and always the first. Keys that were revoked below level 3 aren't in it.
+
+**Since 0.4**, nodes do keep the keyring, in [escrow](escrow.md), and routers wait for the catch-up.

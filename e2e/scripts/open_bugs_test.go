@@ -7,21 +7,15 @@ import (
 )
 
 func TestAnOldCatalogUndoesNoChange(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "K2", shown) {
-		play(t, "bugs/promises/old-catalog-undoes-a-change/run")
-	}
+	play(t, "bugs/promises/old-catalog-undoes-a-change/run")
 }
 
 func TestAnOldCatalogLosesNoAccessKey(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "K6", shown) {
-		play(t, "bugs/promises/old-catalog-loses-an-access-key/run")
-	}
+	play(t, "bugs/promises/old-catalog-loses-an-access-key/run")
 }
 
 func TestALateDeleteTableSparesItsSuccessorAfterAnOldCatalog(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "K17", shown) {
-		play(t, "bugs/promises/late-delete-table-deletes-its-successor/run")
-	}
+	play(t, "bugs/promises/late-delete-table-deletes-its-successor/run")
 }
 
 func TestALostTableUndoesNoTransactionElsewhere(t *testing.T) {
@@ -130,9 +124,7 @@ func TestAFullStoreOfBackupsCanBeFreed(t *testing.T) {
 }
 
 func TestARestoreResumesAfterALostCatalog(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H63", shown) {
-		play(t, "bugs/ops/restore-stuck-after-lost-catalog/run")
-	}
+	play(t, "bugs/ops/restore-stuck-after-lost-catalog/run")
 }
 
 func TestRestoreAllEndsAtALimit(t *testing.T) {
@@ -165,9 +157,7 @@ func TestATransactionWithAMisfitKeyGetsItsError(t *testing.T) {
 }
 
 func TestAnOldCatalogRevivesNoRevokedKey(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "K24", shown) {
-		play(t, "bugs/promises/old-catalog-revives-a-revoked-key/run")
-	}
+	play(t, "bugs/promises/old-catalog-revives-a-revoked-key/run")
 }
 
 func TestOneCreateTableCannotFillTheNodes(t *testing.T) {
@@ -177,9 +167,7 @@ func TestOneCreateTableCannotFillTheNodes(t *testing.T) {
 }
 
 func TestARevokedKeySplitsNothing(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "S15", shown) {
-		play(t, "bugs/access/revoked-key-splits-partitions/run")
-	}
+	play(t, "bugs/access/revoked-key-splits-partitions/run")
 }
 
 func TestDenialsAtTheConsoleAreAudited(t *testing.T) {

@@ -85,9 +85,6 @@ func TestALongOutageStaysWithinTheBoundOnWork(t *testing.T) {
 
 // The catalog is emptied 0.9 s after the nodes have joined, and the first three to report have yet to hear of the other two.
 func TestAnEmptyCatalogDeniesNoTableOfNodesThatHaveJustJoined(t *testing.T) {
-	if knownbug.Fails(t, "D91", `is described as <nil>.*NotFound`) {
-		return
-	}
 	if denials := Run(firstOldCatalogSeed+820150, nil).Violations[KeepsChanges]; len(denials) > 0 {
 		t.Error(denials)
 	}
