@@ -19,7 +19,4 @@ Two other cures were only reasoned.
 | Be sure only once every running node has had its 3 s to report | A new cluster's first table waits that long. It doesn't help if the two are down. |
 | Place nothing on a new node until all nodes but one have confirmed a list that names it | A node is used some seconds later, and not while two others are down. |
 
-## Two more seeds, not traced
-
-They came 16 and 18 s into their runs, so their cause is probably another. In 22000820997, control described a table without a change of tags that every partition had logged. In 21000830156, it described a deleted table as active.
-Each was seen by 22 to 31 checks, which are about 20 ms apart. Both runs put back old catalogs amid faults of the nodes. We don't know whether a documented limit covers them.
+Two more seeds had [other causes](bug-k14-an-old-catalog-can-briefly-show.md).

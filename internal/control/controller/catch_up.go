@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"heatsink/internal/control/placement"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -37,10 +38,12 @@ type catchUp struct {
 
 // An inquiry is what the nodes have been asked about one table.
 type inquiry struct {
-	asked     map[string]bool // by address, whether it has answered. One that failed to is deleted, and so asked again
-	listed    map[string]bool // the nodes that have said that they hold it
-	later     map[string]bool // the nodes that have reported a later record or an unknown replica, and whether each is being asked
-	fetching  bool            // the later record
+	asked     map[string]bool   // by address, whether it has answered
+	failed    map[string]bool   // those of them that are to be asked again
+	listed    map[string]bool   // the nodes that have said that they hold it
+	later     map[string]bool   // the nodes that have reported a later record or an unknown replica, and whether each is being asked
+	terms     map[uint64]uint64 // by partition: the latest in any answer, even from a replica whose descriptor is out of date
+	fetching  bool              // the later record
 	tries     int
 	notBefore time.Duration
 	begun     bool // the nodes that were up have been asked
@@ -102,7 +105,7 @@ func (c *catchUp) hearVersion(t *table, address string, version uint64) {
 
 func (c *catchUp) watch(t *table) {
 	if c.due[t] = struct{}{}; c.behind[t] == nil {
-		c.behind[t] = &inquiry{asked: map[string]bool{}, listed: map[string]bool{}, later: map[string]bool{}}
+		c.behind[t] = &inquiry{terms: map[uint64]uint64{}, asked: map[string]bool{}, failed: map[string]bool{}, listed: map[string]bool{}, later: map[string]bool{}}
 	}
 }
 
@@ -150,21 +153,24 @@ func (c *catchUp) onePartitionVouches(t *table) bool {
 // heardAll doesn't wait for a partition that can never have a leader again, unless it may have moved to nodes that have yet to report.
 func (c *catchUp) heardAll(t *table, warm bool) bool {
 	for p := range t.all() {
-		if !c.heard(p) && !(warm && c.roll.sure && c.behind[t].answered() && c.nodes.neverLed(p)) {
+		if !c.heard(p) && !(warm && c.roll.sure && c.answered(c.behind[t]) && c.nodes.neverLed(p)) {
 			return false
 		}
 	}
 	return c.escrow.caughtUp
 }
 
-func (c *catchUp) heard(p *partition) bool { return p.leaderHeard && c.majorityReported(p) }
+func (c *catchUp) heard(p *partition) bool {
+	return p.leaderHeard && c.behind[p.table].terms[p.route.Desc.Id] <= p.route.Term && c.majorityReported(p)
+}
 
 // majorityReported guards against a leader that has been paused, and doesn't know that the others have gone on without it.
-// One of them is in any majority, and its node has reported the later record. One that doesn't list the table may have dropped it, and must be asked.
+// One of them is in any majority, and its answer shows a later term, or that it has dropped the table.
+// A report shows only what a node has applied, so it will do only if the catalog is known to have missed no call.
 func (c *catchUp) majorityReported(p *partition) bool {
 	q, voters, reported := c.behind[p.table], 0, 0
 	for _, m := range p.route.Desc.Members {
-		if n := c.nodes.byAddress[m.Address]; m.Votes() && (q.listed[m.Address] || q.asked[m.Address]) && n.identity().GetStore() == m.Store {
+		if n := c.nodes.byAddress[m.Address]; m.Votes() && (q.listed[m.Address] && c.escrow.inUse() && c.onePartitionVouches(p.table) || q.asked[m.Address]) && n.identity().GetStore() == m.Store {
 			reported++
 		}
 		if m.Votes() {
@@ -189,14 +195,20 @@ func (c *catchUp) askLater(now time.Duration, t *table, q *inquiry) {
 	}
 }
 
-func (q *inquiry) answered() bool {
-	return q.begun && !slices.Contains(slices.Collect(maps.Values(q.asked)), false)
+// answered reports whether every host that is up has said what it knows of the table.
+func (c *catchUp) answered(q *inquiry) bool {
+	for address, answered := range q.asked {
+		if n := c.nodes.byAddress[address]; !answered && n != nil && n.condition < placement.Silent {
+			return false
+		}
+	}
+	return q.begun
 }
 
 // looked reports whether the table would have been found to be deleted by now, if any node that is up knew that.
 func (c *catchUp) looked(t *table) bool {
 	q := c.behind[t]
-	return q == nil || q.answered() || t.vouchedFor()
+	return q == nil || c.answered(q) || t.vouchedFor()
 }
 
 func (c *catchUp) conclude(t *table) {
@@ -227,11 +239,13 @@ func (c *catchUp) fetch(now time.Duration, q *inquiry, p *partition) {
 func (c *catchUp) askHosts(now time.Duration, t *table, q *inquiry) {
 	q.begun = true
 	for _, address := range t.Directory.Hosts {
-		if _, asked := q.asked[address]; !asked && c.nodes.byAddress[address].answers(now) {
-			q.asked[address] = false
+		n := c.nodes.byAddress[address]
+		if _, asked := q.asked[address]; !asked && n.up(now) || q.failed[address] && n.answers(now) {
+			q.asked[address], q.failed[address] = false, false
 			c.ask(address, t, func(result *wire.AdminResult) {
-				if q.asked[address] = true; !succeeded(result) {
-					delete(q.asked, address)
+				q.asked[address], q.failed[address] = succeeded(result), !succeeded(result)
+				if succeeded(result) {
+					c.due[t] = struct{}{}
 				}
 			})
 		}
@@ -243,7 +257,11 @@ func recall(table, known uint64) *wire.AdminOp {
 }
 
 func (c *catchUp) ask(address string, t *table, then func(*wire.AdminResult)) {
+	terms := c.behind[t].terms
 	c.out.send(address, recall(t.Table.Id, t.Settings.Version), func(now time.Duration, result *wire.AdminResult) {
+		for _, status := range result.GetPartitions() {
+			terms[status.Route.Desc.Id] = max(terms[status.Route.Desc.Id], status.Route.Term)
+		}
 		switch then(result); {
 		case !c.tables.holds(t):
 		case result.GetTableDropped() && t.unsure:

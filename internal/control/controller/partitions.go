@@ -89,7 +89,7 @@ func (m *partitionMap) observe(now time.Duration, t *table, status *wire.Partiti
 		if desc.Generation < p.route.Desc.Generation {
 			continue
 		}
-		newer := status.Route.Supersedes(p.route)
+		newer, term := status.Route.Supersedes(p.route), p.route.Term
 		if desc.Generation > p.route.Desc.Generation {
 			seen.membersChanged = seen.membersChanged || !sameMembers(p.route.Desc, desc)
 			if p.span.First < desc.First || p.span.Last > desc.Last {
@@ -99,7 +99,8 @@ func (m *partitionMap) observe(now time.Duration, t *table, status *wire.Partiti
 			p = m.renew(now, p, desc)
 		}
 		if newer {
-			p.route = status.Route
+			deposed := t.unsure && status.Route.Term > term // the leader that was heard may have missed a later record
+			p.route, p.leaderHeard = status.Route, p.leaderHeard && !deposed
 		}
 		if newer || status.Leading && status.Route.Term == p.route.Term {
 			p.ledAt = now

@@ -121,3 +121,57 @@ func TestADeposedLeaderBringsNoDeletedTableBack(t *testing.T) {
 	_, err := w.DescribeTable("players")
 	wantCode(t, "describing it", err, codes.NotFound)
 }
+
+// K14. The follower has restarted, and has yet to apply the change again.
+func TestADeposedLeaderAndAFollowerThatIsBehindMakeNoCatalogSure(t *testing.T) {
+	for _, w := range []*world{newWorld(t, 3), newWorldWithoutEscrow(t, 3)} {
+		id := w.activeTable("players", 1).Id
+		g := w.groups[0]
+		paused := w.host(w.leader(g).Address)
+		stale := w.status(g, paused.id.Address)
+		w.missing(func() {
+			paused.down = true
+			w.run(silence + time.Second)
+			w.must(w.askToUpdate(budgets(2)))
+			w.run(time.Second)
+		})
+		follower := w.host(w.leader(g).Address)
+		behind := &wire.PartitionStatus{Route: &wire.Route{Desc: g.desc, Term: g.term}, SettingsVersion: stale.SettingsVersion}
+		for ; w.clock < 3*silence; w.clock += reviewEvery {
+			for h, led := range map[*host][]*wire.PartitionStatus{paused: {stale}, follower: nil} {
+				w.Report(w.clock, &wire.NodeReport{
+					Node: h.id, Full: true, Led: led, Deposits: h.deposits,
+					Directories: map[uint64]uint64{id: 1}, SettingsVersions: map[uint64]uint64{id: stale.SettingsVersion},
+				})
+			}
+			for _, c := range w.commit() {
+				var result *wire.AdminResult
+				if status := (map[*host]*wire.PartitionStatus{paused: stale, follower: behind})[w.host(c.Address)]; status != nil {
+					result = &wire.AdminResult{Status: wire.AdminResult_OK, Partitions: []*wire.PartitionStatus{status}}
+				}
+				w.Answer(w.clock, c, result)
+			}
+			w.wantNoChange()
+			_, err := w.DescribeTable("players")
+			wantCode(t, "describing it", err, codes.Unavailable)
+		}
+	}
+}
+
+// K14.
+func TestAQuestionThatFailedBringsNoDeletedTableBack(t *testing.T) {
+	w := newWorldWithoutEscrow(t, 3)
+	w.activeTable("players", 1)
+	w.losing(func() {
+		w.must(w.DeleteTable(w.clock, w.call(), "players"))
+		w.run(5 * time.Second)
+		w.deliver = func(Command) bool { return false }
+	})
+	w.wantNoChange()
+	_, err := w.CreateTable(w.clock, w.call(), 0, spec("players", 1))
+	wantCode(t, "creating it", err, codes.Unavailable)
+	w.deliver = nil
+	w.run(2 * time.Second)
+	_, err = w.DescribeTable("players")
+	wantCode(t, "describing it", err, codes.NotFound)
+}
