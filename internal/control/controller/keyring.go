@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 
@@ -79,7 +80,7 @@ func (k *Keyring) Revoke(call uint64, id string) error {
 // Admit rejects a call whose key has been revoked. Its router has checked that too, but may not have heard yet.
 func (k *Keyring) Admit(origin *wire.Origin) error {
 	if origin.Caller != "" && k.index(origin.Caller) < 0 {
-		return status.Errorf(codes.Unauthenticated, "the access key %s has been revoked", origin.Caller)
+		return cmp.Or(k.Revocations.escrow.CheckCaughtUp(), status.Errorf(codes.Unauthenticated, "the access key %s has been revoked", origin.Caller))
 	}
 	return nil
 }

@@ -24,6 +24,9 @@ type MapRebuild struct {
 
 // BeginMapRebuild asks the nodes. It changes nothing, unless the name is a stray's: that is then adopted.
 func (s *Controller) BeginMapRebuild(now time.Duration, name string) (*MapRebuild, error) {
+	if err := s.Escrow.CheckCaughtUp(); err != nil {
+		return nil, err
+	}
 	if stray := s.strays.named(name); stray != nil {
 		s.strays.believe(stray) // the caller tries again, and finds a table
 	}
