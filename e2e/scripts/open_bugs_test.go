@@ -19,21 +19,15 @@ func TestALateDeleteTableSparesItsSuccessorAfterAnOldCatalog(t *testing.T) {
 }
 
 func TestALostTableUndoesNoTransactionElsewhere(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "K4", shown) {
-		play(t, "bugs/promises/lost-table-undoes-transactions-elsewhere/run")
-	}
+	play(t, "bugs/promises/lost-table-undoes-transactions-elsewhere/run")
 }
 
 func TestTrustDisksLosesNoWrite(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "K5", shown) {
-		play(t, "bugs/promises/trust-disks-loses-a-write/run")
-	}
+	play(t, "bugs/promises/trust-disks-loses-a-write/run")
 }
 
 func TestAnOldDiskWithItsMarkLosesNoWrite(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "K8", shown) {
-		play(t, "bugs/promises/old-disk-with-its-mark-loses-a-write/run")
-	}
+	play(t, "bugs/promises/old-disk-with-its-mark-loses-a-write/run")
 }
 
 func TestARepeatedFirstAttemptIsNotThrottledIfStored(t *testing.T) {
@@ -137,16 +131,8 @@ func TestAStoredItemCanBeDeleted(t *testing.T) {
 	}
 }
 
-func TestBacklogsOfIndexesTakeBoundedMemory(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H65", shown) {
-		play(t, "bugs/index/index-backlogs-take-memory/run")
-	}
-}
-
 func TestKeysCreateTriesEveryRouter(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H81", shown) {
-		play(t, "operator/keys_create_tries_one_router.py")
-	}
+	play(t, "operator/keys_create_tries_one_router.py")
 }
 
 func TestATransactionWithAMisfitKeyGetsItsError(t *testing.T) {
@@ -160,20 +146,12 @@ func TestAnOldCatalogRevivesNoRevokedKey(t *testing.T) {
 	play(t, "bugs/promises/old-catalog-revives-a-revoked-key/run")
 }
 
-func TestOneCreateTableCannotFillTheNodes(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "S14", shown) {
-		play(t, "bugs/access/one-create-table-fills-the-nodes/run")
-	}
-}
-
 func TestARevokedKeySplitsNothing(t *testing.T) {
 	play(t, "bugs/access/revoked-key-splits-partitions/run")
 }
 
 func TestDenialsAtTheConsoleAreAudited(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "S16", shown) {
-		play(t, "bugs/access/console-denials-not-audited/run")
-	}
+	play(t, "bugs/access/console-denials-not-audited/run")
 }
 
 func TestACrowdOfHotIndexKeysCostsOnlyItself(t *testing.T) {

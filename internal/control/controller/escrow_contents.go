@@ -163,11 +163,12 @@ func (c escrowContents) takeTables(now time.Duration, d *wire.CallsDeposit) {
 	for _, gone := range d.Deleted {
 		switch t, s := c.tables.byID[gone.Id], c.strays.byID[gone.Id]; {
 		case t != nil:
+			t.outcomesLost = gone.OutcomesLost || !gone.WritesListed
 			c.catchUp.takeDeletion(now, t)
 		case s != nil:
 			c.strays.bury(now, s)
 		case !c.tables.deleted(gone.Id):
-			c.tables.entomb(&wire.TableTombstone{Id: gone.Id, Name: gone.Name})
+			c.tables.entomb(gone)
 		}
 	}
 	for _, pending := range d.Tables {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -36,7 +35,7 @@ const (
 )
 
 const (
-	// MaxPartitions is the most that a table's budget or its tag may call for.
+	// MaxPartitions is the most that a table's budget or its tag may call for, with those of its global indexes.
 	// A slip of the finger shouldn't be able to fill every node's memory.
 	MaxPartitions = 10000
 	// maxBudget keeps sums of units far from overflowing.
@@ -149,9 +148,7 @@ func initialPartitions(t *wire.Table, settings *wire.Settings, bytes int64) int 
 
 // overtaken reports whether a setting has changed since the router read it to make the update, which would then undo that change.
 func overtaken(update *wire.TableUpdate, meta *wire.Table) bool {
-	gone := func(x *wire.Index) bool { return !slices.ContainsFunc(meta.LastingGlobalIndexes(), x.EqualVT) }
-	return slices.ContainsFunc(update.GlobalIndexes.GetBeside(), gone) ||
-		update.BillingWas != nil && !update.BillingWas.EqualVT(meta.Billing) ||
+	return update.BillingWas != nil && !update.BillingWas.EqualVT(meta.Billing) ||
 		update.TtlAttributeWas != nil && *update.TtlAttributeWas != meta.TtlAttribute
 }
 

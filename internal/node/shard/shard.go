@@ -11,6 +11,7 @@ import (
 	"heatsink/internal/fairness/heat"
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/node/background"
+	"heatsink/internal/node/feed"
 	"heatsink/internal/node/replica"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
@@ -71,6 +72,7 @@ type Config struct {
 	Nodes           func() []string    // the addresses of all the cluster's; may be nil
 	Minted          admission.Ledger   // may be nil
 	Background      *background.Budget // the node's; may be nil
+	Backlogs        *feed.Room         // likewise
 	RoomWithoutLogs func() int64       // that of replica.Host; may be nil
 }
 
@@ -92,6 +94,7 @@ type Conditions struct {
 	Stopping   bool     // hand leadership over, and take none
 	Slow       bool     // likewise, unless nobody else will: the node is much later than its peers
 	TrustDisk  bool     // an operator vouches that the disk is not an old copy
+	OldDisk    bool     // it is known to be one, and has yet to catch up
 	LostStores []uint64 // from control
 }
 

@@ -30,9 +30,10 @@ func (o operatorCalls) addTo(s *Server) {
 	Handle(s, Operation{heatsink + "MergePartitions", Admin, true}, o.mergePartitions)
 	Handle(s, Operation{heatsink + "MovePartition", Cluster, true}, o.movePartition)
 	Handle(s, Operation{heatsink + "RebuildMap", Cluster, true}, o.rebuildMap)
+	Handle(s, Operation{heatsink + "TrustClocks", Cluster, true}, o.trustClocks)
 	for name, action := range map[string]wire.NodeChange_Action{
 		"DrainNode": wire.NodeChange_DRAIN, "UndrainNode": wire.NodeChange_UNDRAIN,
-		"RemoveNode": wire.NodeChange_REMOVE, "DeclareNodeLost": wire.NodeChange_DECLARE_LOST,
+		"RemoveNode": wire.NodeChange_REMOVE, "DeclareNodeLost": wire.NodeChange_DECLARE_LOST, "AssessNodeLoss": wire.NodeChange_ASSESS_LOSS,
 	} {
 		Handle(s, Operation{heatsink + name, Cluster, true}, func(ctx context.Context, _ Scope, in *struct{ Node string }) (any, error) {
 			return o.changeNode(ctx, &wire.NodeChange{Address: in.Node, Action: action})
@@ -201,6 +202,11 @@ func (o operatorCalls) movePartition(ctx context.Context, scope Scope, in *struc
 	return Object{}, err
 }
 
+func (o operatorCalls) trustClocks(ctx context.Context, _ Scope, in *struct{ Date int64 }) (any, error) {
+	_, err := o.Control().TrustClocks(ctx, &wire.TrustedDate{UnixSeconds: in.Date})
+	return Object{}, err
+}
+
 func (o operatorCalls) rebuildMap(ctx context.Context, scope Scope, _ *request.OnPartitions) (any, error) {
 	table, err := o.Control().RebuildMap(ctx, &wire.TableName{Name: scope.Table})
 	if err != nil {
@@ -219,6 +225,9 @@ func (o operatorCalls) changeNode(ctx context.Context, change *wire.NodeChange) 
 	node, err := o.Control().ChangeNode(ctx, change)
 	if err != nil {
 		return nil, err
+	}
+	if change.Action == wire.NodeChange_ASSESS_LOSS {
+		return Object{"TablesAtRisk": append([]string{}, node.TablesAtRisk...)}, nil
 	}
 	return Object{"Replicas": node.Replicas}, nil
 }

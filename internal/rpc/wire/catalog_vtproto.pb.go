@@ -54,7 +54,6 @@ func (m *CatalogStanding) CloneVT() *CatalogStanding {
 	r.Spell = m.Spell
 	r.LastTerm = m.LastTerm
 	r.LastIndex = m.LastIndex
-	r.TrustDisk = m.TrustDisk
 	r.Vouched = m.Vouched
 	r.NoRoom = m.NoRoom
 	r.Damaged = m.Damaged
@@ -232,6 +231,7 @@ func (m *TableTombstone) CloneVT() *TableTombstone {
 	r.Changed = m.Changed
 	r.DeletedBy = m.DeletedBy
 	r.WritesListed = m.WritesListed
+	r.OutcomesLost = m.OutcomesLost
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -510,9 +510,6 @@ func (this *CatalogStanding) EqualVT(that *CatalogStanding) bool {
 	if this.LastIndex != that.LastIndex {
 		return false
 	}
-	if this.TrustDisk != that.TrustDisk {
-		return false
-	}
 	if this.NoRoom != that.NoRoom {
 		return false
 	}
@@ -783,6 +780,9 @@ func (this *TableTombstone) EqualVT(that *TableTombstone) bool {
 		return false
 	}
 	if this.WritesListed != that.WritesListed {
+		return false
+	}
+	if this.OutcomesLost != that.OutcomesLost {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1269,16 +1269,6 @@ func (m *CatalogStanding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x40
 	}
-	if m.TrustDisk {
-		i--
-		if m.TrustDisk {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x38
-	}
 	if m.LastIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastIndex))
 		i--
@@ -1753,6 +1743,18 @@ func (m *TableTombstone) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OutcomesLost {
+		i--
+		if m.OutcomesLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.WritesListed {
 		i--
@@ -2411,9 +2413,6 @@ func (m *CatalogStanding) SizeVT() (n int) {
 	if m.LastIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastIndex))
 	}
-	if m.TrustDisk {
-		n += 2
-	}
 	if m.NoRoom {
 		n += 2
 	}
@@ -2619,6 +2618,9 @@ func (m *TableTombstone) SizeVT() (n int) {
 	}
 	if m.WritesListed {
 		n += 2
+	}
+	if m.OutcomesLost {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3111,26 +3113,6 @@ func (m *CatalogStanding) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TrustDisk", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.TrustDisk = bool(v != 0)
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NoRoom", wireType)
@@ -4442,6 +4424,26 @@ func (m *TableTombstone) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WritesListed = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomesLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OutcomesLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -69,7 +69,7 @@ func (x AdminResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AdminResult_Status.Descriptor instead.
 func (AdminResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{24, 0}
+	return file_node_proto_rawDescGZIP(), []int{25, 0}
 }
 
 type Deposit_Part int32
@@ -118,7 +118,7 @@ func (x Deposit_Part) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Deposit_Part.Descriptor instead.
 func (Deposit_Part) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{32, 0}
+	return file_node_proto_rawDescGZIP(), []int{33, 0}
 }
 
 // An Identity names one run of one store.
@@ -1784,12 +1784,13 @@ func (x *NodeHealth) GetWaiting() string {
 // Every AdminOp may be repeated. Those marked "leader" go to the leader of the
 // partition that holds hash, and are answered once they have applied.
 type AdminOp struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Table      uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
-	Hash       uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
-	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`                  // if not zero, the partition must be at this generation
-	Caller     uint64                 `protobuf:"fixed64,41,opt,name=caller,proto3" json:"caller,omitempty"`                        // with split: the Fingerprint of the access key that asked, which the router may not know to be revoked
-	VouchedTo  uint64                 `protobuf:"fixed64,70,opt,name=vouched_to,json=vouchedTo,proto3" json:"vouched_to,omitempty"` // with collect: the run of the node to which control vouches that the partition has no other voters
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Table        uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
+	Hash         uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	Generation   uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`                          // if not zero, the partition must be at this generation
+	Caller       uint64                 `protobuf:"fixed64,41,opt,name=caller,proto3" json:"caller,omitempty"`                                // with split: the Fingerprint of the access key that asked, which the router may not know to be revoked
+	VouchedTo    uint64                 `protobuf:"fixed64,70,opt,name=vouched_to,json=vouchedTo,proto3" json:"vouched_to,omitempty"`         // with collect: the run of the node to which control vouches that the partition has no other voters
+	OutcomesLost bool                   `protobuf:"varint,51,opt,name=outcomes_lost,json=outcomesLost,proto3" json:"outcomes_lost,omitempty"` // with drop_table: it may have decided transactions that are unfinished in other tables
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*AdminOp_Create
@@ -1810,6 +1811,7 @@ type AdminOp struct {
 	//	*AdminOp_DescribeHeat
 	//	*AdminOp_Merge
 	//	*AdminOp_ReleaseCut
+	//	*AdminOp_Salvage
 	Kind          isAdminOp_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1878,6 +1880,13 @@ func (x *AdminOp) GetVouchedTo() uint64 {
 		return x.VouchedTo
 	}
 	return 0
+}
+
+func (x *AdminOp) GetOutcomesLost() bool {
+	if x != nil {
+		return x.OutcomesLost
+	}
+	return false
 }
 
 func (x *AdminOp) GetKind() isAdminOp_Kind {
@@ -2049,6 +2058,15 @@ func (x *AdminOp) GetReleaseCut() *Cut {
 	return nil
 }
 
+func (x *AdminOp) GetSalvage() *Salvage {
+	if x != nil {
+		if x, ok := x.Kind.(*AdminOp_Salvage); ok {
+			return x.Salvage
+		}
+	}
+	return nil
+}
+
 type isAdminOp_Kind interface {
 	isAdminOp_Kind()
 }
@@ -2125,6 +2143,10 @@ type AdminOp_ReleaseCut struct {
 	ReleaseCut *Cut `protobuf:"bytes,610,opt,name=release_cut,json=releaseCut,proto3,oneof"` // leader: no backup needs it
 }
 
+type AdminOp_Salvage struct {
+	Salvage *Salvage `protobuf:"bytes,52,opt,name=salvage,proto3,oneof"` // the node with a partition's last replica: answered once synced. The generation is the latest that control knows
+}
+
 func (*AdminOp_Create) isAdminOp_Kind() {}
 
 func (*AdminOp_Configure) isAdminOp_Kind() {}
@@ -2160,6 +2182,8 @@ func (*AdminOp_DescribeHeat) isAdminOp_Kind() {}
 func (*AdminOp_Merge) isAdminOp_Kind() {}
 
 func (*AdminOp_ReleaseCut) isAdminOp_Kind() {}
+
+func (*AdminOp_Salvage) isAdminOp_Kind() {}
 
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2302,6 +2326,92 @@ func (x *CreateReplica) GetDirectory() *Directory {
 	return nil
 }
 
+// A Salvage gives the last replica of a partition new fellow voters, by decree.
+type Salvage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Last  uint64                 `protobuf:"fixed64,1,opt,name=last,proto3" json:"last,omitempty"` // of the partition's hashes, which begin at the operation's
+	// All of these hashes have no other replica, so one that has missed a split may have any of them.
+	LostFirst     uint64      `protobuf:"fixed64,2,opt,name=lost_first,json=lostFirst,proto3" json:"lost_first,omitempty"`
+	LostLast      uint64      `protobuf:"fixed64,3,opt,name=lost_last,json=lostLast,proto3" json:"lost_last,omitempty"`
+	Generation    uint64      `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"` // of the new descriptor
+	Voters        []*Identity `protobuf:"bytes,5,rep,name=voters,proto3" json:"voters,omitempty"`          // the first is the survivor
+	DateMs        int64       `protobuf:"varint,6,opt,name=date_ms,json=dateMs,proto3" json:"date_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Salvage) Reset() {
+	*x = Salvage{}
+	mi := &file_node_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Salvage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Salvage) ProtoMessage() {}
+
+func (x *Salvage) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Salvage.ProtoReflect.Descriptor instead.
+func (*Salvage) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Salvage) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Salvage) GetLostFirst() uint64 {
+	if x != nil {
+		return x.LostFirst
+	}
+	return 0
+}
+
+func (x *Salvage) GetLostLast() uint64 {
+	if x != nil {
+		return x.LostLast
+	}
+	return 0
+}
+
+func (x *Salvage) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Salvage) GetVoters() []*Identity {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *Salvage) GetDateMs() int64 {
+	if x != nil {
+		return x.DateMs
+	}
+	return 0
+}
+
 type MergeOrder struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	RightGeneration uint64                 `protobuf:"varint,1,opt,name=right_generation,json=rightGeneration,proto3" json:"right_generation,omitempty"` // if not zero, the next partition must be at this generation
@@ -2312,7 +2422,7 @@ type MergeOrder struct {
 
 func (x *MergeOrder) Reset() {
 	*x = MergeOrder{}
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2324,7 +2434,7 @@ func (x *MergeOrder) String() string {
 func (*MergeOrder) ProtoMessage() {}
 
 func (x *MergeOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2337,7 +2447,7 @@ func (x *MergeOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeOrder.ProtoReflect.Descriptor instead.
 func (*MergeOrder) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{22}
+	return file_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MergeOrder) GetRightGeneration() uint64 {
@@ -2364,7 +2474,7 @@ type MoveReplica struct {
 
 func (x *MoveReplica) Reset() {
 	*x = MoveReplica{}
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2486,7 @@ func (x *MoveReplica) String() string {
 func (*MoveReplica) ProtoMessage() {}
 
 func (x *MoveReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2499,7 @@ func (x *MoveReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplica.ProtoReflect.Descriptor instead.
 func (*MoveReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{23}
+	return file_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MoveReplica) GetFromStore() uint64 {
@@ -2423,7 +2533,7 @@ type AdminResult struct {
 
 func (x *AdminResult) Reset() {
 	*x = AdminResult{}
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2435,7 +2545,7 @@ func (x *AdminResult) String() string {
 func (*AdminResult) ProtoMessage() {}
 
 func (x *AdminResult) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2448,7 +2558,7 @@ func (x *AdminResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResult.ProtoReflect.Descriptor instead.
 func (*AdminResult) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{24}
+	return file_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AdminResult) GetStatus() AdminResult_Status {
@@ -2535,7 +2645,7 @@ type RecentWrites struct {
 
 func (x *RecentWrites) Reset() {
 	*x = RecentWrites{}
-	mi := &file_node_proto_msgTypes[25]
+	mi := &file_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2547,7 +2657,7 @@ func (x *RecentWrites) String() string {
 func (*RecentWrites) ProtoMessage() {}
 
 func (x *RecentWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[25]
+	mi := &file_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2560,7 +2670,7 @@ func (x *RecentWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentWrites.ProtoReflect.Descriptor instead.
 func (*RecentWrites) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{25}
+	return file_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RecentWrites) GetFirst() uint64 {
@@ -2673,7 +2783,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_node_proto_msgTypes[26]
+	mi := &file_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2685,7 +2795,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[26]
+	mi := &file_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2698,7 +2808,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{26}
+	return file_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PartitionStatus) GetRoute() *Route {
@@ -2838,6 +2948,7 @@ type NodeReport struct {
 	Revocations       *Revocations           `protobuf:"bytes,330,opt,name=revocations,proto3" json:"revocations,omitempty"`                                                                                                                // in a full report: all that it has been told to keep
 	Deposits          *Deposits              `protobuf:"bytes,41,opt,name=deposits,proto3" json:"deposits,omitempty"`                                                                                                                       // likewise
 	Nodes             []string               `protobuf:"bytes,100,rep,name=nodes,proto3" json:"nodes,omitempty"`                                                                                                                            // in a full report: its NodeList, which may name nodes that an old catalog lacks
+	OrphanedLocks     []uint64               `protobuf:"fixed64,51,rep,packed,name=orphaned_locks,json=orphanedLocks,proto3" json:"orphaned_locks,omitempty"`                                                                               // some of the tables that have a lock whose outcome is lost
 	Stopping          bool                   `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	DiskFull          bool                   `protobuf:"varint,8,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	CrowdedBySetAside bool                   `protobuf:"varint,71,opt,name=crowded_by_set_aside,json=crowdedBySetAside,proto3" json:"crowded_by_set_aside,omitempty"` // it would delete the stores that it has set aside, if they aren't needed
@@ -2846,6 +2957,7 @@ type NodeReport struct {
 	WallMs            int64                  `protobuf:"varint,15,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`                                      // by the machine's own clock, uncorrected
 	SteadyMs          int64                  `protobuf:"varint,40,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`                                // the same, ignoring jumps: see clock.Steady
 	RememberedMs      int64                  `protobuf:"varint,45,opt,name=remembered_ms,json=rememberedMs,proto3" json:"remembered_ms,omitempty"`                    // see clock.Memory
+	BeforeRebootMs    int64                  `protobuf:"varint,80,opt,name=before_reboot_ms,json=beforeRebootMs,proto3" json:"before_reboot_ms,omitempty"`            // likewise
 	QueueingNs        int64                  `protobuf:"varint,12,opt,name=queueing_ns,json=queueingNs,proto3" json:"queueing_ns,omitempty"`                          // how long cold requests wait to be taken up; zero unless there are a great many
 	Version           string                 `protobuf:"bytes,90,opt,name=version,proto3" json:"version,omitempty"`
 	AsksIfReplicated  bool                   `protobuf:"varint,91,opt,name=asks_if_replicated,json=asksIfReplicated,proto3" json:"asks_if_replicated,omitempty"` // it is ready, and has not yet been told so in this run
@@ -2856,7 +2968,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_node_proto_msgTypes[27]
+	mi := &file_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2868,7 +2980,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[27]
+	mi := &file_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2881,7 +2993,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{27}
+	return file_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NodeReport) GetMembership() *Membership {
@@ -2982,6 +3094,13 @@ func (x *NodeReport) GetNodes() []string {
 	return nil
 }
 
+func (x *NodeReport) GetOrphanedLocks() []uint64 {
+	if x != nil {
+		return x.OrphanedLocks
+	}
+	return nil
+}
+
 func (x *NodeReport) GetStopping() bool {
 	if x != nil {
 		return x.Stopping
@@ -3038,6 +3157,13 @@ func (x *NodeReport) GetRememberedMs() int64 {
 	return 0
 }
 
+func (x *NodeReport) GetBeforeRebootMs() int64 {
+	if x != nil {
+		return x.BeforeRebootMs
+	}
+	return 0
+}
+
 func (x *NodeReport) GetQueueingNs() int64 {
 	if x != nil {
 		return x.QueueingNs
@@ -3086,7 +3212,7 @@ type NodeReportAck struct {
 
 func (x *NodeReportAck) Reset() {
 	*x = NodeReportAck{}
-	mi := &file_node_proto_msgTypes[28]
+	mi := &file_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3098,7 +3224,7 @@ func (x *NodeReportAck) String() string {
 func (*NodeReportAck) ProtoMessage() {}
 
 func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[28]
+	mi := &file_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3111,7 +3237,7 @@ func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReportAck.ProtoReflect.Descriptor instead.
 func (*NodeReportAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{28}
+	return file_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *NodeReportAck) GetLevel() uint32 {
@@ -3210,7 +3336,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_node_proto_msgTypes[29]
+	mi := &file_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3222,7 +3348,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[29]
+	mi := &file_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3235,7 +3361,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{29}
+	return file_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NodeList) GetAddresses() []string {
@@ -3270,7 +3396,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_node_proto_msgTypes[30]
+	mi := &file_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3282,7 +3408,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[30]
+	mi := &file_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3295,7 +3421,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{30}
+	return file_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Membership) GetCell() uint32 {
@@ -3322,7 +3448,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_node_proto_msgTypes[31]
+	mi := &file_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3334,7 +3460,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[31]
+	mi := &file_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3347,7 +3473,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{31}
+	return file_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Revocations) GetRevokedMs() map[uint64]int64 {
@@ -3369,7 +3495,7 @@ type Deposit struct {
 
 func (x *Deposit) Reset() {
 	*x = Deposit{}
-	mi := &file_node_proto_msgTypes[32]
+	mi := &file_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3381,7 +3507,7 @@ func (x *Deposit) String() string {
 func (*Deposit) ProtoMessage() {}
 
 func (x *Deposit) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[32]
+	mi := &file_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3394,7 +3520,7 @@ func (x *Deposit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deposit.ProtoReflect.Descriptor instead.
 func (*Deposit) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{32}
+	return file_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Deposit) GetPart() Deposit_Part {
@@ -3428,7 +3554,7 @@ type Deposits struct {
 
 func (x *Deposits) Reset() {
 	*x = Deposits{}
-	mi := &file_node_proto_msgTypes[33]
+	mi := &file_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3440,7 +3566,7 @@ func (x *Deposits) String() string {
 func (*Deposits) ProtoMessage() {}
 
 func (x *Deposits) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[33]
+	mi := &file_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3453,7 +3579,7 @@ func (x *Deposits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deposits.ProtoReflect.Descriptor instead.
 func (*Deposits) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{33}
+	return file_node_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Deposits) GetParts() []*Deposit {
@@ -3630,7 +3756,7 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"leaderless\x18\x03 \x01(\rR\n" +
 	"leaderless\x12\x18\n" +
-	"\awaiting\x18\x04 \x01(\tR\awaiting\"\xd4\b\n" +
+	"\awaiting\x18\x04 \x01(\tR\awaiting\"\xab\t\n" +
 	"\aAdminOp\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x1e\n" +
@@ -3639,7 +3765,8 @@ const file_node_proto_rawDesc = "" +
 	"generation\x12\x16\n" +
 	"\x06caller\x18) \x01(\x06R\x06caller\x12\x1d\n" +
 	"\n" +
-	"vouched_to\x18F \x01(\x06R\tvouchedTo\x124\n" +
+	"vouched_to\x18F \x01(\x06R\tvouchedTo\x12#\n" +
+	"\routcomes_lost\x183 \x01(\bR\foutcomesLost\x124\n" +
 	"\x06create\x18\x04 \x01(\v2\x1a.heatsink.v1.CreateReplicaH\x00R\x06create\x125\n" +
 	"\tconfigure\x18\x05 \x01(\v2\x15.heatsink.v1.SettingsH\x00R\tconfigure\x12*\n" +
 	"\x05split\x18\x06 \x01(\v2\x12.heatsink.v1.EmptyH\x00R\x05split\x12.\n" +
@@ -3661,7 +3788,8 @@ const file_node_proto_rawDesc = "" +
 	"\rdescribe_heat\x18\x1e \x01(\v2\x19.heatsink.v1.HeatQuestionH\x00R\fdescribeHeat\x12/\n" +
 	"\x05merge\x182 \x01(\v2\x17.heatsink.v1.MergeOrderH\x00R\x05merge\x124\n" +
 	"\vrelease_cut\x18\xe2\x04 \x01(\v2\x10.heatsink.v1.CutH\x00R\n" +
-	"releaseCutB\x06\n" +
+	"releaseCut\x120\n" +
+	"\asalvage\x184 \x01(\v2\x14.heatsink.v1.SalvageH\x00R\asalvageB\x06\n" +
 	"\x04kindJ\x04\b\x10\x10\x11\"\a\n" +
 	"\x05Empty\"-\n" +
 	"\x06Recall\x12#\n" +
@@ -3669,7 +3797,17 @@ const file_node_proto_rawDesc = "" +
 	"\rCreateReplica\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x124\n" +
-	"\tdirectory\x18\x03 \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\"O\n" +
+	"\tdirectory\x18\x03 \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\"\xc1\x01\n" +
+	"\aSalvage\x12\x12\n" +
+	"\x04last\x18\x01 \x01(\x06R\x04last\x12\x1d\n" +
+	"\n" +
+	"lost_first\x18\x02 \x01(\x06R\tlostFirst\x12\x1b\n" +
+	"\tlost_last\x18\x03 \x01(\x06R\blostLast\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x04R\n" +
+	"generation\x12-\n" +
+	"\x06voters\x18\x05 \x03(\v2\x15.heatsink.v1.IdentityR\x06voters\x12\x17\n" +
+	"\adate_ms\x18\x06 \x01(\x03R\x06dateMs\"O\n" +
 	"\n" +
 	"MergeOrder\x12)\n" +
 	"\x10right_generation\x18\x01 \x01(\x04R\x0frightGeneration\x12\x16\n" +
@@ -3731,7 +3869,8 @@ const file_node_proto_rawDesc = "" +
 	"\vcatching_up\x18d \x01(\bR\n" +
 	"catchingUp\x12\x18\n" +
 	"\adeleted\x18e \x01(\bR\adeleted\x12%\n" +
-	"\x04cuts\x18\xe2\x04 \x03(\v2\x10.heatsink.v1.CutR\x04cutsJ\x04\b\x16\x10\x19\"\xc8\t\n" +
+	"\x04cuts\x18\xe2\x04 \x03(\v2\x10.heatsink.v1.CutR\x04cutsJ\x04\b\x16\x10\x19\"\x99\n" +
+	"\n" +
 	"\n" +
 	"NodeReport\x128\n" +
 	"\n" +
@@ -3753,7 +3892,8 @@ const file_node_proto_rawDesc = "" +
 	"\flast_dropped\x18f \x03(\x06R\vlastDropped\x12;\n" +
 	"\vrevocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsR\vrevocations\x121\n" +
 	"\bdeposits\x18) \x01(\v2\x15.heatsink.v1.DepositsR\bdeposits\x12\x14\n" +
-	"\x05nodes\x18d \x03(\tR\x05nodes\x12\x1a\n" +
+	"\x05nodes\x18d \x03(\tR\x05nodes\x12%\n" +
+	"\x0eorphaned_locks\x183 \x03(\x06R\rorphanedLocks\x12\x1a\n" +
 	"\bstopping\x18\a \x01(\bR\bstopping\x12\x1b\n" +
 	"\tdisk_full\x18\b \x01(\bR\bdiskFull\x12/\n" +
 	"\x14crowded_by_set_aside\x18G \x01(\bR\x11crowdedBySetAside\x12\x17\n" +
@@ -3762,7 +3902,8 @@ const file_node_proto_rawDesc = "" +
 	" \x01(\bR\x04slow\x12\x17\n" +
 	"\awall_ms\x18\x0f \x01(\x03R\x06wallMs\x12\x1b\n" +
 	"\tsteady_ms\x18( \x01(\x03R\bsteadyMs\x12#\n" +
-	"\rremembered_ms\x18- \x01(\x03R\frememberedMs\x12\x1f\n" +
+	"\rremembered_ms\x18- \x01(\x03R\frememberedMs\x12(\n" +
+	"\x10before_reboot_ms\x18P \x01(\x03R\x0ebeforeRebootMs\x12\x1f\n" +
 	"\vqueueing_ns\x18\f \x01(\x03R\n" +
 	"queueingNs\x12\x18\n" +
 	"\aversion\x18Z \x01(\tR\aversion\x12,\n" +
@@ -3834,7 +3975,7 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_node_proto_goTypes = []any{
 	(AdminResult_Status)(0),  // 0: heatsink.v1.AdminResult.Status
 	(Deposit_Part)(0),        // 1: heatsink.v1.Deposit.Part
@@ -3860,39 +4001,40 @@ var file_node_proto_goTypes = []any{
 	(*Empty)(nil),            // 21: heatsink.v1.Empty
 	(*Recall)(nil),           // 22: heatsink.v1.Recall
 	(*CreateReplica)(nil),    // 23: heatsink.v1.CreateReplica
-	(*MergeOrder)(nil),       // 24: heatsink.v1.MergeOrder
-	(*MoveReplica)(nil),      // 25: heatsink.v1.MoveReplica
-	(*AdminResult)(nil),      // 26: heatsink.v1.AdminResult
-	(*RecentWrites)(nil),     // 27: heatsink.v1.RecentWrites
-	(*PartitionStatus)(nil),  // 28: heatsink.v1.PartitionStatus
-	(*NodeReport)(nil),       // 29: heatsink.v1.NodeReport
-	(*NodeReportAck)(nil),    // 30: heatsink.v1.NodeReportAck
-	(*NodeList)(nil),         // 31: heatsink.v1.NodeList
-	(*Membership)(nil),       // 32: heatsink.v1.Membership
-	(*Revocations)(nil),      // 33: heatsink.v1.Revocations
-	(*Deposit)(nil),          // 34: heatsink.v1.Deposit
-	(*Deposits)(nil),         // 35: heatsink.v1.Deposits
-	nil,                      // 36: heatsink.v1.NodeReport.DirectoriesEntry
-	nil,                      // 37: heatsink.v1.NodeReport.SettingsVersionsEntry
-	nil,                      // 38: heatsink.v1.Revocations.RevokedMsEntry
-	(*RaftMessage)(nil),      // 39: heatsink.v1.RaftMessage
-	(*AdmissionMessage)(nil), // 40: heatsink.v1.AdmissionMessage
-	(*LogPosition)(nil),      // 41: heatsink.v1.LogPosition
-	(*Descriptor)(nil),       // 42: heatsink.v1.Descriptor
-	(*Settlement)(nil),       // 43: heatsink.v1.Settlement
-	(*FeedBatch)(nil),        // 44: heatsink.v1.FeedBatch
-	(*FeedReceipt)(nil),      // 45: heatsink.v1.FeedReceipt
-	(*PartitionState)(nil),   // 46: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 47: heatsink.v1.Directory
-	(*Levels)(nil),           // 48: heatsink.v1.Levels
-	(*Settings)(nil),         // 49: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 50: heatsink.v1.HeatQuestion
-	(*Cut)(nil),              // 51: heatsink.v1.Cut
-	(*HeatReport)(nil),       // 52: heatsink.v1.HeatReport
-	(*DateRange)(nil),        // 53: heatsink.v1.DateRange
-	(*Route)(nil),            // 54: heatsink.v1.Route
-	(*IndexCount)(nil),       // 55: heatsink.v1.IndexCount
-	(*FeedStatus)(nil),       // 56: heatsink.v1.FeedStatus
+	(*Salvage)(nil),          // 24: heatsink.v1.Salvage
+	(*MergeOrder)(nil),       // 25: heatsink.v1.MergeOrder
+	(*MoveReplica)(nil),      // 26: heatsink.v1.MoveReplica
+	(*AdminResult)(nil),      // 27: heatsink.v1.AdminResult
+	(*RecentWrites)(nil),     // 28: heatsink.v1.RecentWrites
+	(*PartitionStatus)(nil),  // 29: heatsink.v1.PartitionStatus
+	(*NodeReport)(nil),       // 30: heatsink.v1.NodeReport
+	(*NodeReportAck)(nil),    // 31: heatsink.v1.NodeReportAck
+	(*NodeList)(nil),         // 32: heatsink.v1.NodeList
+	(*Membership)(nil),       // 33: heatsink.v1.Membership
+	(*Revocations)(nil),      // 34: heatsink.v1.Revocations
+	(*Deposit)(nil),          // 35: heatsink.v1.Deposit
+	(*Deposits)(nil),         // 36: heatsink.v1.Deposits
+	nil,                      // 37: heatsink.v1.NodeReport.DirectoriesEntry
+	nil,                      // 38: heatsink.v1.NodeReport.SettingsVersionsEntry
+	nil,                      // 39: heatsink.v1.Revocations.RevokedMsEntry
+	(*RaftMessage)(nil),      // 40: heatsink.v1.RaftMessage
+	(*AdmissionMessage)(nil), // 41: heatsink.v1.AdmissionMessage
+	(*LogPosition)(nil),      // 42: heatsink.v1.LogPosition
+	(*Descriptor)(nil),       // 43: heatsink.v1.Descriptor
+	(*Settlement)(nil),       // 44: heatsink.v1.Settlement
+	(*FeedBatch)(nil),        // 45: heatsink.v1.FeedBatch
+	(*FeedReceipt)(nil),      // 46: heatsink.v1.FeedReceipt
+	(*PartitionState)(nil),   // 47: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 48: heatsink.v1.Directory
+	(*Levels)(nil),           // 49: heatsink.v1.Levels
+	(*Settings)(nil),         // 50: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 51: heatsink.v1.HeatQuestion
+	(*Cut)(nil),              // 52: heatsink.v1.Cut
+	(*HeatReport)(nil),       // 53: heatsink.v1.HeatReport
+	(*DateRange)(nil),        // 54: heatsink.v1.DateRange
+	(*Route)(nil),            // 55: heatsink.v1.Route
+	(*IndexCount)(nil),       // 56: heatsink.v1.IndexCount
+	(*FeedStatus)(nil),       // 57: heatsink.v1.FeedStatus
 }
 var file_node_proto_depIdxs = []int32{
 	4,  // 0: heatsink.v1.Ping.effort:type_name -> heatsink.v1.Effort
@@ -3900,86 +4042,88 @@ var file_node_proto_depIdxs = []int32{
 	5,  // 2: heatsink.v1.PeerBatch.lineage:type_name -> heatsink.v1.Lineage
 	3,  // 3: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
 	7,  // 4: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
-	39, // 5: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
+	40, // 5: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
 	8,  // 6: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
 	9,  // 7: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
-	40, // 8: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	41, // 9: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
-	42, // 10: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
+	41, // 8: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
+	42, // 9: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
+	43, // 10: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
 	10, // 11: heatsink.v1.PeerMessage.seal_request:type_name -> heatsink.v1.SealRequest
 	11, // 12: heatsink.v1.PeerMessage.seal_offer:type_name -> heatsink.v1.SealOffer
-	43, // 13: heatsink.v1.PeerMessage.settlement:type_name -> heatsink.v1.Settlement
-	44, // 14: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
-	45, // 15: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
+	44, // 13: heatsink.v1.PeerMessage.settlement:type_name -> heatsink.v1.Settlement
+	45, // 14: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
+	46, // 15: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
 	15, // 16: heatsink.v1.PeerMessage.delegation:type_name -> heatsink.v1.Delegation
 	16, // 17: heatsink.v1.PeerMessage.delegation_result:type_name -> heatsink.v1.DelegationResult
-	41, // 18: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	42, // 19: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	42, // 20: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	41, // 21: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	42, // 18: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	43, // 19: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	43, // 20: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	42, // 21: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
 	2,  // 22: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	46, // 23: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	47, // 24: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	47, // 23: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	48, // 24: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
 	12, // 25: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
 	12, // 26: heatsink.v1.Delegation.header:type_name -> heatsink.v1.SnapshotHeader
 	20, // 27: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	48, // 28: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
-	26, // 29: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	49, // 28: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
+	27, // 29: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
 	19, // 30: heatsink.v1.AdminResponse.health:type_name -> heatsink.v1.NodeHealth
 	23, // 31: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	49, // 32: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	50, // 32: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
 	21, // 33: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	25, // 34: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	26, // 34: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
 	21, // 35: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
 	21, // 36: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	47, // 37: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	48, // 37: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
 	21, // 38: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	42, // 39: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	43, // 39: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
 	22, // 40: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
-	33, // 41: heatsink.v1.AdminOp.keep_revocations:type_name -> heatsink.v1.Revocations
-	35, // 42: heatsink.v1.AdminOp.keep_deposits:type_name -> heatsink.v1.Deposits
-	50, // 43: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	24, // 44: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	51, // 45: heatsink.v1.AdminOp.release_cut:type_name -> heatsink.v1.Cut
-	42, // 46: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	49, // 47: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	47, // 48: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	2,  // 49: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 50: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	28, // 51: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	52, // 52: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	27, // 53: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	49, // 54: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
-	47, // 55: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
-	53, // 56: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	53, // 57: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	54, // 58: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	55, // 59: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
-	56, // 60: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
-	51, // 61: heatsink.v1.PartitionStatus.cuts:type_name -> heatsink.v1.Cut
-	32, // 62: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
-	2,  // 63: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	48, // 64: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
-	28, // 65: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	28, // 66: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	36, // 67: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	42, // 68: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	37, // 69: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
-	33, // 70: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
-	35, // 71: heatsink.v1.NodeReport.deposits:type_name -> heatsink.v1.Deposits
-	20, // 72: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	31, // 73: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	32, // 74: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
-	38, // 75: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
-	1,  // 76: heatsink.v1.Deposit.part:type_name -> heatsink.v1.Deposit.Part
-	34, // 77: heatsink.v1.Deposits.parts:type_name -> heatsink.v1.Deposit
-	17, // 78: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	18, // 79: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	79, // [79:80] is the sub-list for method output_type
-	78, // [78:79] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	34, // 41: heatsink.v1.AdminOp.keep_revocations:type_name -> heatsink.v1.Revocations
+	36, // 42: heatsink.v1.AdminOp.keep_deposits:type_name -> heatsink.v1.Deposits
+	51, // 43: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	25, // 44: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	52, // 45: heatsink.v1.AdminOp.release_cut:type_name -> heatsink.v1.Cut
+	24, // 46: heatsink.v1.AdminOp.salvage:type_name -> heatsink.v1.Salvage
+	43, // 47: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	50, // 48: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	48, // 49: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	2,  // 50: heatsink.v1.Salvage.voters:type_name -> heatsink.v1.Identity
+	2,  // 51: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 52: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	29, // 53: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	53, // 54: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	28, // 55: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	50, // 56: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
+	48, // 57: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
+	54, // 58: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	54, // 59: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	55, // 60: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	56, // 61: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
+	57, // 62: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
+	52, // 63: heatsink.v1.PartitionStatus.cuts:type_name -> heatsink.v1.Cut
+	33, // 64: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
+	2,  // 65: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	49, // 66: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
+	29, // 67: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	29, // 68: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	37, // 69: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	43, // 70: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	38, // 71: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
+	34, // 72: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
+	36, // 73: heatsink.v1.NodeReport.deposits:type_name -> heatsink.v1.Deposits
+	20, // 74: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	32, // 75: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	33, // 76: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
+	39, // 77: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
+	1,  // 78: heatsink.v1.Deposit.part:type_name -> heatsink.v1.Deposit.Part
+	35, // 79: heatsink.v1.Deposits.parts:type_name -> heatsink.v1.Deposit
+	17, // 80: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	18, // 81: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	81, // [81:82] is the sub-list for method output_type
+	80, // [80:81] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -4033,6 +4177,7 @@ func file_node_proto_init() {
 		(*AdminOp_DescribeHeat)(nil),
 		(*AdminOp_Merge)(nil),
 		(*AdminOp_ReleaseCut)(nil),
+		(*AdminOp_Salvage)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -4040,7 +4185,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
