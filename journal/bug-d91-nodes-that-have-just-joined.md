@@ -12,7 +12,7 @@ It takes a catalog that lacks two nodes, and a table on both, before the others 
 The list of nodes is in [escrow](escrow.md), and no replica of a new table is made until the keepers have a list that names its nodes (level 4). The roll call ends only once the catalog has that list.
 `TestNoTableOfNodesThatHaveJustJoinedIsDeniedOrMadeAgain` tries `DescribeTable`, `CreateTable` and `UpdateTable` throughout the window. The seed is `TestAnEmptyCatalogDeniesNoTableOfNodesThatHaveJustJoined`. It costs a creation one more sync.
 
-Two other cures were only reasoned.
+That seed runs below level 4, and still failed. So there a catalog that finds that it has forgotten a node also takes the first cure below, which new clusters are thus spared. The second was only reasoned.
 
 | option | cost |
 |---|---|

@@ -92,7 +92,7 @@ func (e *Escrow) heardEnough(now time.Duration) bool {
 	case e.trusted && waited:
 		return true
 	case len(e.record.Keepers.Present) == 0: // a new cluster, or one below level.Escrow, in which all nodes are told of revocations
-		return e.roll.allButOne || waited && e.roll.half
+		return e.roll.allButOne && !e.roll.forgetful || waited && e.roll.half
 	default:
 		return len(unheard) == 0 && (waited || !short && e.nodes.warm(now))
 	}

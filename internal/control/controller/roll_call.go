@@ -20,6 +20,7 @@ type rollCall struct {
 	half      bool     // half are accounted for, and at least two
 	allButOne bool     // all but one are accounted for, and at least a partition's majority: a catalog that knows no node may just not have heard from one yet
 	over      bool     // it is sure, and every node has had time to report. Those that join from then on are not waited for
+	forgetful bool     // the catalog lacked a node that an earlier one had known, so it may lack others that no list names yet
 	absent    []string // as of the last count, while it isn't over
 
 	nodes *nodeSet
@@ -50,6 +51,7 @@ func (r *rollCall) answered(n *node) {
 // hearOfOthers takes the list of all nodes that an earlier control gave to this one.
 func (r *rollCall) hearOfOthers(now time.Duration, from *node, addresses []string) {
 	if !r.over && r.awaits(from) {
+		r.forgetful = r.forgetful || len(addresses) > 0 && from.record.AnsweredFounding == 0
 		for _, address := range addresses {
 			r.nodes.introduce(now, &wire.Identity{Address: address})
 		}
