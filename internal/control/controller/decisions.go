@@ -151,15 +151,22 @@ func (d *decisions) barUntil(now time.Duration, signedMs int64) {
 	}
 }
 
-// takeMissed takes a later catalog's decisions. A fast clock may have dated them after this controller began.
-func (d *decisions) takeMissed(now time.Duration, latest []*wire.Decision, othersSignedMs int64) {
-	for _, theirs := range latest {
+// takeMissed takes a later catalog's decisions, which a fast clock may have dated after this controller began. It reports whether any may be new.
+func (d *decisions) takeMissed(now time.Duration, later *wire.CallsDeposit) (news bool) {
+	news = len(later.Decisions) == escrowedDecisions || !later.Forgotten.EqualVT(d.forgotten)
+	for _, theirs := range later.Decisions {
 		if mine := d.byName[string(theirs.Name)]; mine == nil || mine.SignedMs < theirs.SignedMs {
 			d.remember(now, &wire.Origin{Id: theirs.Name, By: theirs.By}, theirs)
+			news = news || string(theirs.Name) != missedCalls
 		}
 	}
-	d.noteMissed(now)
-	d.barUntil(now, min(othersSignedMs, d.date()+latecopy.MaxSkewMs))
+	if news {
+		d.noteMissed(now)
+		d.barUntil(now, min(later.OthersSignedMs, d.date()+latecopy.MaxSkewMs))
+		d.forgotten.Signed = latecopy.JoinDates(d.forgotten.Signed, later.Forgotten.GetSigned())
+		d.out.put(forgottenKey, d.forgotten)
+	}
+	return news
 }
 
 // missedUntil returns the latest date at which a request may have been signed that the catalog has missed, or zero.

@@ -59,7 +59,7 @@ func (c escrowContents) gather(part wire.Deposit_Part, keepers *wire.Keepers) me
 	case wire.Deposit_KEYS:
 		return &wire.KeysDeposit{Keys: c.keys.record.Keys, FirstKey: c.firstKey.Fingerprint()}
 	default:
-		d := &wire.CallsDeposit{Decisions: c.decisions.latest, OthersSignedMs: c.decisions.othersSignedMs, Tables: c.pendingTables()}
+		d := &wire.CallsDeposit{Decisions: c.decisions.latest, OthersSignedMs: c.decisions.othersSignedMs, Forgotten: c.decisions.forgotten, Tables: c.pendingTables()}
 		d.Deleted = c.tables.buried[max(0, len(c.tables.buried)-escrowedDeletions):]
 		return d
 	}
@@ -116,8 +116,9 @@ func (c escrowContents) take(now time.Duration, o *opened, late bool) {
 		c.log.Warn("the catalog had missed changes to access keys, and has taken them from the nodes")
 		c.takeKeys(keys, late)
 	case o.part == wire.Deposit_CALLS && calls.UnmarshalVT(o.plain) == nil:
-		c.log.Warn("the catalog had missed calls, and has taken their outcomes from the nodes")
-		c.decisions.takeMissed(now, calls.Decisions, calls.OthersSignedMs)
+		if c.decisions.takeMissed(now, calls) {
+			c.log.Warn("the catalog had missed calls, and has taken their outcomes from the nodes")
+		}
 		if !late {
 			c.takeTables(now, calls)
 		}

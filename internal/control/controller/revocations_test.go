@@ -54,7 +54,7 @@ func TestNeitherAnOldCatalogNorAnEmptyOneBringsARevokedKeyBack(t *testing.T) {
 		if !empty && w.Escrow.CheckCaughtUp() == nil {
 			t.Error("a new router would be given the old keys")
 		}
-		w.run(2 * time.Second)
+		w.run(silence + time.Second)
 		w.wantRoutersToGet()
 		if !w.hosts[0].revoked.Has(administrator("stolen")) {
 			t.Error("the node that was down has not been told")

@@ -332,6 +332,7 @@ type CallsDeposit struct {
 	OthersSignedMs int64                  `protobuf:"varint,2,opt,name=others_signed_ms,json=othersSignedMs,proto3" json:"others_signed_ms,omitempty"` // the latest date among the rest
 	Tables         []*PendingTable        `protobuf:"bytes,3,rep,name=tables,proto3" json:"tables,omitempty"`
 	Deleted        []*TableTombstone      `protobuf:"bytes,4,rep,name=deleted,proto3" json:"deleted,omitempty"` // the latest
+	Forgotten      *ForgottenDates        `protobuf:"bytes,5,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -390,6 +391,13 @@ func (x *CallsDeposit) GetTables() []*PendingTable {
 func (x *CallsDeposit) GetDeleted() []*TableTombstone {
 	if x != nil {
 		return x.Deleted
+	}
+	return nil
+}
+
+func (x *CallsDeposit) GetForgotten() *ForgottenDates {
+	if x != nil {
+		return x.Forgotten
 	}
 	return nil
 }
@@ -481,12 +489,13 @@ const file_escrow_proto_rawDesc = "" +
 	"\x04lost\x18\x03 \x03(\x06R\x04lost\"V\n" +
 	"\vKeysDeposit\x12*\n" +
 	"\x04keys\x18\x01 \x03(\v2\x16.heatsink.v1.AccessKeyR\x04keys\x12\x1b\n" +
-	"\tfirst_key\x18\x02 \x01(\x06R\bfirstKey\"\xd7\x01\n" +
+	"\tfirst_key\x18\x02 \x01(\x06R\bfirstKey\"\x92\x02\n" +
 	"\fCallsDeposit\x123\n" +
 	"\tdecisions\x18\x01 \x03(\v2\x15.heatsink.v1.DecisionR\tdecisions\x12(\n" +
 	"\x10others_signed_ms\x18\x02 \x01(\x03R\x0eothersSignedMs\x121\n" +
 	"\x06tables\x18\x03 \x03(\v2\x19.heatsink.v1.PendingTableR\x06tables\x125\n" +
-	"\adeleted\x18\x04 \x03(\v2\x1b.heatsink.v1.TableTombstoneR\adeleted\"\xb0\x01\n" +
+	"\adeleted\x18\x04 \x03(\v2\x1b.heatsink.v1.TableTombstoneR\adeleted\x129\n" +
+	"\tforgotten\x18\x05 \x01(\v2\x1b.heatsink.v1.ForgottenDatesR\tforgotten\"\xb0\x01\n" +
 	"\fPendingTable\x121\n" +
 	"\bsettings\x18\x01 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x124\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\x127\n" +
@@ -520,9 +529,10 @@ var file_escrow_proto_goTypes = []any{
 	(*AccessKey)(nil),      // 9: heatsink.v1.AccessKey
 	(*Decision)(nil),       // 10: heatsink.v1.Decision
 	(*TableTombstone)(nil), // 11: heatsink.v1.TableTombstone
-	(*Settings)(nil),       // 12: heatsink.v1.Settings
-	(*Directory)(nil),      // 13: heatsink.v1.Directory
-	(*Descriptor)(nil),     // 14: heatsink.v1.Descriptor
+	(*ForgottenDates)(nil), // 12: heatsink.v1.ForgottenDates
+	(*Settings)(nil),       // 13: heatsink.v1.Settings
+	(*Directory)(nil),      // 14: heatsink.v1.Directory
+	(*Descriptor)(nil),     // 15: heatsink.v1.Descriptor
 }
 var file_escrow_proto_depIdxs = []int32{
 	1,  // 0: heatsink.v1.EscrowRecord.parts:type_name -> heatsink.v1.EscrowPart
@@ -535,14 +545,15 @@ var file_escrow_proto_depIdxs = []int32{
 	10, // 7: heatsink.v1.CallsDeposit.decisions:type_name -> heatsink.v1.Decision
 	6,  // 8: heatsink.v1.CallsDeposit.tables:type_name -> heatsink.v1.PendingTable
 	11, // 9: heatsink.v1.CallsDeposit.deleted:type_name -> heatsink.v1.TableTombstone
-	12, // 10: heatsink.v1.PendingTable.settings:type_name -> heatsink.v1.Settings
-	13, // 11: heatsink.v1.PendingTable.directory:type_name -> heatsink.v1.Directory
-	14, // 12: heatsink.v1.PendingTable.partitions:type_name -> heatsink.v1.Descriptor
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	12, // 10: heatsink.v1.CallsDeposit.forgotten:type_name -> heatsink.v1.ForgottenDates
+	13, // 11: heatsink.v1.PendingTable.settings:type_name -> heatsink.v1.Settings
+	14, // 12: heatsink.v1.PendingTable.directory:type_name -> heatsink.v1.Directory
+	15, // 13: heatsink.v1.PendingTable.partitions:type_name -> heatsink.v1.Descriptor
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_escrow_proto_init() }

@@ -159,6 +159,7 @@ func (m *CallsDeposit) CloneVT() *CallsDeposit {
 	}
 	r := new(CallsDeposit)
 	r.OthersSignedMs = m.OthersSignedMs
+	r.Forgotten = m.Forgotten.CloneVT()
 	if rhs := m.Decisions; rhs != nil {
 		tmpContainer := make([]*Decision, len(rhs))
 		for k, v := range rhs {
@@ -476,6 +477,9 @@ func (this *CallsDeposit) EqualVT(that *CallsDeposit) bool {
 				return false
 			}
 		}
+	}
+	if !this.Forgotten.EqualVT(that.Forgotten) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -848,6 +852,16 @@ func (m *CallsDeposit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Forgotten != nil {
+		size, err := m.Forgotten.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if len(m.Deleted) > 0 {
 		for iNdEx := len(m.Deleted) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Deleted[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1096,6 +1110,10 @@ func (m *CallsDeposit) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Forgotten != nil {
+		l = m.Forgotten.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1960,6 +1978,42 @@ func (m *CallsDeposit) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Deleted = append(m.Deleted, &TableTombstone{})
 			if err := m.Deleted[len(m.Deleted)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forgotten", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Forgotten == nil {
+				m.Forgotten = &ForgottenDates{}
+			}
+			if err := m.Forgotten.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
