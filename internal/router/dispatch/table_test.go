@@ -497,7 +497,7 @@ func TestSplitFindsTheLeader(t *testing.T) {
 func TestASplitThatIsHeldUpUndoesNoMerge(t *testing.T) {
 	inWorld(t, func(w *world) {
 		overtaken, asked := errors.New("overtaken"), false
-		err := w.Split(w.t.Context(), 100, func() error {
+		err := w.Split(w.t.Context(), 100, 0, func() error {
 			if asked {
 				return overtaken
 			}
