@@ -12,6 +12,11 @@ import (
 // AssessDisk needs no elected process. One that is elected also names the nodes.
 func (s *service) AssessDisk(ctx context.Context, _ *wire.Empty) (*wire.DiskTrusted, error) {
 	answer := &wire.DiskTrusted{CatalogAtRisk: !s.member.Serving(), Old: s.member.Old(), Others: slices.Clone(s.cfg.Control)}
+	if l := s.leader.Load(); l != nil {
+		l.with(func(st *controller.Controller, _ time.Duration) {
+			answer.CatalogAtRisk = st.Escrow.CheckCaughtUp() != nil
+		})
+	}
 	cluster, err := s.DescribeCluster(ctx, nil)
 	answer.Elected, answer.AskAgain = err == nil, err != nil
 	for _, n := range cluster.GetNodes() { // just after an election, those that are up have yet to say so
@@ -26,6 +31,9 @@ func (s *service) AssessDisk(ctx context.Context, _ *wire.Empty) (*wire.DiskTrus
 // TrustDisk takes an operator's word for this process's disk.
 func (s *service) TrustDisk(ctx context.Context, trust *wire.Trust) (*wire.DiskTrusted, error) {
 	waiting := s.member.Trust(trust.EvenIfOld)
+	if l := s.leader.Load(); l != nil {
+		l.with(func(st *controller.Controller, _ time.Duration) { st.Escrow.Trust() })
+	}
 	answer, err := s.AssessDisk(ctx, nil)
 	if err != nil {
 		return nil, err

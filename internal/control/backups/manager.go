@@ -114,6 +114,9 @@ func (m *Manager) Run(ctx context.Context) {
 	}
 }
 
+// Wake has Run look at the jobs again. One can begin with no call, as an old catalog catches up.
+func (m *Manager) Wake() { wait.Wake(m.wake) }
+
 func (m *Manager) forgetEnded() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
