@@ -106,8 +106,8 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer func() { _ = elected.Close() }() // likewise
 
-	s := &service{cfg: cfg, secrets: keys, member: member, backups: store, level: client.KeepLevel(keys.Folder(cfg.Dir))}
-	relay.service, relay.peers = s, elected
+	s := &service{cfg: cfg, secrets: keys, member: member, peers: elected, backups: store, level: client.KeepLevel(keys.Folder(cfg.Dir))}
+	relay.service = s
 	wire.RegisterControlServer(server, s)
 	wire.RegisterRelayServer(server, relay)
 	wire.RegisterOperatorServer(server, s)

@@ -109,7 +109,7 @@ func (g clusterGauges) Collect(out chan<- prometheus.Metric) {
 		overdue = 1
 	}
 	emit(overdueGauge, overdue)
-	states := map[string]uint32{"up": 0, "down": 0, "draining": 0, "slow": 0, "disk_full": 0}
+	states := map[string]uint32{"up": 0, "down": 0, "draining": 0, "slow": 0, "cut_links": 0, "disk_full": 0}
 	for _, n := range c.Nodes {
 		states[nodeState(n)]++
 	}
@@ -138,6 +138,8 @@ func nodeState(n *wire.NodeStatus) string {
 		return "disk_full"
 	case n.Draining:
 		return "draining"
+	case len(n.CutFrom) > 0:
+		return "cut_links"
 	case n.Slow:
 		return "slow"
 	}

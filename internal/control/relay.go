@@ -13,22 +13,23 @@ import (
 	"google.golang.org/grpc/status"
 
 	"heatsink/internal/control/client"
+	"heatsink/internal/rpc/link"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
+	"heatsink/internal/sys/secrets"
 	"heatsink/internal/sys/wait"
 )
 
 // electedCheckEvery is how soon a relayed call is given up once another process has been elected.
 const electedCheckEvery = 50 * time.Millisecond
 
-// A relay serves a router that reaches this process and not the elected one. The elected
-// process hands over only if most routers miss it, and a few would otherwise stay cut off.
+// A relay serves a router or a node that reaches this process and not the elected one, whose calls to that node it also
+// makes. The elected process hands over only if most of them miss it, and a few would otherwise stay cut off.
 //
-// Reports are not relayed. Who gets them is the evidence for a handover, and they are how
-// a router finds that its link is mended. So control shows such a router as down.
+// A router's reports are not relayed, since they are how it finds that its link is mended. So control shows such a router as down.
 type relay struct {
 	wire.UnimplementedRelayServer
 	service *service
-	peers   *client.Client
 }
 
 type encodable interface {
@@ -36,15 +37,20 @@ type encodable interface {
 	UnmarshalVT([]byte) error
 }
 
-func relayable(method string) bool {
-	return strings.HasPrefix(method, "/"+wire.Control_ServiceDesc.ServiceName+"/") &&
-		method != wire.Control_Report_FullMethodName && method != wire.Control_ReportMember_FullMethodName
+func (r *relay) relayable(method string) bool {
+	if method == wire.Control_Report_FullMethodName {
+		return r.service.level.Allows(level.Detours)
+	}
+	return strings.HasPrefix(method, "/"+wire.Control_ServiceDesc.ServiceName+"/") && method != wire.Control_ReportMember_FullMethodName
 }
 
 // intercept sees each call after the caller's right to it has been checked.
 func (r *relay) intercept(ctx context.Context, request any, call *grpc.UnaryServerInfo, serve grpc.UnaryHandler) (any, error) {
+	if report, ok := request.(*wire.NodeReport); ok { // here, so that one which was relayed counts only where it first came
+		r.service.member.Nodes.Heard(report.GetNode().GetAddress())
+	}
 	silent := metadata.ValueFromIncomingContext(ctx, client.SilentHeader)
-	if len(silent) == 0 || !relayable(call.FullMethod) {
+	if len(silent) == 0 || !r.relayable(call.FullMethod) {
 		return serve(ctx, request)
 	}
 	elected := r.service.member.Elected()
@@ -66,9 +72,14 @@ func (r *relay) send(ctx context.Context, elected, method string, request encoda
 
 	var trailer metadata.MD
 	encoded, _ := request.MarshalVT() // generated code, which can't fail
-	answer, err := wire.NewRelayClient(r.peers.Conn(elected)).Relay(relayed, &wire.RelayedCall{Method: method, Request: encoded}, grpc.Trailer(&trailer))
+	call := &wire.RelayedCall{Method: method, Request: encoded}
+	if r.service.level.Allows(level.Detours) {
+		call.Via = r.service.cfg.Advertise
+	}
+	answer, err := wire.NewRelayClient(r.service.peers.Conn(elected)).Relay(relayed, call, grpc.Trailer(&trailer))
 	switch {
 	case err == nil:
+		hint(ctx, elected)
 		response := new(wire.Empty) // which keeps the fields that it doesn't know, and so can carry any message
 		return response, response.UnmarshalVT(answer.Response)
 	case slices.Contains(trailer.Get(client.ElectedTrailer), client.Self):
@@ -82,6 +93,12 @@ func (r *relay) send(ctx context.Context, elected, method string, request encoda
 
 // Relay serves a call that another process has been sent.
 func (r *relay) Relay(ctx context.Context, call *wire.RelayedCall) (*wire.RelayedAnswer, error) {
+	if call.Node != "" {
+		return r.callNode(ctx, call)
+	}
+	if slices.Contains(r.service.cfg.Control, call.Via) {
+		ctx = context.WithValue(ctx, viaKey{}, call.Via)
+	}
 	methods := wire.Control_ServiceDesc.Methods
 	i := slices.IndexFunc(methods, func(m grpc.MethodDesc) bool { return m.MethodName == call.Method })
 	if i < 0 {
@@ -93,5 +110,31 @@ func (r *relay) Relay(ctx context.Context, call *wire.RelayedCall) (*wire.Relaye
 		return nil, err
 	}
 	encoded, err := response.(encodable).MarshalVT()
+	return &wire.RelayedAnswer{Response: encoded}, err
+}
+
+type viaKey struct{}
+
+// relayedBy returns the process that passed a call on, or "".
+func relayedBy(ctx context.Context) string {
+	via, _ := ctx.Value(viaKey{}).(string)
+	return via
+}
+
+// callNode dials for each call. They are rare, and this process hears of no restart that would outdate a connection.
+func (r *relay) callNode(ctx context.Context, call *wire.RelayedCall) (*wire.RelayedAnswer, error) {
+	request, response := new(wire.Empty), new(wire.Empty)
+	if err := request.UnmarshalVT(call.Request); err != nil {
+		return nil, err
+	}
+	conn, err := link.Dial(call.Node, link.To(call.Node, r.service.secrets.TLS(secrets.Node)))
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = conn.Close() }() // it fails only if it was closed already
+	if err := conn.Invoke(ctx, call.Method, request, response); err != nil {
+		return nil, err
+	}
+	encoded, err := response.MarshalVT()
 	return &wire.RelayedAnswer{Response: encoded}, err
 }

@@ -48,11 +48,14 @@ type sender struct {
 	ctx    context.Context
 	tls    *tls.Config
 	level  *level.Gate
+	peers  *client.Client
+	others []string // the addresses of the other control processes
 	answer func([]controller.Command, []*wire.AdminResult)
 
 	mu        sync.Mutex
 	conns     map[string]*grpc.ClientConn
 	boots     map[string]uint64 // by address, as last reported
+	ways      map[string]*way   // by address (ways.go)
 	lanes     map[laneID]*lane
 	piggyback map[string]map[uint64]*wire.AdminOp // by address and table: the newest directory
 	running   sync.WaitGroup
@@ -61,7 +64,7 @@ type sender struct {
 func newSender(ctx context.Context, config *tls.Config, answer func([]controller.Command, []*wire.AdminResult)) *sender {
 	return &sender{
 		ctx: ctx, tls: config, answer: answer,
-		conns: map[string]*grpc.ClientConn{}, boots: map[string]uint64{},
+		conns: map[string]*grpc.ClientConn{}, boots: map[string]uint64{}, ways: map[string]*way{},
 		lanes: map[laneID]*lane{}, piggyback: map[string]map[uint64]*wire.AdminOp{},
 	}
 }
@@ -129,23 +132,25 @@ func (s *sender) take(id laneID, l *lane) (batch []controller.Command) {
 }
 
 func (s *sender) call(address string, batch []controller.Command) []*wire.AdminResult {
-	conn, err := s.conn(address)
-	if err != nil {
-		return nil
-	}
-	request := &wire.AdminRequest{Levels: client.LevelsAt(s.level.Level())}
+	var ops []*wire.AdminOp
 	for _, command := range batch {
-		request.Ops = append(request.Ops, command.Op)
+		ops = append(ops, command.Op)
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
-	defer cancel()
-	response, _ := wire.NewNodeClient(conn).Admin(ctx, request) // every failure means the same: no results
+	response, err := s.admin(s.via(address), address, ops) // to the controller, every failure means the same: no results
+	if unanswered(err) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.doubt(address)
+	}
 	return response.GetResults()
 }
 
 func (s *sender) conn(address string) (conn *grpc.ClientConn, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if err := s.ctx.Err(); err != nil { // a search may outlast close
+		return nil, err
+	}
 	if conn = s.conns[address]; conn == nil {
 		if conn, err = link.Dial(address, link.To(address, s.tls)); err == nil {
 			s.conns[address] = conn
@@ -161,14 +166,22 @@ func (s *sender) heard(node *wire.Identity) {
 	defer s.mu.Unlock()
 	last, known := s.boots[node.Address]
 	s.boots[node.Address] = node.Boot
-	if conn := s.conns[node.Address]; conn != nil && known && last != node.Boot {
-		delete(s.conns, node.Address)
+	if known && last != node.Boot {
+		delete(s.ways, node.Address)
+		s.hangUp(node.Address)
+	}
+}
+
+// hangUp needs the lock.
+func (s *sender) hangUp(address string) {
+	if conn := s.conns[address]; conn != nil {
+		delete(s.conns, address)
 		go func() { _ = conn.Close() }() // which can wait for its peer
 	}
 }
 
 func (s *sender) backupAgent(address string) (wire.BackupAgentClient, error) {
-	conn, err := s.conn(address)
+	conn, err := s.connVia(s.via(address), address)
 	return wire.NewBackupAgentClient(conn), err
 }
 

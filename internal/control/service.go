@@ -55,6 +55,7 @@ type service struct {
 	cfg     Config
 	secrets *secrets.Secrets
 	member  *catalog.Member
+	peers   *client.Client
 	metrics *metrics
 	level   *client.LevelKeeper
 	backups *backups.Store // nil without --backups
@@ -79,7 +80,8 @@ func (s *service) serveTerm(ctx context.Context, term *catalog.Term) {
 		surveys: make(chan struct{}, maxSurveys),
 	}
 	l.sender = newSender(ctx, s.secrets.TLS(secrets.Node), l.answer)
-	l.sender.level = s.level.Gate
+	l.sender.level, l.sender.peers = s.level.Gate, s.peers
+	l.sender.others = slices.DeleteFunc(slices.Clone(s.cfg.Control), func(address string) bool { return address == s.cfg.Advertise })
 	l.backups = backups.NewManager(s.backups, l.decide, l.sender.backupAgent)
 	l.sets = backups.NewSets(l.backups, s.cfg.Schedule, s.time.date)
 	var managing sync.WaitGroup
@@ -172,7 +174,6 @@ func (s *service) changeCluster(ctx context.Context, change func(*controller.Con
 
 // Report doesn't wait for a commit: if what it brings is lost, the next controller asks again.
 func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.NodeReportAck, error) {
-	s.member.Nodes.Heard(report.GetNode().GetAddress())
 	l, err := s.elected(ctx)
 	if err != nil {
 		return nil, err
@@ -184,9 +185,18 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 		return &wire.NodeReportAck{Level: uint32(s.level.Level())}, nil
 	}
 	l.sender.heard(report.Node)
-	ack, voters := &wire.NodeReportAck{Ops: l.sender.collect(report.Node.Address)}, 0
+	ack, voters := new(wire.NodeReportAck), 0
+	heard := l.sender.hearWay(report.Node.Address, relayedBy(ctx))
+	switch heard {
+	case heardInVain:
+		hint(ctx, client.Self)
+		return nil, status.Errorf(codes.FailedPrecondition, "control can't call this node at %s: check the firewall, and --advertise", report.Node.Address)
+	case heardOnce:
+		ack.Ops = l.sender.collect(report.Node.Address)
+	}
 	l.with(func(st *controller.Controller, now time.Duration) {
-		ack.WantFull, ack.LostStores = st.Report(now, report), l.lost
+		ack.WantFull, ack.LostStores = st.Report(now, report) || heard == heardTwice, l.lost
+		st.TellOfLinks(report.Node.Address, ack)
 		ack.Replicated = st.Replicated(now, report.Node.Address)
 		ack.RefillsToBegin = st.RefillsToBegin(now, report.Node.Address)
 		ack.SetAsideUnneeded = report.CrowdedBySetAside && st.SpareStores().EarlierStoresUnneeded(now, report.Node)

@@ -117,6 +117,9 @@ func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAc
 	if full {
 		report.Nodes, report.Revocations = n.allNodes.latest.Load().GetAddresses(), n.revoked.saved.Load()
 	}
+	if alive, dead := n.mesh.census(); n.level.Allows(level.Detours) {
+		report.PeersUp, report.PeersDown = uint32(len(alive)), dead
+	}
 	report.CrowdedBySetAside = n.disk.CrowdedBySetAside()
 	for _, w := range n.workers {
 		if _, err := ask(n.life, w, func(now time.Duration) any { w.shard.Report(now, report); return nil }); err != nil {
@@ -149,6 +152,8 @@ func (n *node) acknowledged(ack *wire.NodeReportAck, afterFailure bool) {
 	if !n.level.Hear(ack.Level) {
 		return
 	}
+	n.mesh.controlAnswered(ack.KeepWatching)
+	n.cutOff.Store(ack.CutOff)
 	n.refillsToBegin.Store(ack.RefillsToBegin)
 	if ack.Nodes != nil {
 		n.allNodes.set(ack.Nodes)

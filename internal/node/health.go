@@ -146,6 +146,9 @@ func (n *node) ready() error {
 	case n.stalled.Load():
 		return errors.New("the disk has stalled")
 	}
+	if alive, _ := n.mesh.census(); n.cutOff.Load() && len(alive) == 0 { // control's word may be its last
+		return errors.New("it reaches none of the other nodes, though they are up: check the network")
+	}
 	ctx, cancel := context.WithTimeout(n.life, statsTimeout)
 	defer cancel()
 	switch s := n.stats(ctx); {

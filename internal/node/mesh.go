@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"heatsink/internal/rpc/outbox"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/evloop"
+	"heatsink/internal/sys/level"
 )
 
 // idleLimit is how long an unused connection is kept to a node that is no peer, such as a lender.
@@ -38,6 +40,8 @@ type mesh struct {
 	messages map[string]*line[*wire.PeerMessage]
 	inbound  map[string]*inbound
 	alive    map[string]uint64 // the boots last logged
+
+	forControl []string // the addresses that are watched because control asked
 }
 
 func newMesh(n *node) *mesh {
@@ -60,6 +64,7 @@ func (m *mesh) run() {
 		case <-timer.C:
 		}
 		var slow bool
+		var closer []string
 		worked := m.effort.total()
 		wasStuck := m.node.stuck.Load()
 		m.track(func(now time.Duration) {
@@ -72,7 +77,7 @@ func (m *mesh) run() {
 			}
 			timer.Reset(m.tracker.Tick(now) - now)
 			m.late.Store(int64(m.tracker.Lateness()))
-			slow = m.tracker.Slow()
+			slow, closer = m.tracker.Slow(), m.tracker.CloserToControl(now)
 			m.effort.spin(m.tracker.Spinners(now))
 			if now >= sweepAt {
 				sweepAt = now + idleLimit
@@ -85,6 +90,12 @@ func (m *mesh) run() {
 		if slow != m.node.currentConditions().Slow {
 			slog.Warn("the node's fitness to lead has changed", "much_slower_than_its_peers", slow)
 			m.node.changeConditions(func(c *shard.Conditions) { c.Slow = slow })
+		}
+		if was := m.node.currentConditions().CloserToControl; !slices.Equal(closer, was) {
+			if was == nil {
+				slog.Warn("control answers this node's peers, and not this node; handing over to them")
+			}
+			m.node.changeConditions(func(c *shard.Conditions) { c.CloserToControl = closer })
 		}
 	}
 }
@@ -149,6 +160,21 @@ func (m *mesh) census() (alive, dead []string) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	return m.tracker.Watched()
+}
+
+// controlAnswered takes the acknowledgement of a report.
+func (m *mesh) controlAnswered(keepWatching []string) {
+	fit := m.node.currentConditions().FitToLead() && m.node.level.Allows(level.Detours)
+	m.track(func(now time.Duration) {
+		m.tracker.ControlAnswered(now, fit)
+		for _, address := range keepWatching {
+			m.tracker.Watch(now, address, true)
+		}
+		for _, address := range m.forControl {
+			m.tracker.Watch(now, address, false)
+		}
+		m.forControl = keepWatching
+	})
 }
 
 func (m *mesh) Changed(p replica.Peer) {

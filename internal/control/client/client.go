@@ -29,7 +29,7 @@ const (
 	// CallHeader carries a random number that every try of one call repeats, so that
 	// control can tell a second try from a second call.
 	CallHeader = "heatsink-call"
-	// ElectedTrailer comes with a refusal, and names the process to ask instead, or is Self.
+	// ElectedTrailer comes with a refusal, and names the process to ask instead, or is Self. It comes with a relayed answer too.
 	ElectedTrailer = "heatsink-elected"
 	// AwaitedTrailer comes with the refusal of a process that can't join the catalog, and says why.
 	AwaitedTrailer = "heatsink-awaited-bin"
@@ -145,7 +145,7 @@ func (f *failover) Invoke(ctx context.Context, method string, request, reply any
 				continue
 			}
 			if status.Code(a.err) != codes.Unavailable {
-				f.favourite.Store(int32(a.from))
+				f.favour(method, a)
 				proto.Merge(reply.(proto.Message), a.reply)
 				return a.err
 			}
@@ -160,6 +160,14 @@ func (f *failover) Invoke(ctx context.Context, method string, request, reply any
 			timer.Reset(pause(refusals - len(f.conns)))
 		}
 	}
+}
+
+// favour notes whom to try first. After a node's report that was relayed it is still the elected process, or a mended link would go unnoticed.
+func (f *failover) favour(method string, a answer) {
+	if i := slices.Index(f.addresses, a.elected); i >= 0 && method == wire.Control_Report_FullMethodName {
+		a.from = i
+	}
+	f.favourite.Store(int32(a.from))
 }
 
 func (f *failover) try(ctx context.Context, i int, method string, request any, reply proto.Message, answers chan<- answer) {

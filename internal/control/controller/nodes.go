@@ -42,6 +42,9 @@ type node struct {
 	version     string
 	levels      *wire.Levels // nil until it has reported
 	condition   placement.Condition
+	// The peers that it can't reach though they are up, each with since when.
+	missing      map[string]time.Duration
+	reachesPeers bool
 	// Every report of this run since then has asked whether its partitions are healthy.
 	asksIfReplicated bool
 	askingSince      time.Duration
@@ -150,7 +153,7 @@ func (ns *nodeSet) assess(now time.Duration, n *node) {
 		n.condition = placement.Draining
 	case n.diskFull && now-n.fullSince >= ns.grace:
 		n.condition = placement.Full
-	case n.stopping || n.diskFull || n.unreachable || !n.synced:
+	case n.stopping || n.diskFull || n.unreachable || !n.synced || ns.cutOff(n):
 		n.condition = placement.Closed
 	default:
 		n.condition = placement.Up
@@ -210,6 +213,7 @@ func (ns *nodeSet) heard(now time.Duration, report *wire.NodeReport) *node {
 	if report.Full {
 		n.synced, n.syncedAt, n.behind = true, now, false
 	}
+	ns.hearOfPeers(now, n, report)
 	ns.assess(now, n)
 	ns.placement.SetCongestion(address, time.Duration(report.QueueingNs), time.Duration(report.PaceNs), report.Slow)
 	return n
@@ -315,7 +319,8 @@ func (ns *nodeSet) describe(now time.Duration, n *node) *wire.NodeStatus {
 	u := ns.placement.Usage(n.identity().Address)
 	return &wire.NodeStatus{
 		Node: n.identity(), Zone: n.record.Zone, Up: n.up(now) && n.synced, Draining: n.record.Draining, Lost: ns.isLost(n),
-		DiskFull: n.diskFull, Slow: n.slow, Replicas: uint32(u.Replicas), Leaders: uint32(u.Leaders), Peers: uint32(u.Peers),
+		DiskFull: n.diskFull, Slow: n.slow, CutFrom: ns.placement.CutFrom(n.identity().Address),
+		Replicas: uint32(u.Replicas), Leaders: uint32(u.Leaders), Peers: uint32(u.Peers),
 		Bytes: u.Bytes, Load: float32(u.Load), SilentMs: uint64((now - n.heard).Milliseconds()), Version: n.version, Cell: n.record.Membership.GetCell(),
 	}
 }

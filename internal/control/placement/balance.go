@@ -182,14 +182,14 @@ func (pl *plan) transfer(from *node, c choice) {
 	c.p.restUntil = pl.now + leaderRest
 }
 
-// mayLeadMore is false of a node that is busy with a repair, whose network is no better, or that a router can't reach.
-func (n *node) mayLeadMore(from *node, now time.Duration) bool {
-	return n.condition == Up && n.traffic <= balanceTraffic && n.hasNetworkFor(from) && !n.harderToReach(from, now)
+// mayLeadMore is false of a node that is busy with a repair, whose network is no better, or that a router or one of the replicas can't reach.
+func (n *node) mayLeadMore(p *partition, now time.Duration) bool {
+	return n.condition == Up && n.traffic <= balanceTraffic && n.hasNetworkFor(p.leader) && !n.harderToReach(p.leader, now) && n.cutFrom(p.seats...) <= p.leader.cutFrom(p.seats...)
 }
 
 // welcomesLeader is also false of a node that has lately had to be relieved. It is for transfers that only even things out.
-func (n *node) welcomesLeader(from *node, now time.Duration) bool {
-	return n.mayLeadMore(from, now) && now >= max(n.congestion.sparedUntil, n.badLinkUntil)
+func (n *node) welcomesLeader(p *partition, now time.Duration) bool {
+	return n.mayLeadMore(p, now) && now >= max(n.congestion.sparedUntil, n.badLinkUntil)
 }
 
 func (pl *plan) bestTransfer(n *node) (best choice) {
@@ -200,7 +200,7 @@ func (pl *plan) bestTransfer(n *node) (best choice) {
 			}
 			if n.condition == Draining {
 				best.consider(choice{p, to, 1 / (1 + to.led.total()), "its node is being drained"})
-			} else if to.welcomesLeader(n, pl.now) {
+			} else if to.welcomesLeader(p, pl.now) {
 				best.consider(choice{p, to, gain(p.ledWeight(), n.led, to.led), "its node leads more than its share"})
 			}
 		}
@@ -245,7 +245,7 @@ func (pl *plan) bestMove(n *node, targets []*node) (best choice, blocked bool) {
 		for _, to := range candidates {
 			c := choice{p, to, gain(p.heldWeight(), n.held, to.held), "its node holds more than its share"}
 			if c.gain <= best.gain || to.sharesZone(others) > n.sharesZone(others) || slices.Contains(p.seats, to) ||
-				to.congestion.late() || to.extraPeers(others, maxPeers) > 0 {
+				to.congestion.late() || to.extraPeers(others, maxPeers) > 0 || pl.obstacles(p, to, others) > 0 {
 				continue
 			}
 			if to.hasRoom(p, balanceTraffic) && p.leader.hasRoom(p, balanceTraffic) {

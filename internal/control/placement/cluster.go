@@ -27,7 +27,7 @@ type Condition int
 // From best to worst. A new replica goes to a worse node only if no better one can take it.
 const (
 	Up       Condition = iota
-	Closed             // up, but taking nothing new: its disk is full, or it is stopping
+	Closed             // up, but taking nothing new: its disk is full, it is stopping, or it reaches no other node
 	Full               // up, with a disk that has been full for so long that its replicas are moved
 	Draining           // up, and to be emptied
 	Silent             // down, and expected back
@@ -65,6 +65,7 @@ type Cluster struct {
 	moves      int
 	reports    uint64 // of congestion, so far
 	grace      time.Duration
+	planned    time.Duration // when the last plan was made
 	cells      cells
 	homes      homes
 }
@@ -74,7 +75,8 @@ type node struct {
 	condition        Condition
 	cell             int
 	partitions       []*partition
-	peers            map[*node]int // how many partitions they share
+	peers            map[*node]int  // how many partitions they share
+	cuts             map[*node]*cut // each is in the maps of both its ends
 	leaders          int
 	bytes            int64
 	held, led        weight
@@ -101,6 +103,8 @@ type partition struct {
 	mergingUntil  time.Duration // it keeps its home until then
 	gatheredUntil time.Duration // it is going to a neighbour's nodes, and isn't brought home until then
 	stayUntil     time.Duration // after an operator's move or a step that failed, only an evacuation moves it until then
+	bridgedUntil  time.Duration // it was given a leader that reaches both sides of a cut, which isn't tried again until then
+	failures      []failure
 
 	// Where it is counted: as reported, but with the step taken.
 	seats  []*node
@@ -119,6 +123,9 @@ func (c *Cluster) SetNode(address, zone string, condition Condition) {
 	if condition == Full && n.condition != Full {
 		n.filledAt = n.held.bulk
 	}
+	if !condition.running() {
+		n.forgetCuts()
+	}
 	n.zone, n.condition = zone, condition
 }
 
@@ -129,6 +136,7 @@ func (c *Cluster) RemoveNode(address string) bool {
 	if len(n.partitions) > 0 || slices.ContainsFunc(c.stepping, involved) {
 		return false
 	}
+	n.forgetCuts()
 	delete(c.byAddress, address)
 	c.nodes = remove(c.nodes, n)
 	return true
@@ -138,7 +146,7 @@ func (c *Cluster) RemoveNode(address string) bool {
 func (c *Cluster) node(address string) *node {
 	n := c.byAddress[address]
 	if n == nil {
-		n = &node{address: address, condition: unlisted, peers: map[*node]int{}}
+		n = &node{address: address, condition: unlisted, peers: map[*node]int{}, cuts: map[*node]*cut{}}
 		c.byAddress[address] = n
 		c.nodes = append(c.nodes, n)
 	}
@@ -174,6 +182,9 @@ func (c *Cluster) Set(id ID, known Partition) {
 		}
 		p.Partition = known
 		if p.step != nil && p.step.over(known) {
+			if p.step.begun && !slices.Contains(known.Voters, p.step.to.address) {
+				c.noteFailure(p, p.step.to)
+			}
 			p.step = nil
 		}
 		if p.step == nil && known.Joining != "" { // begun by its leader, or by an earlier control

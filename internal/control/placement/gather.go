@@ -34,7 +34,7 @@ func (c *Cluster) Gather(id, with ID, now time.Duration) (steps []Step, arrived 
 	}
 	p.restUntil, host.restUntil = max(p.restUntil, now+gatherRest), max(host.restUntil, now+gatherRest)
 	p.home, p.mergingUntil, host.mergingUntil, p.gatheredUntil = host.cell(), now+gatherRest, now+gatherRest, now+gatherRest
-	if !p.steerable() || !host.steerable() || p.degraded() || slices.ContainsFunc(host.seats, func(n *node) bool { return n.condition != Up }) {
+	if !p.steerable() || !host.steerable() || p.degraded() || slices.ContainsFunc(host.seats, func(n *node) bool { return n.condition != Up }) || host.leader.cutFrom(p.seats...) > 0 {
 		return nil, false
 	}
 	pl := &plan{Cluster: c, now: now}
@@ -42,7 +42,7 @@ func (c *Cluster) Gather(id, with ID, now time.Duration) (steps []Step, arrived 
 		pl.take(Transfer, p, p.leader, host.leader, reason)
 	} else if from, to := p.nextMove(host); from == nil {
 		return nil, true
-	} else if !to.congestion.slow && to.hasRoom(p, balanceTraffic) && p.leader.hasRoom(p, balanceTraffic) && c.moves < maxMoves/2 {
+	} else if !to.congestion.slow && c.obstacles(p, to, p.seats) == 0 && to.hasRoom(p, balanceTraffic) && p.leader.hasRoom(p, balanceTraffic) && c.moves < maxMoves/2 {
 		pl.take(Move, p, from, to, reason)
 	}
 	return pl.steps, false

@@ -374,8 +374,10 @@ func (pl *plan) bringHome() {
 // moveHome reports whether the replica has somewhere to go, though it may have to wait for room there.
 func (pl *plan) moveHome(p *partition, from *node) bool {
 	others := p.without(from)
-	unfit := func(n *node) bool { return n.mayFillAgain(pl.now) || n.congestion.late() || n.congestion.slow }
-	to := pl.choose(others, p.cell(), peersForRepair, func(n *node) int {
+	unfit := func(n *node) bool {
+		return n.mayFillAgain(pl.now) || n.congestion.late() || n.congestion.slow || pl.obstacles(p, n, others) > 0
+	}
+	to := pl.choose(p, others, p.cell(), peersForRepair, func(n *node) int {
 		if unfit(n) {
 			return 1
 		}

@@ -68,8 +68,9 @@ func (p *partition) traffic() int {
 	return min(int(min(w.bulk, largestMove)+w.heat), heaviestMove)
 }
 
-// Plan returns the steps to take now: repairs, then drains, then moves between zones, off slow nodes and between cells, then whatever improves the balance.
+// Plan returns the steps to take now: repairs, then drains, then steps around cut links, then moves between zones, off slow nodes and between cells, then whatever improves the balance.
 func (c *Cluster) Plan(now time.Duration) []Step {
+	c.planned = now
 	for _, p := range slices.Clone(c.stepping) {
 		if !p.step.begun && now > p.step.deadline {
 			c.Abandon(p.id, now)
@@ -77,6 +78,7 @@ func (c *Cluster) Plan(now time.Duration) []Step {
 	}
 	plan := &plan{Cluster: c, now: now}
 	plan.evacuate()
+	plan.mendCuts()
 	plan.separate()
 	plan.leaveSlowNodes()
 	plan.reviewHomes()
@@ -215,7 +217,7 @@ func (pl *plan) evacuate() {
 		attempts++
 		// Or else the nodes of a cluster that is nearly full would pass replicas round for ever.
 		noBetter := func(n *node) bool { return e.from.condition == Full && n.mayFillAgain(pl.now) }
-		to := pl.choose(e.without(e.from), e.cell(), peersForRepair, func(n *node) int {
+		to := pl.choose(e.partition, e.without(e.from), e.cell(), peersForRepair, func(n *node) int {
 			switch {
 			case noBetter(n):
 				return 2
@@ -225,7 +227,7 @@ func (pl *plan) evacuate() {
 			return 1
 		})
 		switch {
-		case to.condition != Up || noBetter(to):
+		case to.condition != Up || noBetter(to) || to.cutFrom(e.leader) > 0:
 		case !free(to):
 			awaited[to] = true
 		case e.from.condition >= Dead:

@@ -136,7 +136,7 @@ func (pl *plan) bestRelief(n *node, least, most float64) (best choice) {
 	pl.search(n, leading, func(p *partition) {
 		heat := p.ledWeight().heat
 		for _, to := range p.seats {
-			if to.mayLeadMore(n, pl.now) && least <= heat && heat <= most {
+			if to.mayLeadMore(p, pl.now) && least <= heat && heat <= most {
 				best.consider(choice{p, to, heat * to.relief(n).Seconds(), "its node can't keep up"})
 			}
 		}

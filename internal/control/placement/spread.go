@@ -44,7 +44,7 @@ func (s *spread) add(p *partition, sign int) {
 func (s *spread) transfer(p *partition) bool {
 	to := p.leader
 	for _, n := range p.seats {
-		if s.led[n] < s.led[to] && n.welcomesLeader(p.leader, s.now) {
+		if s.led[n] < s.led[to] && n.welcomesLeader(p, s.now) {
 			to = n
 		}
 	}
@@ -60,8 +60,9 @@ func (s *spread) transfer(p *partition) bool {
 func (s *spread) move(p *partition) bool {
 	for _, from := range append(p.without(p.leader), p.leader) {
 		others := p.without(from)
-		to := s.choose(others, p.cell(), maxPeers, func(n *node) int { return s.held[n] })
-		if to.condition != Up || to.congestion.slow || to.cell != p.cell() || s.held[to] >= s.held[from] || to.mayFillAgain(s.now) || to.sharesZone(others) > from.sharesZone(others) {
+		to := s.choose(p, others, p.cell(), maxPeers, func(n *node) int { return s.held[n] })
+		if to.condition != Up || to.congestion.slow || to.cell != p.cell() || s.held[to] >= s.held[from] || to.mayFillAgain(s.now) ||
+			s.obstacles(p, to, others) > 0 || to.sharesZone(others) > from.sharesZone(others) {
 			continue
 		}
 		if to.hasRoom(p, heaviestMove) && p.leader.hasRoom(p, heaviestMove) && s.moves < maxMoves/2 {

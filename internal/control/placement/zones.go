@@ -42,13 +42,13 @@ func (pl *plan) separate() {
 // chooseFree returns the best node to take over a replica, or nil if that one can't take it now.
 func (pl *plan) chooseFree(p *partition, from *node, traffic int) *node {
 	free := func(n *node) bool { return n.hasRoom(p, traffic) && !n.mayFillAgain(pl.now) }
-	to := pl.choose(p.without(from), p.cell(), peersForRepair, func(n *node) int {
+	to := pl.choose(p, p.without(from), p.cell(), peersForRepair, func(n *node) int {
 		if free(n) {
 			return 0
 		}
 		return 1
 	})
-	if to == from || to.condition != Up || !free(to) {
+	if to == from || to.condition != Up || !free(to) || pl.obstacles(p, to, p.without(from)) > 0 {
 		return nil
 	}
 	return to

@@ -121,6 +121,9 @@ func (ls *limits) review(now time.Duration, index uint64, b *backlog) {
 		case !l.isLate(now):
 		case l.weight > shortQueue && late.room(now, o, l) < 0:
 			r.keys[l.key] = wire.Refusal_HOT_KEY
+			if o.leader == "" && o.search.pause == longestPause { // any key's queue grows long if nothing is taken
+				r.keys[l.key] = ls.cause(now, o)
+			}
 		case float64(min(l.weight, shortQueue)) <= longestAllowed:
 			if l.weight > shortQueue {
 				r.rations[l.key] = new(atomic.Int64)

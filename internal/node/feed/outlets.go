@@ -15,6 +15,8 @@ const (
 	firstPause, longestPause = 20 * time.Millisecond, 500 * time.Millisecond
 	// hostsPerTurn of an index's nodes are asked at a time, if a partition's own members don't know who leads it.
 	hostsPerTurn = 16
+	// Once the pauses are this long, a leader that its followers still name is also looked for by way of one of them.
+	detourFrom = 4 * firstPause
 )
 
 // An outlet is one partition of an index, as far as is known. Where only some pieces of a split have been heard of, their parent stands in for the rest.
@@ -22,6 +24,10 @@ type outlet struct {
 	route  *wire.Route // nil for the hashes that nobody has described
 	leader string      // empty while it has to be looked for
 	search backoff
+
+	informants []string      // the nodes that have named the route's leader, since that was last found
+	via        string        // the one of them that passes batches on, if the leader can't be reached straight
+	straightAt time.Duration // when to look again whether it can
 
 	lanes    laneQueue
 	listed   bool // in outlets.busy
@@ -86,23 +92,25 @@ func (os *outlets) withLanes() []*outlet {
 }
 
 // learn takes what a node says of a partition. A leader that has been given up comes back only by news, or by its own word.
-func (os *outlets) learn(from string, route *wire.Route) {
+// That shows a way to it too: via is the node that passed the word on, if any.
+func (os *outlets) learn(from, via string, route *wire.Route) {
 	var overlapping []*outlet
 	isNews, hashes, leader := true, route.Desc.Range(), route.Desc.Member(route.Leader).GetAddress()
 	for _, o := range os.byHash.Overlapping(hashes) {
 		overlapping, isNews = append(overlapping, o), isNews && (o.route == nil || route.Supersedes(o.route))
 	}
+	if from != leader {
+		via = ""
+	}
 	switch first := overlapping[0]; {
 	case !isNews:
 		for _, o := range overlapping {
-			if o.leader == "" && o.route != nil && leader == from {
-				o.leader = leader
-			}
+			o.hearOf(leader, from, via)
 		}
 	case len(overlapping) == 1 && first.hashes() == hashes:
-		first.route, first.leader = route, leader
+		first.route, first.leader, first.via, first.informants = route, leader, via, nil
 	default:
-		os.byHash.Set(hashes, &outlet{route: route, leader: leader, patience: leastPatience, delivered: first.delivered})
+		os.byHash.Set(hashes, &outlet{route: route, leader: leader, via: via, patience: leastPatience, delivered: first.delivered})
 		for _, old := range overlapping {
 			lanes := old.lanes
 			old.lanes = nil
@@ -113,8 +121,21 @@ func (os *outlets) learn(from string, route *wire.Route) {
 	}
 }
 
+// hearOf takes a node's word of who leads, in a route that is no news.
+func (o *outlet) hearOf(leader, from, via string) {
+	switch {
+	case o.route == nil || leader == "":
+	case from == leader && (o.leader == "" || o.leader == leader && via == ""):
+		o.leader, o.via, o.informants = leader, via, nil
+	case o.leader == "" && leader == o.namedLeader() && !slices.Contains(o.informants, from):
+		o.informants = append(o.informants, from)
+	}
+}
+
+func (o *outlet) namedLeader() string { return o.route.Desc.Member(o.route.Leader).GetAddress() }
+
 // seekLeaders asks for the routes of the outlets that have lanes and no leader.
-func (os *outlets) seekLeaders(now time.Duration, hosts []string, ask func(address string, hashes keyspace.Range)) {
+func (os *outlets) seekLeaders(now time.Duration, hosts []string, ask func(via, address string, hashes keyspace.Range)) {
 	lost := keyspace.Range{First: keyspace.All.Last} // empty
 	for _, o := range os.withLanes() {
 		if o.leader != "" {
@@ -126,7 +147,12 @@ func (os *outlets) seekLeaders(now time.Duration, hosts []string, ask func(addre
 		if now >= o.search.until {
 			o.search.wait(now)
 			for _, m := range o.route.GetDesc().GetMembers() {
-				ask(m.Address, o.hashes())
+				ask("", m.Address, o.hashes())
+			}
+			if o.search.pause >= detourFrom {
+				for _, via := range o.informants {
+					ask(via, o.namedLeader(), o.hashes())
+				}
 			}
 		}
 	}
@@ -134,7 +160,7 @@ func (os *outlets) seekLeaders(now time.Duration, hosts []string, ask func(addre
 		os.search, os.nextHost = backoff{}, 0
 	} else if now >= os.search.until {
 		for end := min(os.nextHost+hostsPerTurn, len(hosts)); os.nextHost < end; os.nextHost++ {
-			ask(hosts[os.nextHost], lost)
+			ask("", hosts[os.nextHost], lost)
 		}
 		if os.nextHost >= len(hosts) {
 			os.nextHost = 0

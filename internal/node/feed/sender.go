@@ -70,10 +70,12 @@ func (x *sender) turn(now time.Duration) {
 		for o.takesMore(now) && x.send(now, o) {
 		}
 	}
-	x.outlets.seekLeaders(now, x.f.host.Hosts(x.feed.Table), func(address string, hashes keyspace.Range) {
-		x.f.host.Send(address, x.feed.Table, &wire.FeedBatch{Source: x.f.table, First: hashes.First, Last: hashes.Last})
-	})
+	x.outlets.seekLeaders(now, x.f.host.Hosts(x.feed.Table), x.askForRoutes)
 	x.limits.review(now, x.feed.Table, &x.backlog)
+}
+
+func (x *sender) askForRoutes(via, address string, hashes keyspace.Range) {
+	x.f.host.Send(address, x.feed.Table, &wire.FeedBatch{Source: x.f.table, First: hashes.First, Last: hashes.Last, Via: via})
 }
 
 func (o *outlet) takesMore(now time.Duration) bool {
@@ -97,13 +99,17 @@ func (x *sender) send(now time.Duration, o *outlet) bool {
 	}
 	f, desc := x.f, o.route.Desc
 	f.lastBatch++
-	batch := &wire.FeedBatch{Id: f.lastBatch, Source: f.table, Epoch: f.epoch, First: desc.First, Last: desc.Last, Generation: desc.Generation}
+	batch := &wire.FeedBatch{Id: f.lastBatch, Source: f.table, Epoch: f.epoch, First: desc.First, Last: desc.Last, Generation: desc.Generation, Via: o.via}
 	for _, c := range cargoes {
 		batch.Parts = append(batch.Parts, c.part)
 	}
 	o.flights++
 	x.flights = append(x.flights, &flight{id: batch.Id, epoch: f.epoch, outlet: o, to: o.leader, sent: now, patience: o.patience, cargo: cargoes})
 	f.host.Send(o.leader, x.feed.Table, batch)
+	if o.via != "" && now >= o.straightAt {
+		o.straightAt = now + longestPause
+		x.askForRoutes("", o.leader, o.hashes())
+	}
 	return true
 }
 
@@ -149,7 +155,7 @@ func (x *sender) receive(now time.Duration, from string, r *wire.FeedReceipt) {
 		x.land(now, fl, r.Parts)
 	}
 	for _, route := range r.Routes {
-		x.outlets.learn(from, route)
+		x.outlets.learn(from, r.Via, route)
 	}
 }
 

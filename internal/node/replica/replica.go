@@ -235,6 +235,11 @@ func (r *Replica) RequestTransfer(now time.Duration, from uint64, onlyBadLink bo
 	}
 }
 
+// LeadsForRouters reports whether the replica has lately asked to lead, because routers couldn't use its leader.
+func (r *Replica) LeadsForRouters(now time.Duration) bool {
+	return now < r.election.forBadLink.tenureEnds
+}
+
 func (r *Replica) handleReady(now time.Duration, rd raft.Ready) {
 	term := r.term
 	if r.lead != nil && !r.lead.dividing() {

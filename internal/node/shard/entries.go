@@ -55,8 +55,8 @@ func sendReceipt(s *server, to string, b *wire.FeedBatch, r *wire.FeedReceipt) {
 			}
 		}
 	}
-	if r.Id = b.Id; r.Id != 0 || len(r.Routes) > 0 {
-		s.host.Send(to, &wire.PeerMessage{Table: b.Source, Kind: &wire.PeerMessage_FeedReceipt{FeedReceipt: r}})
+	if r.Id, r.Via = b.Id, b.Via; r.Id != 0 || len(r.Routes) > 0 {
+		s.host.sendVia(r.Via, to, &wire.PeerMessage{Table: b.Source, Kind: &wire.PeerMessage_FeedReceipt{FeedReceipt: r}})
 	}
 }
 

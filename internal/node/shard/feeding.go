@@ -44,7 +44,7 @@ type feeder struct {
 }
 
 func (f *feeder) Send(address string, index uint64, b *wire.FeedBatch) {
-	f.s.host.Send(address, &wire.PeerMessage{Table: index, Kind: &wire.PeerMessage_FeedBatch{FeedBatch: b}})
+	f.s.host.sendVia(b.Via, address, &wire.PeerMessage{Table: index, Kind: &wire.PeerMessage_FeedBatch{FeedBatch: b}})
 }
 
 // Hosts falls back on the table's own nodes, until control has said where the index is.

@@ -136,3 +136,14 @@ func TestAComplaintIsHeededAtEveryStepOfAMove(t *testing.T) {
 		st.wantSettled(1, "a", "b", "d")
 	}
 }
+
+func TestALeaderThatControlMissesHandsOverToAVoterThatItReaches(t *testing.T) {
+	st := newStage(t, "a", "b", "c", "d")
+	for _, c := range []struct{ closer, leader string }{{"d", "a"}, {"c", "c"}} {
+		st.tell(Conditions{CloserToControl: []string{c.closer}}, "a")
+		st.run(2 * time.Second)
+		if got := st.leader(1); got != c.leader {
+			t.Fatalf("control reaches only %s, and %q leads", c.closer, got)
+		}
+	}
+}

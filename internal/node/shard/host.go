@@ -42,7 +42,7 @@ func newHost(cfg *Config) *host {
 func (h *host) Self() *wire.Identity                     { return h.cfg.Self }
 func (h *host) Rand() *rand.Rand                         { return h.cfg.Rand }
 func (h *host) Level() *level.Gate                       { return h.cfg.Level }
-func (h *host) MayLead() bool                            { return h.conditions.fitToLead() }
+func (h *host) MayLead() bool                            { return h.conditions.FitToLead() }
 func (h *host) Fullness() wire.Fullness                  { return h.conditions.Disk }
 func (h *host) Lost(store uint64) bool                   { return slices.Contains(h.conditions.LostStores, store) }
 func (h *host) Send(address string, m *wire.PeerMessage) { h.cfg.Env.Send(address, m) }

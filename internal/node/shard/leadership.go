@@ -345,6 +345,27 @@ func (l *leadership) transferToAny(again time.Duration) bool {
 	return l.g.replica.AsLeader().TransferToAny(l.s.now)
 }
 
+// transferTowardControl reports whether a handover has begun, to a voter that control can give orders to.
+// Requests come before orders, so a leadership that routers have asked for stays.
+func (l *leadership) transferTowardControl() bool {
+	closer := l.s.host.conditions.CloserToControl
+	if len(closer) == 0 {
+		return false
+	}
+	l.s.runQueue.add(l.g)
+	l.maintainAt(l.s.now + maintenanceDelay)
+	if l.g.replica.LeadsForRouters(l.s.now) {
+		return false
+	}
+	members := l.g.applied().Members
+	for _, i := range l.s.host.Rand().Perm(len(members)) {
+		if slices.Contains(closer, members[i].Address) && l.g.transfer(members[i].Store) == nil {
+			return true
+		}
+	}
+	return false
+}
+
 // maintain does what no request asks for.
 func (l *leadership) maintain() {
 	r, now := l.g.replica.AsLeader(), l.s.now
@@ -372,6 +393,8 @@ func (l *leadership) maintain() {
 			}
 			return
 		}
+	case l.transferTowardControl():
+		return
 	}
 	if st.Settings.Deleted {
 		return

@@ -16,6 +16,10 @@ func addressee(m *wire.PeerMessage) replica.Name {
 // must already have told of this boot of it, and of no later one.
 func (s *Shard) Deliver(now time.Duration, from *wire.Identity, m *wire.PeerMessage) {
 	s.now = now
+	origin, passed := s.host.passOn(from.Address, m)
+	if passed {
+		return
+	}
 	if am := m.GetAdmission(); am != nil {
 		switch t := s.tables.byID[m.Table]; {
 		case t == nil:
@@ -39,14 +43,14 @@ func (s *Shard) Deliver(now time.Duration, from *wire.Identity, m *wire.PeerMess
 		s.tellHolder(from, m.Table, kind.WhoHolds)
 		return
 	case *wire.PeerMessage_Settlement:
-		takeSettlement(s.server, from.Address, kind.Settlement)
+		takeSettlement(s.server, origin, kind.Settlement)
 		return
 	case *wire.PeerMessage_FeedBatch:
-		takeBatch(s.server, from.Address, m.Table, kind.FeedBatch)
+		takeBatch(s.server, origin, m.Table, kind.FeedBatch)
 		return
 	case *wire.PeerMessage_FeedReceipt:
 		if t := s.tables.byID[m.Table]; t != nil && t.feeder != nil {
-			t.feeder.Receive(now, from.Address, kind.FeedReceipt)
+			t.feeder.Receive(now, origin, kind.FeedReceipt)
 		}
 		return
 	case *wire.PeerMessage_Delegation:

@@ -6,7 +6,7 @@ import (
 )
 
 func sendSettlement(s *server, address string, table uint64, m *wire.Settlement) {
-	s.host.Send(address, &wire.PeerMessage{Table: table, Kind: &wire.PeerMessage_Settlement{Settlement: m}})
+	s.host.sendVia(m.Via, address, &wire.PeerMessage{Table: table, Kind: &wire.PeerMessage_Settlement{Settlement: m}})
 }
 
 // takeSettlement takes another leader's question or answer about a transaction (settler.go).
@@ -18,7 +18,7 @@ func takeSettlement(s *server, from string, m *wire.Settlement) {
 	if m.Kind == wire.Settlement_ASK_OUTCOME || m.Kind == wire.Settlement_ASK_RELEASED {
 		asked{s, from, m}.answer(false)
 	} else if g := s.tables.holder(m.Asker.Table, m.Asker.Hash); g.leads() && g.lead.admitting {
-		g.lead.settler.hear(m)
+		g.lead.settler.hear(from, m)
 	}
 }
 
@@ -76,7 +76,7 @@ func (q asked) answer(logged bool) {
 
 // reply accepts a nil group.
 func (q asked) reply(kind wire.Settlement_Kind, g *group, reasons ...byte) {
-	sendSettlement(q.s, q.from, q.Asker.Table, &wire.Settlement{Kind: kind, Attempt: q.Attempt, Asker: q.Asker, Asked: q.Asked, Holder: g.applied(), Reasons: reasons})
+	sendSettlement(q.s, q.from, q.Asker.Table, &wire.Settlement{Kind: kind, Attempt: q.Attempt, Asker: q.Asker, Asked: q.Asked, Holder: g.applied(), Reasons: reasons, Via: q.Via})
 }
 
 // hasAny reports whether an attempt has a lock under a hash.

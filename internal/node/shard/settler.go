@@ -19,6 +19,8 @@ const (
 	settleGap, longestQuestionGap = 100 * time.Millisecond, time.Second
 	// A leader asks so many questions at a time. For those that no node has answered, it also tries so many of the cluster's other nodes.
 	questionsPerRound, strangersPerRound = 256, 16
+	// After so many tries, a question also takes a detour.
+	straightTries = 2
 )
 
 // A settler finishes the transactions that routers have left unfinished in a leader's partition. It asks the anchor of each stale lock
@@ -43,6 +45,7 @@ type question struct {
 	hosts      []string
 	generation uint64 // of the descriptor that those are from, if any
 	due        time.Duration
+	answerer   string // the last other host whose answer came straight back. It may reach a leader that this node can't
 	tries      int
 	quiet      int // the latest of those, of which no node has taken notice
 }
@@ -214,15 +217,25 @@ func (r *round) ask(q dueQuestion) {
 	for _, address := range hosts {
 		sendSettlement(s, address, q.of.Table, asking)
 	}
+	if q.tries >= straightTries && q.answerer != "" {
+		around := asking.CloneVT()
+		around.Via = q.answerer
+		for _, address := range q.hosts {
+			sendSettlement(s, address, q.of.Table, around)
+		}
+	}
 	q.tries, q.quiet = q.tries+1, q.quiet+1
 	q.due = s.now + min(time.Duration(q.tries)*settleGap, longestQuestionGap) + s.host.Delay()
 }
 
 // hear takes an answer.
-func (z *settler) hear(m *wire.Settlement) {
+func (z *settler) hear(from string, m *wire.Settlement) {
 	locks := z.l.locks.current()
+	if m.Via != "" || from == z.l.s.host.Self().Address {
+		from = ""
+	}
 	if m.Holder != nil {
-		z.locate(m.Holder)
+		z.locate(m.Holder, from)
 	}
 	switch m.Kind {
 	case wire.Settlement_RELEASED:
@@ -244,12 +257,12 @@ func (z *settler) hear(m *wire.Settlement) {
 	}
 }
 
-// locate directs every question about a partition's hashes to its members. So one search serves them all.
-func (z *settler) locate(holder *wire.Descriptor) {
+// locate directs every question about a partition's hashes to its members. So one search serves them all. The answerer may be empty.
+func (z *settler) locate(holder *wire.Descriptor, answerer string) {
 	hosts := holder.Addresses()
 	direct := func(q *question) {
 		if q.of.Table == holder.Table && holder.Range().Contains(q.of.Hash) && holder.Generation >= q.generation {
-			q.hosts, q.generation, q.quiet = hosts, holder.Generation, 0
+			q.hosts, q.generation, q.quiet, q.answerer = hosts, holder.Generation, 0, cmp.Or(answerer, q.answerer)
 		}
 	}
 	for _, lock := range z.l.locks.current() {

@@ -29,3 +29,18 @@ func TestLocksWhoseAnchorIsDownDoNotKeepOthersFromBeingSettled(t *testing.T) {
 		t.Fatal("a dead router's lock is still there after 2 s, though its anchor is up")
 	}
 }
+
+func TestALockIsSettledThoughItsLeaderCannotReachTheAnchors(t *testing.T) {
+	const anchor = 1 << 63
+	st := newStage(t, "a", "b", "c")
+	st.admin(anchor, splitOp())
+	st.run(time.Second)
+	st.admin(anchor, &wire.AdminOp{Kind: &wire.AdminOp_TransferToStore{TransferToStore: st.actors["b"].self.Store}})
+	st.run(time.Second)
+	st.sever("a", "b")
+	st.prepare(1, 1, &wire.Party{Table: testTable, Hash: anchor, Hosts: []string{"a", "b", "c"}})
+	st.run(2 * time.Second)
+	if st.leader(1) != "a" || st.leader(anchor) != "b" || st.holder("a", 1).lead.locks.hasAny(1, 1) {
+		t.Fatalf("%s and %s lead, and the lock should be gone after 2 s", st.leader(1), st.leader(anchor))
+	}
+}

@@ -93,12 +93,15 @@ type Conditions struct {
 	Slow       bool     // likewise, unless nobody else will: the node is much later than its peers
 	TrustDisk  bool     // an operator vouches that the disk is not an old copy
 	LostStores []uint64 // from control
+
+	CloserToControl []string // hand leadership to these peers, if they can take it: control reaches them, and not this node
 }
 
 // DiskFull reports whether to refuse snapshots and writes that add data, and to hand leadership over.
 func (c Conditions) DiskFull() bool { return c.Disk >= wire.Fullness_FULL }
 
-func (c Conditions) fitToLead() bool { return !c.Stopping && !c.Slow && !c.DiskFull() }
+// FitToLead reports whether the node takes leadership when it is offered.
+func (c Conditions) FitToLead() bool { return !c.Stopping && !c.Slow && !c.DiskFull() }
 
 // Stats are a Shard's gauges and counters.
 type Stats struct {

@@ -143,7 +143,7 @@ func (q *snapshotSender) endDelegation(i int, delivered bool) {
 func (q *snapshotSender) accept(m *wire.PeerMessage) bool {
 	d, g := m.GetDelegation(), q.s.tables.group(m.Table, m.Partition)
 	rate, _ := q.rate()
-	if rate <= d.Rate || !q.s.host.conditions.fitToLead() || m.ToStore != q.s.cfg.Self.Store || g == nil || g.name.Replica != m.To {
+	if rate <= d.Rate || !q.s.host.conditions.FitToLead() || m.ToStore != q.s.cfg.Self.Store || g == nil || g.name.Replica != m.To {
 		return false
 	}
 	header := replica.DelegatedHeader(g.replica, d)

@@ -83,7 +83,7 @@ type Node struct {
 	Address, Zone, Store string
 	Cell                 uint32 // from 1
 	Version              string
-	State                string // up, down, lost, disk-full, slow, draining or drained
+	State                string // up, down, lost, disk-full, cut-links, slow, draining or drained
 	Replicas, Leaders    uint32
 	Bytes                int64
 	Load                 float32 // units a second, admitted by its leaders
@@ -135,6 +135,8 @@ func stateOf(n *wire.NodeStatus) string {
 		return "disk-full"
 	case n.Draining:
 		return "draining"
+	case len(n.CutFrom) > 0:
+		return "cut-links"
 	case n.Slow:
 		return "slow"
 	}

@@ -3468,6 +3468,7 @@ type NodeStatus struct {
 	Lost          bool                   `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
 	DiskFull      bool                   `protobuf:"varint,6,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	Slow          bool                   `protobuf:"varint,410,opt,name=slow,proto3" json:"slow,omitempty"`
+	CutFrom       []string               `protobuf:"bytes,70,rep,name=cut_from,json=cutFrom,proto3" json:"cut_from,omitempty"` // the nodes that are up, and with which it has no working link
 	Replicas      uint32                 `protobuf:"varint,7,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	Leaders       uint32                 `protobuf:"varint,8,opt,name=leaders,proto3" json:"leaders,omitempty"`
 	Peers         uint32                 `protobuf:"varint,9,opt,name=peers,proto3" json:"peers,omitempty"`
@@ -3563,6 +3564,13 @@ func (x *NodeStatus) GetSlow() bool {
 		return x.Slow
 	}
 	return false
+}
+
+func (x *NodeStatus) GetCutFrom() []string {
+	if x != nil {
+		return x.CutFrom
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetReplicas() uint32 {
@@ -3848,8 +3856,10 @@ func (x *SplitCall) GetFingerprint() uint64 {
 
 type RelayedCall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Method        string                 `protobuf:"bytes,1,opt,name=method,proto3" json:"method,omitempty"` // without the service's name
+	Method        string                 `protobuf:"bytes,1,opt,name=method,proto3" json:"method,omitempty"` // without the service's name, if that is Control
 	Request       []byte                 `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	Node          string                 `protobuf:"bytes,70,opt,name=node,proto3" json:"node,omitempty"` // the address to call, if the call is a node's
+	Via           string                 `protobuf:"bytes,71,opt,name=via,proto3" json:"via,omitempty"`   // otherwise the process that was called
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3896,6 +3906,20 @@ func (x *RelayedCall) GetRequest() []byte {
 		return x.Request
 	}
 	return nil
+}
+
+func (x *RelayedCall) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *RelayedCall) GetVia() string {
+	if x != nil {
+		return x.Via
+	}
+	return ""
 }
 
 type RelayedAnswer struct {
@@ -4285,7 +4309,7 @@ const file_control_proto_rawDesc = "" +
 	"\x05zones\x18^ \x01(\rR\x05zones\x123\n" +
 	"\x16partitions_in_one_zone\x18_ \x01(\rR\x13partitionsInOneZone\x12&\n" +
 	"\x0fbackups_held_up\x18` \x03(\tR\rbackupsHeldUp\x12@\n" +
-	"\rannouncements\x18\x8c\x01 \x03(\v2\x19.heatsink.v1.AnnouncementR\rannouncements\"\xff\x02\n" +
+	"\rannouncements\x18\x8c\x01 \x03(\v2\x19.heatsink.v1.AnnouncementR\rannouncements\"\x9a\x03\n" +
 	"\n" +
 	"NodeStatus\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.heatsink.v1.IdentityR\x04node\x12\x12\n" +
@@ -4295,7 +4319,8 @@ const file_control_proto_rawDesc = "" +
 	"\bdraining\x18\x04 \x01(\bR\bdraining\x12\x12\n" +
 	"\x04lost\x18\x05 \x01(\bR\x04lost\x12\x1b\n" +
 	"\tdisk_full\x18\x06 \x01(\bR\bdiskFull\x12\x13\n" +
-	"\x04slow\x18\x9a\x03 \x01(\bR\x04slow\x12\x1a\n" +
+	"\x04slow\x18\x9a\x03 \x01(\bR\x04slow\x12\x19\n" +
+	"\bcut_from\x18F \x03(\tR\acutFrom\x12\x1a\n" +
 	"\breplicas\x18\a \x01(\rR\breplicas\x12\x18\n" +
 	"\aleaders\x18\b \x01(\rR\aleaders\x12\x14\n" +
 	"\x05peers\x18\t \x01(\rR\x05peers\x12\x14\n" +
@@ -4325,10 +4350,12 @@ const file_control_proto_rawDesc = "" +
 	"\x02by\x18P \x01(\tR\x02by\"C\n" +
 	"\tSplitCall\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12 \n" +
-	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\"?\n" +
+	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\"e\n" +
 	"\vRelayedCall\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
-	"\arequest\x18\x02 \x01(\fR\arequest\"+\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\x12\x12\n" +
+	"\x04node\x18F \x01(\tR\x04node\x12\x10\n" +
+	"\x03via\x18G \x01(\tR\x03via\"+\n" +
 	"\rRelayedAnswer\x12\x1a\n" +
 	"\bresponse\x18\x01 \x01(\fR\bresponse2\xcd\x10\n" +
 	"\aControl\x12=\n" +

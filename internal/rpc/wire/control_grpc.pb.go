@@ -1346,9 +1346,9 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// A control process offers this to the others, for routers that reach those and not it.
+// A control process offers this to the others, for routers and nodes that reach only some of them.
 type RelayClient interface {
-	// Relay makes a call of Control. It is never relayed further.
+	// Relay makes a call of Control, or of a node. It is never relayed further.
 	Relay(ctx context.Context, in *RelayedCall, opts ...grpc.CallOption) (*RelayedAnswer, error)
 }
 
@@ -1374,9 +1374,9 @@ func (c *relayClient) Relay(ctx context.Context, in *RelayedCall, opts ...grpc.C
 // All implementations must embed UnimplementedRelayServer
 // for forward compatibility.
 //
-// A control process offers this to the others, for routers that reach those and not it.
+// A control process offers this to the others, for routers and nodes that reach only some of them.
 type RelayServer interface {
-	// Relay makes a call of Control. It is never relayed further.
+	// Relay makes a call of Control, or of a node. It is never relayed further.
 	Relay(context.Context, *RelayedCall) (*RelayedAnswer, error)
 	mustEmbedUnimplementedRelayServer()
 }

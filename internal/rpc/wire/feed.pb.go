@@ -33,6 +33,7 @@ type FeedBatch struct {
 	Last          uint64                 `protobuf:"fixed64,5,opt,name=last,proto3" json:"last,omitempty"`
 	Generation    uint64                 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"` // likewise; if it is old, the receipt corrects it
 	Parts         []*FeedPart            `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
+	Via           string                 `protobuf:"bytes,70,opt,name=via,proto3" json:"via,omitempty"` // the node that passes it on, if any
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -114,6 +115,13 @@ func (x *FeedBatch) GetParts() []*FeedPart {
 		return x.Parts
 	}
 	return nil
+}
+
+func (x *FeedBatch) GetVia() string {
+	if x != nil {
+		return x.Via
+	}
+	return ""
 }
 
 // A FeedPart has the changes under one partition key of the index, oldest first.
@@ -332,6 +340,7 @@ type FeedReceipt struct {
 	Parts         []*FeedReceipt_Part    `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"`  // one for each of the batch's, or none if the node leads none of them
 	Routes        []*Route               `protobuf:"bytes,5,rep,name=routes,proto3" json:"routes,omitempty"`
 	RestNs        int64                  `protobuf:"varint,6,opt,name=rest_ns,json=restNs,proto3" json:"rest_ns,omitempty"` // for how long the node's budget for background work wants backfills to pause
+	Via           string                 `protobuf:"bytes,70,opt,name=via,proto3" json:"via,omitempty"`                     // as in the batch
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -408,6 +417,13 @@ func (x *FeedReceipt) GetRestNs() int64 {
 	return 0
 }
 
+func (x *FeedReceipt) GetVia() string {
+	if x != nil {
+		return x.Via
+	}
+	return ""
+}
+
 type FeedReceipt_Part struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Taken         uint32                 `protobuf:"varint,1,opt,name=taken,proto3" json:"taken,omitempty"`                              // so many of its first changes have been applied, and the others never will be
@@ -473,7 +489,7 @@ var File_feed_proto protoreflect.FileDescriptor
 const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"feed.proto\x12\vheatsink.v1\x1a\x0fadmission.proto\x1a\rrequest.proto\"\xc0\x01\n" +
+	"feed.proto\x12\vheatsink.v1\x1a\x0fadmission.proto\x1a\rrequest.proto\"\xd2\x01\n" +
 	"\tFeedBatch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\x06R\x06source\x12\x14\n" +
@@ -483,7 +499,8 @@ const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x06 \x01(\x04R\n" +
 	"generation\x12+\n" +
-	"\x05parts\x18\a \x03(\v2\x15.heatsink.v1.FeedPartR\x05parts\"\x91\x01\n" +
+	"\x05parts\x18\a \x03(\v2\x15.heatsink.v1.FeedPartR\x05parts\x12\x10\n" +
+	"\x03via\x18F \x01(\tR\x03via\"\x91\x01\n" +
 	"\bFeedPart\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x121\n" +
@@ -500,14 +517,15 @@ const file_feed_proto_rawDesc = "" +
 	"FeedRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x06R\x05index\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12/\n" +
-	"\x06change\x18\x03 \x01(\v2\x17.heatsink.v1.FeedChangeR\x06change\"\xa9\x02\n" +
+	"\x06change\x18\x03 \x01(\v2\x17.heatsink.v1.FeedChangeR\x06change\"\xbb\x02\n" +
 	"\vFeedReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x06R\x05index\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x123\n" +
 	"\x05parts\x18\x04 \x03(\v2\x1d.heatsink.v1.FeedReceipt.PartR\x05parts\x12*\n" +
 	"\x06routes\x18\x05 \x03(\v2\x12.heatsink.v1.RouteR\x06routes\x12\x17\n" +
-	"\arest_ns\x18\x06 \x01(\x03R\x06restNs\x1ad\n" +
+	"\arest_ns\x18\x06 \x01(\x03R\x06restNs\x12\x10\n" +
+	"\x03via\x18F \x01(\tR\x03via\x1ad\n" +
 	"\x04Part\x12\x14\n" +
 	"\x05taken\x18\x01 \x01(\rR\x05taken\x12\x16\n" +
 	"\x06credit\x18\x02 \x01(\rR\x06credit\x12.\n" +

@@ -31,6 +31,7 @@ func (m *FeedBatch) CloneVT() *FeedBatch {
 	r.First = m.First
 	r.Last = m.Last
 	r.Generation = m.Generation
+	r.Via = m.Via
 	if rhs := m.Parts; rhs != nil {
 		tmpContainer := make([]*FeedPart, len(rhs))
 		for k, v := range rhs {
@@ -163,6 +164,7 @@ func (m *FeedReceipt) CloneVT() *FeedReceipt {
 	r.Index = m.Index
 	r.Epoch = m.Epoch
 	r.RestNs = m.RestNs
+	r.Via = m.Via
 	if rhs := m.Parts; rhs != nil {
 		tmpContainer := make([]*FeedReceipt_Part, len(rhs))
 		for k, v := range rhs {
@@ -228,6 +230,9 @@ func (this *FeedBatch) EqualVT(that *FeedBatch) bool {
 				return false
 			}
 		}
+	}
+	if this.Via != that.Via {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -414,6 +419,9 @@ func (this *FeedReceipt) EqualVT(that *FeedReceipt) bool {
 	if this.RestNs != that.RestNs {
 		return false
 	}
+	if this.Via != that.Via {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -453,6 +461,15 @@ func (m *FeedBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Via) > 0 {
+		i -= len(m.Via)
+		copy(dAtA[i:], m.Via)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Via)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if len(m.Parts) > 0 {
 		for iNdEx := len(m.Parts) - 1; iNdEx >= 0; iNdEx-- {
@@ -769,6 +786,15 @@ func (m *FeedReceipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Via) > 0 {
+		i -= len(m.Via)
+		copy(dAtA[i:], m.Via)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Via)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.RestNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestNs))
 		i--
@@ -847,6 +873,10 @@ func (m *FeedBatch) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.Via)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -975,6 +1005,10 @@ func (m *FeedReceipt) SizeVT() (n int) {
 	}
 	if m.RestNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestNs))
+	}
+	l = len(m.Via)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1120,6 +1154,38 @@ func (m *FeedBatch) UnmarshalVT(dAtA []byte) error {
 			if err := m.Parts[len(m.Parts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Via", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Via = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -1877,6 +1943,38 @@ func (m *FeedReceipt) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Via", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Via = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -69,7 +69,7 @@ func (x AdminResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AdminResult_Status.Descriptor instead.
 func (AdminResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{24, 0}
+	return file_node_proto_rawDescGZIP(), []int{25, 0}
 }
 
 // An Identity names one run of one store.
@@ -156,6 +156,7 @@ type Ping struct {
 	Effort        *Effort                `protobuf:"bytes,411,opt,name=effort,proto3" json:"effort,omitempty"`                                     // if that was asked for, unless the sender is slow too
 	Overwhelmed   bool                   `protobuf:"varint,413,opt,name=overwhelmed,proto3" json:"overwhelmed,omitempty"`                          // the sender is slow, and has not shown that it can even follow
 	VeryLate      bool                   `protobuf:"varint,414,opt,name=very_late,json=veryLate,proto3" json:"very_late,omitempty"`                // most of the sender's pings are, or are lost, which its lateness may not show yet
+	InTouch       bool                   `protobuf:"varint,70,opt,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"`                    // control answers the sender's reports, and the sender is fit to lead
 	Ballast       []byte                 `protobuf:"bytes,412,opt,name=ballast,proto3" json:"ballast,omitempty"`                                   // means nothing: it loads the sender's link
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -320,6 +321,13 @@ func (x *Ping) GetOverwhelmed() bool {
 func (x *Ping) GetVeryLate() bool {
 	if x != nil {
 		return x.VeryLate
+	}
+	return false
+}
+
+func (x *Ping) GetInTouch() bool {
+	if x != nil {
+		return x.InTouch
 	}
 	return false
 }
@@ -563,6 +571,7 @@ type PeerMessage struct {
 	//	*PeerMessage_DelegationResult
 	Kind          isPeerMessage_Kind `protobuf_oneof:"kind"`
 	ToStore       uint64             `protobuf:"fixed64,9,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"` // a new store at the same address must not take its predecessor's messages
+	Detour        *Detour            `protobuf:"bytes,70,opt,name=detour,proto3" json:"detour,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -774,6 +783,13 @@ func (x *PeerMessage) GetToStore() uint64 {
 	return 0
 }
 
+func (x *PeerMessage) GetDetour() *Detour {
+	if x != nil {
+		return x.Detour
+	}
+	return nil
+}
+
 type isPeerMessage_Kind interface {
 	isPeerMessage_Kind()
 }
@@ -868,6 +884,59 @@ func (*PeerMessage_Delegation) isPeerMessage_Kind() {}
 
 func (*PeerMessage_DelegationResult) isPeerMessage_Kind() {}
 
+// A Detour names the two ends of a message that a third node passes on, because they may not reach each other.
+type Detour struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Detour) Reset() {
+	*x = Detour{}
+	mi := &file_node_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Detour) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Detour) ProtoMessage() {}
+
+func (x *Detour) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Detour.ProtoReflect.Descriptor instead.
+func (*Detour) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Detour) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *Detour) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
 // A RecoveryRequest asks another replica what it knows of the group.
 type RecoveryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -882,7 +951,7 @@ type RecoveryRequest struct {
 
 func (x *RecoveryRequest) Reset() {
 	*x = RecoveryRequest{}
-	mi := &file_node_proto_msgTypes[6]
+	mi := &file_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +963,7 @@ func (x *RecoveryRequest) String() string {
 func (*RecoveryRequest) ProtoMessage() {}
 
 func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[6]
+	mi := &file_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +976,7 @@ func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRequest.ProtoReflect.Descriptor instead.
 func (*RecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{6}
+	return file_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecoveryRequest) GetNonce() uint64 {
@@ -968,7 +1037,7 @@ type RecoveryResponse struct {
 
 func (x *RecoveryResponse) Reset() {
 	*x = RecoveryResponse{}
-	mi := &file_node_proto_msgTypes[7]
+	mi := &file_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1049,7 @@ func (x *RecoveryResponse) String() string {
 func (*RecoveryResponse) ProtoMessage() {}
 
 func (x *RecoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[7]
+	mi := &file_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1062,7 @@ func (x *RecoveryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryResponse.ProtoReflect.Descriptor instead.
 func (*RecoveryResponse) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{7}
+	return file_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecoveryResponse) GetNonce() uint64 {
@@ -1090,7 +1159,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_node_proto_msgTypes[8]
+	mi := &file_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1171,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[8]
+	mi := &file_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1184,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{8}
+	return file_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SealRequest) GetGeneration() uint64 {
@@ -1136,7 +1205,7 @@ type SealOffer struct {
 
 func (x *SealOffer) Reset() {
 	*x = SealOffer{}
-	mi := &file_node_proto_msgTypes[9]
+	mi := &file_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1217,7 @@ func (x *SealOffer) String() string {
 func (*SealOffer) ProtoMessage() {}
 
 func (x *SealOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[9]
+	mi := &file_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1230,7 @@ func (x *SealOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealOffer.ProtoReflect.Descriptor instead.
 func (*SealOffer) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{9}
+	return file_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SealOffer) GetGeneration() uint64 {
@@ -1203,7 +1272,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_node_proto_msgTypes[10]
+	mi := &file_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1284,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[10]
+	mi := &file_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1297,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{10}
+	return file_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotHeader) GetSender() *Identity {
@@ -1313,7 +1382,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_node_proto_msgTypes[11]
+	mi := &file_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1394,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[11]
+	mi := &file_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1407,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{11}
+	return file_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotChunk) GetHeader() *SnapshotHeader {
@@ -1370,7 +1439,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1451,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1464,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{12}
+	return file_node_proto_rawDescGZIP(), []int{13}
 }
 
 // A Delegation asks a follower to send a snapshot in its leader's name. It is always answered.
@@ -1412,7 +1481,7 @@ type Delegation struct {
 
 func (x *Delegation) Reset() {
 	*x = Delegation{}
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1493,7 @@ func (x *Delegation) String() string {
 func (*Delegation) ProtoMessage() {}
 
 func (x *Delegation) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1506,7 @@ func (x *Delegation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delegation.ProtoReflect.Descriptor instead.
 func (*Delegation) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{13}
+	return file_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Delegation) GetId() uint64 {
@@ -1486,7 +1555,7 @@ type DelegationResult struct {
 
 func (x *DelegationResult) Reset() {
 	*x = DelegationResult{}
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1567,7 @@ func (x *DelegationResult) String() string {
 func (*DelegationResult) ProtoMessage() {}
 
 func (x *DelegationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1580,7 @@ func (x *DelegationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DelegationResult.ProtoReflect.Descriptor instead.
 func (*DelegationResult) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{14}
+	return file_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DelegationResult) GetId() uint64 {
@@ -1547,7 +1616,7 @@ type AdminRequest struct {
 
 func (x *AdminRequest) Reset() {
 	*x = AdminRequest{}
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1628,7 @@ func (x *AdminRequest) String() string {
 func (*AdminRequest) ProtoMessage() {}
 
 func (x *AdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1641,7 @@ func (x *AdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminRequest.ProtoReflect.Descriptor instead.
 func (*AdminRequest) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{15}
+	return file_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AdminRequest) GetOps() []*AdminOp {
@@ -1614,7 +1683,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1695,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1708,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{16}
+	return file_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AdminResponse) GetResults() []*AdminResult {
@@ -1676,7 +1745,7 @@ type NodeHealth struct {
 
 func (x *NodeHealth) Reset() {
 	*x = NodeHealth{}
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1757,7 @@ func (x *NodeHealth) String() string {
 func (*NodeHealth) ProtoMessage() {}
 
 func (x *NodeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1770,7 @@ func (x *NodeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeHealth.ProtoReflect.Descriptor instead.
 func (*NodeHealth) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{17}
+	return file_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeHealth) GetReplicas() uint32 {
@@ -1766,7 +1835,7 @@ type AdminOp struct {
 
 func (x *AdminOp) Reset() {
 	*x = AdminOp{}
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1847,7 @@ func (x *AdminOp) String() string {
 func (*AdminOp) ProtoMessage() {}
 
 func (x *AdminOp) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1860,7 @@ func (x *AdminOp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminOp.ProtoReflect.Descriptor instead.
 func (*AdminOp) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{18}
+	return file_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AdminOp) GetTable() uint64 {
@@ -2096,7 +2165,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2177,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2190,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{19}
+	return file_node_proto_rawDescGZIP(), []int{20}
 }
 
 // A Recall is answered with the status of every replica that has data, the table's directory, and the latest settings that any has logged.
@@ -2134,7 +2203,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2215,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2228,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{20}
+	return file_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Recall) GetKnownVersion() uint64 {
@@ -2180,7 +2249,7 @@ type CreateReplica struct {
 
 func (x *CreateReplica) Reset() {
 	*x = CreateReplica{}
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2261,7 @@ func (x *CreateReplica) String() string {
 func (*CreateReplica) ProtoMessage() {}
 
 func (x *CreateReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2274,7 @@ func (x *CreateReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateReplica.ProtoReflect.Descriptor instead.
 func (*CreateReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{21}
+	return file_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CreateReplica) GetDesc() *Descriptor {
@@ -2239,7 +2308,7 @@ type MergeOrder struct {
 
 func (x *MergeOrder) Reset() {
 	*x = MergeOrder{}
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2251,7 +2320,7 @@ func (x *MergeOrder) String() string {
 func (*MergeOrder) ProtoMessage() {}
 
 func (x *MergeOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2333,7 @@ func (x *MergeOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeOrder.ProtoReflect.Descriptor instead.
 func (*MergeOrder) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{22}
+	return file_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MergeOrder) GetRightGeneration() uint64 {
@@ -2291,7 +2360,7 @@ type MoveReplica struct {
 
 func (x *MoveReplica) Reset() {
 	*x = MoveReplica{}
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2303,7 +2372,7 @@ func (x *MoveReplica) String() string {
 func (*MoveReplica) ProtoMessage() {}
 
 func (x *MoveReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2316,7 +2385,7 @@ func (x *MoveReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplica.ProtoReflect.Descriptor instead.
 func (*MoveReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{23}
+	return file_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MoveReplica) GetFromStore() uint64 {
@@ -2349,7 +2418,7 @@ type AdminResult struct {
 
 func (x *AdminResult) Reset() {
 	*x = AdminResult{}
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2430,7 @@ func (x *AdminResult) String() string {
 func (*AdminResult) ProtoMessage() {}
 
 func (x *AdminResult) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2443,7 @@ func (x *AdminResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResult.ProtoReflect.Descriptor instead.
 func (*AdminResult) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{24}
+	return file_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AdminResult) GetStatus() AdminResult_Status {
@@ -2454,7 +2523,7 @@ type RecentWrites struct {
 
 func (x *RecentWrites) Reset() {
 	*x = RecentWrites{}
-	mi := &file_node_proto_msgTypes[25]
+	mi := &file_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2535,7 @@ func (x *RecentWrites) String() string {
 func (*RecentWrites) ProtoMessage() {}
 
 func (x *RecentWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[25]
+	mi := &file_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2548,7 @@ func (x *RecentWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentWrites.ProtoReflect.Descriptor instead.
 func (*RecentWrites) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{25}
+	return file_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RecentWrites) GetFirst() uint64 {
@@ -2592,7 +2661,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_node_proto_msgTypes[26]
+	mi := &file_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2604,7 +2673,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[26]
+	mi := &file_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2617,7 +2686,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{26}
+	return file_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PartitionStatus) GetRoute() *Route {
@@ -2768,13 +2837,15 @@ type NodeReport struct {
 	Version           string                 `protobuf:"bytes,90,opt,name=version,proto3" json:"version,omitempty"`
 	AsksIfReplicated  bool                   `protobuf:"varint,91,opt,name=asks_if_replicated,json=asksIfReplicated,proto3" json:"asks_if_replicated,omitempty"` // it is ready, and has not yet been told so in this run
 	NodesDigest       uint64                 `protobuf:"fixed64,96,opt,name=nodes_digest,json=nodesDigest,proto3" json:"nodes_digest,omitempty"`                 // of the NodeList that it has
+	PeersDown         []string               `protobuf:"bytes,70,rep,name=peers_down,json=peersDown,proto3" json:"peers_down,omitempty"`                         // of those that it watches
+	PeersUp           uint32                 `protobuf:"varint,72,opt,name=peers_up,json=peersUp,proto3" json:"peers_up,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_node_proto_msgTypes[27]
+	mi := &file_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2786,7 +2857,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[27]
+	mi := &file_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2799,7 +2870,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{27}
+	return file_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NodeReport) GetMembership() *Membership {
@@ -2977,6 +3048,20 @@ func (x *NodeReport) GetNodesDigest() uint64 {
 	return 0
 }
 
+func (x *NodeReport) GetPeersDown() []string {
+	if x != nil {
+		return x.PeersDown
+	}
+	return nil
+}
+
+func (x *NodeReport) GetPeersUp() uint32 {
+	if x != nil {
+		return x.PeersUp
+	}
+	return 0
+}
+
 type NodeReportAck struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Level            uint32                 `protobuf:"varint,130,opt,name=level,proto3" json:"level,omitempty"`                                          // the cluster's
@@ -2991,13 +3076,15 @@ type NodeReportAck struct {
 	AgreedMs         int64                  `protobuf:"varint,45,opt,name=agreed_ms,json=agreedMs,proto3" json:"agreed_ms,omitempty"`                           // see clock.Tally.Agreed
 	Ops              []*AdminOp             `protobuf:"bytes,3,rep,name=ops,proto3" json:"ops,omitempty"`                                                       // that could wait for this report, and need no answer
 	Nodes            *NodeList              `protobuf:"bytes,96,opt,name=nodes,proto3" json:"nodes,omitempty"`                                                  // unless the report's digest shows that the node has it
+	KeepWatching     []string               `protobuf:"bytes,70,rep,name=keep_watching,json=keepWatching,proto3" json:"keep_watching,omitempty"`                // those of its peers_down that report too, so that control hears when the links are mended
+	CutOff           bool                   `protobuf:"varint,72,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`                                 // it reaches none of its peers, though they are up
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeReportAck) Reset() {
 	*x = NodeReportAck{}
-	mi := &file_node_proto_msgTypes[28]
+	mi := &file_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3009,7 +3096,7 @@ func (x *NodeReportAck) String() string {
 func (*NodeReportAck) ProtoMessage() {}
 
 func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[28]
+	mi := &file_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3022,7 +3109,7 @@ func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReportAck.ProtoReflect.Descriptor instead.
 func (*NodeReportAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{28}
+	return file_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *NodeReportAck) GetLevel() uint32 {
@@ -3109,6 +3196,20 @@ func (x *NodeReportAck) GetNodes() *NodeList {
 	return nil
 }
 
+func (x *NodeReportAck) GetKeepWatching() []string {
+	if x != nil {
+		return x.KeepWatching
+	}
+	return nil
+}
+
+func (x *NodeReportAck) GetCutOff() bool {
+	if x != nil {
+		return x.CutOff
+	}
+	return false
+}
+
 // A NodeList is every node that control knows of, up or down.
 type NodeList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3121,7 +3222,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_node_proto_msgTypes[29]
+	mi := &file_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3133,7 +3234,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[29]
+	mi := &file_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3146,7 +3247,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{29}
+	return file_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NodeList) GetAddresses() []string {
@@ -3181,7 +3282,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_node_proto_msgTypes[30]
+	mi := &file_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3193,7 +3294,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[30]
+	mi := &file_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3206,7 +3307,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{30}
+	return file_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Membership) GetCell() uint32 {
@@ -3233,7 +3334,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_node_proto_msgTypes[31]
+	mi := &file_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3245,7 +3346,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[31]
+	mi := &file_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3258,7 +3359,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{31}
+	return file_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Revocations) GetRevokedMs() map[uint64]int64 {
@@ -3278,7 +3379,7 @@ const file_node_proto_rawDesc = "" +
 	"\bIdentity\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x06R\x05store\x12\x12\n" +
-	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xbc\x04\n" +
+	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xd7\x04\n" +
 	"\x04Ping\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12\x1b\n" +
 	"\techo_boot\x18\x02 \x01(\x06R\bechoBoot\x12\x12\n" +
@@ -3301,6 +3402,7 @@ const file_node_proto_rawDesc = "" +
 	"\x06effort\x18\x9b\x03 \x01(\v2\x13.heatsink.v1.EffortR\x06effort\x12!\n" +
 	"\voverwhelmed\x18\x9d\x03 \x01(\bR\voverwhelmed\x12\x1c\n" +
 	"\tvery_late\x18\x9e\x03 \x01(\bR\bveryLate\x12\x19\n" +
+	"\bin_touch\x18F \x01(\bR\ainTouch\x12\x19\n" +
 	"\aballast\x18\x9c\x03 \x01(\fR\aballast\"N\n" +
 	"\x06Effort\x12\x14\n" +
 	"\x05cores\x18\x01 \x01(\x02R\x05cores\x12\x14\n" +
@@ -3317,7 +3419,7 @@ const file_node_proto_rawDesc = "" +
 	"\x04ping\x18\x04 \x01(\v2\x11.heatsink.v1.PingR\x04ping\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.heatsink.v1.PeerMessageR\bmessages\x12\x15\n" +
 	"\x06gap_ns\x18\x05 \x01(\x03R\x05gapNs\x12\x12\n" +
-	"\x04last\x18\x06 \x01(\bR\x04last\"\xfe\a\n" +
+	"\x04last\x18\x06 \x01(\bR\x04last\"\xab\b\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x12\n" +
@@ -3345,8 +3447,12 @@ const file_node_proto_rawDesc = "" +
 	"delegation\x18\xfc\x02 \x01(\v2\x17.heatsink.v1.DelegationH\x00R\n" +
 	"delegation\x12M\n" +
 	"\x11delegation_result\x18\xfd\x02 \x01(\v2\x1d.heatsink.v1.DelegationResultH\x00R\x10delegationResult\x12\x19\n" +
-	"\bto_store\x18\t \x01(\x06R\atoStoreB\x06\n" +
-	"\x04kindJ\x04\b\x18\x10\x19\"\xbc\x01\n" +
+	"\bto_store\x18\t \x01(\x06R\atoStore\x12+\n" +
+	"\x06detour\x18F \x01(\v2\x13.heatsink.v1.DetourR\x06detourB\x06\n" +
+	"\x04kindJ\x04\b\x18\x10\x19\",\n" +
+	"\x06Detour\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\"\xbc\x01\n" +
 	"\x0fRecoveryRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
@@ -3526,7 +3632,7 @@ const file_node_proto_rawDesc = "" +
 	"\vcatching_up\x18d \x01(\bR\n" +
 	"catchingUp\x12\x18\n" +
 	"\adeleted\x18e \x01(\bR\adeleted\x12%\n" +
-	"\x04cuts\x18\xe2\x04 \x03(\v2\x10.heatsink.v1.CutR\x04cutsJ\x04\b\x16\x10\x19\"\x95\t\n" +
+	"\x04cuts\x18\xe2\x04 \x03(\v2\x10.heatsink.v1.CutR\x04cutsJ\x04\b\x16\x10\x19\"\xcf\t\n" +
 	"\n" +
 	"NodeReport\x128\n" +
 	"\n" +
@@ -3561,13 +3667,16 @@ const file_node_proto_rawDesc = "" +
 	"queueingNs\x12\x18\n" +
 	"\aversion\x18Z \x01(\tR\aversion\x12,\n" +
 	"\x12asks_if_replicated\x18[ \x01(\bR\x10asksIfReplicated\x12!\n" +
-	"\fnodes_digest\x18` \x01(\x06R\vnodesDigest\x1a>\n" +
+	"\fnodes_digest\x18` \x01(\x06R\vnodesDigest\x12\x1d\n" +
+	"\n" +
+	"peers_down\x18F \x03(\tR\tpeersDown\x12\x19\n" +
+	"\bpeers_up\x18H \x01(\rR\apeersUp\x1a>\n" +
 	"\x10DirectoriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aC\n" +
 	"\x15SettingsVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x18\x10\x19\"\xc5\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x18\x10\x19\"\x83\x04\n" +
 	"\rNodeReportAck\x12\x15\n" +
 	"\x05level\x18\x82\x01 \x01(\rR\x05level\x12(\n" +
 	"\x10refills_to_begin\x18\\ \x01(\bR\x0erefillsToBegin\x12\x1e\n" +
@@ -3584,7 +3693,9 @@ const file_node_proto_rawDesc = "" +
 	"\x12routers_reached_ms\x18) \x01(\x03R\x10routersReachedMs\x12\x1b\n" +
 	"\tagreed_ms\x18- \x01(\x03R\bagreedMs\x12&\n" +
 	"\x03ops\x18\x03 \x03(\v2\x14.heatsink.v1.AdminOpR\x03ops\x12+\n" +
-	"\x05nodes\x18` \x01(\v2\x15.heatsink.v1.NodeListR\x05nodes\"z\n" +
+	"\x05nodes\x18` \x01(\v2\x15.heatsink.v1.NodeListR\x05nodes\x12#\n" +
+	"\rkeep_watching\x18F \x03(\tR\fkeepWatching\x12\x17\n" +
+	"\acut_off\x18H \x01(\bR\x06cutOff\"z\n" +
 	"\bNodeList\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x128\n" +
@@ -3617,7 +3728,7 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_node_proto_goTypes = []any{
 	(AdminResult_Status)(0),  // 0: heatsink.v1.AdminResult.Status
 	(*Identity)(nil),         // 1: heatsink.v1.Identity
@@ -3626,53 +3737,54 @@ var file_node_proto_goTypes = []any{
 	(*Lineage)(nil),          // 4: heatsink.v1.Lineage
 	(*PeerBatch)(nil),        // 5: heatsink.v1.PeerBatch
 	(*PeerMessage)(nil),      // 6: heatsink.v1.PeerMessage
-	(*RecoveryRequest)(nil),  // 7: heatsink.v1.RecoveryRequest
-	(*RecoveryResponse)(nil), // 8: heatsink.v1.RecoveryResponse
-	(*SealRequest)(nil),      // 9: heatsink.v1.SealRequest
-	(*SealOffer)(nil),        // 10: heatsink.v1.SealOffer
-	(*SnapshotHeader)(nil),   // 11: heatsink.v1.SnapshotHeader
-	(*SnapshotChunk)(nil),    // 12: heatsink.v1.SnapshotChunk
-	(*SnapshotAck)(nil),      // 13: heatsink.v1.SnapshotAck
-	(*Delegation)(nil),       // 14: heatsink.v1.Delegation
-	(*DelegationResult)(nil), // 15: heatsink.v1.DelegationResult
-	(*AdminRequest)(nil),     // 16: heatsink.v1.AdminRequest
-	(*AdminResponse)(nil),    // 17: heatsink.v1.AdminResponse
-	(*NodeHealth)(nil),       // 18: heatsink.v1.NodeHealth
-	(*AdminOp)(nil),          // 19: heatsink.v1.AdminOp
-	(*Empty)(nil),            // 20: heatsink.v1.Empty
-	(*Recall)(nil),           // 21: heatsink.v1.Recall
-	(*CreateReplica)(nil),    // 22: heatsink.v1.CreateReplica
-	(*MergeOrder)(nil),       // 23: heatsink.v1.MergeOrder
-	(*MoveReplica)(nil),      // 24: heatsink.v1.MoveReplica
-	(*AdminResult)(nil),      // 25: heatsink.v1.AdminResult
-	(*RecentWrites)(nil),     // 26: heatsink.v1.RecentWrites
-	(*PartitionStatus)(nil),  // 27: heatsink.v1.PartitionStatus
-	(*NodeReport)(nil),       // 28: heatsink.v1.NodeReport
-	(*NodeReportAck)(nil),    // 29: heatsink.v1.NodeReportAck
-	(*NodeList)(nil),         // 30: heatsink.v1.NodeList
-	(*Membership)(nil),       // 31: heatsink.v1.Membership
-	(*Revocations)(nil),      // 32: heatsink.v1.Revocations
-	nil,                      // 33: heatsink.v1.NodeReport.DirectoriesEntry
-	nil,                      // 34: heatsink.v1.NodeReport.SettingsVersionsEntry
-	nil,                      // 35: heatsink.v1.Revocations.RevokedMsEntry
-	(*RaftMessage)(nil),      // 36: heatsink.v1.RaftMessage
-	(*AdmissionMessage)(nil), // 37: heatsink.v1.AdmissionMessage
-	(*LogPosition)(nil),      // 38: heatsink.v1.LogPosition
-	(*Descriptor)(nil),       // 39: heatsink.v1.Descriptor
-	(*Settlement)(nil),       // 40: heatsink.v1.Settlement
-	(*FeedBatch)(nil),        // 41: heatsink.v1.FeedBatch
-	(*FeedReceipt)(nil),      // 42: heatsink.v1.FeedReceipt
-	(*PartitionState)(nil),   // 43: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 44: heatsink.v1.Directory
-	(*Levels)(nil),           // 45: heatsink.v1.Levels
-	(*Settings)(nil),         // 46: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 47: heatsink.v1.HeatQuestion
-	(*Cut)(nil),              // 48: heatsink.v1.Cut
-	(*HeatReport)(nil),       // 49: heatsink.v1.HeatReport
-	(*DateRange)(nil),        // 50: heatsink.v1.DateRange
-	(*Route)(nil),            // 51: heatsink.v1.Route
-	(*IndexCount)(nil),       // 52: heatsink.v1.IndexCount
-	(*FeedStatus)(nil),       // 53: heatsink.v1.FeedStatus
+	(*Detour)(nil),           // 7: heatsink.v1.Detour
+	(*RecoveryRequest)(nil),  // 8: heatsink.v1.RecoveryRequest
+	(*RecoveryResponse)(nil), // 9: heatsink.v1.RecoveryResponse
+	(*SealRequest)(nil),      // 10: heatsink.v1.SealRequest
+	(*SealOffer)(nil),        // 11: heatsink.v1.SealOffer
+	(*SnapshotHeader)(nil),   // 12: heatsink.v1.SnapshotHeader
+	(*SnapshotChunk)(nil),    // 13: heatsink.v1.SnapshotChunk
+	(*SnapshotAck)(nil),      // 14: heatsink.v1.SnapshotAck
+	(*Delegation)(nil),       // 15: heatsink.v1.Delegation
+	(*DelegationResult)(nil), // 16: heatsink.v1.DelegationResult
+	(*AdminRequest)(nil),     // 17: heatsink.v1.AdminRequest
+	(*AdminResponse)(nil),    // 18: heatsink.v1.AdminResponse
+	(*NodeHealth)(nil),       // 19: heatsink.v1.NodeHealth
+	(*AdminOp)(nil),          // 20: heatsink.v1.AdminOp
+	(*Empty)(nil),            // 21: heatsink.v1.Empty
+	(*Recall)(nil),           // 22: heatsink.v1.Recall
+	(*CreateReplica)(nil),    // 23: heatsink.v1.CreateReplica
+	(*MergeOrder)(nil),       // 24: heatsink.v1.MergeOrder
+	(*MoveReplica)(nil),      // 25: heatsink.v1.MoveReplica
+	(*AdminResult)(nil),      // 26: heatsink.v1.AdminResult
+	(*RecentWrites)(nil),     // 27: heatsink.v1.RecentWrites
+	(*PartitionStatus)(nil),  // 28: heatsink.v1.PartitionStatus
+	(*NodeReport)(nil),       // 29: heatsink.v1.NodeReport
+	(*NodeReportAck)(nil),    // 30: heatsink.v1.NodeReportAck
+	(*NodeList)(nil),         // 31: heatsink.v1.NodeList
+	(*Membership)(nil),       // 32: heatsink.v1.Membership
+	(*Revocations)(nil),      // 33: heatsink.v1.Revocations
+	nil,                      // 34: heatsink.v1.NodeReport.DirectoriesEntry
+	nil,                      // 35: heatsink.v1.NodeReport.SettingsVersionsEntry
+	nil,                      // 36: heatsink.v1.Revocations.RevokedMsEntry
+	(*RaftMessage)(nil),      // 37: heatsink.v1.RaftMessage
+	(*AdmissionMessage)(nil), // 38: heatsink.v1.AdmissionMessage
+	(*LogPosition)(nil),      // 39: heatsink.v1.LogPosition
+	(*Descriptor)(nil),       // 40: heatsink.v1.Descriptor
+	(*Settlement)(nil),       // 41: heatsink.v1.Settlement
+	(*FeedBatch)(nil),        // 42: heatsink.v1.FeedBatch
+	(*FeedReceipt)(nil),      // 43: heatsink.v1.FeedReceipt
+	(*PartitionState)(nil),   // 44: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 45: heatsink.v1.Directory
+	(*Levels)(nil),           // 46: heatsink.v1.Levels
+	(*Settings)(nil),         // 47: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 48: heatsink.v1.HeatQuestion
+	(*Cut)(nil),              // 49: heatsink.v1.Cut
+	(*HeatReport)(nil),       // 50: heatsink.v1.HeatReport
+	(*DateRange)(nil),        // 51: heatsink.v1.DateRange
+	(*Route)(nil),            // 52: heatsink.v1.Route
+	(*IndexCount)(nil),       // 53: heatsink.v1.IndexCount
+	(*FeedStatus)(nil),       // 54: heatsink.v1.FeedStatus
 }
 var file_node_proto_depIdxs = []int32{
 	3,  // 0: heatsink.v1.Ping.effort:type_name -> heatsink.v1.Effort
@@ -3680,82 +3792,83 @@ var file_node_proto_depIdxs = []int32{
 	4,  // 2: heatsink.v1.PeerBatch.lineage:type_name -> heatsink.v1.Lineage
 	2,  // 3: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
 	6,  // 4: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
-	36, // 5: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
-	7,  // 6: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
-	8,  // 7: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
-	37, // 8: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	38, // 9: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
-	39, // 10: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
-	9,  // 11: heatsink.v1.PeerMessage.seal_request:type_name -> heatsink.v1.SealRequest
-	10, // 12: heatsink.v1.PeerMessage.seal_offer:type_name -> heatsink.v1.SealOffer
-	40, // 13: heatsink.v1.PeerMessage.settlement:type_name -> heatsink.v1.Settlement
-	41, // 14: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
-	42, // 15: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
-	14, // 16: heatsink.v1.PeerMessage.delegation:type_name -> heatsink.v1.Delegation
-	15, // 17: heatsink.v1.PeerMessage.delegation_result:type_name -> heatsink.v1.DelegationResult
-	38, // 18: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	39, // 19: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	39, // 20: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	38, // 21: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
-	1,  // 22: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	43, // 23: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	44, // 24: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
-	11, // 25: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
-	11, // 26: heatsink.v1.Delegation.header:type_name -> heatsink.v1.SnapshotHeader
-	19, // 27: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	45, // 28: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
-	25, // 29: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
-	18, // 30: heatsink.v1.AdminResponse.health:type_name -> heatsink.v1.NodeHealth
-	22, // 31: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	46, // 32: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
-	20, // 33: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	24, // 34: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
-	20, // 35: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
-	20, // 36: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	44, // 37: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
-	20, // 38: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	39, // 39: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	21, // 40: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
-	32, // 41: heatsink.v1.AdminOp.keep_revocations:type_name -> heatsink.v1.Revocations
-	47, // 42: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	23, // 43: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	48, // 44: heatsink.v1.AdminOp.release_cut:type_name -> heatsink.v1.Cut
-	39, // 45: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	46, // 46: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	44, // 47: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 48: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 49: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	27, // 50: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	49, // 51: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	26, // 52: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	46, // 53: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
-	44, // 54: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
-	50, // 55: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	50, // 56: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	51, // 57: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	52, // 58: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
-	53, // 59: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
-	48, // 60: heatsink.v1.PartitionStatus.cuts:type_name -> heatsink.v1.Cut
-	31, // 61: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
-	1,  // 62: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	45, // 63: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
-	27, // 64: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	27, // 65: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	33, // 66: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	39, // 67: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	34, // 68: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
-	32, // 69: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
-	19, // 70: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	30, // 71: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	31, // 72: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
-	35, // 73: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
-	16, // 74: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	17, // 75: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	75, // [75:76] is the sub-list for method output_type
-	74, // [74:75] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	37, // 5: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
+	8,  // 6: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
+	9,  // 7: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
+	38, // 8: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
+	39, // 9: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
+	40, // 10: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
+	10, // 11: heatsink.v1.PeerMessage.seal_request:type_name -> heatsink.v1.SealRequest
+	11, // 12: heatsink.v1.PeerMessage.seal_offer:type_name -> heatsink.v1.SealOffer
+	41, // 13: heatsink.v1.PeerMessage.settlement:type_name -> heatsink.v1.Settlement
+	42, // 14: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
+	43, // 15: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
+	15, // 16: heatsink.v1.PeerMessage.delegation:type_name -> heatsink.v1.Delegation
+	16, // 17: heatsink.v1.PeerMessage.delegation_result:type_name -> heatsink.v1.DelegationResult
+	7,  // 18: heatsink.v1.PeerMessage.detour:type_name -> heatsink.v1.Detour
+	39, // 19: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	40, // 20: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	40, // 21: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	39, // 22: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	1,  // 23: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
+	44, // 24: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	45, // 25: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	12, // 26: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
+	12, // 27: heatsink.v1.Delegation.header:type_name -> heatsink.v1.SnapshotHeader
+	20, // 28: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
+	46, // 29: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
+	26, // 30: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	19, // 31: heatsink.v1.AdminResponse.health:type_name -> heatsink.v1.NodeHealth
+	23, // 32: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
+	47, // 33: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	21, // 34: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
+	25, // 35: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	21, // 36: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
+	21, // 37: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
+	45, // 38: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	21, // 39: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
+	40, // 40: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	22, // 41: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
+	33, // 42: heatsink.v1.AdminOp.keep_revocations:type_name -> heatsink.v1.Revocations
+	48, // 43: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	24, // 44: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	49, // 45: heatsink.v1.AdminOp.release_cut:type_name -> heatsink.v1.Cut
+	40, // 46: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	47, // 47: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	45, // 48: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	1,  // 49: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 50: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	28, // 51: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	50, // 52: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	27, // 53: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	47, // 54: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
+	45, // 55: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
+	51, // 56: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	51, // 57: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	52, // 58: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	53, // 59: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
+	54, // 60: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
+	49, // 61: heatsink.v1.PartitionStatus.cuts:type_name -> heatsink.v1.Cut
+	32, // 62: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
+	1,  // 63: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	46, // 64: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
+	28, // 65: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	28, // 66: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	34, // 67: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	40, // 68: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	35, // 69: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
+	33, // 70: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
+	20, // 71: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	31, // 72: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	32, // 73: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
+	36, // 74: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
+	17, // 75: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	18, // 76: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	76, // [76:77] is the sub-list for method output_type
+	75, // [75:76] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -3790,7 +3903,7 @@ func file_node_proto_init() {
 		(*PeerMessage_Delegation)(nil),
 		(*PeerMessage_DelegationResult)(nil),
 	}
-	file_node_proto_msgTypes[18].OneofWrappers = []any{
+	file_node_proto_msgTypes[19].OneofWrappers = []any{
 		(*AdminOp_Create)(nil),
 		(*AdminOp_Configure)(nil),
 		(*AdminOp_Split)(nil),
@@ -3815,7 +3928,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

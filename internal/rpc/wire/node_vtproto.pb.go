@@ -64,6 +64,7 @@ func (m *Ping) CloneVT() *Ping {
 	r.Effort = m.Effort.CloneVT()
 	r.Overwhelmed = m.Overwhelmed
 	r.VeryLate = m.VeryLate
+	r.InTouch = m.InTouch
 	if rhs := m.Ballast; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -160,6 +161,7 @@ func (m *PeerMessage) CloneVT() *PeerMessage {
 	r.From = m.From
 	r.To = m.To
 	r.ToStore = m.ToStore
+	r.Detour = m.Detour.CloneVT()
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isPeerMessage_Kind }).CloneVT()
 	}
@@ -307,6 +309,24 @@ func (m *PeerMessage_DelegationResult) CloneVT() isPeerMessage_Kind {
 	r := new(PeerMessage_DelegationResult)
 	r.DelegationResult = m.DelegationResult.CloneVT()
 	return r
+}
+
+func (m *Detour) CloneVT() *Detour {
+	if m == nil {
+		return (*Detour)(nil)
+	}
+	r := new(Detour)
+	r.From = m.From
+	r.To = m.To
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Detour) CloneMessageVT() proto.Message {
+	return m.CloneVT()
 }
 
 func (m *RecoveryRequest) CloneVT() *RecoveryRequest {
@@ -994,6 +1014,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.Version = m.Version
 	r.AsksIfReplicated = m.AsksIfReplicated
 	r.NodesDigest = m.NodesDigest
+	r.PeersUp = m.PeersUp
 	if rhs := m.Led; rhs != nil {
 		tmpContainer := make([]*PartitionStatus, len(rhs))
 		for k, v := range rhs {
@@ -1039,6 +1060,11 @@ func (m *NodeReport) CloneVT() *NodeReport {
 		copy(tmpContainer, rhs)
 		r.Nodes = tmpContainer
 	}
+	if rhs := m.PeersDown; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.PeersDown = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1065,6 +1091,7 @@ func (m *NodeReportAck) CloneVT() *NodeReportAck {
 	r.RoutersReachedMs = m.RoutersReachedMs
 	r.AgreedMs = m.AgreedMs
 	r.Nodes = m.Nodes.CloneVT()
+	r.CutOff = m.CutOff
 	if rhs := m.LostStores; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1076,6 +1103,11 @@ func (m *NodeReportAck) CloneVT() *NodeReportAck {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Ops = tmpContainer
+	}
+	if rhs := m.KeepWatching; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.KeepWatching = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1226,6 +1258,9 @@ func (this *Ping) EqualVT(that *Ping) bool {
 		return false
 	}
 	if this.DisprovedBoot != that.DisprovedBoot {
+		return false
+	}
+	if this.InTouch != that.InTouch {
 		return false
 	}
 	if this.Comparing != that.Comparing {
@@ -1386,6 +1421,9 @@ func (this *PeerMessage) EqualVT(that *PeerMessage) bool {
 		return false
 	}
 	if this.ToStore != that.ToStore {
+		return false
+	}
+	if !this.Detour.EqualVT(that.Detour) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1757,6 +1795,28 @@ func (this *PeerMessage_SealOffer) EqualVT(thatIface isPeerMessage_Kind) bool {
 	return true
 }
 
+func (this *Detour) EqualVT(that *Detour) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.From != that.From {
+		return false
+	}
+	if this.To != that.To {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Detour) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Detour)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *RecoveryRequest) EqualVT(that *RecoveryRequest) bool {
 	if this == that {
 		return true
@@ -3048,7 +3108,19 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 			}
 		}
 	}
+	if len(this.PeersDown) != len(that.PeersDown) {
+		return false
+	}
+	for i, vx := range this.PeersDown {
+		vy := that.PeersDown[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if this.CrowdedBySetAside != that.CrowdedBySetAside {
+		return false
+	}
+	if this.PeersUp != that.PeersUp {
 		return false
 	}
 	if this.Version != that.Version {
@@ -3156,7 +3228,19 @@ func (this *NodeReportAck) EqualVT(that *NodeReportAck) bool {
 	if this.AgreedMs != that.AgreedMs {
 		return false
 	}
+	if len(this.KeepWatching) != len(that.KeepWatching) {
+		return false
+	}
+	for i, vx := range this.KeepWatching {
+		vy := that.KeepWatching[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if this.SetAsideUnneeded != that.SetAsideUnneeded {
+		return false
+	}
+	if this.CutOff != that.CutOff {
 		return false
 	}
 	if this.Replicated != that.Replicated {
@@ -3400,6 +3484,18 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x19
 		i--
 		dAtA[i] = 0xd0
+	}
+	if m.InTouch {
+		i--
+		if m.InTouch {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.DisprovedBoot != 0 {
 		i -= 8
@@ -3740,6 +3836,18 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.Detour != nil {
+		size, err := m.Detour.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.ToStore != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ToStore))
@@ -4065,6 +4173,53 @@ func (m *PeerMessage_SealOffer) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Detour) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Detour) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Detour) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.To) > 0 {
+		i -= len(m.To)
+		copy(dAtA[i:], m.To)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.To)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.From) > 0 {
+		i -= len(m.From)
+		copy(dAtA[i:], m.From)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.From)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *RecoveryRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -6075,6 +6230,13 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.PeersUp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeersUp))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.CrowdedBySetAside {
 		i--
 		if m.CrowdedBySetAside {
@@ -6086,6 +6248,17 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb8
+	}
+	if len(m.PeersDown) > 0 {
+		for iNdEx := len(m.PeersDown) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.PeersDown[iNdEx])
+			copy(dAtA[i:], m.PeersDown[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PeersDown[iNdEx])))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xb2
+		}
 	}
 	if len(m.Tombstones) > 0 {
 		for iNdEx := len(m.Tombstones) - 1; iNdEx >= 0; iNdEx-- {
@@ -6303,6 +6476,18 @@ func (m *NodeReportAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd8
 	}
+	if m.CutOff {
+		i--
+		if m.CutOff {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.SetAsideUnneeded {
 		i--
 		if m.SetAsideUnneeded {
@@ -6314,6 +6499,17 @@ func (m *NodeReportAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb8
+	}
+	if len(m.KeepWatching) > 0 {
+		for iNdEx := len(m.KeepWatching) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.KeepWatching[iNdEx])
+			copy(dAtA[i:], m.KeepWatching[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KeepWatching[iNdEx])))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xb2
+		}
 	}
 	if m.AgreedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgreedMs))
@@ -6598,6 +6794,9 @@ func (m *Ping) SizeVT() (n int) {
 	if m.DisprovedBoot != 0 {
 		n += 10
 	}
+	if m.InTouch {
+		n += 3
+	}
 	if m.Comparing {
 		n += 3
 	}
@@ -6714,6 +6913,10 @@ func (m *PeerMessage) SizeVT() (n int) {
 	}
 	if m.ToStore != 0 {
 		n += 9
+	}
+	if m.Detour != nil {
+		l = m.Detour.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6893,6 +7096,24 @@ func (m *PeerMessage_SealOffer) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Detour) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.From)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.To)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *RecoveryRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -7729,8 +7950,17 @@ func (m *NodeReport) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.PeersDown) > 0 {
+		for _, s := range m.PeersDown {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.CrowdedBySetAside {
 		n += 3
+	}
+	if m.PeersUp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PeersUp))
 	}
 	l = len(m.Version)
 	if l > 0 {
@@ -7805,7 +8035,16 @@ func (m *NodeReportAck) SizeVT() (n int) {
 	if m.AgreedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AgreedMs))
 	}
+	if len(m.KeepWatching) > 0 {
+		for _, s := range m.KeepWatching {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.SetAsideUnneeded {
+		n += 3
+	}
+	if m.CutOff {
 		n += 3
 	}
 	if m.Replicated {
@@ -8285,6 +8524,26 @@ func (m *Ping) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DisprovedBoot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InTouch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InTouch = bool(v != 0)
 		case 410:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Comparing", wireType)
@@ -9259,6 +9518,42 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &PeerMessage_Holder{Holder: v}
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Detour", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Detour == nil {
+				m.Detour = &Detour{}
+			}
+			if err := m.Detour.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 240:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FeedBatch", wireType)
@@ -9545,6 +9840,121 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				}
 				m.Kind = &PeerMessage_SealOffer{SealOffer: v}
 			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Detour) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Detour: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Detour: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field From", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.From = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field To", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.To = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -14171,6 +14581,38 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeersDown", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PeersDown = append(m.PeersDown, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 71:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CrowdedBySetAside", wireType)
@@ -14191,6 +14633,25 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CrowdedBySetAside = bool(v != 0)
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeersUp", wireType)
+			}
+			m.PeersUp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeersUp |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
@@ -14768,6 +15229,38 @@ func (m *NodeReportAck) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepWatching", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeepWatching = append(m.KeepWatching, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 71:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SetAsideUnneeded", wireType)
@@ -14788,6 +15281,26 @@ func (m *NodeReportAck) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SetAsideUnneeded = bool(v != 0)
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CutOff", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CutOff = bool(v != 0)
 		case 91:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Replicated", wireType)

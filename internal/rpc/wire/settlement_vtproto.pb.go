@@ -31,6 +31,7 @@ func (m *Settlement) CloneVT() *Settlement {
 	r.Asker = m.Asker.CloneVT()
 	r.Asked = m.Asked.CloneVT()
 	r.Holder = m.Holder.CloneVT()
+	r.Via = m.Via
 	if rhs := m.Reasons; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -69,6 +70,9 @@ func (this *Settlement) EqualVT(that *Settlement) bool {
 		return false
 	}
 	if !this.Holder.EqualVT(that.Holder) {
+		return false
+	}
+	if this.Via != that.Via {
 		return false
 	}
 	if string(this.Reasons) != string(that.Reasons) {
@@ -122,6 +126,15 @@ func (m *Settlement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x25
 		i--
 		dAtA[i] = 0xc2
+	}
+	if len(m.Via) > 0 {
+		i -= len(m.Via)
+		copy(dAtA[i:], m.Via)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Via)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.Holder != nil {
 		size, err := m.Holder.MarshalToSizedBufferVT(dAtA[:i])
@@ -198,6 +211,10 @@ func (m *Settlement) SizeVT() (n int) {
 	if m.Holder != nil {
 		l = m.Holder.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Via)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.Reasons)
 	if l > 0 {
@@ -391,6 +408,38 @@ func (m *Settlement) UnmarshalVT(dAtA []byte) error {
 			if err := m.Holder.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Via", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Via = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 600:
 			if wireType != 2 {

@@ -48,6 +48,8 @@ const (
 
 	BackupCuts Level = 4 // a backup holds each transaction whole or not at all
 
+	Detours Level = 4 // a third process passes on what two can't send each other, and control hears of cut links
+
 	latest Level = 4
 )
 
@@ -105,6 +107,10 @@ var introduced = map[Level][]string{
 		// Outcomes of transactions.
 		"Step.RECALL", "Step.reasons", "Step.positions", "StepResult.reasons", "Commitment.reasons", "Settlement.reasons",
 		"WriteResult.BLAMELESS", "WriteResult.reasons", "StepResult.TOO_LARGE", "Step.QUOTE", "Step.unquoted", "Request.bar_result",
+
+		// Ways around cut links.
+		"Ping.in_touch", "PeerMessage.detour", "FeedBatch.via", "FeedReceipt.via", "Settlement.via", "RelayedCall.node", "RelayedCall.via",
+		"NodeReport.peers_down", "NodeReport.peers_up", "NodeReportAck.keep_watching", "NodeReportAck.cut_off", "NodeStatus.cut_from",
 
 		// Backups that hold whole transactions.
 		"ExportRequest.cut", "BackupJob.cut", "BackupSetRecord.cut", "BackupSetRecord.last_started", "AdminOp.release_cut", "PartitionStatus.cuts",

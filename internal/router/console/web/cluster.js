@@ -6,7 +6,7 @@ import { announced, bytes, count, sum } from "./format.js";
 import { hottestKeys, hurtingTables, indexLink, tableLink } from "./traffic.js";
 
 // Members are listed in this order, so that trouble is at the top of six hundred.
-const tones = { down: "bad", silent: "bad", lost: "bad", "disk-full": "bad", waiting: "warn", slow: "warn", draining: "faint", drained: "faint", up: "good" };
+const tones = { down: "bad", silent: "bad", lost: "bad", "disk-full": "bad", waiting: "warn", "cut-links": "warn", slow: "warn", draining: "faint", drained: "faint", up: "good" };
 const rank = node => Object.keys(tones).indexOf(node.State);
 
 export function showCluster({ root, signal }) {
