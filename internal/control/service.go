@@ -83,7 +83,7 @@ func (s *service) serveTerm(ctx context.Context, term *catalog.Term) {
 	l.sender.level, l.sender.peers = s.level.Gate, s.peers
 	l.sender.others = slices.DeleteFunc(slices.Clone(s.cfg.Control), func(address string) bool { return address == s.cfg.Advertise })
 	l.backups = backups.NewManager(s.backups, l.decide, l.sender.backupAgent)
-	l.sets = backups.NewSets(l.backups, s.cfg.Schedule, s.time.date)
+	l.sets = backups.NewSets(l.backups, s.cfg.Schedule, s.time.date, s.cfg.Control...)
 	var managing sync.WaitGroup
 	managing.Go(func() { l.backups.Run(ctx) })
 	managing.Go(func() { l.sets.Run(ctx) })
@@ -196,7 +196,7 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 	}
 	l.with(func(st *controller.Controller, now time.Duration) {
 		ack.WantFull, ack.LostStores = st.Report(now, report) || heard == heardTwice, l.lost
-		st.TellOfLinks(report.Node.Address, ack)
+		controller.TellOfLinks(st, report.Node.Address, ack)
 		ack.Replicated = st.Replicated(now, report.Node.Address)
 		ack.RefillsToBegin = st.RefillsToBegin(now, report.Node.Address)
 		ack.SetAsideUnneeded = report.CrowdedBySetAside && st.SpareStores().EarlierStoresUnneeded(now, report.Node)

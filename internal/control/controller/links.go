@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"time"
 
 	"heatsink/internal/rpc/wire"
@@ -38,11 +39,18 @@ func (ns *nodeSet) cutOff(n *node) bool {
 	return !n.reachesPeers && len(ns.placement.CutFrom(n.identity().Address)) > 1
 }
 
+// suspectLinks returns the other ends of a node's cut links, but for those that have more, and so are likelier to be at fault.
+func (ns *nodeSet) suspectLinks(n *node) []string {
+	cut := ns.placement.CutFrom(n.identity().Address)
+	own := len(cut)
+	return slices.DeleteFunc(cut, func(other string) bool { return len(ns.placement.CutFrom(other)) > own })
+}
+
 // TellOfLinks completes the acknowledgement of a report that has been taken.
 //
 // A node is to go on watching a peer that it misses, even once they share no partition. Or else the
 // evidence of a cut would end with its cure, and the next replicas would be put across it again.
-func (s *Controller) TellOfLinks(address string, ack *wire.NodeReportAck) {
+func TellOfLinks(s *Controller, address string, ack *wire.NodeReportAck) {
 	n := s.nodes.byAddress[address]
 	for peer := range n.missing {
 		ack.KeepWatching = append(ack.KeepWatching, peer)

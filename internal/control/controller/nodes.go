@@ -319,7 +319,7 @@ func (ns *nodeSet) describe(now time.Duration, n *node) *wire.NodeStatus {
 	u := ns.placement.Usage(n.identity().Address)
 	return &wire.NodeStatus{
 		Node: n.identity(), Zone: n.record.Zone, Up: n.up(now) && n.synced, Draining: n.record.Draining, Lost: ns.isLost(n),
-		DiskFull: n.diskFull, Slow: n.slow, CutFrom: ns.placement.CutFrom(n.identity().Address),
+		DiskFull: n.diskFull, Slow: n.slow, CutFrom: ns.suspectLinks(n),
 		Replicas: uint32(u.Replicas), Leaders: uint32(u.Leaders), Peers: uint32(u.Peers),
 		Bytes: u.Bytes, Load: float32(u.Load), SilentMs: uint64((now - n.heard).Milliseconds()), Version: n.version, Cell: n.record.Membership.GetCell(),
 	}

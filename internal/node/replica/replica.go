@@ -236,7 +236,7 @@ func (r *Replica) RequestTransfer(now time.Duration, from uint64, onlyBadLink bo
 }
 
 // LeadsForRouters reports whether the replica has lately asked to lead, because routers couldn't use its leader.
-func (r *Replica) LeadsForRouters(now time.Duration) bool {
+func LeadsForRouters(r *Replica, now time.Duration) bool {
 	return now < r.election.forBadLink.tenureEnds
 }
 

@@ -11,6 +11,7 @@ import (
 	"heatsink/internal/fairness/split"
 	"heatsink/internal/node/merge"
 	"heatsink/internal/node/partition"
+	"heatsink/internal/node/replica"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/invariant"
 )
@@ -354,7 +355,7 @@ func (l *leadership) transferTowardControl() bool {
 	}
 	l.s.runQueue.add(l.g)
 	l.maintainAt(l.s.now + maintenanceDelay)
-	if l.g.replica.LeadsForRouters(l.s.now) {
+	if replica.LeadsForRouters(l.g.replica, l.s.now) {
 		return false
 	}
 	members := l.g.applied().Members

@@ -46,7 +46,10 @@ const (
 	WholeOutcomes Level = 4 // a cancelled transaction's outcome is recorded with every reason
 	Quotes        Level = 4 // a large transaction asks for its items' prices before it pays
 
-	BackupCuts Level = 4 // a backup holds each transaction whole or not at all
+	BackupCuts       Level = 4 // a backup holds each transaction whole or not at all
+	FormerNames      Level = 4 // a restored table knows the names that its items have had
+	ScheduleHomes    Level = 4 // a schedule of backups knows which control processes run it
+	LastDescriptions Level = 4 // control can describe a deleted table to a retry
 
 	Detours Level = 4 // a third process passes on what two can't send each other, and control hears of cut links
 
@@ -111,6 +114,9 @@ var introduced = map[Level][]string{
 		// Ways around cut links.
 		"Ping.in_touch", "PeerMessage.detour", "FeedBatch.via", "FeedReceipt.via", "Settlement.via", "RelayedCall.node", "RelayedCall.via",
 		"NodeReport.peers_down", "NodeReport.peers_up", "NodeReportAck.keep_watching", "NodeReportAck.cut_off", "NodeStatus.cut_from",
+
+		// What control remembers of restores, schedules and deletions.
+		"Restore.former_names", "BackupSchedule.controls", "Decision.deleted",
 
 		// Backups that hold whole transactions.
 		"ExportRequest.cut", "BackupJob.cut", "BackupSetRecord.cut", "BackupSetRecord.last_started", "AdminOp.release_cut", "PartitionStatus.cuts",
