@@ -30,6 +30,7 @@ wrong answers don't suffer from that. Latencies do.
 - [failover-queue](failover-queue.md): who waits, and in what order, while there is no leader
 - [landing](landing.md): where a lost node's leaders go, and why they all went to one
 - [overload](overload.md): bound the work, not the number of requests
+- [cut-links](cut-links.md): a third process passes on what two can't send each other
 - [slow-nodes](slow-nodes.md): a node that stays slow is probed with ballast, and then emptied
 - [zones-first](zones-first.md): spreading over zones is a repair, and new nodes soon lead
 - [lateness](lateness.md): one account of it, a pace and a window, in place of three loops that kept the cluster down
@@ -384,12 +385,12 @@ These pages number the promises as [the independent check](../experiments/README
 | [D104](bug-d104-hashed-tokens-are-rejected.md) | one token in 70,000 that is made by hashing is rejected for good | **partly open** |
 | [D122](bug-d122-the-type-of-a-deleted-index.md) | a new index can take its key's type from one that another client deletes at that instant | fixed |
 | [D131](bug-d131-repeated-delete-table-is-dated-1970.md) | a repeated `DeleteTable` describes a table of 1970, with no keys | fixed |
-| [H58](bug-h58-node-cut-from-control-keeps-leading.md) | a node that is cut off from control keeps leading | open |
+| [H58](bug-h58-node-cut-from-control-keeps-leading.md) | a node that is cut off from control keeps leading | fixed |
 | [H55](bug-h55-large-transaction-voids-itself.md) | a large transaction can keep failing while others write or strongly read its items | **partly open** |
-| [H56](bug-h56-one-cut-link-stalls-index.md) | one cut link stops a global index, and then its table's writes | open |
-| [H57](bug-h57-lock-outlives-router-across-one-cut-link.md) | one cut link keeps a dead router's lock | open |
-| [H59](bug-h59-node-cut-from-peers-is-never-replaced.md) | a node that its peers can't reach is never replaced, and stops other repairs | open |
-| [H60](bug-h60-one-control-process-empties-a-healthy-zone.md) | a control process that can't reach a healthy zone empties it | open |
+| [H56](bug-h56-one-cut-link-stalls-index.md) | one cut link stops a global index, and then its table's writes | fixed |
+| [H57](bug-h57-lock-outlives-router-across-one-cut-link.md) | one cut link keeps a dead router's lock | fixed |
+| [H59](bug-h59-node-cut-from-peers-is-never-replaced.md) | a node that its peers can't reach is never replaced, and stops other repairs | fixed |
+| [H60](bug-h60-one-control-process-empties-a-healthy-zone.md) | a control process that can't reach a healthy zone empties it | fixed |
 | [H87](bug-h87-restore-to-first-name-refuses-new-writes.md) | a table that is restored back to its earlier name can refuse all writes for 15 to 25 minutes | **partly open** |
 | [H61](bug-h61-slow-reads-keep-the-lead.md) | a node whose disk reads slowly keeps leading, and refuses most requests | open |
 | [H68](bug-h68-stalled-control-keeps-the-lead.md) | a stalled disk under the elected control process can stop control for 32 s or more | open |

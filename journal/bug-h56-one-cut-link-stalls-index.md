@@ -14,4 +14,8 @@
 
 **Cause** (under `internal/node/`): batches go only straight to the index's leader (`feed/sender.go:84`), and a follower only answers with routes (`shard/entries.go:35`). A router that can't reach a leader has a follower ask for a transfer (`shard/serve.go:199`). A feeder has nothing like that: `giveUp` and `seekLeaders` look for the same leader for ever. `feed/limits.go:122` calls any late queue of over 64 a hot key, even if its outlet has no leader.
 
-**It is open.** No fix has been tried. `TestOneCutLinkStallsNoIndex` shows it.
+**Fix.** A feeder whose search finds only followers that still name the silent leader asks that leader by way of one of them, and sends its batches the way that the answer came. Twice a second it tries the straight way again. [Cut links](cut-links.md) has the design. A key whose queue grew slowly while its partition had no leader is now refused as `busy`, and not as hot.
+
+**Cost.** The index falls behind by about 0.7 s as the cut begins, and then each batch takes one more hop. It needs level 4.
+
+**Tests.** `TestBatchesTakeADetourForJustAsLongAsTheLinkIsCut`, `TestAQuietKeyIsNotCalledHotBecauseItsIndexHasNoLeader` and `TestEveryFeatureWorksAcrossAnyOneCutLink`. In the tester's script all 500 writes are served, and the index is whole.

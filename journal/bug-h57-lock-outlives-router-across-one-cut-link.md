@@ -18,4 +18,8 @@
 
 **Elsewhere:** `ASK_RELEASED` takes the same path. By reading, the cut also holds up a backup of the locked partition, and the deletion of the anchor's table.
 
-**It is open.** No fix has been tried. `TestNoLockOutlivesItsRouterAcrossOneCutLink` shows it.
+**Fix.** From its third try on, a question of either kind also goes by way of the last node that answered it. Only the leader gives an outcome, as before, so nothing new has to be safe. [Cut links](cut-links.md) has the design.
+
+**Cost.** Up to two more questions for each try from the third on, with their answers, each over two hops. It needs level 4.
+
+**Test.** `TestALockIsSettledThoughItsLeaderCannotReachTheAnchors`. In the tester's script the item is free after 1.1 s.

@@ -21,4 +21,8 @@ It all ends only with the cut. Any table with one leader on that node is affecte
 
 **Cause:** a leader never hands over for having lost control. Control sends `Configure` to a follower (`internal/control/controller/lifecycle.go:319`), which answers `MISADDRESSED` and neither forwards it nor campaigns (`internal/node/shard/admin.go:113`). Repairs and drains need a running leader too (`internal/control/placement/plan.go:132`), so when a second node was killed (one run), 2 of its replicas still weren't rebuilt after 70 s.
 
-**It is open.** No fix has been tried. `TestANodeThatIsCutFromControlStopsLeading` shows it.
+**Fix.** Pings say whether control answers their sender. A node that control has not answered for 5 s, while it answered a peer, hands each partition to such a peer. If it misses only the elected process, another relays for it, and nothing moves ([H60](bug-h60-one-control-process-empties-a-healthy-zone.md)). A node that reports but can't be called is treated as cut off too. [Cut links](cut-links.md) has the design.
+
+**Cost.** One planned handover for each partition that the node led. Changes to its tables wait about 6 s for that, and until then it goes by their old settings. It needs level 4.
+
+**Tests.** `TestEveryFeatureWorksAcrossAnyOneCutLink`, `TestANodeIsCutFromControlOnlyIfItsPeerHasLongHeardFromThat`, `TestALeaderThatControlMissesHandsOverToAVoterThatItReaches` and `TestANodeThatCannotBeCalledReportsInVain`. In the tester's script all three changes complete, and all 120 items stay.

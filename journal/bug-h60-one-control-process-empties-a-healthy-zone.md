@@ -14,4 +14,8 @@
 
 **Cause:** `internal/control/catalog/reach.go:65` compares how many nodes have lately *called* each process. A node that reaches the elected one never calls the others. So a follower that all six can reach counts 2, against the leader's 4. A handover takes more than half of the nodes, which one zone of three never is. Reports aren't relayed either (`internal/control/relay.go:39`).
 
-**It is open.** No fix has been tried. `TestControlEmptiesNoHealthyZone` shows it.
+**Fix.** A control process now relays a node's reports, as it did a router's calls, and the elected one sends its calls to that node back the same way. So nobody hands over, and nothing moves. [Cut links](cut-links.md) says why that beats a handover.
+
+**Cost.** Such a node shows as down for up to a second or two as the cut begins. Each of its reports then takes 0.3 s longer, since it tries the elected process first, and each call to it takes a new connection. It needs level 4.
+
+**Tests.** `TestControlEmptiesNoHealthyZone`, which is the tester's script, and `TestEveryFeatureWorksAcrossAnyOneCutLink`.

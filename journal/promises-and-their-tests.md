@@ -81,6 +81,7 @@ These are checked in the same way, but by tests that the authors of the code wro
 | The folders, secrets and backups of every release from 0.2 on open whole. | `TestTheFoldersSecretsAndBackupsOfEarlierReleasesOpenWhole` |
 | [From 0.3 on](../docs/upgrading.md), every role can be upgraded a zone at a time with nothing refused, and put back until the upgrade is finished. After that the earlier release stops, and says why. | `TestAnUpgradeUnderLoadRefusesNothingAndCanBeTakenBack`, `TestTheOlderBuildIsShutOutOnceTheUpgradeIsFinished` |
 | Every router is served during partial and one-way cuts around a leader. | `TestNoCutLeavesAUselessLeader` |
+| No one cut link stops an index, a transaction, a backup or a change to a table. | `TestEveryFeatureWorksAcrossAnyOneCutLink` |
 | A node that stays slow is tested without clients' requests, and loses its replicas after `--grace`. An overload of all nodes moves none. | `TestANodeThatStaysSlowIsNotOverloadedAgain`, `TestANodeThatStaysSlowLosesItsReplicasUntilItHasRecovered` and `TestAnOverloadOfAllNodesMovesNoReplica`, in the simulation |
 | A leader that is out of a router's reach, behind a bad link or starved is replaced, and not given the job again. Those that are all equally slow stay. | `TestANodeThatRoutersCannotReachIsGivenNoLeaders`, `TestALeaderThatIsOnlySlowIsReplacedAndNotGivenTheJobAgain`, `TestLeadersThatAreAllEquallySlowStay` and `TestLeadersStayIfEveryNodeHasABadLink`, in the simulation; `TestANodeWhoseShardIsStarvedHandsOver` |
 | One wrong clock breaks nothing. | `TestOneMachinesClockJumps`, `TestAMachineStartsWithAWrongClock`, `TestEveryNodesClockJumps` |

@@ -76,35 +76,13 @@ func TestARepeatedDeleteTableDescribesItsTable(t *testing.T) {
 	play(t, "clients/repeated_delete_table_is_dated_1970.py")
 }
 
-func TestANodeThatIsCutFromControlStopsLeading(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H58", shown) {
-		play(t, "bugs/control/node-cut-from-control-keeps-leading/run")
-	}
-}
-
-func TestOneCutLinkStallsNoIndex(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H56", shown) {
-		play(t, "bugs/index/one-cut-link-stalls-index/run")
-	}
-}
-
-func TestNoLockOutlivesItsRouterAcrossOneCutLink(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H57", shown) {
-		play(t, "bugs/txn/lock-outlives-router-across-one-cut-link/run")
-	}
-}
-
 func TestANodeThatIsCutFromItsPeersIsReplacedAndAvoided(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H59", shown) {
-		play(t, "bugs/control/node-cut-from-peers-is-never-replaced/run")
-		play(t, "bugs/control/repairs-stick-on-an-unreachable-node/run")
-	}
+	play(t, "bugs/control/node-cut-from-peers-is-never-replaced/run")
+	play(t, "bugs/control/repairs-stick-on-an-unreachable-node/run")
 }
 
 func TestControlEmptiesNoHealthyZone(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H60", shown) {
-		play(t, "bugs/control/one-control-process-empties-a-healthy-zone/run")
-	}
+	play(t, "bugs/control/one-control-process-empties-a-healthy-zone/run")
 }
 
 func TestARestoreToAnEarlierNameServesNewWrites(t *testing.T) {

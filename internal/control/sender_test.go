@@ -2,10 +2,13 @@ package control
 
 import (
 	"crypto/tls"
+	"net/http/httptest"
 	"testing"
+	"time"
 
 	"heatsink/internal/control/controller"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 func TestANodeCollectsOnlyTheNewestDirectoryAndOnlyOnce(t *testing.T) {
@@ -36,5 +39,28 @@ func TestANodeIsDialledAnewOnlyOnceItHasRestarted(t *testing.T) {
 		if conn, _ := c.conn(node.Address); (conn == first) != (boot == 1) {
 			t.Errorf("in run %d, the first connection is in use: %v", boot, conn == first)
 		}
+	}
+}
+
+func TestANodeThatCannotBeCalledReportsInVain(t *testing.T) {
+	c := newSender(t.Context(), new(tls.Config), nil)
+	c.level = new(level.Gate)
+	defer c.close()
+	stranger := httptest.NewServer(nil) // which speaks no TLS
+	defer stranger.Close()
+	node := &wire.Identity{Address: stranger.Listener.Addr().String(), Boot: 1}
+	c.heard(node)
+	c.call(node.Address, nil)
+	if c.hearWay(node.Address, "") != heardOnce {
+		t.Fatal("one failed call was enough")
+	}
+	for began := time.Now(); c.hearWay(node.Address, "") != heardInVain; time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("its reports still count")
+		}
+	}
+	node.Boot++
+	if c.heard(node); c.hearWay(node.Address, "") != heardOnce {
+		t.Error("its next run got no fresh start")
 	}
 }
