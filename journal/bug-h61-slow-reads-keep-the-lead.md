@@ -18,4 +18,8 @@ A worse fault does less harm: if the reads hang altogether, the partition fails 
 
 **Cause:** only a single read that lasts five looks, 2.5 s, counts as a stall (`internal/sys/stall/stall.go`, `Calls.look`; `internal/node/health.go:38`). The handover for a slow disk goes by syncs. The judgement of slowness (`internal/node/peers/slowness.go`) goes by links and shards' turns. But items are read by the executor's jobs (`internal/node/executor.go`), and neither of those sees how long they take.
 
-**It is open.** No fix has been tried. `TestANodeWithSlowReadsHandsOver` shows it.
+**Fix.** A node works out how long its reads take, from how many are under way and how many end. If three of its last five seconds averaged 150 ms or more, and that is five times what its peers wait, it counts as [slow](slow-nodes.md): it hands over, `status` says so, and it is emptied after the grace. A node that leads nothing reads little, and would pass its next probe. So while its reads are in doubt, it reads a random piece of its store up to five times a second.
+
+**Cost.** One more atomic addition for each read of the disk. A leader whose reads are that slow only because of its own load hands over too, as long as over two thirds of its peers are well. A disk is not noticed if so few of its reads are slow that their mean stays under 150 ms.
+
+**Tests.** `TestANodeWithSlowReadsHandsOver`, which is the tester's script, `TestANodeIsSlowIfItsReadsStaySlowAndItsPeersDoNot` and `TestANodeStaysSlowUntilItsReadsAreQuick`. In the script's first run, all 4,000 calls were served.

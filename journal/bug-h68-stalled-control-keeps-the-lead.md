@@ -16,6 +16,10 @@
 
 **Cause:** `internal/control/catalog/disk.go:26-28` assumes that the leader's "next write will hang and stop its heartbeats". But etcd shuts out readers while bbolt commits (`storage/backend/batch_tx.go:356`). The read by which `Commit` proves its term (`term.go:162`) waits for that lock, whatever its timeout. Control commits on one goroutine, so no next write is ever made. Raft never touches the disk, and its heartbeats go on.
 
-**Fix:** hand over or stop the member when a commit outlasts its timeout.
+**Fix.** The probe of the disk now also takes the lock that etcd's readers wait for, so a database whose sync hangs counts as a stall. A process that has stalled and still leads hands the lead to another voter, and answers nothing for the term that has ended. The watch now lasts through a stop too, as a node's does.
 
-**It is open.** No fix has been tried. `TestAStalledControlProcessHandsOver` shows it.
+The first idea was to hand over when a commit outlasts its timeout. That takes 5 s from the first call that suffers, and would not notice a follower's stall at all.
+
+**Cost.** A rewrite of the database that shuts readers out for 2.5 s now causes a handover too. Control is still down for 3 to 5 s.
+
+**Test.** `TestAStalledControlProcessHandsOver`, which is the tester's script in both its forms. Control served again after 4.0 s in each.

@@ -90,15 +90,12 @@ func TestARestoreToAnEarlierNameServesNewWrites(t *testing.T) {
 }
 
 func TestANodeWithSlowReadsHandsOver(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H61", shown) {
-		play(t, "bugs/disk/slow-reads-keep-the-lead/run")
-	}
+	play(t, "bugs/disk/slow-reads-keep-the-lead/run")
 }
 
 func TestAStalledControlProcessHandsOver(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H68", shown) {
-		play(t, "bugs/libraries/stalled-control-keeps-the-lead/run")
-	}
+	play(t, "bugs/libraries/stalled-control-keeps-the-lead/run")
+	play(t, "bugs/libraries/stalled-control-keeps-the-lead/run", "--one-file")
 }
 
 func TestAFullStoreOfBackupsCanBeFreed(t *testing.T) {

@@ -130,7 +130,7 @@ func (s *service) ready() error {
 
 // elected returns the leader, or an error that sends the caller elsewhere.
 func (s *service) elected(ctx context.Context) (*leader, error) {
-	if l := s.leader.Load(); l != nil {
+	if l := s.leader.Load(); l != nil && l.ctx.Err() == nil { // one whose commit hangs outlasts its term
 		return l, nil
 	}
 	hint(ctx, s.member.Elected())

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"heatsink/internal/node/peers"
 	"heatsink/internal/node/shard"
 	"heatsink/internal/node/store/disk"
 	"heatsink/internal/rpc/wire"
@@ -82,6 +83,17 @@ func (n *node) longestShardWait(now time.Duration) (longest time.Duration) {
 		longest = max(longest, w.pulse.Look(now, turns/2, hasWork && !diskHoldsUp))
 	}
 	return longest
+}
+
+// tryReads keeps a read under way for as long as reads are slow.
+func (n *node) tryReads() {
+	for pause := peers.Interval; wait.For(n.life, pause); {
+		began := n.now()
+		if n.mesh.doubtsReads() {
+			disk.TryRead(n.disk)
+		}
+		pause = began + 2*peers.Interval - n.now()
+	}
 }
 
 // watchRoom notices a disk that fills. Compactions take room and give it back several times a second,

@@ -69,6 +69,8 @@ func (m *mesh) run() {
 		wasStuck := m.node.stuck.Load()
 		m.track(func(now time.Duration) {
 			m.tracker.Worked(now, worked)
+			reading, read := m.node.disk.Calls().Reads.Count()
+			m.tracker.DiskReads(now, reading, read)
 			m.tracker.ShardsWaited(now, m.node.longestShardWait(now))
 			m.node.stuck.Store(m.tracker.Stuck())
 			m.tracker.RouterEchoed(time.Duration(m.echoed.Load()))
@@ -160,6 +162,12 @@ func (m *mesh) census() (alive, dead []string) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	return m.tracker.Watched()
+}
+
+func (m *mesh) doubtsReads() bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.tracker.DoubtsReads()
 }
 
 // controlAnswered takes the acknowledgement of a report.

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
 
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
@@ -23,25 +25,54 @@ import (
 // probeEvery paces the syncs that show whether the disk answers. An idle etcd makes none.
 const probeEvery = 2 * time.Second
 
-// Stalled reports whether the disk has stopped answering. If this member leads, its next write
-// will hang and stop its heartbeats too, so the others need no more than that to replace it.
+// Stalled reports whether the disk has stopped answering.
 func (m *Member) Stalled() bool { return m.stalled.Load() }
 
+// watchDisk returns once the context has ended, and no probe is under way.
 func (m *Member) watchDisk(ctx context.Context) {
 	var probe stall.Activity
-	var probing sync.WaitGroup
-	defer probing.Wait()
-	probing.Go(func() {
+	probing, done := context.WithCancel(context.Background())
+	go func() {
+		defer done()
 		for wait.For(ctx, probeEvery) {
 			probe.Begin()
 			_, _ = m.lock.WriteAt([]byte{'\n'}, 0) // only the time matters: etcd meets errors soon enough
 			_ = m.lock.Sync()
+			probe.Advance()
+			m.etcd.Load().awaitDatabase()
 			probe.End()
 		}
-	})
-	for wait.For(ctx, stall.LookEvery) {
-		if stalled := stall.Look(false, &probe); m.stalled.Swap(stalled) != stalled {
+	}()
+	var yielding sync.WaitGroup
+	defer yielding.Wait()
+	yielding.Go(func() { m.yieldWhileStalled(ctx) })
+	for wait.For(probing, stall.LookEvery) {
+		e := m.etcd.Load()
+		if stalled := stall.Look(e != nil && e.shrinking.Load(), &probe); m.stalled.Swap(stalled) != stalled {
 			slog.Warn("the disk's state has changed", "stalled", stalled)
+		}
+	}
+}
+
+// awaitDatabase waits for a commit that is under way, as each of etcd's reads does, whatever its timeout. It accepts nil.
+func (e *etcd) awaitDatabase() {
+	if e != nil {
+		reads := e.Server.Backend().ReadTx()
+		reads.RLock()
+		defer reads.RUnlock()
+	}
+}
+
+// yieldWhileStalled hands the lead to each of the other voters in turn. Raft's heartbeats need no disk, so they would not take it.
+func (m *Member) yieldWhileStalled(ctx context.Context) {
+	for turn := 0; wait.For(ctx, stall.LookEvery); {
+		e := m.etcd.Load()
+		if e == nil || !m.Stalled() || !e.leading() {
+			continue
+		}
+		others := slices.DeleteFunc(e.voters(), func(v *membership.Member) bool { return v.ID == e.Server.MemberID() })
+		if turn++; len(others) > 0 {
+			e.handOver(ctx, uint64(others[turn%len(others)].ID))
 		}
 	}
 }

@@ -48,6 +48,7 @@ type etcd struct {
 	peers  *http.Server
 
 	confirmed    atomic.Bool // a majority have had the same database, since it started
+	shrinking    atomic.Bool // which shuts readers out for as long as it takes
 	cannotShrink bool        // a try has failed; only stay uses it
 }
 

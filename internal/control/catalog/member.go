@@ -181,7 +181,8 @@ func (m *Member) Trust() (waiting bool) {
 // Run keeps the member in the cluster until the context ends.
 func (m *Member) Run(ctx context.Context) {
 	var watching sync.WaitGroup
-	watching.Go(func() { m.watchDisk(ctx) })
+	watched, unwatch := context.WithCancel(context.WithoutCancel(ctx)) // a stop waits for the disk too
+	watching.Go(func() { m.watchDisk(watched) })
 	for ctx.Err() == nil {
 		err := m.live(ctx)
 		if ctx.Err() == nil {
@@ -192,6 +193,7 @@ func (m *Member) Run(ctx context.Context) {
 	for _, conn := range m.others {
 		_ = conn.Close() // it fails only if it was closed already
 	}
+	unwatch()
 	watching.Wait()
 	m.pledges.mu.Lock() // a pledge that is being made still writes to the file
 	m.marker.file.Close()

@@ -55,8 +55,11 @@ func (c *Callers) count() uint32 {
 	return uint32(len(c.heard))
 }
 
-// showReach completes a running member's standing.
+// showReach completes a running member's standing. One whose disk has stalled is of use to nobody.
 func (m *Member) showReach(s *wire.CatalogStanding) {
+	if m.Stalled() {
+		return
+	}
 	at := m.handedOver.Load()
 	s.Nodes, s.Routers, s.Resting = m.Nodes.count(), m.Routers.count(), at != nil && time.Since(*at) < handoverRest
 }
@@ -91,8 +94,13 @@ func (m *Member) watchReach(ctx context.Context, e *etcd) {
 		slog.Warn("catalog: handing over to a process that more nodes or routers reach", "to", m.cfg.Controls[better],
 			"its_nodes", v[better].Nodes, "its_routers", v[better].Routers, "nodes", v[m.self].Nodes, "routers", v[m.self].Routers)
 		m.handedOver.Store(new(time.Now()))
-		handover, cancel := context.WithTimeout(ctx, changeTimeout)
-		_ = e.Server.MoveLeader(handover, uint64(e.Server.MemberID()), v[better].Member) // if it fails, this goes on looking
-		cancel()
+		e.handOver(ctx, v[better].Member)
 	}
+}
+
+// handOver may fail, and the caller then finds that it still leads.
+func (e *etcd) handOver(ctx context.Context, to uint64) {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	_ = e.Server.MoveLeader(ctx, uint64(e.Server.MemberID()), to)
 }

@@ -48,6 +48,8 @@ func (e *etcd) shrink() {
 	if e.cannotShrink || size-used < max(leastWaste, used) {
 		return
 	}
+	e.shrinking.Store(true)
+	defer e.shrinking.Store(false)
 	err := errors.Join(e.Server.Defragment(), syncFolders(e.dir))
 	e.cannotShrink = err != nil
 	slog.Info("catalog: shrinking the database", "bytes", size, "in_use", used, "err", err)

@@ -8,7 +8,7 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// A node is slow if it is far later than most of its peers, on the network or in its shards, for the work that it does.
+// A node is slow if it is far later than most of its peers, on the network, in its shards or in reading its disk, for the work that it does.
 // It then leads nothing until it has passed a probe: it must do its share of the work, made up with ballast, without being that late.
 // journal/slow-nodes.md has the reasons.
 const (
@@ -54,7 +54,7 @@ func (t *Tracker) judgeSelf(now time.Duration) {
 	prompter, rest := t.peersUnder(now, late/leastRatio, false)
 	s.comparing = s.probe != nil || s.late && prompter > rest
 	if s.probe != nil {
-		t.judgeProbe(now, max(present, t.waits.mean))
+		t.judgeProbe(now, max(present, t.workWaits()))
 		return
 	}
 	if prompt, others := t.farPrompter(now, late, true); prompt <= max(1, 2*others) {

@@ -88,9 +88,12 @@ func (t *Tracker) reviewSilence(now, wait time.Duration) {
 // Stuck reports whether the node must answer no pings. Its followers have promised not to desert a node that does, and its shard can't hand over.
 func (t *Tracker) Stuck() bool { return t.stuck }
 
-// starved reports whether the node's shards are far slower to take up work than those of the peers that could lead in its place.
+// workWaits is how long work waits for a shard, or for a read of the disk.
+func (t *Tracker) workWaits() time.Duration { return max(t.waits.mean, t.reads.usual()) }
+
+// starved reports whether the node's shards or its disk are far slower than those of the peers that could lead in its place.
 func (t *Tracker) starved(now time.Duration) bool {
-	return t.stuck || t.waits.chronic() && t.peersWaitUnder(now, t.waits.mean/starvedRatio)
+	return t.stuck || (t.waits.chronic() || t.reads.usual() >= starvedAt) && t.peersWaitUnder(now, t.workWaits()/starvedRatio)
 }
 
 // peersWaitUnder reports whether work waits less than the limit at over two thirds of the live peers, and at two or more.

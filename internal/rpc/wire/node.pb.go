@@ -149,7 +149,7 @@ type Ping struct {
 	Needless      bool                   `protobuf:"varint,9,opt,name=needless,proto3" json:"needless,omitempty"`                                  // the sender has no traffic that depends on the receiver; if neither has, they ping less often
 	Held          int64                  `protobuf:"varint,10,opt,name=held,proto3" json:"held,omitempty"`                                         // since the echoed ping arrived
 	Lateness      int64                  `protobuf:"varint,11,opt,name=lateness,proto3" json:"lateness,omitempty"`                                 // the sender's; see package liveness
-	ShardWait     int64                  `protobuf:"varint,13,opt,name=shard_wait,json=shardWait,proto3" json:"shard_wait,omitempty"`              // how long work has lately waited for the sender's slowest shard
+	ShardWait     int64                  `protobuf:"varint,13,opt,name=shard_wait,json=shardWait,proto3" json:"shard_wait,omitempty"`              // how long work has lately waited for the sender's slowest shard, or for a read of its disk
 	Stalling      bool                   `protobuf:"varint,30,opt,name=stalling,proto3" json:"stalling,omitempty"`                                 // its disk is slow, and if that lasts it will fall silent on purpose
 	DisprovedBoot uint64                 `protobuf:"fixed64,40,opt,name=disproved_boot,json=disprovedBoot,proto3" json:"disproved_boot,omitempty"` // a run of the receiver that can't have the latest disk, whatever its mark says
 	Comparing     bool                   `protobuf:"varint,410,opt,name=comparing,proto3" json:"comparing,omitempty"`                              // the sender may be slow, and wants to know the receiver's effort

@@ -54,7 +54,8 @@ func (a *Activity) look() int {
 type Calls struct {
 	era      atomic.Uint32   // moves on at a look, once all calls of the era before have ended
 	underWay [2]atomic.Int32 // of even eras, and of odd ones
-	looks    int             // the onlooker's
+	ended    atomic.Uint64
+	looks    int // the onlooker's
 }
 
 // Begin comes before each call.
@@ -65,7 +66,15 @@ func (c *Calls) Begin() (era uint32) {
 }
 
 // End comes after it, with what Begin returned.
-func (c *Calls) End(era uint32) { c.underWay[era%2].Add(-1) }
+func (c *Calls) End(era uint32) {
+	c.underWay[era%2].Add(-1)
+	c.ended.Add(1)
+}
+
+// Count returns how many calls are under way, and how many have ended.
+func (c *Calls) Count() (underWay int, ended uint64) {
+	return int(c.underWay[0].Load() + c.underWay[1].Load()), c.ended.Load()
+}
 
 // look returns for how many looks the oldest call has been going on.
 func (c *Calls) look() int {
