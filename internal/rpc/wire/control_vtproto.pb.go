@@ -268,13 +268,6 @@ func (m *IndexUpdate) CloneVT() *IndexUpdate {
 		}
 		r.Prepare = tmpContainer
 	}
-	if rhs := m.Beside; rhs != nil {
-		tmpContainer := make([]*Index, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Beside = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1099,6 +1092,11 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 		copy(tmpContainer, rhs)
 		r.CutFrom = tmpContainer
 	}
+	if rhs := m.TablesAtRisk; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.TablesAtRisk = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1651,23 +1649,6 @@ func (this *IndexUpdate) EqualVT(that *IndexUpdate) bool {
 			}
 			if q == nil {
 				q = &GlobalIndex{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if len(this.Beside) != len(that.Beside) {
-		return false
-	}
-	for i, vx := range this.Beside {
-		vy := that.Beside[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Index{}
-			}
-			if q == nil {
-				q = &Index{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -2974,6 +2955,15 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 	if this.SilentMs != that.SilentMs {
 		return false
 	}
+	if len(this.TablesAtRisk) != len(that.TablesAtRisk) {
+		return false
+	}
+	for i, vx := range this.TablesAtRisk {
+		vy := that.TablesAtRisk[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if len(this.CutFrom) != len(that.CutFrom) {
 		return false
 	}
@@ -3929,18 +3919,6 @@ func (m *IndexUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.Beside) > 0 {
-		for iNdEx := len(m.Beside) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Beside[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x2a
-		}
 	}
 	if len(m.Prepare) > 0 {
 		for iNdEx := len(m.Prepare) - 1; iNdEx >= 0; iNdEx-- {
@@ -6379,6 +6357,17 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xb2
 		}
 	}
+	if len(m.TablesAtRisk) > 0 {
+		for iNdEx := len(m.TablesAtRisk) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.TablesAtRisk[iNdEx])
+			copy(dAtA[i:], m.TablesAtRisk[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TablesAtRisk[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0x92
+		}
+	}
 	if m.SilentMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilentMs))
 		i--
@@ -7108,12 +7097,6 @@ func (m *IndexUpdate) SizeVT() (n int) {
 	}
 	if len(m.Prepare) > 0 {
 		for _, e := range m.Prepare {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.Beside) > 0 {
-		for _, e := range m.Beside {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -8087,6 +8070,12 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.SilentMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SilentMs))
+	}
+	if len(m.TablesAtRisk) > 0 {
+		for _, s := range m.TablesAtRisk {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if len(m.CutFrom) > 0 {
 		for _, s := range m.CutFrom {
@@ -10484,40 +10473,6 @@ func (m *IndexUpdate) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Prepare = append(m.Prepare, &GlobalIndex{})
 			if err := m.Prepare[len(m.Prepare)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Beside", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Beside = append(m.Beside, &Index{})
-			if err := m.Beside[len(m.Beside)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -16683,6 +16638,38 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TablesAtRisk", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TablesAtRisk = append(m.TablesAtRisk, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CutFrom", wireType)
