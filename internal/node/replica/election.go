@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -35,6 +36,11 @@ type election struct {
 	// Apart, so that requests for a bad link, which may go unheeded for long, never hold up one for silence.
 	forSilence, forBadLink transferRequests
 
+	outrun struct { // the last candidate whose log was shorter than this one's
+		candidate uint64
+		at        time.Duration
+	}
+
 	firstMoment time.Duration // that its voters have left it to mint for
 	offeredTerm uint64        // in which a leader last asked it to take over
 }
@@ -46,18 +52,26 @@ type transferRequests struct {
 }
 
 // searchInTurn starts a search, in which the live voters whose turns come first get to campaign first.
-func (e *election) searchInTurn(from time.Duration) { e.search.restart(from + e.stagger()) }
+func (e *election) searchInTurn(from time.Duration) { e.search.restart(from + e.stagger(from)) }
 
-func (e *election) stagger() (wait time.Duration) {
+func (e *election) stagger(now time.Duration) (wait time.Duration) {
 	for _, m := range e.state.GetDesc().GetMembers() {
 		if m.Votes() && e.alive(m) && precedes(e.name.Partition, m.Replica, e.name.Replica) {
 			wait += staggerStep + e.host.Delay()
 		}
 	}
-	if !e.host.MayLead() {
+	if !e.host.MayLead() && !e.aloneCanWin(now) {
 		wait += founderGrace // only if nobody else will
 	}
 	return wait
+}
+
+// aloneCanWin reports whether the only other live voter has lately shown a shorter log.
+func (e *election) aloneCanWin(now time.Duration) bool {
+	rival := func(m *wire.Member) bool {
+		return m.Votes() && m.Replica != e.name.Replica && m.Replica != e.outrun.candidate && e.alive(m)
+	}
+	return e.outrun.candidate != 0 && now-e.outrun.at < 2*lastRetry && !slices.ContainsFunc(e.state.GetDesc().GetMembers(), rival)
 }
 
 // follows reports whether Raft takes a replica for its leader now. It may have accepted one since the last Flush.
@@ -114,7 +128,8 @@ func (e *election) admitsCandidate(now time.Duration, from uint64, m *wire.RaftM
 	case e.refilling() && theirs.before(e.votingLog()):
 		return false
 	case theirs.before(e.log.last): // it can't win, but has given up the leader too, and so would now vote for this one
-		e.search.hasten(now + e.stagger())
+		e.outrun.candidate, e.outrun.at = from, now
+		e.search.hasten(now + e.stagger(now))
 	case !poll || precedes(e.name.Partition, from, e.name.Replica): // of two that poll each other at once, the later in turn gives way
 		e.search.giveWay(now + 2*e.host.Delay())
 	case theirs == e.log.last && sendersTerm(m) == e.term && len(e.unsynced) == 0 && e.mayCampaign(v) && e.host.MayLead():

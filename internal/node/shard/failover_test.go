@@ -765,3 +765,16 @@ func TestALeaderIsElectedAsSoonAsTheSecondFollowerGivesUp(t *testing.T) {
 		}
 	}
 }
+
+// F81: c alone can win, and b has shown that before c misses the leader.
+func TestAnUnfitReplicaDoesNotWaitForOneThatCannotWin(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.tell(Conditions{Slow: true}, "c")
+	st.sever("a", "b")
+	st.do(st.increment(1))
+	st.run(600 * time.Millisecond)
+	st.sever("a", "c")
+	if !st.runUntil(200*time.Millisecond, func() bool { return st.holder("c", 1).leads() }) {
+		t.Error("it doesn't lead after 200 ms")
+	}
+}
