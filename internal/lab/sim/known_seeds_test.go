@@ -77,7 +77,6 @@ func TestASeedsMarkCoversOneBrokenPromiseOfService(t *testing.T) {
 
 // F81.
 func TestTheSeedThatHadASlowElectionAfterAOneWayCut(t *testing.T) {
-	t.Parallel()
 	runAll(t, 5196, 1)
 }
 

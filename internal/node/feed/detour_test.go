@@ -18,7 +18,7 @@ type cutRig struct {
 
 func newCutRig() *cutRig {
 	r := &cutRig{rig: newRig(), received: map[string]int{}}
-	r.feeder = New(r, tableID, rand.New(rand.NewPCG(1, 1)))
+	r.feeder = New(r, tableID, rand.New(rand.NewPCG(1, 1)), new(Room))
 	r.setIndex(true)
 	return r
 }
