@@ -250,6 +250,8 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [H30](bug-h30-the-tools-behind-a-load-balancer.md) | the tools failed behind a load balancer, and an import could succeed in vain | fixed |
 | [H31](bug-h31-results-fill-the-disk.md) | disks stayed full though what had filled them was gone: results of writes, small replicas, logs | **partly open** |
 | [H32](bug-h32-the-way-back-during-a-refill.md) | the way back from two stores that were set aside left a partition waiting for an operator | **partly open** |
+| [H44](bug-h44-a-move-beside-a-dead-voter.md) | a planned reboot just after another node's death waited for that node | fixed |
+| [H90](bug-h90-a-broken-join-costs-the-proof.md) | four control processes of five waited if one rebooted during a second founding | fixed |
 | [H33](bug-h33-a-node-at-a-new-ip-address.md) | control couldn't command a node for up to 30 s after it came back at another IP address | fixed |
 | [a rebuilt map](bug-a-rebuilt-map-and-no-control.md) | a router that has dropped a map refuses its table if control then goes down | deliberate |
 | [H34](bug-h34-a-late-copy-made-a-router-forget.md) | a late copy of a call made a router forget a live table, which it couldn't serve with control down | fixed |
@@ -356,6 +358,12 @@ These pages number the promises as [the independent check](../experiments/README
 | [H85](bug-h85-a-quota.md) | under a quota, no room is kept for deleting | open |
 | [K1](bug-k1-half-a-transaction-in-a-backup.md) | a backup held half of a transaction | fixed |
 | [K15](bug-k15-retry-without-id-applies-twice.md) | a retry with no request ID applied twice | fixed |
+| [D165](bug-d165-index-gets-another-type.md) | an index that is asked for on a number is silently made on a string | fixed |
+| [D166](bug-d166-indexes-disagree-on-a-type.md) | a slow `UpdateTable` gives an attribute two types, and sound writes are rejected | fixed |
+| [D167](bug-d167-import-limits-an-index.md) | `import --from` gives an on-demand index a write limit that the source lacks | fixed |
+| [D168](bug-d168-last-key-of-a-query.md) | a `Query` has a `LastEvaluatedKey` where no key can follow | fixed |
+| [H105](bug-h105-command-waits-for-a-paused-router.md) | one paused router makes commands fail, though another is up | fixed |
+| [F95](bug-f95-command-signs-the-default-port.md) | commands are told that their secret is wrong behind a proxy that serves SDKs | fixed |
 | [S13](bug-s13-invalid-expressions.md) | invalid expressions took a router's memory and lanes | fixed |
 | [K2](bug-k2-old-catalog-undoes-a-change.md) | an old catalog can undo an acknowledged change to a table | open |
 | [K6](bug-k6-old-catalog-loses-an-access-key.md) | an old catalog loses later access keys, drains and unfinished backups | open |
