@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"heatsink/internal/node/peers"
 	"heatsink/internal/node/shard"
 	"heatsink/internal/node/store/disk"
 	"heatsink/internal/rpc/wire"
@@ -84,6 +85,17 @@ func (n *node) longestShardWait(now time.Duration) (longest time.Duration) {
 	return longest
 }
 
+// tryReads keeps a read under way for as long as reads are slow.
+func (n *node) tryReads() {
+	for pause := peers.Interval; wait.For(n.life, pause); {
+		began := n.now()
+		if n.mesh.doubtsReads() {
+			disk.TryRead(n.disk)
+		}
+		pause = began + 2*peers.Interval - n.now()
+	}
+}
+
 // watchRoom notices a disk that fills. Compactions take room and give it back several times a second,
 // and leaders should not come and go with them, so a disk counts as full for a while longer than it is.
 func (n *node) watchRoom() {
@@ -145,6 +157,9 @@ func (n *node) ready() error {
 		return errors.New("the disk is full")
 	case n.stalled.Load():
 		return errors.New("the disk has stalled")
+	}
+	if alive, _ := n.mesh.census(); n.cutOff.Load() && len(alive) == 0 { // control's word may be its last
+		return errors.New("it reaches none of the other nodes, though they are up: check the network")
 	}
 	ctx, cancel := context.WithTimeout(n.life, statsTimeout)
 	defer cancel()

@@ -55,6 +55,8 @@ const (
 	ScheduleHomes    Level = 4 // a schedule of backups knows which control processes run it
 	LastDescriptions Level = 4 // control can describe a deleted table to a retry
 
+	Detours Level = 4 // a third process passes on what two can't send each other, and control hears of cut links
+
 	latest Level = 4
 )
 
@@ -121,6 +123,10 @@ var introduced = map[Level][]string{
 		"EscrowRecord.caught_up_founding", "EscrowRecord.missed_founding", "EscrowRecord.first_version", "EscrowRecord.parts", "EscrowRecord.keepers",
 		"NodesDeposit.keepers", "NodesDeposit.nodes", "NodesDeposit.lost", "KeysDeposit.keys", "KeysDeposit.first_key",
 		"CallsDeposit.decisions", "CallsDeposit.others_signed_ms", "CallsDeposit.tables", "CallsDeposit.deleted", "CallsDeposit.forgotten",
+
+		// Ways around cut links.
+		"Ping.in_touch", "PeerMessage.detour", "FeedBatch.via", "FeedReceipt.via", "Settlement.via", "RelayedCall.node", "RelayedCall.via",
+		"NodeReport.peers_down", "NodeReport.peers_up", "NodeReportAck.keep_watching", "NodeReportAck.cut_off", "NodeStatus.cut_from",
 
 		// What control remembers of restores, schedules and deletions.
 		"Restore.former_names", "BackupSchedule.controls", "Decision.deleted", "TableRecord.expiry_changed_at_cut",
