@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"math"
@@ -11,30 +12,41 @@ import (
 
 // A bar is a record of a request ID that has no result. It refuses the attempts under that ID that were signed up to some date,
 // so a router can say that none which is still on its way will take effect. A later attempt is served, and its result then counts instead.
+//
+// A clock can go back, so a later date doesn't show that the client has heard of its unprocessed items. A smaller batch does.
 type bar struct {
-	refusal wire.Refusal // zero if there is no bar
-	untilMs int64
+	refusal    wire.Refusal // zero if there is no bar
+	untilMs    int64
+	batchItems uint32 // batches of so many items or more are refused at any date, unless it is zero
 }
 
 // barMark is set in the record of a bar, above the bits of its units. The record's result is then the bar.
 const barMark = 1 << 33
 
 func (b bar) encode() []byte {
-	return append(binary.BigEndian.AppendUint64(nil, uint64(b.untilMs)), byte(b.refusal))
+	return append(binary.BigEndian.AppendUint64(nil, uint64(b.untilMs)), byte(b.refusal), byte(b.batchItems))
 }
 
 func decodeBar(result []byte) bar {
-	return bar{wire.Refusal(result[8]), int64(binary.BigEndian.Uint64(result))}
+	b := bar{refusal: wire.Refusal(result[8]), untilMs: int64(binary.BigEndian.Uint64(result))}
+	if len(result) > 9 { // release 0.3 neither writes nor reads it
+		b.batchItems = uint32(result[9])
+	}
+	return b
 }
 
-func (b bar) stops(signedMs int64) bool { return b.refusal != 0 && signedMs <= b.untilMs }
+func (b bar) stops(write *wire.Request) bool {
+	return b.refusal != 0 && (write.SignedMs <= b.untilMs || b.batchItems != 0 && write.BatchItems >= b.batchItems)
+}
 
-// later returns the bar that stops more.
-func (b bar) later(other bar) bar {
-	if b.stops(other.untilMs) {
-		return b
+// join returns a bar that stops all that either does.
+func (b bar) join(other bar) bar {
+	items := cmp.Or(min(b.batchItems, other.batchItems), b.batchItems, other.batchItems)
+	if b.refusal == 0 || b.untilMs < other.untilMs {
+		b = other
 	}
-	return other
+	b.batchItems = items
+	return b
 }
 
 // asWritten returns what a bar is told of a success that returned no item, or false for any other result.
@@ -59,6 +71,9 @@ func (b Basis) evaluateBar(disk store.Reader, req *wire.Request) Evaluation {
 		e.Body = written
 		return e
 	} else if found {
+		if bytes.Equal(first.Body, mismatch) && q.hasPlainDigest(disk, b) {
+			first.Body = otherTransaction
+		}
 		return Evaluation{Outcome: first, Effort: lookupEffort}
 	}
 	if err := cmp.Or(b.checkDate(req), b.checkSigned(req.SignedMs)); err != nil {
@@ -67,13 +82,25 @@ func (b Basis) evaluateBar(disk store.Reader, req *wire.Request) Evaluation {
 	if len(req.BarResult) > 0 {
 		return Evaluation{Command: b.command(q, req, 0, req.BarResult), Effort: lookupEffort}
 	}
-	asked := bar{req.Bar, req.SignedMs}
+	asked := bar{req.Bar, req.SignedMs, req.BatchItems}
 	if req.BarAnyDate {
 		asked.untilMs = math.MaxInt64
 	}
-	cmd := b.command(q, req, 0, old.later(asked).encode())
+	cmd := b.command(q, req, 0, old.join(asked).encode())
 	cmd.Bar = true
 	return Evaluation{Command: cmd, Effort: lookupEffort}
+}
+
+var otherTransaction = marshal(&wire.WriteResult{Status: wire.WriteResult_MISMATCH, Message: wire.TokenReused})
+
+// hasPlainDigest reports whether the ID's record has plainMark.
+func (q request) hasPlainDigest(disk store.Reader, b Basis) bool {
+	for volume := range uint32(volumes) {
+		if record, found := disk.Get(q.keyIn(b.table, volume)); found && marked(record, plainMark) {
+			return true
+		}
+	}
+	return false
 }
 
 // probe tells whether the ID has a record of any kind, or may have had one.

@@ -121,7 +121,7 @@ func (q request) recall(r store.Reader, b Basis) (first Outcome, found bool, bar
 		}
 		switch units, n := binary.Uvarint(record[8:]); {
 		case units&barMark != 0:
-			barred = barred.later(decodeBar(record[8+n:]))
+			barred = barred.join(decodeBar(record[8+n:]))
 		case !q.hasDigest(binary.BigEndian.Uint64(record)):
 			return Outcome{Body: mismatch, Replayed: true}, true, bar{}
 		default:
@@ -133,6 +133,10 @@ func (q request) recall(r store.Reader, b Basis) (first Outcome, found bool, bar
 
 // fastMark is set in a record, above the 32 bits of its units, if the write was dated over latecopy.FastMs ahead.
 const fastMark = 1 << 32
+
+// plainMark is set if the record is a transaction's, and its digest depends on no table's schema. Only then can a router
+// that lacks one of the tables be sure that another digest means another transaction.
+const plainMark = 1 << 34
 
 func marked(record []byte, mark uint64) bool {
 	units, _ := binary.Uvarint(record[8:])
@@ -159,6 +163,9 @@ func recordOf(cmd *wire.WriteCommand) record {
 	r.uuidMs, _ = latecopy.UUIDDate(cmd.RequestId, cmd.RandomId)
 	if cmd.SignedAheadMs > latecopy.FastMs {
 		r.markedUnits |= fastMark
+	}
+	if cmd.PlainDigest {
+		r.markedUnits |= plainMark
 	}
 	if cmd.Bar {
 		r.markedUnits |= barMark

@@ -160,7 +160,8 @@ func (b Basis) denied(disk store.Reader, q request, req *wire.Request, maxEffort
 			signed := int64(binary.BigEndian.Uint64(key[len(prefix):]))
 			effort += blockEffort + len(writes)/bytesPerEffort
 			for denied = predatesRecord; len(writes) >= denialBytes && !denied; writes = writes[denialBytes:] {
-				denied = binary.BigEndian.Uint64(writes) == fingerprint && attempt.GivesWayTo(wire.NewAttempt(signed, writes[8]), req.PredatesMemory)
+				throttled := wire.NewAttempt(signed, writes[8])
+				denied = binary.BigEndian.Uint64(writes) == fingerprint && (attempt.GivesWayTo(throttled, req.PredatesMemory) || attempt.TiesWith(throttled))
 			}
 			return !denied && effort <= maxEffort
 		})

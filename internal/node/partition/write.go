@@ -2,10 +2,12 @@ package partition
 
 import (
 	"cmp"
+	"math"
 
 	"heatsink/internal/data/expr"
 	"heatsink/internal/data/index"
 	"heatsink/internal/data/item"
+	"heatsink/internal/fairness/budget"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/level"
@@ -74,7 +76,7 @@ func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, pai
 	}
 	q := requestOf(req)
 	first, found, barred := q.recall(disk, b)
-	if barred.stops(req.SignedMs) {
+	if barred.stops(req) {
 		return Evaluation{Outcome: Outcome{Refusal: barred.refusal}, Effort: lookupEffort}
 	}
 	if found {
@@ -117,9 +119,10 @@ func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, pai
 		return Evaluation{Outcome: refusal, Effort: effort}
 	}
 	result.FeedUnits = feedUnits(change)
-	each, forIndexes := indexUnits(change)
+	units = max(units, priceFactor(req)*item.WriteUnits(next.size))
+	each, forIndexes := indexUnits(change, b.leftOfCeiling(units)/priceFactor(req))
 	result.IndexUnits, result.CollectionLeastGb, result.CollectionMostGb = each, b.collection.leastGB, b.collection.mostGB
-	if units = max(units, priceFactor(req)*item.WriteUnits(next.size)) + priceFactor(req)*forIndexes; units > paid {
+	if units += priceFactor(req) * forIndexes; units > paid {
 		return Evaluation{Outcome: Outcome{Underpaid: true, Units: units}, Effort: effort}
 	}
 	if b.DisksFull && result.Status != wire.WriteResult_OK && len(result.Item) > item.WriteUnitBytes {
@@ -130,6 +133,14 @@ func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, pai
 	cmd := b.command(q, req, units, marshal(result))
 	cmd.Change = change
 	return Evaluation{Outcome{Body: cmd.Result, Units: units}, cmd, effort}
+}
+
+// leftOfCeiling returns by how much a price can rise before the ceiling would never admit it.
+func (b Basis) leftOfCeiling(units uint32) uint32 {
+	if b.ceiling == 0 {
+		return math.MaxUint32
+	}
+	return max(budget.MostUnder(b.ceiling), units) - units
 }
 
 // replay answers a request with its ID's first result.
@@ -146,6 +157,7 @@ func (b Basis) command(q request, req *wire.Request, units uint32, result []byte
 	return &wire.WriteCommand{
 		Hash: req.Hash, Key: req.Key, Fence: b.Fence, RequestId: req.RequestId, RandomId: req.RandomId, Digest: q.digest, Units: units, Result: result,
 		SignedMs: req.SignedMs, SignedAheadMs: uint32(min(max(req.SignedMs-b.wallMs, 0), maxSkewMs)),
+		PlainDigest: req.Step.GetPlainDigest() || len(req.BarResult) > 0,
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -38,13 +39,15 @@ func TestADenialBindsEveryLaterLeader(t *testing.T) {
 		},
 		"another table's storm": func(st *stage) {
 			for i := range uint64(2 * unseenPerGeneration) {
-				st.actors["a"].shard.server.unseen.note(st.now, i, [16]byte{}, 0)
+				st.actors["a"].shard.server.unseen.note(i, [16]byte{}, denial{at: st.now})
 			}
 		},
 	}
 	// Each makes the nth attempt, which is sent so long after its client made it.
 	signs := map[string]func(write *wire.Request, n uint32, age time.Duration){
-		"its age":   func(w *wire.Request, _ uint32, age time.Duration) { w.UnreadMs = uint32(age.Milliseconds()) },
+		"its age": func(w *wire.Request, n uint32, age time.Duration) {
+			w.UnreadMs, w.SignedMs = uint32(age.Milliseconds()), signedMs+1000*int64(n%2) // the first and the third are both dated after the second
+		},
 		"its count": func(w *wire.Request, n uint32, _ time.Duration) { w.Attempt = n },
 		"its date":  func(w *wire.Request, n uint32, _ time.Duration) { w.SignedMs += 1000 * int64(n) },
 		"its count, though its SDK's clock goes back": func(w *wire.Request, n uint32, _ time.Duration) {
@@ -93,4 +96,55 @@ func TestARetryDoesNotWaitForDisksThatCannotRecordItsDenial(t *testing.T) {
 	st.actors["b"].unstick()
 	st.run(time.Millisecond)
 	st.wantFinding("a", st.increment(1), wire.Unseen)
+}
+
+func TestAnAttemptOfTheThrottledOnesSecondIsServedOnlyIfItIsSurelyLater(t *testing.T) {
+	try := func(call string, count byte) uint32 { return uint32(wire.NewSDKTry([]byte(call), count)) }
+	for name, c := range map[string]struct {
+		throttled, next uint32
+		laterMs         int64
+		failover        bool
+		want            wire.Refusal
+	}{
+		"alike":                     {want: wire.Refusal_TABLE_BUDGET},
+		"alike, at the next leader": {failover: true, want: wire.Refusal_BUSY},
+		"signed a second later":     {laterMs: 1000},
+		"its SDK's next attempt":    {throttled: try("a", 1), next: try("a", 2)},
+		"its SDK's last attempt":    {throttled: try("a", 2), next: try("a", 1), want: wire.Refusal_TABLE_BUDGET},
+		"of another call":           {throttled: try("a", 1), next: try("b", 2), want: wire.Refusal_TABLE_BUDGET},
+	} {
+		t.Run(name, func(t *testing.T) {
+			st := newStage(t, "a", "b", "c")
+			st.do(st.increment(1))
+			write := st.increment(1)
+			write.SignedMs = 1_800_000_000_000
+			st.ask("a", &wire.Request{
+				Table: write.Table, Hash: write.Hash, Kind: wire.Request_INQUIRY, Body: wire.AppendInquired(nil, write),
+				Attempts: []uint64{uint64(wire.AttemptOf(write))}, SdkTries: []uint32{c.throttled}, Grounds: []wire.Refusal{wire.Refusal_TABLE_BUDGET},
+			})
+			if c.failover {
+				st.kill("a")
+			}
+			st.run(5 * time.Second)
+			write.SignedMs, write.SdkTry = write.SignedMs+c.laterMs, c.next
+			if reply := st.ask(st.leader(1), write); reply.Refusal != c.want || c.want == 0 && reply.Status != wire.Reply_DONE {
+				t.Errorf("got %v, want %v", reply, c.want)
+			}
+		})
+	}
+}
+
+func TestADenialStopsAnEarlierAttemptThoughTheClientsClockWentBack(t *testing.T) {
+	if knownbug.Fails(t, "D52", "is 2, want 1") {
+		return
+	}
+	st := newStage(t, "a", "b", "c")
+	st.do(st.increment(1))
+	held := st.increment(1)
+	retry := held.CloneVT()
+	held.SignedMs, retry.SignedMs = 1_800_000_005_000, 1_800_000_000_000
+	st.wantFinding("a", retry, wire.Unseen)
+	st.run(time.Second)
+	st.ask("a", held)
+	st.wantCount(1, 1)
 }

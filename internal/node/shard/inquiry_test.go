@@ -121,7 +121,7 @@ func TestARouterMustLookForItsClientAgainIfARetryMayHaveBeenThrottledSince(t *te
 		"by the last leader": func(st *stage) { st.kill("a") },
 		"and forgotten in a storm": func(st *stage) {
 			for i := range uint64(2 * unseenPerGeneration) {
-				st.actors["a"].shard.server.unseen.note(st.now, i, [16]byte{}, 0)
+				st.actors["a"].shard.server.unseen.note(i, [16]byte{}, denial{at: st.now})
 			}
 		},
 	} {

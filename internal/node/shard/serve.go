@@ -245,6 +245,9 @@ func (s *server) admit(g *group, c *call) {
 	if c.standing == superseded {
 		s.refuse(c, wire.Refusal_BUSY, busyRetry)
 		return
+	} else if c.standing == tied {
+		s.refuseTied(c)
+		return
 	}
 	if c.req.Kind == wire.Request_WRITE && !hasRoom(g.replica.AsLeader(), c.req) {
 		if !g.lead.room.holds(c) {

@@ -14,12 +14,12 @@ import (
 //   - A router sends a write only while its client still waits. The leader takes that word only if it was given after the
 //     leader last called the ID unseen, and after any other leader could have. Otherwise it has the router look again.
 //     That costs a round trip and refuses nothing, so it is safe for a leader that is new or has forgotten.
-//   - The leader refuses an attempt that had reached its router when the ID was called unseen, or whose date or count shows
-//     it to be the earlier one. That needs no hang-up. Such denials are logged (denials.go), so later leaders do the same.
+//   - The leader refuses an attempt that had reached its router when the ID was called unseen, or whose date and count don't
+//     show it to be the later one. That needs no hang-up. Such denials are logged (denials.go), so later leaders do the same.
 //
 // See journal/bug-d51-an-attempt-that-was-given-up.md.
 
-// unseenPerGeneration bounds unseenIDs to about 7 MB, which last for 6 s at 10,000 checked refusals a second.
+// unseenPerGeneration bounds unseenIDs to about 9 MB, which last for 6 s at 10,000 checked refusals a second.
 const unseenPerGeneration = 1 << 16
 
 // unseenIDs remembers a shard's latest denials, which spares nearly all writes a look at those on the disk. It outlasts splits and terms.
@@ -34,6 +34,17 @@ type unseenIDs struct {
 type denial struct {
 	at        time.Duration
 	throttled wire.Attempt
+	try       wire.SDKTry  // the latest of the call that was first throttled with that date
+	grounds   wire.Refusal // zero if the router didn't tell
+}
+
+// ties reports whether the write was signed in the same second as the throttled attempt, and may have been made before it.
+func (d denial) ties(write *wire.Request) bool {
+	attempt, try := wire.AttemptOf(write), wire.SDKTry(write.SdkTry)
+	if try != 0 && d.try != 0 {
+		return attempt.Signed() == d.throttled.Signed() && !try.Follows(d.try)
+	}
+	return attempt.TiesWith(d.throttled)
 }
 
 // A horizon bounds some denials: none was made later, or of an attempt with a later date.
@@ -53,14 +64,17 @@ func (c *call) born() time.Duration { return c.arrived - c.req.Age() }
 // fingerprint takes a wire.WriteName. A collision could only refuse a write that had been held up.
 func fingerprint(table uint64, name [16]byte) uint64 { return table ^ wire.Fingerprint(name) }
 
-func (u *unseenIDs) note(now time.Duration, table uint64, name [16]byte, throttled wire.Attempt) {
+func (u *unseenIDs) note(table uint64, name [16]byte, d denial) {
 	key := fingerprint(table, name)
-	before := u.find(key).throttled
+	before := u.find(key)
 	if u.newer == nil || len(u.newer) == unseenPerGeneration {
 		*u = unseenIDs{newer: map[uint64]denial{}, older: u.newer, noted: u.noted, turned: u.noted, forgotten: u.turned}
 	}
-	u.newer[key] = denial{now, wire.NewAttempt(max(throttled.Signed(), before.Signed()), max(throttled.Count(), before.Count()))}
-	u.noted = horizon{now, max(u.noted.signed, throttled.Signed())}
+	if before.throttled.Signed() >= d.throttled.Signed() && !d.try.Follows(before.try) {
+		d.try = before.try
+	}
+	d.throttled = wire.NewAttempt(max(d.throttled.Signed(), before.throttled.Signed()), max(d.throttled.Count(), before.throttled.Count()))
+	u.newer[key], u.noted = d, horizon{d.at, max(u.noted.signed, d.throttled.Signed())}
 }
 
 // retract is for a write that turns out to have a result. Any attempt may be given that.
@@ -84,6 +98,7 @@ const (
 	wanted      standing = iota
 	unconfirmed          // its client may have given up on it, and been throttled since
 	superseded           // a later attempt was throttled
+	tied                 // one that may be later was
 )
 
 // judge takes a write as it arrives. From then on inquiries find it, so its standing lasts while this shard leads its hash (redirectStrays).
@@ -96,10 +111,21 @@ func (u *unseenIDs) judge(c *call, soleSince time.Duration) standing {
 	switch {
 	case last.at != 0 && wire.AttemptOf(c.req).GivesWayTo(last.throttled, last.at > c.born()):
 		return superseded
+	case last.at != 0 && last.ties(c.req):
+		return tied
 	case wantedAt <= max(last.at, u.forgotten.at, soleSince):
 		return unconfirmed
 	}
 	return wanted
+}
+
+// refuseTied answers a write that is most likely an honest retry, only too prompt. It is told what the last one was, and to wait for the next date.
+func (s *server) refuseTied(c *call) {
+	grounds := s.unseen.find(fingerprint(c.req.Table, c.writeName())).grounds
+	if !grounds.OverALimit() {
+		grounds = wire.Refusal_BUSY
+	}
+	s.refuse(c, grounds, time.Second)
 }
 
 // referToRecord has a write's evaluation look at the denials on the disk, if one that this shard doesn't remember could stop it.

@@ -55,10 +55,18 @@ func (c *call) attempt() attempt {
 	return attemptOf(&c.http.Header)
 }
 
-// placeAttempt gives a write its date and count. Under an application's own ID an SDK's count begins again with each call, and so tells nothing.
+// mayBeRetry reports whether the client itself may have made an earlier attempt. Whoever sets its own ID doesn't tell.
+func mayBeRetry(c *call) bool {
+	attempt := c.attempt()
+	return attempt == laterAttempt || attempt == anyAttempt
+}
+
+// placeAttempt gives a write its date and count. Under an application's own ID an SDK's count begins again with each call, and so orders only that call's attempts.
 func placeAttempt(c *call, write *wire.Request) *wire.Request {
-	if write.SignedMs = c.signedMs; len(c.http.Header.Get(ownIDHeader)) == 0 {
-		write.Attempt, _ = sdkCount(&c.http.Header)
+	count, _ := sdkCount(&c.http.Header)
+	write.SignedMs, write.SdkTry = c.signedMs, uint32(wire.NewSDKTry(c.http.Header.Get(sdkIDHeader), byte(count)))
+	if len(c.http.Header.Get(ownIDHeader)) == 0 {
+		write.Attempt = count
 	}
 	return write
 }

@@ -26,6 +26,9 @@ type multiCall struct {
 	obstacle error   // the first, if any: see isObstacle
 	digest   uint64  // of a transaction, whose items record it in place of their own
 	record   []byte  // if not nil, ruleOut has the items record this result, in place of a bar
+	samples  bool    // ruleOut asks only sampledItems
+
+	barsBatchesOf uint32 // so many items or more, at any date. It is zero unless some are to be returned as unprocessed
 }
 
 // A part is what a batch asks of one table, and what came of it.
@@ -83,15 +86,18 @@ func (c *multiCall) compilePart(p *part, right Right) (err error) {
 	return nil
 }
 
+func countEntries(parts []*part) (entries int) {
+	for _, p := range parts {
+		entries += len(p.entries)
+	}
+	return entries
+}
+
 // sendAll sends the entries side by side, so that none waits for another. None is sent twice, or a refusal could replace its result.
 func (c *call) sendAll(parts []*part) {
 	if c.costly() {
-		entries := 0
-		for _, p := range parts {
-			entries += len(p.entries)
-		}
 		c.leaveLane()
-		defer c.server.pacer.pace(parts[0].table.flow(), entries)()
+		defer c.server.pacer.pace(parts[0].table.flow(), countEntries(parts))()
 	}
 	var sending sync.WaitGroup
 	for _, p := range parts {
@@ -118,11 +124,20 @@ func (c *call) sendEntry(t *table, e *entry, done func()) {
 	}
 	if c.mayBeWaste() && c.server.waste.refusal(time.Now(), a) == overBudget {
 		refuseWriteUnlessSeen(c, t, e.compiled, overBudget, answer)
-	} else if refusal := t.Shed(e.compiled.Hash, e.compiled.Key, a.write); refusal != nil {
-		refuseWriteUnlessSeen(c, t, e.compiled, refusal, answer)
-	} else {
+	} else if refusal, sure := shedEntry(c, t, e.compiled); refusal == nil {
 		sendFor(c, t, e.compiled, answer)
+	} else if sure {
+		answer(refusal)
+	} else {
+		refuseWriteUnlessSeen(c, t, e.compiled, refusal, answer)
 	}
+}
+
+func shedEntry(c *call, t *table, req *wire.Request) (refusal *wire.Reply, sure bool) {
+	if req.Kind == wire.Request_WRITE {
+		return shedWrite(c, t, req.Hash, req.Key, t.seed.Hash(req.Key))
+	}
+	return t.Shed(req.Hash, req.Key, false), true
 }
 
 // enterBatch returns once a batch may be decoded and sent. Those for several tables share one table's turns.
@@ -247,7 +262,12 @@ func (c *call) batchWrite() error {
 
 // writeEntries returns nil if some are written, and the rest may be called unprocessed.
 func (c *multiCall) writeEntries() error {
-	parts := c.parts
+	parts, items := c.parts, uint32(countEntries(c.parts))
+	for _, p := range parts {
+		for _, e := range p.entries {
+			e.compiled.BatchItems = items
+		}
+	}
 	if err := sendWrites(c.call, parts); err != nil {
 		return err
 	}
@@ -274,6 +294,9 @@ func (c *multiCall) writeEntries() error {
 		return errWriteUnknown
 	}
 	if final {
+		if processed {
+			c.barsBatchesOf = items
+		}
 		if err := c.ruleOut(); err != nil {
 			c.mayHaveWritten = true
 			return err

@@ -124,12 +124,17 @@ func TestABatchThatIsRejectedHasWrittenNothing(t *testing.T) {
 func TestAnItemThatAnEarlierAttemptWroteIsNeverCalledUnprocessed(t *testing.T) {
 	d := openDoor(t)
 	for _, header := range []string{"X-Heatsink-Request-Id", "amz-sdk-invocation-id"} {
-		d.with(func() { clear(d.hot); d.hot[hashOf("bob")] = true })
-		d.call("BatchWriteItem", putBoth, header, header).is(`{'UnprocessedItems':{'players':[` + putBobEntry + `]}}`)
+		d.interceptWith(func(r *wire.Request) *wire.Reply {
+			if r.Hash != hashOf("bob") {
+				return nil
+			}
+			return &wire.Reply{Status: wire.Reply_UNKNOWN}
+		})
+		d.call("BatchWriteItem", putBoth, header, header).fails(500, "InternalServerError", "")
 
-		// That answer is lost. Now bob is written for the first time, so nothing about him shows that this is a retry.
-		d.skew += time.Second // his date is barred
-		d.with(func() { clear(d.hot); d.hot[hashOf("ann")] = true })
+		// Now bob is written for the first time, so nothing about him shows that this is a retry.
+		d.interceptWith(func(*wire.Request) *wire.Reply { return nil })
+		d.with(func() { d.hot[hashOf("ann")] = true })
 		d.call("BatchWriteItem", putBoth, header, header).is(`{'UnprocessedItems':{}}`)
 
 		// Nor is she called unprocessed while her leader can't be asked.

@@ -81,7 +81,9 @@ func (c *call) screen(right Right, keyParam string) error {
 			if t.schema.HasSort() && t.ShedsByItem(hash) {
 				key = c.params.PrimaryKey(keyParam, t.schema)
 			}
-			if err := c.askToShed(hash, key, right == Write); err != nil {
+			if sure, err := c.askToShed(hash, key, right == Write); err != nil && sure {
+				return err
+			} else if err != nil {
 				return refuseUnlessSeen(c, keyParam)
 			}
 		}
@@ -94,15 +96,21 @@ func (c *call) screen(right Right, keyParam string) error {
 	return err
 }
 
-// askToShed may be called only once, since each time is another chance to be refused.
-func (c *call) askToShed(hash uint64, key item.Key, write bool) error {
+// askToShed may be called only once, since each time is another chance to be refused. Sure is that of shedWrite.
+func (c *call) askToShed(hash uint64, key item.Key, write bool) (sure bool, _ error) {
 	c.screened = true
-	if reply := c.table.Shed(hash, key, write); reply != nil {
-		c.table.Counter().CountHot(reply.Refusal, hash, key)
-		c.shed = c.table.refusal(reply, write)
-		return &c.shed
+	var reply *wire.Reply
+	if write {
+		reply, sure = shedWrite(c, &c.table, hash, key, 0)
+	} else {
+		reply, sure = c.table.Shed(hash, key, false), true
 	}
-	return nil
+	if reply == nil {
+		return false, nil
+	}
+	c.table.Counter().CountHot(reply.Refusal, hash, key)
+	c.shed = c.table.refusal(reply, write)
+	return sure, &c.shed
 }
 
 // openNamed opens the table in TableName. As a rule that is its plain name, and takes no allocation.

@@ -8,13 +8,14 @@ import (
 
 	"heatsink/internal/data/item"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/clock"
 )
 
 // An application sees only its last attempt at a write. This file decides what must be known of the others before it hears "no effect":
 //
 //	answer                            speaks for            needs
 //	503                               this attempt          nothing
-//	throttled                         the attempts so far   an inquiry, if the call mayRepeat
+//	throttled                         the attempts so far   an inquiry, if the call mayRepeat, unless shedWrite shows that no copy got through
 //	rejected, cancelled, unprocessed  all: nobody retries   a result on record under the ID, or else ruleOut
 //
 // Input that no table would take needs nothing either, since every attempt has the same. Package routing makes the
@@ -23,10 +24,23 @@ import (
 // insistencePause is how long a probe that was refused waits to be sent again.
 const insistencePause = 100 * time.Millisecond
 
-// mayRepeat reports whether the client of a write may have made an earlier attempt. Whoever sets its own ID doesn't tell.
-func mayRepeat(c *call) bool {
-	attempt := c.attempt()
-	return attempt == laterAttempt || attempt == anyAttempt
+// A transaction commits on all its items or on none, so a bar on one rules it out. Only so many of each table's are asked, since no budget pays for that.
+const sampledItems = 4
+
+// mayRepeat reports whether a write may have been sent before, if only by a proxy.
+func mayRepeat(c *call) bool { return c.attempt() != onlyAttempt }
+
+// shedWrite returns a refusal for a hot key's write that is to be shed, and whether that needs no inquiry. Salt tells a batch's items apart.
+//
+// A first attempt draws its lot from its ID, so a proxy's copies of it draw the same one at every router.
+// If that lot has lost ever since the attempt was signed, no copy has reached a leader. See journal/bug-k16-repeated-first-attempt-throttled-but-stored.md.
+func shedWrite(c *call, t *table, hash uint64, key item.Key, salt uint64) (refusal *wire.Reply, sure bool) {
+	if attempt := c.attempt(); attempt != firstAttempt {
+		return t.Shed(hash, key, true), attempt == onlyAttempt
+	}
+	lot := float64((t.seed.Hash(c.http.Header.Get(sdkIDHeader))+salt)>>11) / (1 << 53)
+	age := c.server.backend.Clock().Read(clock.At(c.start)).Best.Sub(time.UnixMilli(c.signedMs))
+	return t.ShedByLot(hash, key, lot, max(age, dateStep))
 }
 
 // refuseUnlessSeen ends a call for one item with c.shed, which is a refusal over a limit. If it is a write
@@ -42,7 +56,7 @@ func refuseUnlessSeen(c *call, keyParam string) error {
 	}
 	c.leaveLane()
 	c.mayWait = false
-	inquiry := &wire.Request{Kind: wire.Request_INQUIRY, Hash: c.table.hash(key), Key: key, RequestId: id}
+	inquiry := &wire.Request{Kind: wire.Request_INQUIRY, Hash: c.table.hash(key), Key: key, RequestId: id, Grounds: []wire.Refusal{c.shed.reason}}
 	c.table.Send(placeAttempt(c, inquiry), c.deadline(), nil, func(reply *wire.Reply) {
 		c.resume(func(c *call) error {
 			if c.seen = reply.Status == wire.Reply_DONE; c.seen {
@@ -62,7 +76,9 @@ func refuseWriteUnlessSeen(c *call, t *table, write *wire.Request, refusal *wire
 		answer(refusal)
 		return
 	}
-	t.Send(wire.InquiryAbout(placeAttempt(c, write)), c.deadline(), nil, func(reply *wire.Reply) {
+	inquiry := wire.InquiryAbout(placeAttempt(c, write))
+	inquiry.Grounds = []wire.Refusal{refusal.Refusal}
+	t.Send(inquiry, c.deadline(), nil, func(reply *wire.Reply) {
 		if write.Retry = reply.Status == wire.Reply_DONE; write.Retry {
 			sendFor(c, t, write, answer)
 		} else if reply.Refusal.OverALimit() {
@@ -136,8 +152,8 @@ func (c *multiCall) ruleOut() error {
 	var questions []*question
 	var asking sync.WaitGroup
 	for _, p := range c.parts {
-		for _, e := range p.entries {
-			if p.obstructed() || e.reply.GetStatus() == wire.Reply_DONE {
+		for i, e := range p.entries {
+			if p.obstructed() || c.samples && i >= sampledItems || e.reply.GetStatus() == wire.Reply_DONE {
 				continue
 			}
 			q := &question{e, &p.table, e.reply}
@@ -157,7 +173,7 @@ func (c *multiCall) ruleOut() error {
 		var err error
 		switch {
 		case q.answer.Status != wire.Reply_NO_TABLE:
-			err = cmp.Or(c.undone(q.table, q.answer, false), q.learn(q.answer))
+			err = cmp.Or(c.undone(q.table, q.answer, false), q.learn(q.answer, c.digest != 0))
 		case q.table != gone:
 			gone, err = q.table, c.ruleOutSuccessor(q.table)
 		}
@@ -176,13 +192,13 @@ func (c *multiCall) bar(e *entry) *wire.Request {
 	write := e.compiled
 	return &wire.Request{
 		Kind: wire.Request_PROBE, Hash: write.Hash, Key: write.Key, RequestId: write.RequestId, SignedMs: write.SignedMs, RandomId: write.RandomId,
-		Bar: barFor(e.reply.GetRefusal()), BarAnyDate: c.attempt() != anyAttempt, BarUnpaid: e.reply == nil,
+		Bar: barFor(e.reply.GetRefusal()), BarAnyDate: c.attempt() != anyAttempt, BarUnpaid: e.reply == nil, BatchItems: c.barsBatchesOf,
 		Digest: cmp.Or(c.digest, wire.WriteDigest(write.Body)), BarResult: c.record,
 	}
 }
 
 // learn takes the answer to an entry's bar, which is empty if the bar was logged.
-func (e *entry) learn(answer *wire.Reply) error {
+func (e *entry) learn(answer *wire.Reply, ofTransaction bool) error {
 	switch result := resultIn(answer); {
 	case len(answer.Body) == 0:
 	case result.Status == wire.WriteResult_WRITTEN:
@@ -190,6 +206,8 @@ func (e *entry) learn(answer *wire.Reply) error {
 	case len(result.Reasons) > 0:
 		e.reply = answer
 	case result.Misfit:
+	case result.Message == wire.TokenReused && ofTransaction:
+		return rejection(kindMismatch, result.Message)
 	case result.Status == wire.WriteResult_INVALID: // its ID or its date can't be used, and the message says what that leaves open
 		return rejection(kindValidation, result.Message)
 	default:

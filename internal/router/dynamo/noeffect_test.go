@@ -54,6 +54,7 @@ func TestATableThatIsDeletedDuringABatchLeavesItsItemsUnprocessed(t *testing.T) 
 
 func TestACommitOutlastsOneOfItsTables(t *testing.T) {
 	withObstacles(t, func(d *door, obstruct func() func()) {
+		d.with(func() { d.keyedDigests = true })
 		d.call("PutItem", putAnn).is(`{}`)
 		d.call("TransactWriteItems", firstPurchase).is(`{}`)
 		obstruct()
@@ -163,4 +164,64 @@ func TestACancellationForAKeyThatDoesNotFitIsRecorded(t *testing.T) {
 	for _, key := range []string{ann, sword} {
 		d.call("DeleteItem", `{`+key+`}`, ownIDHeader, "first").fails(400, "IdempotentParameterMismatchException", "")
 	}
+}
+
+func TestAUsedTokenIsAMismatchThoughItsTransactionMeetsAnObstacle(t *testing.T) {
+	withObstacles(t, func(d *door, obstruct func() func()) {
+		d.call("PutItem", putAnn).is(`{}`)
+		d.call("TransactWriteItems", firstPurchase).is(`{}`)
+		obstruct()
+		d.call("TransactWriteItems", `{'ClientRequestToken':'first','TransactItems':[{'Delete':{`+sword+`}},`+takeGold+`]}`).
+			fails(400, "IdempotentParameterMismatchException", "")
+	})
+}
+
+func TestAWideTransactionIsRuledOutByAFewOfItsItems(t *testing.T) {
+	d, bars := openDoor(t), 0
+	d.interceptWith(func(r *wire.Request) *wire.Reply {
+		if r.BarUnpaid {
+			bars++
+		}
+		if bars > 16 {
+			return &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY}
+		}
+		return nil
+	})
+	wide := actions(`{'Delete':{'TableName':'bags','Key':{}}}`, numbered(`{'Delete':{'TableName':'players','Key':{'pk':{'S':'%d'}}}}`, 99))
+	d.call("TransactWriteItems", wide, ownIDHeader, "mine").fails(400, "TransactionCanceledException", "[ValidationError, None")
+}
+
+func TestAProxysRepeatOfAFirstAttemptIsNotThrottledIfStored(t *testing.T) {
+	d := openDoor(t)
+	first := func(id string) answer {
+		return d.call("UpdateItem", payAnn, sdkIDHeader, id, sdkCountHeader, "attempt=1; max=3")
+	}
+	first("stored").is(`{'Attributes':{'gold':{'N':'1'}}}`)
+	d.with(func() { d.hot[hashOf("ann")], d.justHot = true, true })
+	first("stored").is(`{'Attributes':{'gold':{'N':'1'}}}`)
+	first("new").fails(400, "ProvisionedThroughputExceededException", "")
+	d.with(func() {
+		if d.lots[0] != d.lots[1] || d.lots[0] == d.lots[2] {
+			t.Errorf("two copies and another write drew %v", d.lots)
+		}
+		d.justHot = false
+	})
+	d.interceptWith(func(r *wire.Request) *wire.Reply {
+		t.Errorf("a first attempt that no router would have let through cost its leader a %v", r.Kind)
+		return nil
+	})
+	first("later").fails(400, "ProvisionedThroughputExceededException", "")
+}
+
+func TestAnUnprocessedItemIsWrittenOnlyByASmallerBatch(t *testing.T) {
+	d := openDoor(t)
+	const bob = `{'players':[` + putBobEntry + `]}`
+	d.with(func() { d.hot[hashOf("bob")] = true })
+	d.call("BatchWriteItem", putBoth, ownIDHeader, "mine").is(`{'UnprocessedItems':` + bob + `}`)
+	d.with(func() { clear(d.hot) })
+	d.skew = time.Minute // as the first attempt's clock was, before it was set back
+	d.call("BatchWriteItem", putBoth, ownIDHeader, "mine").is(`{'UnprocessedItems':` + bob + `}`)
+	d.call("GetItem", getBob).is(`{}`)
+	d.skew += time.Second
+	d.call("BatchWriteItem", `{'RequestItems':`+bob+`}`, ownIDHeader, "mine").is(`{'UnprocessedItems':{}}`)
 }

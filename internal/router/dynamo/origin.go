@@ -58,7 +58,7 @@ func checkEarlier(c *call, earlier *wire.EarlierWrites, write *wire.Request) err
 	if earlier.GetRetriesUntilMs() != 0 {
 		// The signature's date gives away a retry that was held up, and the present date one from a fast clock.
 		now := c.server.backend.Clock().Read(clock.At(c.start))
-		if latecopy.BarsRetriesAt(earlier, min(write.SignedMs, now.Best.UnixMilli())) && (write.MayRepeat || countMayBeForged(c) || write.SignedMs <= earlier.CopiesUntilMs) {
+		if latecopy.BarsRetriesAt(earlier, min(write.SignedMs, now.Best.UnixMilli())) && (mayBeRetry(c) || countMayBeForged(c) || write.SignedMs <= earlier.CopiesUntilMs) {
 			return &refusal{reason: wire.Refusal_UNREACHABLE, retryAfterMs: uint32(dateStep.Milliseconds()), detail: latecopy.WhyRetriesAreBarred(earlier)}
 		}
 	}

@@ -55,6 +55,7 @@ type pageProgress struct {
 	lastKey          item.Item
 	latest           *wire.ReadResult // without its items
 	state            pageState
+	piecemeal        bool // an attempt has read only a part of it
 }
 
 type pageState uint8
@@ -86,7 +87,7 @@ func (c *call) readPage(kind wire.Request_Kind) error {
 		return c.misfit(&c.table, err)
 	}
 	if kind == wire.Request_QUERY && !c.screened {
-		if err := c.askToShed(p.cursor.Hash, nil, false); err != nil {
+		if _, err := c.askToShed(p.cursor.Hash, nil, false); err != nil {
 			return err
 		}
 	}
@@ -117,6 +118,7 @@ func (p *pager) attempt() error {
 		return p.fill()
 	}
 	key := string(digest([]byte(p.caller.Id), binary.AppendUvarint(nil, p.table.id), id, p.body))
+	opening := len(p.out)
 	if kept := p.server.unfinished.take(time.Now(), key); kept != nil && attemptOf(&p.http.Header) == laterAttempt {
 		if p.pageProgress, p.out = kept.pageProgress, append(p.out[:0], kept.out...); p.latest != nil {
 			p.cursor.Advance(p.latest)
@@ -125,9 +127,21 @@ func (p *pager) attempt() error {
 	err := p.fill()
 	// A page that hasn't begun is kept too, for its age. A hot key's isn't, since a flood of those would push out the others.
 	if r, refused := err.(*refusal); refused && p.state != pageOutgrown && (p.latest != nil || r.reason != wire.Refusal_HOT_KEY) {
-		p.server.unfinished.keep(time.Now(), &unfinishedPage{key: key, pageProgress: p.pageProgress, out: bytes.Clone(p.out)})
+		p.server.unfinished.keep(time.Now(), p.unfinished(key, opening))
 	}
 	return err
+}
+
+// unfinished returns what the next attempt may use of a refused page, whose JSON has so many bytes before its items.
+//
+// What passes for that attempt may be a new call under the same ID. So a strong page keeps only its place in line, and is read again,
+// unless one attempt wasn't enough to read it: then it might never be served.
+func (p *pager) unfinished(key string, opening int) *unfinishedPage {
+	p.piecemeal = p.piecemeal || p.state == pageOpen && p.latest != nil
+	if p.page.Strong && !p.piecemeal {
+		return &unfinishedPage{key: key, pageProgress: pageProgress{began: p.began}, out: bytes.Clone(p.out[:opening])}
+	}
+	return &unfinishedPage{key: key, pageProgress: p.pageProgress, out: bytes.Clone(p.out)}
 }
 
 func (p *pager) fill() error {

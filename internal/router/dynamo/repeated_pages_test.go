@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -301,4 +302,51 @@ func TestAPaginatorThatGoesOnFromAnothersShortPageSkipsNothing(t *testing.T) {
 	d.call("Query", `{'TableName':'bags','Limit':13`+ofKeyP0+`}`, "User-Agent", botoPaginator).decode(&first)
 	d.with(func() { d.pageUnits = 64 })
 	wantEachOnce(t, d.readByLastKeysFrom(first.LastEvaluatedKey, botoPaginator, "Query", ofKeyP0, 13), want[len(first.Items):])
+}
+
+func TestAStrongPageThatWaitedForTheBudgetIsReadAgainAndKeepsItsAge(t *testing.T) {
+	d := openDoor(t)
+	const scan = `{'TableName':'players','ConsistentRead':true}`
+	d.call("PutItem", putAnn).is(`{}`)
+	d.interceptWith(func(r *wire.Request) *wire.Reply {
+		if r.PageStep != wire.PageStep_PAYMENT {
+			return nil
+		}
+		return &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_TABLE_BUDGET}
+	})
+	d.with(func() { d.tables["players"].divide(8) })
+	d.call("Scan", scan, sdkIDHeader, "reused").has("X-Heatsink-Refusal", "table-budget")
+	refused := time.Now()
+	d.call("UpdateItem", payAnn)
+	leastAge := time.Since(refused)
+	d.interceptWith(func(r *wire.Request) *wire.Reply {
+		if r.PageStep == wire.PageStep_PAYMENT && time.Duration(r.PageAgeNs) < leastAge {
+			t.Error("the page has lost its place in line")
+		}
+		return nil
+	})
+	d.call("Scan", scan, sdkIDHeader, "reused", sdkCountHeader, "attempt=2").
+		is(`{'Items':[{'pk':{'S':'ann'},'gold':{'N':'2'}}],'Count':1,'ScannedCount':1}`)
+}
+
+func TestAStrongPageThatWasReadInPartIsNotGivenToAnotherCall(t *testing.T) {
+	if knownbug.Fails(t, "K20", "an item from before the call") {
+		return
+	}
+	d := openDoor(t)
+	const scan = `{'TableName':'players','ConsistentRead':true}`
+	d.with(func() { d.tables["players"].divide(64) })
+	d.call("PutItem", putAnn).is(`{}`)
+	d.interceptWith(func(r *wire.Request) *wire.Reply {
+		if r.Hash <= hashOf("ann") {
+			return nil
+		}
+		return &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_UNREACHABLE}
+	})
+	d.call("Scan", scan, sdkIDHeader, "reused").has("X-Heatsink-Refusal", "unreachable")
+	d.interceptWith(func(*wire.Request) *wire.Reply { return nil })
+	d.call("DeleteItem", getAnn).is(`{}`)
+	if page := d.call("Scan", scan, sdkIDHeader, "reused", sdkCountHeader, "attempt=2"); strings.Contains(page.body, `"ann"`) {
+		t.Errorf("an item from before the call: %s", page.body)
+	}
 }

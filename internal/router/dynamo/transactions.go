@@ -221,6 +221,7 @@ func (t *transaction) identify() (err error) {
 
 // recall answers a transaction that an obstacle keeps from being sent: with an earlier attempt's outcome, if any of its items has one.
 func (t *transaction) recall() error {
+	t.samples = true
 	misfits, err := t.misfits(), t.rejectUnlessDecided()
 	// A cancellation goes on record, but only now that no item is known to have another outcome.
 	if err == t.obstacle && misfits != nil && t.server.backend.Allows(level.WholeOutcomes) {
@@ -231,16 +232,21 @@ func (t *transaction) recall() error {
 		return err
 	}
 	decided := t.actions[slices.IndexFunc(t.actions, func(a action) bool { return a.reply != nil })]
-	switch reasons := wire.ReasonsIn(decided.reply.Body); len(reasons) {
+	reasons := wire.ReasonsIn(decided.reply.Body)
+	if reasons != nil && slices.Equal(reasons, misfits) {
+		return t.obstacle // which has the messages too
+	}
+	t.samples, t.record = false, nil // each item has its own part of the answer
+	if err := t.ruleOut(); err != nil {
+		return err
+	}
+	switch len(reasons) {
 	case 0:
 		t.parts = slices.DeleteFunc(t.parts, (*part).obstructed)
 		t.actions = slices.DeleteFunc(t.actions, func(a action) bool { return a.reply == nil })
 		t.putCommit(true)
 		return nil
 	case len(t.actions):
-		if slices.Equal(reasons, misfits) {
-			return t.obstacle // which has the messages too
-		}
 		result := &wire.TransactionResult{Status: wire.TransactionResult_CANCELLED}
 		for i, a := range t.actions {
 			result.Parts = append(result.Parts, &wire.TransactionResult_Part{Body: reasons.Explain(i, a.reply.GetBody())})
@@ -279,7 +285,7 @@ func (t *transaction) conclude(*call) error {
 	var result wire.TransactionResult
 	switch err := result.UnmarshalVT(t.reply.Body); {
 	case err == nil && result.Status == wire.TransactionResult_MISMATCH:
-		return rejection(kindMismatch, "The client request token or request ID was already used for a different request on one of these items")
+		return rejection(kindMismatch, wire.TokenReused)
 	case err != nil || len(result.Parts) != len(t.actions):
 		return errWriteUnknown
 	case result.Status != wire.TransactionResult_COMMITTED:

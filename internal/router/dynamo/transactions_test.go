@@ -42,7 +42,7 @@ func (f *fakeCluster) Transact(tables []Table, requests []*wire.Request, digest 
 		var write wire.Write
 		var written wire.WriteResult
 		if r.Kind == wire.Request_WRITE {
-			r.Step = &wire.Step{Digest: digest}
+			r.Step = &wire.Step{Digest: digest, PlainDigest: !f.keyedDigests}
 			e = partition.BasisOf(state, 0).Evaluate(f.disk, r, stored, math.MaxUint32, math.MaxInt32)
 			_, _, result.Replayed = write.UnmarshalVT(r.Body), written.UnmarshalVT(e.Body), e.Command == nil
 		}

@@ -65,7 +65,11 @@ func (q *inquiries) send(r *Router, n *node) {
 		for ; count < min(len(waiting), maxInquirers) && waiting[count].table == first.table; count++ {
 			req.Body, inquiry.deadline = wire.AppendInquired(req.Body, waiting[count].req), min(inquiry.deadline, waiting[count].deadline)
 			req.Attempts = append(req.Attempts, uint64(wire.AttemptOf(waiting[count].req)))
+			req.SdkTries, req.Grounds = append(req.SdkTries, waiting[count].req.SdkTry), append(req.Grounds, waiting[count].grounds())
 			req.Hurried = req.Hurried || cameLate(waiting[count].outcome.withheld)
+		}
+		if slices.Max(req.SdkTries) == 0 {
+			req.SdkTries = nil
 		}
 		inquiry.inquirers, waiting = waiting[:count], waiting[count:]
 		switch {
@@ -77,6 +81,12 @@ func (q *inquiries) send(r *Router, n *node) {
 			r.transmit(n, inquiry)
 		}
 	}
+}
+
+// grounds returns why a call that inquires is to be throttled.
+func (c *call) grounds() wire.Refusal {
+	_, given := c.req.InquiredThrottle(0)
+	return cmp.Or(given, c.outcome.withheld.Refusal)
 }
 
 // cameLate reports whether a hot key's write had waited at its leader, as for a new partition's first tokens, before it got this refusal.

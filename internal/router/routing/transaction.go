@@ -151,9 +151,10 @@ func (t *transaction) request(p *part, kind wire.Request_Kind, step *wire.Step) 
 	req := &wire.Request{
 		Kind: kind, Step: step, Hash: given.Hash, Key: given.Key, Units: given.Units, Announced: given.Announced,
 		RequestId: given.RequestId, SignedMs: given.SignedMs, RandomId: given.RandomId, Strong: kind == wire.Request_GET,
-		QueuedMs: uint32(max(t.r.now-t.r.unread()-t.arrived, 0).Milliseconds()), UnreadMs: given.UnreadMs, Attempt: given.Attempt,
+		QueuedMs: uint32(max(t.r.now-t.r.unread()-t.arrived, 0).Milliseconds()), UnreadMs: given.UnreadMs, Attempt: given.Attempt, SdkTry: given.SdkTry,
 	}
 	if step != nil && step.Role != wire.Step_PAY {
+		step.PlainDigest = t.whole && step.Digest != 0
 		req.Noticed, p.visited = p.visited, true
 		if t.mayQuote {
 			step.Unquoted = uint32(len(t.parts))
@@ -292,7 +293,12 @@ func (t *transaction) denyUnlessSeen(denial *wire.Reply) {
 		t.end(denial)
 		return
 	}
-	t.each(t.parts, t.deadline, func(p *part) *wire.Request { return t.request(p, wire.Request_INQUIRY, nil) }, func(replies []*wire.Reply) {
+	ask := func(p *part) *wire.Request {
+		inquiry := t.request(p, wire.Request_INQUIRY, nil)
+		inquiry.Grounds = []wire.Refusal{cmp.Or(denial.Refusal, wire.Refusal_BUSY)} // a conflict is no refusal
+		return inquiry
+	}
+	t.each(t.parts, t.deadline, ask, func(replies []*wire.Reply) {
 		if i := slices.IndexFunc(replies, func(r *wire.Reply) bool { return r.Status == wire.Reply_DONE }); i >= 0 {
 			t.consult(t.parts[i])
 		} else if i := slices.IndexFunc(replies, func(r *wire.Reply) bool { return !r.Refusal.OverALimit() }); i >= 0 {

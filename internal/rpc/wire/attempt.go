@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"hash/crc32"
 	"math"
 	"time"
 )
@@ -32,10 +33,10 @@ func (a Attempt) Count() byte { return byte(a) &^ CountMayRestart }
 
 func (a Attempt) mayRestart() bool { return a&CountMayRestart != 0 }
 
-// EarliestRetry is the earliest date of any attempt that this one Precedes.
+// EarliestRetry is the earliest date of any attempt that this one Precedes, or TiesWith.
 func (a Attempt) EarliestRetry() int64 {
 	if a.Count() == 0 {
-		return a.Signed() + 1
+		return max(a.Signed(), 1)
 	}
 	return max(a.Signed()-sdkClockSteps, 0)
 }
@@ -48,6 +49,26 @@ func (a Attempt) Precedes(b Attempt) bool {
 func (a Attempt) countedBefore(b Attempt) bool {
 	return a.Count() != 0 && a.Count() < b.Count() && b.Signed() >= a.EarliestRetry()
 }
+
+// TiesWith reports whether a was signed in the same second as b, and has no count that shows it to be the later one.
+func (a Attempt) TiesWith(b Attempt) bool {
+	return a.Signed() != 0 && a.Signed() == b.Signed() && a.Count() <= b.Count()
+}
+
+// An SDKTry names one call of an SDK's, and counts its attempts. Under an application's own ID, which many calls may share,
+// it is all that can order two attempts within a second. It is zero if the client doesn't tell.
+type SDKTry uint32
+
+// NewSDKTry takes the ID that the SDK gave the call.
+func NewSDKTry(call []byte, count byte) SDKTry {
+	if len(call) == 0 || count == 0 {
+		return 0
+	}
+	return SDKTry(crc32.ChecksumIEEE(call))<<8 | SDKTry(count)
+}
+
+// Follows reports whether t is a later attempt of the same call.
+func (t SDKTry) Follows(other SDKTry) bool { return other != 0 && t>>8 == other>>8 && t > other }
 
 // GivesWayTo reports whether a must have no effect once the other has been throttled.
 // CameFirst says that a may have reached its router before that. Only a higher count of the same call outweighs that, since dates can go back.

@@ -21,7 +21,7 @@ const (
 
 // InquiryAbout returns what a router is given in place of a write that is about to be refused.
 func InquiryAbout(write *Request) *Request {
-	return &Request{Kind: Request_INQUIRY, Hash: write.Hash, Key: write.Key, RequestId: write.RequestId, SignedMs: write.SignedMs, Attempt: write.Attempt}
+	return &Request{Kind: Request_INQUIRY, Hash: write.Hash, Key: write.Key, RequestId: write.RequestId, SignedMs: write.SignedMs, Attempt: write.Attempt, SdkTry: write.SdkTry}
 }
 
 // AppendInquired adds a write to the body of an INQUIRY.
@@ -45,6 +45,17 @@ func (r *Request) InquiredAttempt(i int) Attempt {
 		return 0
 	}
 	return Attempt(r.Attempts[i])
+}
+
+// InquiredThrottle returns the SDKTry of an INQUIRY's write, and why it is to be throttled. An older router tells neither.
+func (r *Request) InquiredThrottle(i int) (try SDKTry, grounds Refusal) {
+	if i < len(r.SdkTries) {
+		try = SDKTry(r.SdkTries[i])
+	}
+	if i < len(r.Grounds) {
+		grounds = r.Grounds[i]
+	}
+	return try, grounds
 }
 
 // OverALimit reports whether clients are told of the refusal as throttling.

@@ -2030,7 +2030,8 @@ type WriteCommand struct {
 	Change *Change                `protobuf:"bytes,10,opt,name=change,proto3" json:"change,omitempty"` // absent if the item stays as it is
 	// For the record of its ID:
 	RequestId     []byte `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Digest        uint64 `protobuf:"fixed64,11,opt,name=digest,proto3" json:"digest,omitempty"` // of the request's body
+	Digest        uint64 `protobuf:"fixed64,11,opt,name=digest,proto3" json:"digest,omitempty"`                             // of the request's body
+	PlainDigest   bool   `protobuf:"varint,60,opt,name=plain_digest,json=plainDigest,proto3" json:"plain_digest,omitempty"` // as in Step
 	Units         uint32 `protobuf:"varint,12,opt,name=units,proto3" json:"units,omitempty"`
 	Result        []byte `protobuf:"bytes,13,opt,name=result,proto3" json:"result,omitempty"`                                       // a WriteResult
 	SignedMs      int64  `protobuf:"varint,14,opt,name=signed_ms,json=signedMs,proto3" json:"signed_ms,omitempty"`                  // as in Request
@@ -2120,6 +2121,13 @@ func (x *WriteCommand) GetDigest() uint64 {
 		return x.Digest
 	}
 	return 0
+}
+
+func (x *WriteCommand) GetPlainDigest() bool {
+	if x != nil {
+		return x.PlainDigest
+	}
+	return false
 }
 
 func (x *WriteCommand) GetUnits() uint32 {
@@ -3278,7 +3286,7 @@ const file_partition_proto_rawDesc = "" +
 	"\adenials\x18\xca\x02 \x01(\v2\x1b.heatsink.v1.DenialsCommandH\x00R\adenials\x12F\n" +
 	"\ftransactions\x18\xd4\x02 \x01(\v2\x1f.heatsink.v1.TransactionCommandH\x00R\ftransactions\x12%\n" +
 	"\x03cut\x18\xe2\x04 \x01(\v2\x10.heatsink.v1.CutH\x00R\x03cutB\x06\n" +
-	"\x04kind\"\xf0\x04\n" +
+	"\x04kind\"\x93\x05\n" +
 	"\fWriteCommand\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -3287,7 +3295,8 @@ const file_partition_proto_rawDesc = "" +
 	" \x01(\v2\x13.heatsink.v1.ChangeR\x06change\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\fR\trequestId\x12\x16\n" +
-	"\x06digest\x18\v \x01(\x06R\x06digest\x12\x14\n" +
+	"\x06digest\x18\v \x01(\x06R\x06digest\x12!\n" +
+	"\fplain_digest\x18< \x01(\bR\vplainDigest\x12\x14\n" +
 	"\x05units\x18\f \x01(\rR\x05units\x12\x16\n" +
 	"\x06result\x18\r \x01(\fR\x06result\x12\x1b\n" +
 	"\tsigned_ms\x18\x0e \x01(\x03R\bsignedMs\x12&\n" +

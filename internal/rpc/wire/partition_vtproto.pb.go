@@ -795,6 +795,7 @@ func (m *WriteCommand) CloneVT() *WriteCommand {
 	r.Fence = m.Fence
 	r.Change = m.Change.CloneVT()
 	r.Digest = m.Digest
+	r.PlainDigest = m.PlainDigest
 	r.Units = m.Units
 	r.SignedMs = m.SignedMs
 	r.SignedAheadMs = m.SignedAheadMs
@@ -2484,6 +2485,9 @@ func (this *WriteCommand) EqualVT(that *WriteCommand) bool {
 		return false
 	}
 	if this.RandomId != that.RandomId {
+		return false
+	}
+	if this.PlainDigest != that.PlainDigest {
 		return false
 	}
 	if this.Combined != that.Combined {
@@ -5040,6 +5044,18 @@ func (m *WriteCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.PlainDigest {
+		i--
+		if m.PlainDigest {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.RandomId {
 		i--
 		if m.RandomId {
@@ -6633,6 +6649,9 @@ func (m *WriteCommand) SizeVT() (n int) {
 		n += 3
 	}
 	if m.RandomId {
+		n += 3
+	}
+	if m.PlainDigest {
 		n += 3
 	}
 	if m.Combined != 0 {
@@ -11841,6 +11860,26 @@ func (m *WriteCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RandomId = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlainDigest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PlainDigest = bool(v != 0)
 		case 270:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Combined", wireType)
@@ -18509,6 +18548,26 @@ func (m *WriteCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RandomId = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlainDigest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PlainDigest = bool(v != 0)
 		case 270:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Combined", wireType)

@@ -507,23 +507,27 @@ type Request struct {
 	SignedMs  int64                  `protobuf:"varint,45,opt,name=signed_ms,json=signedMs,proto3" json:"signed_ms,omitempty"`  // likewise: the date of the client's signature, in Unix milliseconds; zero if there is none
 	RandomId  bool                   `protobuf:"varint,47,opt,name=random_id,json=randomId,proto3" json:"random_id,omitempty"`  // likewise: the ID has no date, even if it looks like a UUIDv7
 	// For a probe with an ID: if that has no result, log that its attempts signed up to signed_ms are to get this refusal.
-	Bar         Refusal  `protobuf:"varint,46,opt,name=bar,proto3,enum=heatsink.v1.Refusal" json:"bar,omitempty"`
-	BarAnyDate  bool     `protobuf:"varint,48,opt,name=bar_any_date,json=barAnyDate,proto3" json:"bar_any_date,omitempty"`   // and so are all later ones
-	BarUnpaid   bool     `protobuf:"varint,600,opt,name=bar_unpaid,json=barUnpaid,proto3" json:"bar_unpaid,omitempty"`       // no item of its call has been admitted, so no budget bounds such bars
-	BarResult   []byte   `protobuf:"bytes,601,opt,name=bar_result,json=barResult,proto3" json:"bar_result,omitempty"`        // a WriteResult that is to be recorded under the digest, in place of the bar
-	Digest      uint64   `protobuf:"fixed64,52,opt,name=digest,proto3" json:"digest,omitempty"`                              // with a bar: the WriteDigest of the write to bar, or its transaction's digest. If the ID's result is that write's success, the answer is WRITTEN
-	ExpectsLock bool     `protobuf:"varint,341,opt,name=expects_lock,json=expectsLock,proto3" json:"expects_lock,omitempty"` // its router has been told that it will wait for one, and has left it out of the node's window
-	Step        *Step    `protobuf:"bytes,340,opt,name=step,proto3" json:"step,omitempty"`                                   // if it is a part of a transaction
-	Strong      bool     `protobuf:"varint,8,opt,name=strong,proto3" json:"strong,omitempty"`                                // reads only
-	Units       uint32   `protobuf:"varint,9,opt,name=units,proto3" json:"units,omitempty"`                                  // the least that it can cost
-	Generation  uint64   `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`                       // of the router's descriptor; if it is old, the reply corrects it
-	TimeoutMs   uint32   `protobuf:"varint,11,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`        // how long the router will still wait
-	WaitedMs    uint32   `protobuf:"varint,15,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`           // how long ago it arose, if a failover, a pause or an earlier try has held it up
-	Hurried     bool     `protobuf:"varint,501,opt,name=hurried,proto3" json:"hurried,omitempty"`                            // of an INQUIRY: a hot key's client waits for it, and has already waited long for its refusal
-	QueuedMs    uint32   `protobuf:"varint,280,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`          // the rest of its age, which it has spent in queues and sockets
-	UnreadMs    uint32   `protobuf:"varint,330,opt,name=unread_ms,json=unreadMs,proto3" json:"unread_ms,omitempty"`          // of a write: how long it lay in its router's socket, by the kernel's count, if that was long
-	Attempt     uint32   `protobuf:"varint,331,opt,name=attempt,proto3" json:"attempt,omitempty"`                            // of a write under an SDK's ID: the SDK's count, from 1. Otherwise zero
-	Attempts    []uint64 `protobuf:"varint,332,rep,packed,name=attempts,proto3" json:"attempts,omitempty"`                   // of an inquiry: the Attempt of each write in its body
+	Bar         Refusal   `protobuf:"varint,46,opt,name=bar,proto3,enum=heatsink.v1.Refusal" json:"bar,omitempty"`
+	BarAnyDate  bool      `protobuf:"varint,48,opt,name=bar_any_date,json=barAnyDate,proto3" json:"bar_any_date,omitempty"`       // and so are all later ones
+	BatchItems  uint32    `protobuf:"varint,60,opt,name=batch_items,json=batchItems,proto3" json:"batch_items,omitempty"`         // of a batch's write: how many the batch has. Of a bar: it stops batches of so many or more, whatever their dates
+	BarUnpaid   bool      `protobuf:"varint,600,opt,name=bar_unpaid,json=barUnpaid,proto3" json:"bar_unpaid,omitempty"`           // no item of its call has been admitted, so no budget bounds such bars
+	BarResult   []byte    `protobuf:"bytes,601,opt,name=bar_result,json=barResult,proto3" json:"bar_result,omitempty"`            // a WriteResult that is to be recorded under the digest, in place of the bar
+	Digest      uint64    `protobuf:"fixed64,52,opt,name=digest,proto3" json:"digest,omitempty"`                                  // with a bar: the WriteDigest of the write to bar, or its transaction's digest. If the ID's result is that write's success, the answer is WRITTEN
+	ExpectsLock bool      `protobuf:"varint,341,opt,name=expects_lock,json=expectsLock,proto3" json:"expects_lock,omitempty"`     // its router has been told that it will wait for one, and has left it out of the node's window
+	Step        *Step     `protobuf:"bytes,340,opt,name=step,proto3" json:"step,omitempty"`                                       // if it is a part of a transaction
+	Strong      bool      `protobuf:"varint,8,opt,name=strong,proto3" json:"strong,omitempty"`                                    // reads only
+	Units       uint32    `protobuf:"varint,9,opt,name=units,proto3" json:"units,omitempty"`                                      // the least that it can cost
+	Generation  uint64    `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`                           // of the router's descriptor; if it is old, the reply corrects it
+	TimeoutMs   uint32    `protobuf:"varint,11,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`            // how long the router will still wait
+	WaitedMs    uint32    `protobuf:"varint,15,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`               // how long ago it arose, if a failover, a pause or an earlier try has held it up
+	Hurried     bool      `protobuf:"varint,501,opt,name=hurried,proto3" json:"hurried,omitempty"`                                // of an INQUIRY: a hot key's client waits for it, and has already waited long for its refusal
+	QueuedMs    uint32    `protobuf:"varint,280,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`              // the rest of its age, which it has spent in queues and sockets
+	UnreadMs    uint32    `protobuf:"varint,330,opt,name=unread_ms,json=unreadMs,proto3" json:"unread_ms,omitempty"`              // of a write: how long it lay in its router's socket, by the kernel's count, if that was long
+	Attempt     uint32    `protobuf:"varint,331,opt,name=attempt,proto3" json:"attempt,omitempty"`                                // of a write under an SDK's ID: the SDK's count, from 1. Otherwise zero
+	Attempts    []uint64  `protobuf:"varint,332,rep,packed,name=attempts,proto3" json:"attempts,omitempty"`                       // of an inquiry: the Attempt of each write in its body
+	SdkTry      uint32    `protobuf:"fixed32,61,opt,name=sdk_try,json=sdkTry,proto3" json:"sdk_try,omitempty"`                    // of a write: its SDKTry
+	SdkTries    []uint32  `protobuf:"fixed32,62,rep,packed,name=sdk_tries,json=sdkTries,proto3" json:"sdk_tries,omitempty"`       // of an inquiry: that of each write in its body. It is empty if all are zero
+	Grounds     []Refusal `protobuf:"varint,63,rep,packed,name=grounds,proto3,enum=heatsink.v1.Refusal" json:"grounds,omitempty"` // of an inquiry: for what each is to be throttled
 	// Of a write. Its leader fills these in, if it may not remember every denial that concerns it: see DenialsCommand.
 	CheckDenials       bool     `protobuf:"varint,333,opt,name=check_denials,json=checkDenials,proto3" json:"check_denials,omitempty"`
 	PredatesMemory     bool     `protobuf:"varint,334,opt,name=predates_memory,json=predatesMemory,proto3" json:"predates_memory,omitempty"`            // it reached its router before the leader's memory begins
@@ -653,6 +657,13 @@ func (x *Request) GetBarAnyDate() bool {
 	return false
 }
 
+func (x *Request) GetBatchItems() uint32 {
+	if x != nil {
+		return x.BatchItems
+	}
+	return 0
+}
+
 func (x *Request) GetBarUnpaid() bool {
 	if x != nil {
 		return x.BarUnpaid
@@ -754,6 +765,27 @@ func (x *Request) GetAttempt() uint32 {
 func (x *Request) GetAttempts() []uint64 {
 	if x != nil {
 		return x.Attempts
+	}
+	return nil
+}
+
+func (x *Request) GetSdkTry() uint32 {
+	if x != nil {
+		return x.SdkTry
+	}
+	return 0
+}
+
+func (x *Request) GetSdkTries() []uint32 {
+	if x != nil {
+		return x.SdkTries
+	}
+	return nil
+}
+
+func (x *Request) GetGrounds() []Refusal {
+	if x != nil {
+		return x.Grounds
 	}
 	return nil
 }
@@ -1270,8 +1302,7 @@ const file_request_proto_rawDesc = "" +
 	"\vlateness_ns\x18\x06 \x01(\x03R\n" +
 	"latenessNs\x12\x17\n" +
 	"\x06losing\x18\x98\x02 \x01(\bR\x06losing\x12\x15\n" +
-	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xe9\n" +
-	"\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xf0\v\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -1285,7 +1316,9 @@ const file_request_proto_rawDesc = "" +
 	"\trandom_id\x18/ \x01(\bR\brandomId\x12&\n" +
 	"\x03bar\x18. \x01(\x0e2\x14.heatsink.v1.RefusalR\x03bar\x12 \n" +
 	"\fbar_any_date\x180 \x01(\bR\n" +
-	"barAnyDate\x12\x1e\n" +
+	"barAnyDate\x12\x1f\n" +
+	"\vbatch_items\x18< \x01(\rR\n" +
+	"batchItems\x12\x1e\n" +
 	"\n" +
 	"bar_unpaid\x18\xd8\x04 \x01(\bR\tbarUnpaid\x12\x1e\n" +
 	"\n" +
@@ -1306,7 +1339,10 @@ const file_request_proto_rawDesc = "" +
 	"\tqueued_ms\x18\x98\x02 \x01(\rR\bqueuedMs\x12\x1c\n" +
 	"\tunread_ms\x18\xca\x02 \x01(\rR\bunreadMs\x12\x19\n" +
 	"\aattempt\x18\xcb\x02 \x01(\rR\aattempt\x12\x1b\n" +
-	"\battempts\x18\xcc\x02 \x03(\x04R\battempts\x12$\n" +
+	"\battempts\x18\xcc\x02 \x03(\x04R\battempts\x12\x17\n" +
+	"\asdk_try\x18= \x01(\aR\x06sdkTry\x12\x1b\n" +
+	"\tsdk_tries\x18> \x03(\aR\bsdkTries\x12.\n" +
+	"\agrounds\x18? \x03(\x0e2\x14.heatsink.v1.RefusalR\agrounds\x12$\n" +
 	"\rcheck_denials\x18\xcd\x02 \x01(\bR\fcheckDenials\x12(\n" +
 	"\x0fpredates_memory\x18\xce\x02 \x01(\bR\x0epredatesMemory\x12\x1c\n" +
 	"\twanted_ns\x18\x99\x02 \x01(\x03R\bwantedNs\x12\x14\n" +
@@ -1418,17 +1454,18 @@ var file_request_proto_depIdxs = []int32{
 	1,  // 4: heatsink.v1.Request.kind:type_name -> heatsink.v1.Request.Kind
 	11, // 5: heatsink.v1.Request.bar:type_name -> heatsink.v1.Refusal
 	12, // 6: heatsink.v1.Request.step:type_name -> heatsink.v1.Step
-	0,  // 7: heatsink.v1.Request.page_step:type_name -> heatsink.v1.PageStep
-	2,  // 8: heatsink.v1.Reply.status:type_name -> heatsink.v1.Reply.Status
-	11, // 9: heatsink.v1.Reply.refusal:type_name -> heatsink.v1.Refusal
-	9,  // 10: heatsink.v1.Reply.routes:type_name -> heatsink.v1.Route
-	8,  // 11: heatsink.v1.Reply.timing:type_name -> heatsink.v1.Timing
-	13, // 12: heatsink.v1.Route.desc:type_name -> heatsink.v1.Descriptor
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	11, // 7: heatsink.v1.Request.grounds:type_name -> heatsink.v1.Refusal
+	0,  // 8: heatsink.v1.Request.page_step:type_name -> heatsink.v1.PageStep
+	2,  // 9: heatsink.v1.Reply.status:type_name -> heatsink.v1.Reply.Status
+	11, // 10: heatsink.v1.Reply.refusal:type_name -> heatsink.v1.Refusal
+	9,  // 11: heatsink.v1.Reply.routes:type_name -> heatsink.v1.Route
+	8,  // 12: heatsink.v1.Reply.timing:type_name -> heatsink.v1.Timing
+	13, // 13: heatsink.v1.Route.desc:type_name -> heatsink.v1.Descriptor
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }

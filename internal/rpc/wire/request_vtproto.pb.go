@@ -130,6 +130,7 @@ func (m *Request) CloneVT() *Request {
 	r.RandomId = m.RandomId
 	r.Bar = m.Bar
 	r.BarAnyDate = m.BarAnyDate
+	r.BatchItems = m.BatchItems
 	r.BarUnpaid = m.BarUnpaid
 	r.Digest = m.Digest
 	r.ExpectsLock = m.ExpectsLock
@@ -143,6 +144,7 @@ func (m *Request) CloneVT() *Request {
 	r.QueuedMs = m.QueuedMs
 	r.UnreadMs = m.UnreadMs
 	r.Attempt = m.Attempt
+	r.SdkTry = m.SdkTry
 	r.CheckDenials = m.CheckDenials
 	r.PredatesMemory = m.PredatesMemory
 	r.WantedNs = m.WantedNs
@@ -184,6 +186,16 @@ func (m *Request) CloneVT() *Request {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Attempts = tmpContainer
+	}
+	if rhs := m.SdkTries; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SdkTries = tmpContainer
+	}
+	if rhs := m.Grounds; rhs != nil {
+		tmpContainer := make([]Refusal, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Grounds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -551,6 +563,30 @@ func (this *Request) EqualVT(that *Request) bool {
 	}
 	if this.Digest != that.Digest {
 		return false
+	}
+	if this.BatchItems != that.BatchItems {
+		return false
+	}
+	if this.SdkTry != that.SdkTry {
+		return false
+	}
+	if len(this.SdkTries) != len(that.SdkTries) {
+		return false
+	}
+	for i, vx := range this.SdkTries {
+		vy := that.SdkTries[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.Grounds) != len(that.Grounds) {
+		return false
+	}
+	for i, vx := range this.Grounds {
+		vy := that.Grounds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if this.MayRepeat != that.MayRepeat {
 		return false
@@ -1257,6 +1293,55 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xf0
+	}
+	if len(m.Grounds) > 0 {
+		var pksize4 int
+		for _, num := range m.Grounds {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num1 := range m.Grounds {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xfa
+	}
+	if len(m.SdkTries) > 0 {
+		for iNdEx := len(m.SdkTries) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.SdkTries[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SdkTries)*4))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf2
+	}
+	if m.SdkTry != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.SdkTry))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xed
+	}
+	if m.BatchItems != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BatchItems))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Digest != 0 {
 		i -= 8
@@ -2013,6 +2098,22 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.Digest != 0 {
 		n += 10
+	}
+	if m.BatchItems != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BatchItems))
+	}
+	if m.SdkTry != 0 {
+		n += 6
+	}
+	if len(m.SdkTries) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.SdkTries)*4)) + len(m.SdkTries)*4
+	}
+	if len(m.Grounds) > 0 {
+		l = 0
+		for _, e := range m.Grounds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.MayRepeat {
 		n += 3
@@ -3412,6 +3513,156 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Digest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BatchItems", wireType)
+			}
+			m.BatchItems = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BatchItems |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SdkTry", wireType)
+			}
+			m.SdkTry = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SdkTry = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 62:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				m.SdkTries = append(m.SdkTries, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.SdkTries) == 0 {
+					m.SdkTries = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					m.SdkTries = append(m.SdkTries, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SdkTries", wireType)
+			}
+		case 63:
+			if wireType == 0 {
+				var v Refusal
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= Refusal(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Grounds = append(m.Grounds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				if elementCount != 0 && len(m.Grounds) == 0 {
+					m.Grounds = make([]Refusal, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v Refusal
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= Refusal(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Grounds = append(m.Grounds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Grounds", wireType)
+			}
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MayRepeat", wireType)

@@ -7,6 +7,9 @@ const TransactionPrice = 2
 // transaction's request, but a small request can read or rewrite large items.
 const MaxStepBytes = 16 << 20
 
+// TokenReused is the message of a MISMATCH that is sure to be with another transaction.
+const TokenReused = "The client request token or request ID was already used for a different request"
+
 // TooMuchRewritten is the message of an item that is INVALID because its step's new rows pass MaxStepBytes.
 const TooMuchRewritten = "Transaction size has exceeded the maximum allowed size"
 

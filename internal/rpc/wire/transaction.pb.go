@@ -287,14 +287,15 @@ func (x *TransactionResult) GetReplayed() bool {
 
 // A Step makes a Request a part of one attempt at a transaction.
 type Step struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Role       Step_Role              `protobuf:"varint,1,opt,name=role,proto3,enum=heatsink.v1.Step_Role" json:"role,omitempty"`
-	Attempt    uint64                 `protobuf:"fixed64,2,opt,name=attempt,proto3" json:"attempt,omitempty"`                        // random
-	Epoch      uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`                             // the attempt is void if its anchor's partition has a later one
-	Digest     uint64                 `protobuf:"fixed64,4,opt,name=digest,proto3" json:"digest,omitempty"`                          // of the whole transaction, in place of the WriteDigest
-	Reads      bool                   `protobuf:"varint,5,opt,name=reads,proto3" json:"reads,omitempty"`                             // the transaction only reads: the write has no body, and its result and price are those of a GET
-	PatienceMs uint32                 `protobuf:"varint,6,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"` // how long it may wait for another's lock
-	Insists    bool                   `protobuf:"varint,7,opt,name=insists,proto3" json:"insists,omitempty"`                         // it is not to be answered as CROWDED
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Role        Step_Role              `protobuf:"varint,1,opt,name=role,proto3,enum=heatsink.v1.Step_Role" json:"role,omitempty"`
+	Attempt     uint64                 `protobuf:"fixed64,2,opt,name=attempt,proto3" json:"attempt,omitempty"`                            // random
+	Epoch       uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`                                 // the attempt is void if its anchor's partition has a later one
+	Digest      uint64                 `protobuf:"fixed64,4,opt,name=digest,proto3" json:"digest,omitempty"`                              // of the whole transaction, in place of the WriteDigest
+	PlainDigest bool                   `protobuf:"varint,60,opt,name=plain_digest,json=plainDigest,proto3" json:"plain_digest,omitempty"` // the digest depends on no table's schema
+	Reads       bool                   `protobuf:"varint,5,opt,name=reads,proto3" json:"reads,omitempty"`                                 // the transaction only reads: the write has no body, and its result and price are those of a GET
+	PatienceMs  uint32                 `protobuf:"varint,6,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`     // how long it may wait for another's lock
+	Insists     bool                   `protobuf:"varint,7,opt,name=insists,proto3" json:"insists,omitempty"`                             // it is not to be answered as CROWDED
 	// Several other items of its key go before it, and their admission speaks for the key. It is no visit, and waits for what ordinary keys leave.
 	Follows bool `protobuf:"varint,12,opt,name=follows,proto3" json:"follows,omitempty"`
 	// Its table is short of tokens, and has admitted another item of its transaction. To refuse this one would waste that.
@@ -374,6 +375,13 @@ func (x *Step) GetDigest() uint64 {
 		return x.Digest
 	}
 	return 0
+}
+
+func (x *Step) GetPlainDigest() bool {
+	if x != nil {
+		return x.PlainDigest
+	}
+	return false
 }
 
 func (x *Step) GetReads() bool {
@@ -1094,12 +1102,13 @@ const file_transaction_proto_rawDesc = "" +
 	"\tCOMMITTED\x10\x00\x12\r\n" +
 	"\tCANCELLED\x10\x01\x12\f\n" +
 	"\bMISMATCH\x10\x02\x12\f\n" +
-	"\bTOO_LATE\x10\x03\"\xf0\a\n" +
+	"\bTOO_LATE\x10\x03\"\x93\b\n" +
 	"\x04Step\x12*\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x16.heatsink.v1.Step.RoleR\x04role\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x06R\aattempt\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\x06R\x06digest\x12\x14\n" +
+	"\x06digest\x18\x04 \x01(\x06R\x06digest\x12!\n" +
+	"\fplain_digest\x18< \x01(\bR\vplainDigest\x12\x14\n" +
 	"\x05reads\x18\x05 \x01(\bR\x05reads\x12\x1f\n" +
 	"\vpatience_ms\x18\x06 \x01(\rR\n" +
 	"patienceMs\x12\x18\n" +

@@ -110,6 +110,7 @@ func (m *Step) CloneVT() *Step {
 	r.Attempt = m.Attempt
 	r.Epoch = m.Epoch
 	r.Digest = m.Digest
+	r.PlainDigest = m.PlainDigest
 	r.Reads = m.Reads
 	r.PatienceMs = m.PatienceMs
 	r.Insists = m.Insists
@@ -504,6 +505,9 @@ func (this *Step) EqualVT(that *Step) bool {
 		return false
 	}
 	if this.RecordsFailure != that.RecordsFailure {
+		return false
+	}
+	if this.PlainDigest != that.PlainDigest {
 		return false
 	}
 	if this.Begun != that.Begun {
@@ -1042,6 +1046,18 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1f
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.PlainDigest {
+		i--
+		if m.PlainDigest {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.RecordsFailure {
 		i--
@@ -1702,6 +1718,9 @@ func (m *Step) SizeVT() (n int) {
 	}
 	if m.RecordsFailure {
 		n += 2
+	}
+	if m.PlainDigest {
+		n += 3
 	}
 	if m.Begun {
 		n += 3
@@ -2700,6 +2719,26 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RecordsFailure = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlainDigest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PlainDigest = bool(v != 0)
 		case 500:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Begun", wireType)
@@ -4657,6 +4696,26 @@ func (m *Step) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RecordsFailure = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlainDigest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PlainDigest = bool(v != 0)
 		case 500:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Begun", wireType)
