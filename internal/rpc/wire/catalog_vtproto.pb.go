@@ -54,7 +54,6 @@ func (m *CatalogStanding) CloneVT() *CatalogStanding {
 	r.Spell = m.Spell
 	r.LastTerm = m.LastTerm
 	r.LastIndex = m.LastIndex
-	r.TrustDisk = m.TrustDisk
 	r.Vouched = m.Vouched
 	r.NoRoom = m.NoRoom
 	r.Damaged = m.Damaged
@@ -223,6 +222,7 @@ func (m *TableTombstone) CloneVT() *TableTombstone {
 	r.Changed = m.Changed
 	r.DeletedBy = m.DeletedBy
 	r.WritesListed = m.WritesListed
+	r.OutcomesLost = m.OutcomesLost
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -341,6 +341,7 @@ func (m *Decision) CloneVT() *Decision {
 	r.Rejection = m.Rejection.CloneVT()
 	r.Table = m.Table
 	r.Made = m.Made
+	r.Deleted = m.Deleted.CloneVT()
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -498,9 +499,6 @@ func (this *CatalogStanding) EqualVT(that *CatalogStanding) bool {
 		return false
 	}
 	if this.LastIndex != that.LastIndex {
-		return false
-	}
-	if this.TrustDisk != that.TrustDisk {
 		return false
 	}
 	if this.NoRoom != that.NoRoom {
@@ -752,6 +750,9 @@ func (this *TableTombstone) EqualVT(that *TableTombstone) bool {
 	if this.WritesListed != that.WritesListed {
 		return false
 	}
+	if this.OutcomesLost != that.OutcomesLost {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -939,6 +940,9 @@ func (this *Decision) EqualVT(that *Decision) bool {
 		return false
 	}
 	if this.Made != that.Made {
+		return false
+	}
+	if !this.Deleted.EqualVT(that.Deleted) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1232,16 +1236,6 @@ func (m *CatalogStanding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x40
-	}
-	if m.TrustDisk {
-		i--
-		if m.TrustDisk {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x38
 	}
 	if m.LastIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastIndex))
@@ -1685,6 +1679,18 @@ func (m *TableTombstone) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OutcomesLost {
+		i--
+		if m.OutcomesLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.WritesListed {
 		i--
 		if m.WritesListed {
@@ -2049,6 +2055,16 @@ func (m *Decision) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Deleted != nil {
+		size, err := m.Deleted.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4a
+	}
 	if len(m.Made) > 0 {
 		i -= len(m.Made)
 		copy(dAtA[i:], m.Made)
@@ -2332,9 +2348,6 @@ func (m *CatalogStanding) SizeVT() (n int) {
 	if m.LastIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastIndex))
 	}
-	if m.TrustDisk {
-		n += 2
-	}
 	if m.NoRoom {
 		n += 2
 	}
@@ -2529,6 +2542,9 @@ func (m *TableTombstone) SizeVT() (n int) {
 	if m.WritesListed {
 		n += 2
 	}
+	if m.OutcomesLost {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2676,6 +2692,10 @@ func (m *Decision) SizeVT() (n int) {
 	}
 	l = len(m.Made)
 	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Deleted != nil {
+		l = m.Deleted.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -3016,26 +3036,6 @@ func (m *CatalogStanding) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TrustDisk", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.TrustDisk = bool(v != 0)
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NoRoom", wireType)
@@ -4274,6 +4274,26 @@ func (m *TableTombstone) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WritesListed = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomesLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OutcomesLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5210,6 +5230,42 @@ func (m *Decision) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Made = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deleted", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Deleted == nil {
+				m.Deleted = &Table{}
+			}
+			if err := m.Deleted.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -43,10 +43,15 @@ const (
 	PackedRanks    Level = 3 // a leader ranks many keys in one hint
 	BackupSets     Level = 3
 
+	LostPartitions Level = 4 // one can be salvaged, and the catalog records that a deleted table had one
+
 	WholeOutcomes Level = 4 // a cancelled transaction's outcome is recorded with every reason
 	Quotes        Level = 4 // a large transaction asks for its items' prices before it pays
 
-	BackupCuts Level = 4 // a backup holds each transaction whole or not at all
+	BackupCuts       Level = 4 // a backup holds each transaction whole or not at all
+	FormerNames      Level = 4 // a restored table knows the names that its items have had
+	ScheduleHomes    Level = 4 // a schedule of backups knows which control processes run it
+	LastDescriptions Level = 4 // control can describe a deleted table to a retry
 
 	latest Level = 4
 )
@@ -102,10 +107,16 @@ var introduced = map[Level][]string{
 		"HeatHint.ranks",
 	},
 	4: {
+		// Partitions that have lost a majority of their disks.
+		"AdminOp.salvage", "TransactionState.salvaged_in", "TableTombstone.outcomes_lost",
+
 		// Outcomes of transactions.
 		"Step.RECALL", "Step.reasons", "Step.positions", "StepResult.reasons", "Commitment.reasons", "Settlement.reasons",
 		"WriteResult.BLAMELESS", "WriteResult.reasons", "StepResult.TOO_LARGE", "Step.QUOTE", "Step.unquoted", "Request.bar_result",
 		"Step.plain_digest", "WriteCommand.plain_digest",
+
+		// What control remembers of restores, schedules and deletions.
+		"Restore.former_names", "BackupSchedule.controls", "Decision.deleted",
 
 		// Backups that hold whole transactions.
 		"ExportRequest.cut", "BackupJob.cut", "BackupSetRecord.cut", "BackupSetRecord.last_started", "AdminOp.release_cut", "PartitionStatus.cuts",
