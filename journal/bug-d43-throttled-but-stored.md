@@ -74,7 +74,7 @@ The change reshuffled the seeds that are marked for F9: seven no longer show it,
 
 - A link that is so full that it loses packets can still leave a write unknown. The checker counts that as a fault.
 - On a congested link, or with no leader, a hot key's checked writes get a 503 where they got a 400.
-- A proxy that repeats an SDK's `attempt=1` isn't noticed. [An attempt whose client has hung up](bug-d51-an-attempt-that-was-given-up.md) needed rules of its own.
+- [A proxy that repeats an SDK's `attempt=1`](bug-k16-repeated-first-attempt-throttled-but-stored.md), and [an attempt whose client has hung up](bug-d51-an-attempt-that-was-given-up.md), needed rules of their own.
 
 ## Tests
 

@@ -119,12 +119,22 @@ A checked refusal now waits for a sync. If the followers answer but their disks 
 
 **Wrong guess.** We first meant to keep denials only in memory, and to refuse old attempts on a leader that had just restarted or joined. Each such case needed a rule, and each rule refused some bystander. Filing them with the data was less code.
 
+## Two attempts in one second (fixed)
+
+An independent tester of the promises held back one of two attempts that had the same ID and date, until the other was throttled. 15 of 80 were then stored.
+We had argued that such an attempt has the same bytes as a further retry, which must be served. But it needn't be: a retry can be throttled again.
+
+So a denial now stops every attempt of its second, unless a count shows that one to be later. Under an application's own ID, that takes a higher count of the same SDK call, so the leader remembers three bytes of the invocation ID.
+The inquiry also tells the leader why the write is throttled, and the leader gives the same reason again. A 503 would have hidden `hot-key` from every prompt retry. A later leader has only the date and the count, and says `busy`.
+
+**Cost.** An application that retries by itself loses the rest of that second. **Test:** `TestAnAttemptOfTheThrottledOnesSecondIsServedOnlyIfItIsSurelyLater`.
+
 ## The limit
 
 Two cases remain, and in both no hang-up reaches the router. Any store could escape them by never saying "throttled", so we assume one that does say it, and that serves new attempts.
 
-1. **The earlier attempt reaches a router only after the retry was throttled, and nothing in it shows that it is the earlier.** With an application's own ID, and signed in the same second, it has the same bytes as a further retry.
-   The two histories look the same to the store, and in one it must serve the write. The same holds if the client's clock has gone back, and for an SDK's attempt that is dated over 2 s after its own retry, which looks like a client that has begun to count again.
+1. **The earlier attempt reaches a router only after the retry was throttled, and has the later date.** The client's clock has gone back, and it has the same bytes as a further retry would have.
+   The two histories look the same to the store, and in one it must serve the write. The same holds for an SDK's attempt that is dated over 2 s after its own retry, which looks like a client that has begun to count again.
    "After" is known to the kernel's tick, so to within 20 ms. A router that doesn't run on Linux knows only when it read the request.
 2. **It comes after 65,536 other retries have been throttled in its partition.** Refusals cost no budget, so there can be any number while a signature lasts. A store with bounded room must then end in the same state for two different sets of denied IDs.
    Take an ID that is in only one of them. Its first attempt must be refused in one history, and is a new write from a slow clock in the other.

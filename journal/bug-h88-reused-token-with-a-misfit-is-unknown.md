@@ -8,4 +8,10 @@
 
 We kept the fix, since a cancelled transaction that commits is worse.
 
-**It is open.** No fix has been tried. `TestATransactionWithAMisfitKeyGetsItsError` shows it.
+**Fix.** The doubt had a reason: below level 4 a digest covers the encoded keys, so without the table a retry's own record looks like another's. A record now says whether its digest needs no schema (level 4), and then a mismatch is a mismatch.
+
+A transaction commits on all its items or on none, so one bar rules it out. The router now asks four items of each table, and the rest only if one of those has an outcome.
+
+**Cost.** Only those four record a cancellation for a key that doesn't fit. A record takes four more bytes. A token that was used below level 4, or as a single write's ID, still gets the 500 until it is forgotten. A leader still takes only 256 such bars a second, which is now 32 calls or more.
+
+**Tests.** `TestAUsedTokenIsAMismatchThoughItsTransactionMeetsAnObstacle` and `TestAWideTransactionIsRuledOutByAFewOfItsItems`.

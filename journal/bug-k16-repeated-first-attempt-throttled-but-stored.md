@@ -16,4 +16,28 @@ The documents had called this a limit. **Shown on real processes by** an indepen
 
 **Cause:** `mayRepeat` (`internal/router/dynamo/attempts.go:51-53`) is false for `attempt=1`, so the router throttles without asking the leader.
 
-**It is open.** No fix has been tried. `TestARepeatedFirstAttemptIsNotThrottledIfStored` shows it.
+## The fix
+
+A router must go on shedding a hot key's first attempts by itself. Each used to draw a random lot, so one copy could win and the next lose.
+
+- **The lot now comes from the request ID**, hashed with the table's seed. All copies draw the same one, at any router.
+- **A router keeps a key's last 24 hints.** It throttles a first attempt unasked only if its lot has lost under every hint since the attempt was signed, and would lose even if half as many again were let through. Then no router with those hints has passed a copy on.
+- **Every other throttle of a first attempt is checked**, as a retry's is. That covers the leader's own refusals, a full window, and the first second of a surge.
+
+| option that lost (only reasoned) | why |
+|---|---|
+| Check every first attempt | A storm would cost its leader a lookup and nine logged bytes for each request, however large it grew |
+| Each router remembers the IDs that it has sent | The repeat goes to another router |
+| Leaders push the IDs that they have stored | The repeat can outrun the push, unless each write waits for every router |
+| Draw lots from the ID, and keep no hints | The share rises as a surge begins, which is just when proxies time out |
+
+**Cost.** A checked refusal takes about 8 ms, as [measured for retries](bug-d51-an-attempt-that-was-given-up.md#what-it-costs), and is a 503 if the leader can't be asked. By arithmetic, a steady storm has about as many checks as its key is served writes.
+A table that is over its budget has one for each refused write. A client whose clock is slower than the hints reach back is always checked.
+
+**Tests.** `TestAProxysRepeatOfAFirstAttemptIsNotThrottledIfStored` and `TestALotHasLostThroughoutOnlyIfEveryHintOfItsAgeShedIt`.
+
+## What is open
+
+Two routers can have different hints: one has just connected, or has missed the latest. The first copy can then pass one, and the second be shed by the other. `TestNoRouterIsSureOfALotThatAnotherLetsThrough` shows it.
+
+To close that, a leader would have to refuse every lot that any router may still be sure of, for the 2.5 s that a hint lasts, and so would its successor. Hints would have to be logged before they were given.

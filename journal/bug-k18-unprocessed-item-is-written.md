@@ -16,4 +16,11 @@ The documents had called this a limit. **Shown on real processes by** an indepen
 
 **Cause:** attempts are ordered by their signatures' dates (`internal/router/dynamo/attempts.go:58`, `internal/node/partition/denials.go:147`).
 
-**It is open.** No fix has been tried. `TestNoUnprocessedItemIsWritten` shows it.
+**Fix.** A later date doesn't show that the client has heard the answer, but a smaller batch does: some item was processed, so the unprocessed ones are fewer. A bar now also holds the size of its batch, and stops every batch under that ID that is as large, at any date.
+The size is one more byte in the bar's record, which 0.3 ignores.
+
+Barring every date for every batch was simpler. But `heatsink import` sends its unprocessed items under the same ID, on purpose, and would have waited half an hour for them.
+
+**Cost.** A client that repeats a whole batch under its ID gets the same items back as unprocessed, until the ID is forgotten. Its requests are those of the bug, so no fix could spare it. One older test did that, and now leaves the item unwritten by a fault.
+
+**Test.** `TestAnUnprocessedItemIsWrittenOnlyByASmallerBatch`.

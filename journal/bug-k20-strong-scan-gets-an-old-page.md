@@ -16,4 +16,15 @@ The documents had called this a limit. **Shown on real processes by** an indepen
 
 **Cause:** the router keeps a refused page for any later attempt under that ID (`internal/router/dynamo/pages.go:120`).
 
-**It is open.** No fix has been tried. `TestAStrongScanGetsNoOldPage` shows it.
+**Fix.** A strong page that one attempt could read, and that lacked only the budget, now keeps just its age, which is its place in line. The next attempt reads it again.
+
+**Cost.** Each such attempt costs the partitions' ceilings the page's reads once more. The budget pays once, as before.
+
+**Test.** `TestAStrongPageThatWaitedForTheBudgetIsReadAgainAndKeepsItsAge`.
+
+## What is open
+
+A strong page that was refused half read is still continued. `TestAStrongPageThatWasReadInPartIsNotGivenToAnotherCall` shows it.
+
+A true retry, and the second attempt of a new call under the same ID, are the same bytes, so they get the same answer. If that is always read afresh, a page that takes over 4 s to read, as under a low or busy ceiling, is never served to any SDK.
+It can't be cut short either, since where a page ends must not depend on load. So no fix keeps both promises for a client that gives two calls one invocation ID.

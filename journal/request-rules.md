@@ -118,10 +118,10 @@ Before a router throttles a write that may be a retry, it asks the key's leader 
 |---|---|
 | has a result for the ID | that result. It takes no tokens, but beyond one ceiling's worth of such answers a second, it gets a 503 |
 | has an earlier attempt that is still undecided | that attempt's result, or a 503 |
-| has neither | the refusal. A retry has the same chance of being admitted as a first attempt |
+| has neither | the refusal. A retry has the same chance of being admitted as a first attempt, if its date or its SDK's count shows it to be later than the last that was throttled |
 | can't be asked, or has disks too slow or too full to record its answer | a 503 |
 
-A write may be a retry unless it has no ID, or its ID is an SDK's and `amz-sdk-request` says `attempt=1`. So every write with an `X-Heatsink-Request-Id` is checked.
+A write may be a retry unless it has no ID, or its ID is an SDK's and `amz-sdk-request` says `attempt=1`. So every write with an `X-Heatsink-Request-Id` is checked. A first attempt is too, since a proxy may repeat it, unless [every router would have shed it](bug-k16-repeated-first-attempt-throttled-but-stored.md).
 If your application's last answer is a 500 or a 503, or there is none, the write may have been stored: send it again under the same ID.
 
 A client may time out as soon as it likes. Once its retry has been throttled, no attempt that it has hung up on is stored. A router sends on no write whose client has closed its connection, or the sending half of it.
@@ -161,7 +161,7 @@ While over about 16,000 of a table's items a second are being refused through on
 
 Every item of a `BatchWriteItem` is written under the call's request ID, so repeating the call writes each at most once.
 If the outcome of any item is unknown, the whole call's is, though the other items may have been written.
-Any call with an ID, yours or an SDK's, may be a retry, if only by a load balancer. If it is partly refused, the router asks the refused items' leaders to log a *bar*, which shuts out every attempt under that ID that was signed up to then.
+Any call with an ID, yours or an SDK's, may be a retry, if only by a load balancer. If it is partly refused, the router asks the refused items' leaders to log a *bar*, which shuts out every attempt under that ID that was signed up to then, or has as many items.
 An item that an earlier attempt has written counts as processed. If a leader refuses the bar, the router asks again for as long as the call may last.
 The call is unknown if a leader has another result for the ID, or can't be asked in that time, or has 2,048 such bars under way, or has full disks and has logged 256 in that second. You may send unprocessed items under a new ID at once, or under the same one from the next second on.
 The exception is an SDK's ID, and any ID in an SDK's retry: since an SDK's clock can go back, the bar then covers every date, and the items need a new ID.

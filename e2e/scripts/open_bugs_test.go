@@ -36,33 +36,9 @@ func TestAnOldDiskWithItsMarkLosesNoWrite(t *testing.T) {
 	play(t, "bugs/promises/old-disk-with-its-mark-loses-a-write/run")
 }
 
-func TestARepeatedFirstAttemptIsNotThrottledIfStored(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "K16", shown) {
-		play(t, "bugs/promises/repeated-first-attempt-throttled-but-stored/run")
-	}
-}
-
-func TestNoLateAttemptOfAThrottledWriteIsStored(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "D52", shown) {
-		play(t, "bugs/promises/late-attempt-throttled-but-stored/run")
-	}
-}
-
-func TestNoUnprocessedItemIsWritten(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "K18", shown) {
-		play(t, "bugs/promises/unprocessed-item-is-written/run")
-	}
-}
-
 func TestATokenOnOtherItemsIsAMismatch(t *testing.T) {
 	if !knownbug.FailsSlowly(t, "K21", shown) {
 		play(t, "bugs/promises/token-on-other-items-runs-again/run")
-	}
-}
-
-func TestAStrongScanGetsNoOldPage(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "K20", shown) {
-		play(t, "bugs/promises/strong-scan-gets-an-old-page/run")
 	}
 }
 
@@ -133,12 +109,6 @@ func TestRestoreAllEndsAtALimit(t *testing.T) {
 	play(t, "bugs/ops/restore-all-hangs-on-a-limit/run")
 }
 
-func TestAStoredItemCanBeDeleted(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H82", shown) {
-		play(t, "promises/run", "case-undeletable")
-	}
-}
-
 func TestBacklogsOfIndexesTakeBoundedMemory(t *testing.T) {
 	if !knownbug.FailsSlowly(t, "H65", shown) {
 		play(t, "bugs/index/index-backlogs-take-memory/run")
@@ -148,13 +118,6 @@ func TestBacklogsOfIndexesTakeBoundedMemory(t *testing.T) {
 func TestKeysCreateTriesEveryRouter(t *testing.T) {
 	if !knownbug.FailsSlowly(t, "H81", shown) {
 		play(t, "operator/keys_create_tries_one_router.py")
-	}
-}
-
-func TestATransactionWithAMisfitKeyGetsItsError(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H88", shown) {
-		play(t, "operator/reused_token_with_a_misfit_is_unknown.py")
-		play(t, "operator/wide_misfit_is_refused.py")
 	}
 }
 

@@ -233,3 +233,13 @@ func TestAFetchedItemIsAsOldAsItsEntry(t *testing.T) {
 		t.Errorf("got %v for %d units", &page, o.Units)
 	}
 }
+
+func TestAnItemCanLoseAllItsEntriesAtOnce(t *testing.T) {
+	key := keyOf(1, 1)
+	for _, last := range []write{remove(key), put(key)} {
+		tb := newIndexedTable()
+		tb.do(put(key, number("m", 1), number("n", 1), padding(99<<10)))
+		tb.parts[0].state.Settings.Ceiling = 100
+		expect(t, tb.price(last), "OK 145 [43 1 1]")
+	}
+}
