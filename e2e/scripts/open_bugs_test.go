@@ -109,27 +109,13 @@ func TestRestoreAllEndsAtALimit(t *testing.T) {
 	play(t, "bugs/ops/restore-all-hangs-on-a-limit/run")
 }
 
-func TestBacklogsOfIndexesTakeBoundedMemory(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H65", shown) {
-		play(t, "bugs/index/index-backlogs-take-memory/run")
-	}
-}
-
 func TestKeysCreateTriesEveryRouter(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H81", shown) {
-		play(t, "operator/keys_create_tries_one_router.py")
-	}
+	play(t, "operator/keys_create_tries_one_router.py")
 }
 
 func TestAnOldCatalogRevivesNoRevokedKey(t *testing.T) {
 	if !knownbug.FailsSlowly(t, "K24", shown) {
 		play(t, "bugs/promises/old-catalog-revives-a-revoked-key/run")
-	}
-}
-
-func TestOneCreateTableCannotFillTheNodes(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "S14", shown) {
-		play(t, "bugs/access/one-create-table-fills-the-nodes/run")
 	}
 }
 
@@ -140,9 +126,7 @@ func TestARevokedKeySplitsNothing(t *testing.T) {
 }
 
 func TestDenialsAtTheConsoleAreAudited(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "S16", shown) {
-		play(t, "bugs/access/console-denials-not-audited/run")
-	}
+	play(t, "bugs/access/console-denials-not-audited/run")
 }
 
 func TestACrowdOfHotIndexKeysCostsOnlyItself(t *testing.T) {

@@ -5,7 +5,6 @@ package terminal
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -35,6 +34,7 @@ type Commands struct {
 	Merge       Merge       `cmd:"" help:"Merge a partition into the one before it."`
 	Move        Move        `cmd:"" help:"Move one replica of a partition to another node."`
 	RebuildMap  RebuildMap  `cmd:"" help:"Replace the catalog's map of a table with what its nodes say."`
+	TrustClocks TrustClocks `cmd:"" help:"Vouch for the date, so that items no longer expire late after every machine has rebooted."`
 	Drain       Drain       `cmd:"" help:"Move everything off a node."`
 	Undrain     Undrain     `cmd:"" help:"Let a drained node hold replicas again."`
 	Remove      Remove      `cmd:"" help:"Forget a node that is empty and stopped, or a router that has died."`
@@ -110,19 +110,6 @@ func (a *Access) call(ctx context.Context, target string, in, out any) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return a.advise(a.client.Call(ctx, target, in, out))
-}
-
-// callOnce is for a call that isn't.
-func (a *Access) callOnce(target string, in, out any) error {
-	body, err := json.Marshal(in)
-	if err != nil {
-		return err
-	}
-	var answer client.Answer
-	if a.client.Send(client.Request{Target: target, ID: []byte(rand.Text()), Body: body}, &answer); answer.Err() != nil {
-		return a.advise(answer.Err())
-	}
-	return json.Unmarshal(answer.Body(), out)
 }
 
 // advise adds to an error what to do about it.
