@@ -20,7 +20,7 @@ type knownFailure struct {
 
 // knownSeeds are those that fail for a bug in docs/known-issues.md. Nearly any change to the store
 // reshuffles what a seed does, and a mark that no longer holds fails the run.
-var knownSeeds = map[uint64]knownFailure{5196: {"F81", StaysUp}}
+var knownSeeds = map[uint64]knownFailure{}
 
 // markable are the promises of prompt service. No mark covers lost data or a wrong answer.
 var markable = []history.Promise{StaysUp, RebootServes, MajorityHasTokens, NotKeptWaiting, history.NotRefused}
