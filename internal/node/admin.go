@@ -69,8 +69,16 @@ func (n *node) administer(ctx context.Context, ops []*wire.AdminOp) []*wire.Admi
 
 // order gives an operation to the shard that it is for, if any.
 func (n *node) order(op *wire.AdminOp, done func(*wire.AdminResult)) {
+	if op.Caller != 0 && n.revoked.saved.Load().HasFingerprint(op.Caller) {
+		done(&wire.AdminResult{Error: "the access key has been revoked", CallerRevoked: true})
+		return
+	}
 	if more := op.GetKeepRevocations(); more != nil {
-		n.tasks.Go(func() { done(n.revoked.keep(n.marked, more)) })
+		n.tasks.Go(func() { done(n.keepRevocations(more)) })
+		return
+	}
+	if more := op.GetKeepDeposits(); more != nil {
+		n.tasks.Go(func() { done(n.keepDeposits(more)) })
 		return
 	}
 	w := n.workerOf(op.Table)
@@ -116,6 +124,7 @@ func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAc
 	report.NodesDigest, report.Membership = n.allNodes.latest.Load().GetDigest(), n.allNodes.latest.Load().GetMembership()
 	if full {
 		report.Nodes, report.Revocations = n.allNodes.latest.Load().GetAddresses(), n.revoked.saved.Load()
+		report.Deposits = n.deposits.saved.Load()
 	}
 	report.CrowdedBySetAside = n.disk.CrowdedBySetAside()
 	for _, w := range n.workers {
