@@ -117,6 +117,7 @@ var introduced = map[Level][]string{
 		// Outcomes of transactions.
 		"Step.RECALL", "Step.reasons", "Step.positions", "StepResult.reasons", "Commitment.reasons", "Settlement.reasons",
 		"WriteResult.BLAMELESS", "WriteResult.reasons", "StepResult.TOO_LARGE", "Step.QUOTE", "Step.unquoted", "Request.bar_result",
+		"Step.plain_digest", "WriteCommand.plain_digest",
 
 		// The escrow.
 		"AdminOp.keep_deposits", "NodeReport.deposits", "TableRecord.ordered_version", "StrayTable.ordered", "StrayTable.planned",
