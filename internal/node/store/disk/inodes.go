@@ -11,8 +11,11 @@ const maxReservedInodes = 256
 
 // roomInInodes returns the free inodes as bytes, at the rate by which the reserved ones come to the reserve.
 // A store must make files in order to free any, so it may no more run out of inodes than of bytes.
-func (r *room) roomInInodes() int64 {
+func (r *room) roomInInodes(quota allowance) int64 {
 	free, all := r.inodes(r.dir)
+	if all == 0 || quota.free < free {
+		free, all = quota.free, quota.all
+	}
 	reserved := min(all/3, maxReservedInodes)
 	if r.reserve == 0 || free >= ballastBelow*reserved {
 		return math.MaxInt64

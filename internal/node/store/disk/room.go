@@ -50,6 +50,7 @@ type room struct {
 	stopping                <-chan struct{}
 	exit                    func()
 	inodes                  func(dir string) (free, all uint64)
+	quota                   func(dir string) quota
 
 	free    atomic.Int64 // at the last look
 	owed    atomic.Int64 // to the flushes of what is in memtables, or somewhat less
@@ -67,9 +68,12 @@ type room struct {
 
 func newRoom(o Options) *room {
 	last := min(o.Reserve/2, maxLastRoom)
-	r := &room{fs: o.fs, dir: o.Dir, reserve: o.Reserve, last: last, margin: last / 8, stopping: o.Stopping, exit: o.exit, inodes: o.inodes, changed: make(chan struct{}, 1)}
+	r := &room{fs: o.fs, dir: o.Dir, reserve: o.Reserve, last: last, margin: last / 8, stopping: o.Stopping, exit: o.exit, inodes: o.inodes, quota: o.quota, changed: make(chan struct{}, 1)}
 	if r.inodes == nil {
 		r.inodes = countInodes
+	}
+	if r.quota == nil {
+		r.quota = readQuota
 	}
 	r.memTable, r.ballastWanted = sizeMemTableAndBallast(o.Cache, last)
 	r.topFile = usualTopFile
@@ -163,7 +167,9 @@ func (r *room) look() int64 {
 		r.credit.Store(lookEveryBytes)
 		return r.free.Load()
 	}
-	inInodes := r.roomInInodes()
+	quota := r.quota(r.dir)
+	usage.AvailBytes = min(usage.AvailBytes, quota.bytes.free)
+	inInodes := r.roomInInodes(quota.inodes)
 	free, need := min(max(0, int64(usage.AvailBytes)+r.ballast-r.owed.Load()-r.kept.Load()), inInodes), r.reserve
 	if r.full.Load() {
 		need += need / 4
