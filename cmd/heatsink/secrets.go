@@ -22,9 +22,11 @@ type exportCmd struct {
 	Secrets string       `required:"" placeholder:"DIR" help:"The folder that \"heatsink init\" wrote."`
 	Role    secrets.Role `arg:"" enum:"control,node,router,operator" help:"One of ${enum}."`
 	To      string       `arg:"" help:"The folder to write."`
+
+	Advertise string `env:"-" placeholder:"HOST:PORT" help:"Give the node that advertises this address a certificate of its own, which passes for no other node."`
 }
 
-func (c *exportCmd) Run() error { return secrets.Export(c.Secrets, c.Role, c.To) }
+func (c *exportCmd) Run() error { return secrets.Export(c.Secrets, c.Role, c.Advertise, c.To) }
 
 type rotateCmd struct {
 	Secrets string       `required:"" placeholder:"DIR" help:"The folder that \"heatsink init\" wrote."`

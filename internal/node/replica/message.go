@@ -10,8 +10,11 @@ import (
 
 // Receive takes a message from another replica of the group.
 func (r *Replica) Receive(now time.Duration, from *wire.Identity, m *wire.PeerMessage) {
-	r.seals.hear(from, m)
 	desc := r.Descriptor()
+	if member := desc.Member(m.From); member != nil && member.Address != from.Address { // no node speaks for another's replica
+		return
+	}
+	r.seals.hear(from, m)
 	if removes(desc, m.From) {
 		if t := m.GetRecoveryResponse(); t != nil {
 			r.Prove(t.Desc)

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"crypto/tls"
 	"fmt"
@@ -10,10 +11,12 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"heatsink/internal/sys/secrets"
 )
 
 // A host name can lead to the wrong process for a while: an IP address is reused, and caches keep the old answer.
-// The certificate doesn't show that, since all processes of a role share one, and a name is looked up again only for
+// A certificate that all processes of a role share doesn't show that, and a name is looked up again only for
 // a new connection. So a dialler says whom it means, and any other process fails the handshake. Nothing is ever
 // sent to the wrong one, and the dialler tries again as it would after any failure.
 //
@@ -30,6 +33,8 @@ func callee(address string) string {
 func To(address string, config *tls.Config) *tls.Config {
 	config = config.Clone()
 	config.NextProtos = []string{callee(address)}
+	verify := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error { return cmp.Or(verify(state), secrets.MayBe(state, address)) }
 	return config
 }
 

@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"slices"
@@ -31,7 +32,7 @@ type slowLink struct {
 
 func newSlowLink(t *testing.T, ordered bool) slowLink {
 	near, far := net.Pipe()
-	out := newFrames[wire.ReplyBatch, wire.RequestBatch](slowConn{near}, &socket{})
+	out := newFrames[wire.ReplyBatch, wire.RequestBatch](slowConn{near}, &socket{}, tls.ConnectionState{})
 	o := NewOutbox[*wire.Reply](outbox.Limits{Count: 100, Bytes: 4 << 20, BatchBytes: 1 << 20, Ordered: ordered})
 	send := func(replies []*wire.Reply) error { return out.Send(&wire.ReplyBatch{Replies: replies}) }
 	go o.SendLarge(t.Context(), send)
@@ -44,7 +45,7 @@ func newSlowLink(t *testing.T, ordered bool) slowLink {
 		near.Close()
 		time.Sleep(time.Minute)
 	})
-	return slowLink{o, newFrames[wire.RequestBatch, wire.ReplyBatch](far, &socket{})}
+	return slowLink{o, newFrames[wire.RequestBatch, wire.ReplyBatch](far, &socket{}, tls.ConnectionState{})}
 }
 
 func (l slowLink) put(flow, id uint64, size int) (dropped bool) {

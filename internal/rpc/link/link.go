@@ -53,6 +53,7 @@ func newServer(creds credentials.TransportCredentials, more ...grpc.ServerOption
 			}
 			return ctx, mayCall(ctx, call.FullMethodName)
 		}),
+		grpc.ChainUnaryInterceptor(interceptSpeaker),
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
 		grpc.StaticStreamWindowSize(windowBytes),

@@ -1,6 +1,7 @@
 package secrets
 
 import (
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -12,6 +13,7 @@ import (
 	"fmt"
 	"math/big"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 )
@@ -40,29 +42,31 @@ func issue(dir, clusterID string, serial int64, file func(Role) string) (*x509.C
 		return nil, err
 	}
 	for _, role := range Roles {
-		if err := writeCertificate(filepath.Join(dir, file(role)), role, authority, key); err != nil {
+		text, err := newCertificate(pkix.Name{CommonName: role.HostName()}, authority, key)
+		if err == nil {
+			err = WriteFile(filepath.Join(dir, file(role)), text)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
 	return authority, nil
 }
 
-func writeCertificate(path string, role Role, authority *x509.Certificate, authorityKey *ecdsa.PrivateKey) error {
+// newCertificate returns one with its private key, as PEM.
+func newCertificate(subject pkix.Name, signer *x509.Certificate, signersKey crypto.PrivateKey) ([]byte, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	template := &x509.Certificate{
-		Subject: pkix.Name{CommonName: role.HostName()}, DNSNames: []string{role.HostName()},
+		Subject: subject, DNSNames: []string{subject.CommonName},
 		NotBefore: validFrom, NotAfter: validUntil, KeyUsage: x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
-	der, err1 := x509.CreateCertificate(rand.Reader, template, authority, key.Public(), authorityKey)
+	der, err1 := x509.CreateCertificate(rand.Reader, template, signer, key.Public(), signersKey)
 	keyDER, err2 := x509.MarshalPKCS8PrivateKey(key)
-	if err := errors.Join(err1, err2); err != nil {
-		return err
-	}
-	return WriteFile(path, append(encode("CERTIFICATE", der), encode("PRIVATE KEY", keyDER)...))
+	return append(encode("CERTIFICATE", der), encode("PRIVATE KEY", keyDER)...), errors.Join(err1, err2)
 }
 
 func encode(kind string, der []byte) []byte {
@@ -83,7 +87,7 @@ type credentials struct {
 	issuer      *x509.Certificate
 	authorities []*x509.Certificate // the oldest first
 	roots       *x509.CertPool
-	verified    sync.Map // the issuer of each good certificate seen; an authority signs only four
+	verified    sync.Map // the issuer of each good certificate seen; an authority signs four, and control one for each node
 }
 
 func parseCredentials(authorities, certificate string, role Role) (c *credentials, err error) {
@@ -97,7 +101,10 @@ func parseCredentials(authorities, certificate string, role Role) (c *credential
 		c.roots.AddCert(authority)
 	}
 	if c.certificate, err = tls.X509KeyPair([]byte(certificate), []byte(certificate)); err == nil {
-		c.issuer, err = c.verify(c.certificate.Leaf)
+		var chain []*x509.Certificate
+		if chain, err = x509.ParseCertificates(slices.Concat(c.certificate.Certificate...)); err == nil {
+			c.issuer, err = c.verify(chain)
+		}
 	}
 	if err == nil {
 		err = c.certificate.Leaf.VerifyHostname(role.HostName())
@@ -108,17 +115,24 @@ func parseCredentials(authorities, certificate string, role Role) (c *credential
 	return c, nil
 }
 
-// verify returns the trusted authority that signed the certificate.
-func (c *credentials) verify(certificate *x509.Certificate) (*x509.Certificate, error) {
-	if issuer, known := c.verified.Load(string(certificate.RawTBSCertificate)); known {
+// verify returns the trusted authority behind the first certificate of those that a process shows.
+func (c *credentials) verify(shown []*x509.Certificate) (*x509.Certificate, error) {
+	first, signed := shown[0], shown[0]
+	if issuer, known := c.verified.Load(string(first.RawTBSCertificate)); known {
 		return issuer.(*x509.Certificate), nil
 	}
-	chains, err := certificate.Verify(x509.VerifyOptions{Roots: c.roots, CurrentTime: validUntil})
+	if len(shown) > 1 {
+		signed = shown[1]
+		if err := checkOwn(first, signed); err != nil {
+			return nil, err
+		}
+	}
+	chains, err := signed.Verify(x509.VerifyOptions{Roots: c.roots, CurrentTime: validUntil})
 	if err != nil {
 		return nil, err
 	}
 	issuer := chains[0][len(chains[0])-1]
-	c.verified.Store(string(certificate.RawTBSCertificate), issuer)
+	c.verified.Store(string(first.RawTBSCertificate), issuer)
 	return issuer, nil
 }
 

@@ -6,7 +6,7 @@ import (
 )
 
 // A Role is what a certificate makes of whoever holds it. Package link says what each may do.
-// Certificates name no address, so any process may move to any other.
+// A role's certificate names no address, so any process may move to any other. But see own_certificates.go.
 type Role string
 
 // The roles. An Operator is a person who calls nodes and control directly, as trust-disks does.

@@ -1,9 +1,11 @@
 package secrets
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 )
@@ -60,8 +62,13 @@ func switchCertificates(dir string) error {
 }
 
 // Export writes to another folder only what the role needs, or brings such a folder up to date.
-func Export(dir string, role Role, to string) error {
+// With the address of a node, it gives that node a certificate of its own.
+func Export(dir string, role Role, address, to string) error {
 	s, err := Load(dir, role)
+	if err != nil {
+		return err
+	}
+	certificate, err := s.certificateFor(address, to)
 	if err != nil {
 		return err
 	}
@@ -76,14 +83,31 @@ func Export(dir string, role Role, to string) error {
 	if err := os.MkdirAll(to, 0o700); err != nil {
 		return err
 	}
-	for _, name := range []string{authorityFile, role.file()} {
-		text, err := os.ReadFile(filepath.Join(dir, name))
-		if err == nil {
-			err = WriteFile(filepath.Join(to, name), text)
-		}
-		if err != nil {
-			return err
-		}
+	if err := writeAuthorities(to, s.credentials.Current().authorities...); err != nil {
+		return err
+	}
+	if err := WriteFile(filepath.Join(to, role.file()), certificate); err != nil {
+		return err
 	}
 	return writeIdentity(to, identity{Version: secretsVersion, ClusterID: s.ClusterID, AccessKey: s.AccessKey, SecretKey: string(s.SecretKey)})
+}
+
+// certificateFor returns the text of the role's file for an export. A folder that has a node's own certificate never goes back to the shared one.
+func (s *Secrets) certificateFor(address, to string) ([]byte, error) {
+	_, shared := s.Files()
+	there := filepath.Join(to, s.role.file())
+	if last, err := tls.LoadX509KeyPair(there, there); err == nil && address == "" {
+		address = addressIn(last.Leaf)
+	}
+	if address == "" {
+		return os.ReadFile(shared)
+	}
+	if _, _, err := net.SplitHostPort(address); err != nil || s.role != Node {
+		return nil, errors.New("--advertise is only for a node, and must be its HOST:PORT")
+	}
+	control, err := s.As(Control)
+	if err != nil {
+		return nil, err
+	}
+	return control.certifyNode(address)
 }

@@ -146,7 +146,7 @@ func (s *Secrets) TLS(peers ...Role) *tls.Config {
 		// The library can verify only against authorities that never change, so both ends leave it to VerifyConnection.
 		InsecureSkipVerify: true, ClientAuth: tls.RequireAnyClientCert,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if _, err := s.credentials.Current().verify(state.PeerCertificates[0]); err != nil {
+			if _, err := s.credentials.Current().verify(state.PeerCertificates); err != nil {
 				return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
 			}
 			if role := RoleOf(state); !slices.Contains(peers, role) {

@@ -86,7 +86,7 @@ func TestNoRoleCanPoseAsAnother(t *testing.T) {
 
 func TestANodeIsGivenNothingButItsOwn(t *testing.T) {
 	ours, dir := newSecrets(t), t.TempDir()
-	if err := Export(ours.dir, Node, dir); err != nil {
+	if err := Export(ours.dir, Node, "", dir); err != nil {
 		t.Fatal(err)
 	}
 	var all string
@@ -101,7 +101,7 @@ func TestANodeIsGivenNothingButItsOwn(t *testing.T) {
 			t.Errorf("loading it as %s: %v", role, err)
 		}
 	}
-	if Export(ours.dir, Node, ours.dir) == nil || Export(newSecrets(t).dir, Node, dir) == nil {
+	if Export(ours.dir, Node, "", ours.dir) == nil || Export(newSecrets(t).dir, Node, "", dir) == nil {
 		t.Error("it wrote over the whole folder, or over another cluster's")
 	}
 }
@@ -138,7 +138,7 @@ func TestAdviceNamesOnlyAFolderThatAnOperatorCanUse(t *testing.T) {
 	folders := []string{whole}
 	for _, role := range []Role{Control, Node, Operator} {
 		part := filepath.Join(t.TempDir(), string(role))
-		if err := Export(whole, role, part); err != nil {
+		if err := Export(whole, role, "", part); err != nil {
 			t.Fatal(err)
 		}
 		folders = append(folders, part)
