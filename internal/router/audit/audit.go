@@ -6,14 +6,16 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/time/rate"
+
+	"heatsink/internal/sys/stderr"
 )
 
 // MaxRequest bounds a change's request. It is logged whole, since a caller could push anything
 // past a cut, so a larger one must not be made. The most tags that a table may have take under 80 KiB.
 const MaxRequest = 128 << 10
 
-// maxWhy is how much of a failure's message is quoted.
-const maxWhy = 1024
+// maxQuoted is how much of a failure's message, or of an attempt's request, is quoted.
+const maxQuoted = 1024
 
 // A Change is a call that altered a table, a backup, a node or an access key, or may have.
 type Change struct {
@@ -21,6 +23,14 @@ type Change struct {
 	By, From    string // an access key's ID, and the client's address
 	Request     []byte // as it was decoded, in JSON. No such call takes a secret
 	Unknown     bool   // the cluster didn't answer
+}
+
+// Announce comes before the call, so that a crash can't leave a change without a trace.
+// It is short, since a call that is then rejected may be repeated without limit.
+func (c Change) Announce() {
+	slog.Info("a change is about to be tried", "audit", "attempt", "call", c.Call, "table", c.Table,
+		"by", c.By, "from", c.From, "request", string(c.Request[:min(len(c.Request), maxQuoted)]))
+	stderr.Log.Flush()
 }
 
 // Log is never rate-limited: only an admin can make a change, and none may be hidden behind others.
@@ -63,5 +73,5 @@ func (f *Failures) Log(describe func() Failure) {
 	}
 	failure := describe()
 	go slog.Warn("a caller was turned away", "audit", f.kind, "by", failure.By, "from", failure.From,
-		"why", failure.Why[:min(len(failure.Why), maxWhy)], "skipped", f.skipped.Swap(0))
+		"why", failure.Why[:min(len(failure.Why), maxQuoted)], "skipped", f.skipped.Swap(0))
 }

@@ -74,6 +74,7 @@ func Handle[In any](s *Server, op Operation, answer func(context.Context, Scope,
 				return err
 			}
 			ctx = client.WithOrigin(ctx, scope.Origin)
+			change.Announce()
 		}
 
 		out, err := answer(ctx, scope, in)
