@@ -232,6 +232,9 @@ func TestAKeysLimitsCountItsIndexes(t *testing.T) {
 	}
 	w.indexedTable()
 	w.wantRejected("a larger index", by(resizing(300, 401)), codes.ResourceExhausted)
+	moved := by(resizing(300, 401))
+	moved.Billing = budgets(1).Billing
+	w.wantRejected("an index that takes what its table has yet to give up", moved, codes.ResourceExhausted)
 	w.wantRejected("another index", by(adding("by-level", 101)), codes.ResourceExhausted)
 	w.must(w.UpdateTable(w.clock, by(adding("by-level", 100))))
 	w.wantRejected("a larger table, straight after", by(budgets(201)), codes.ResourceExhausted)

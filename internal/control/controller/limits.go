@@ -99,8 +99,10 @@ func (l *Limits) allowAll(id string, policy Policy, changes []plannedChange) (no
 			continue
 		}
 		next := policy.settings(c.next)
-		addUsage(before, c.usage(c.Settings))
-		addUsage(after, c.usage(next))
+		was, is := c.usage(c.Settings), c.usage(next)
+		is.Budget, is.Partitions = max(is.Budget, was.Budget), max(is.Partitions, was.Partitions) // it holds those until it is ACTIVE, so no other can have them
+		addUsage(before, was)
+		addUsage(after, is)
 		notYet = cmp.Or(notYet, l.awaitSplits(id, c.table, next))
 	}
 	return cmp.Or(l.boundTable(policy, changes), l.allow(id, before, after), l.boundCluster(before, after), notYet)
