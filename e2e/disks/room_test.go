@@ -24,6 +24,7 @@ import (
 	"heatsink/internal/cli/process"
 	. "heatsink/internal/lab/e2etest"
 	"heatsink/internal/lab/history"
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/lab/workload"
 	"heatsink/internal/sys/wait"
@@ -194,14 +195,30 @@ func TestControlWaitsForRoomAndRejoins(t *testing.T) {
 	}
 }
 
-func controlRunsOutOfRoom(t *testing.T, controls int) {
+func TestControlRecoversFromAPowerCutThoughItsDiskIsFull(t *testing.T) {
+	if knownbug.FailsSlowly(t, "K30", `the disk is full: waiting for`) {
+		return
+	}
+	control := startWithASmallControl(t, 1).Machines.Members(cluster.Control)[0]
+	free, err := fillUp(control)
+	Check(t, err)
+	defer free()
+	Check(t, control.Reboot())
+	Check(t, control.WaitReady(Patiently(t)))
+}
+
+func startWithASmallControl(t *testing.T, controls int) *torture.Rig {
 	disk := smallDisk(t, 320)
-	rig := Start(t, cluster.Config{Controls: controls, Ceiling: RoomyCeiling, Customize: func(m *cluster.Member) error {
+	return Start(t, cluster.Config{Controls: controls, Ceiling: RoomyCeiling, Customize: func(m *cluster.Member) error {
 		if m.Name == "control-0" {
 			m.Dir = filepath.Join(disk, m.Name)
 		}
 		return nil
 	}}, Roomy)
+}
+
+func controlRunsOutOfRoom(t *testing.T, controls int) {
+	rig := startWithASmallControl(t, controls)
 	ms, ctx := rig.Machines, Patiently(t)
 	all := ms.Members(cluster.Control)
 	Check(t, EveryRouterWrites(ctx, rig))

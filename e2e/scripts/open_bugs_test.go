@@ -124,9 +124,7 @@ func TestAStalledControlProcessHandsOver(t *testing.T) {
 }
 
 func TestAFullStoreOfBackupsCanBeFreed(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H80", shown) {
-		play(t, "operator/full_store_cannot_be_freed.py")
-	}
+	play(t, "operator/full_store_cannot_be_freed.py")
 }
 
 func TestARestoreResumesAfterALostCatalog(t *testing.T) {

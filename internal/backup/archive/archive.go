@@ -26,6 +26,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -174,7 +175,19 @@ func (a *Archive) remove(ctx context.Context, summary, id string) error {
 	if err := a.deleteData(ctx, id, nil); err != nil {
 		return err
 	}
-	return a.bucket.Put(ctx, tombstoneName(id), nil)
+	return a.PutTombstone(ctx, id)
+}
+
+// ErrNoTombstone says that a deletion has removed everything, but found no room for its tombstone.
+var ErrNoTombstone = errors.New("a deletion has yet to be recorded in the store")
+
+// PutTombstone is the last step of a deletion.
+func (a *Archive) PutTombstone(ctx context.Context, id string) error {
+	err := a.bucket.Put(ctx, tombstoneName(id), nil)
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return fmt.Errorf("%w: %w", ErrNoTombstone, err)
+	}
+	return err
 }
 
 func (a *Archive) deleteData(ctx context.Context, id string, keep map[string]bool) error {

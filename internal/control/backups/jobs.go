@@ -45,7 +45,7 @@ func (m *Manager) work(ctx context.Context, job *wire.BackupJob) (err error) {
 		}
 	case wire.BackupJob_DELETING:
 		if err = m.checkMounted(ctx); err == nil {
-			err = m.store.Delete(ctx, job.Backup.FullName())
+			err = m.deleted(ctx, job.Backup.Id, m.store.Delete(ctx, job.Backup.FullName()))
 		}
 	case wire.BackupJob_RESTORING:
 		err = m.announcing(ctx, job, func() error { return m.restore(ctx, job) })

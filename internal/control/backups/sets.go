@@ -61,7 +61,7 @@ func (s *Sets) Run(ctx context.Context) {
 	for s.m.store != nil && ctx.Err() == nil {
 		s.m.markRestores(ctx)
 		stalled = s.m.reportStalled(ctx, stalled)
-		if err := s.step(ctx); err == nil {
+		if err := cmp.Or(s.step(ctx), s.m.writeOwedTombstones(ctx)); err == nil {
 			s.problem.Store(nil)
 		} else if s.problem.Swap(new(status.Convert(err).Message())) == nil && ctx.Err() == nil {
 			slog.Warn("work on backup sets is held up", "err", err)
@@ -122,7 +122,7 @@ func (s *Sets) step(ctx context.Context) error {
 	case set.Status == wire.BackupSet_CREATING:
 		return s.publish(ctx, set)
 	}
-	if err := s.m.store.DeleteSet(ctx, set.Id); err != nil {
+	if err := s.m.deleted(ctx, set.Id, s.m.store.DeleteSet(ctx, set.Id)); err != nil {
 		return err
 	}
 	slog.Info("a backup set has been deleted", "set", set.Id)

@@ -378,13 +378,14 @@ func (x *BackupSetMembers) GetMembers() []*BackupSetMember {
 
 // BackupSetRecord is all that the catalog holds of sets.
 type BackupSetRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Current       *BackupSet             `protobuf:"bytes,1,opt,name=current,proto3" json:"current,omitempty"`                              // the one that is being made or deleted, if any
-	Schedule      *BackupSchedule        `protobuf:"bytes,2,opt,name=schedule,proto3" json:"schedule,omitempty"`                            // absent until control has been given one
-	Cut           uint64                 `protobuf:"varint,610,opt,name=cut,proto3" json:"cut,omitempty"`                                   // the number of that at which the current set is being made; zero if it began below level 4
-	LastStarted   string                 `protobuf:"bytes,611,opt,name=last_started,json=lastStarted,proto3" json:"last_started,omitempty"` // with a cut: the name of the last table that has been given its job
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Current        *BackupSet             `protobuf:"bytes,1,opt,name=current,proto3" json:"current,omitempty"`                                      // the one that is being made or deleted, if any
+	Schedule       *BackupSchedule        `protobuf:"bytes,2,opt,name=schedule,proto3" json:"schedule,omitempty"`                                    // absent until control has been given one
+	Cut            uint64                 `protobuf:"varint,610,opt,name=cut,proto3" json:"cut,omitempty"`                                           // the number of that at which the current set is being made; zero if it began below level 4
+	LastStarted    string                 `protobuf:"bytes,611,opt,name=last_started,json=lastStarted,proto3" json:"last_started,omitempty"`         // with a cut: the name of the last table that has been given its job
+	OwedTombstones []string               `protobuf:"bytes,80,rep,name=owed_tombstones,json=owedTombstones,proto3" json:"owed_tombstones,omitempty"` // backups and sets that were deleted from a store with no room to say so
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BackupSetRecord) Reset() {
@@ -443,6 +444,13 @@ func (x *BackupSetRecord) GetLastStarted() string {
 		return x.LastStarted
 	}
 	return ""
+}
+
+func (x *BackupSetRecord) GetOwedTombstones() []string {
+	if x != nil {
+		return x.OwedTombstones
+	}
+	return nil
 }
 
 type BackupSchedule struct {
@@ -716,12 +724,13 @@ const file_backup_set_proto_rawDesc = "" +
 	"\n" +
 	"\x06MISSED\x10\x03\"J\n" +
 	"\x10BackupSetMembers\x126\n" +
-	"\amembers\x18\x01 \x03(\v2\x1c.heatsink.v1.BackupSetMemberR\amembers\"\xb3\x01\n" +
+	"\amembers\x18\x01 \x03(\v2\x1c.heatsink.v1.BackupSetMemberR\amembers\"\xdc\x01\n" +
 	"\x0fBackupSetRecord\x120\n" +
 	"\acurrent\x18\x01 \x01(\v2\x16.heatsink.v1.BackupSetR\acurrent\x127\n" +
 	"\bschedule\x18\x02 \x01(\v2\x1b.heatsink.v1.BackupScheduleR\bschedule\x12\x11\n" +
 	"\x03cut\x18\xe2\x04 \x01(\x04R\x03cut\x12\"\n" +
-	"\flast_started\x18\xe3\x04 \x01(\tR\vlastStarted\"p\n" +
+	"\flast_started\x18\xe3\x04 \x01(\tR\vlastStarted\x12'\n" +
+	"\x0fowed_tombstones\x18P \x03(\tR\x0eowedTombstones\"p\n" +
 	"\x0eBackupSchedule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
 	"\bbegun_ms\x18\x02 \x01(\x03R\abegunMs\x12\x17\n" +

@@ -100,6 +100,11 @@ func (m *BackupSetRecord) CloneVT() *BackupSetRecord {
 	r.Schedule = m.Schedule.CloneVT()
 	r.Cut = m.Cut
 	r.LastStarted = m.LastStarted
+	if rhs := m.OwedTombstones; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OwedTombstones = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -326,6 +331,15 @@ func (this *BackupSetRecord) EqualVT(that *BackupSetRecord) bool {
 	}
 	if !this.Schedule.EqualVT(that.Schedule) {
 		return false
+	}
+	if len(this.OwedTombstones) != len(that.OwedTombstones) {
+		return false
+	}
+	for i, vx := range this.OwedTombstones {
+		vy := that.OwedTombstones[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if this.Cut != that.Cut {
 		return false
@@ -728,6 +742,17 @@ func (m *BackupSetRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if len(m.OwedTombstones) > 0 {
+		for iNdEx := len(m.OwedTombstones) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OwedTombstones[iNdEx])
+			copy(dAtA[i:], m.OwedTombstones[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OwedTombstones[iNdEx])))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.Schedule != nil {
 		size, err := m.Schedule.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1069,6 +1094,12 @@ func (m *BackupSetRecord) SizeVT() (n int) {
 	if m.Schedule != nil {
 		l = m.Schedule.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.OwedTombstones) > 0 {
+		for _, s := range m.OwedTombstones {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.Cut != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Cut))
@@ -1821,6 +1852,38 @@ func (m *BackupSetRecord) UnmarshalVT(dAtA []byte) error {
 			if err := m.Schedule.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwedTombstones", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OwedTombstones = append(m.OwedTombstones, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 610:
 			if wireType != 0 {

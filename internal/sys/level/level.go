@@ -48,6 +48,7 @@ const (
 
 	BackupCuts       Level = 4 // a backup holds each transaction whole or not at all
 	FormerNames      Level = 4 // a restored table knows the names that its items have had
+	OwedTombstones   Level = 4 // a deletion from a full store of backups ends before its tombstone is written
 	ScheduleHomes    Level = 4 // a schedule of backups knows which control processes run it
 	LastDescriptions Level = 4 // control can describe a deleted table to a retry
 
@@ -110,7 +111,7 @@ var introduced = map[Level][]string{
 		"WriteResult.BLAMELESS", "WriteResult.reasons", "StepResult.TOO_LARGE", "Step.QUOTE", "Step.unquoted", "Request.bar_result",
 
 		// What control remembers of restores, schedules and deletions.
-		"Restore.former_names", "BackupSchedule.controls", "Decision.deleted",
+		"Restore.former_names", "BackupSchedule.controls", "BackupSetRecord.owed_tombstones", "Decision.deleted",
 
 		// Backups that hold whole transactions.
 		"ExportRequest.cut", "BackupJob.cut", "BackupSetRecord.cut", "BackupSetRecord.last_started", "AdminOp.release_cut", "PartitionStatus.cuts",
