@@ -116,7 +116,7 @@ func TestRights(t *testing.T) {
 		{"Heatsink.MovePartition", players, "ruler"},
 		{"Heatsink.RebuildMap", players, "ruler"},
 		{"Heatsink.TrustClocks", `{}`, "ruler"},
-		{"Heatsink.DrainNode Heatsink.UndrainNode Heatsink.RemoveNode Heatsink.DeclareNodeLost", `{}`, "ruler"},
+		{"Heatsink.DrainNode Heatsink.UndrainNode Heatsink.RemoveNode Heatsink.DeclareNodeLost Heatsink.AssessNodeLoss", `{}`, "ruler"},
 		{"Heatsink.CreateAccessKey Heatsink.ListAccessKeys Heatsink.RevokeAccessKey", `{}`, "ruler"},
 	} {
 		for call := range strings.FieldsSeq(c.calls) {

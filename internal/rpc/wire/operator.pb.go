@@ -23,21 +23,69 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Trust struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	EvenIfOld     bool                   `protobuf:"varint,1,opt,name=even_if_old,json=evenIfOld,proto3" json:"even_if_old,omitempty"` // the operator has named this process, and accepts the loss of whatever its disk lacks
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trust) Reset() {
+	*x = Trust{}
+	mi := &file_operator_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trust) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trust) ProtoMessage() {}
+
+func (x *Trust) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trust.ProtoReflect.Descriptor instead.
+func (*Trust) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Trust) GetEvenIfOld() bool {
+	if x != nil {
+		return x.EvenIfOld
+	}
+	return false
+}
+
 type DiskTrusted struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WasWaiting    bool                   `protobuf:"varint,1,opt,name=was_waiting,json=wasWaiting,proto3" json:"was_waiting,omitempty"`
-	Others        []string               `protobuf:"bytes,2,rep,name=others,proto3" json:"others,omitempty"`                      // the addresses of the nodes and control processes that it knows of
-	AskAgain      bool                   `protobuf:"varint,3,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"` // it is a control process that isn't elected. One soon may be, and would name every node
-	Partial       bool                   `protobuf:"varint,4,opt,name=partial,proto3" json:"partial,omitempty"`                   // it is a node to which control has never listed the others
-	Running       []string               `protobuf:"bytes,5,rep,name=running,proto3" json:"running,omitempty"`                    // those of the others that it hears from
-	Elected       bool                   `protobuf:"varint,6,opt,name=elected,proto3" json:"elected,omitempty"`                   // it is the elected control process
+	Others        []string               `protobuf:"bytes,2,rep,name=others,proto3" json:"others,omitempty"`                                        // the addresses of the nodes and control processes that it knows of
+	AskAgain      bool                   `protobuf:"varint,3,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`                   // it is a control process that isn't elected. One soon may be, and would name every node
+	Partial       bool                   `protobuf:"varint,4,opt,name=partial,proto3" json:"partial,omitempty"`                                     // it is a node to which control has never listed the others
+	Running       []string               `protobuf:"bytes,5,rep,name=running,proto3" json:"running,omitempty"`                                      // those of the others that it hears from
+	Elected       bool                   `protobuf:"varint,6,opt,name=elected,proto3" json:"elected,omitempty"`                                     // it is the elected control process
+	TablesAtRisk  []string               `protobuf:"bytes,50,rep,name=tables_at_risk,json=tablesAtRisk,proto3" json:"tables_at_risk,omitempty"`     // those with a replica here that waits to rule out an old disk
+	CatalogAtRisk bool                   `protobuf:"varint,51,opt,name=catalog_at_risk,json=catalogAtRisk,proto3" json:"catalog_at_risk,omitempty"` // it is a control process that waits
+	Old           bool                   `protobuf:"varint,52,opt,name=old,proto3" json:"old,omitempty"`                                            // its disk is known to be an old copy, so it takes no word for it
+	SealsLapseMs  int64                  `protobuf:"varint,53,opt,name=seals_lapse_ms,json=sealsLapseMs,proto3" json:"seals_lapse_ms,omitempty"`    // for so much longer, some replica waits for the holder of its seal all the same
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiskTrusted) Reset() {
 	*x = DiskTrusted{}
-	mi := &file_operator_proto_msgTypes[0]
+	mi := &file_operator_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -49,7 +97,7 @@ func (x *DiskTrusted) String() string {
 func (*DiskTrusted) ProtoMessage() {}
 
 func (x *DiskTrusted) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[0]
+	mi := &file_operator_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -62,7 +110,7 @@ func (x *DiskTrusted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskTrusted.ProtoReflect.Descriptor instead.
 func (*DiskTrusted) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{0}
+	return file_operator_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *DiskTrusted) GetWasWaiting() bool {
@@ -107,12 +155,364 @@ func (x *DiskTrusted) GetElected() bool {
 	return false
 }
 
+func (x *DiskTrusted) GetTablesAtRisk() []string {
+	if x != nil {
+		return x.TablesAtRisk
+	}
+	return nil
+}
+
+func (x *DiskTrusted) GetCatalogAtRisk() bool {
+	if x != nil {
+		return x.CatalogAtRisk
+	}
+	return false
+}
+
+func (x *DiskTrusted) GetOld() bool {
+	if x != nil {
+		return x.Old
+	}
+	return false
+}
+
+func (x *DiskTrusted) GetSealsLapseMs() int64 {
+	if x != nil {
+		return x.SealsLapseMs
+	}
+	return 0
+}
+
+type LockOrders struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Commit        []uint64               `protobuf:"fixed64,1,rep,packed,name=commit,proto3" json:"commit,omitempty"` // attempts
+	Abort         []uint64               `protobuf:"fixed64,2,rep,packed,name=abort,proto3" json:"abort,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockOrders) Reset() {
+	*x = LockOrders{}
+	mi := &file_operator_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockOrders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockOrders) ProtoMessage() {}
+
+func (x *LockOrders) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockOrders.ProtoReflect.Descriptor instead.
+func (*LockOrders) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LockOrders) GetCommit() []uint64 {
+	if x != nil {
+		return x.Commit
+	}
+	return nil
+}
+
+func (x *LockOrders) GetAbort() []uint64 {
+	if x != nil {
+		return x.Abort
+	}
+	return nil
+}
+
+type OrphanedLocks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Locks         []*OrphanedLock        `protobuf:"bytes,1,rep,name=locks,proto3" json:"locks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrphanedLocks) Reset() {
+	*x = OrphanedLocks{}
+	mi := &file_operator_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrphanedLocks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrphanedLocks) ProtoMessage() {}
+
+func (x *OrphanedLocks) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrphanedLocks.ProtoReflect.Descriptor instead.
+func (*OrphanedLocks) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *OrphanedLocks) GetLocks() []*OrphanedLock {
+	if x != nil {
+		return x.Locks
+	}
+	return nil
+}
+
+// An OrphanedLock is one whose outcome has been lost with its anchor's disks.
+type OrphanedLock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Attempt       uint64                 `protobuf:"fixed64,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Table         string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
+	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrphanedLock) Reset() {
+	*x = OrphanedLock{}
+	mi := &file_operator_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrphanedLock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrphanedLock) ProtoMessage() {}
+
+func (x *OrphanedLock) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrphanedLock.ProtoReflect.Descriptor instead.
+func (*OrphanedLock) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *OrphanedLock) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *OrphanedLock) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *OrphanedLock) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+type SalvageOrders struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tables        []string               `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SalvageOrders) Reset() {
+	*x = SalvageOrders{}
+	mi := &file_operator_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SalvageOrders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SalvageOrders) ProtoMessage() {}
+
+func (x *SalvageOrders) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SalvageOrders.ProtoReflect.Descriptor instead.
+func (*SalvageOrders) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SalvageOrders) GetTables() []string {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+type LostPartitions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partitions    []*LostPartition       `protobuf:"bytes,1,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostPartitions) Reset() {
+	*x = LostPartitions{}
+	mi := &file_operator_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostPartitions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostPartitions) ProtoMessage() {}
+
+func (x *LostPartitions) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostPartitions.ProtoReflect.Descriptor instead.
+func (*LostPartitions) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LostPartitions) GetPartitions() []*LostPartition {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+// A LostPartition has lost a majority of its disks.
+type LostPartition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	First         uint64                 `protobuf:"fixed64,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"fixed64,3,opt,name=last,proto3" json:"last,omitempty"`
+	Survivor      string                 `protobuf:"bytes,4,opt,name=survivor,proto3" json:"survivor,omitempty"` // the node that has its last replica, if any has
+	Obstacle      string                 `protobuf:"bytes,5,opt,name=obstacle,proto3" json:"obstacle,omitempty"` // why it can't be salvaged now
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostPartition) Reset() {
+	*x = LostPartition{}
+	mi := &file_operator_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostPartition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostPartition) ProtoMessage() {}
+
+func (x *LostPartition) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostPartition.ProtoReflect.Descriptor instead.
+func (*LostPartition) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LostPartition) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *LostPartition) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *LostPartition) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *LostPartition) GetSurvivor() string {
+	if x != nil {
+		return x.Survivor
+	}
+	return ""
+}
+
+func (x *LostPartition) GetObstacle() string {
+	if x != nil {
+		return x.Obstacle
+	}
+	return ""
+}
+
 var File_operator_proto protoreflect.FileDescriptor
 
 const file_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x0eoperator.proto\x12\vheatsink.v1\x1a\n" +
-	"node.proto\"\xb1\x01\n" +
+	"node.proto\"'\n" +
+	"\x05Trust\x12\x1e\n" +
+	"\veven_if_old\x18\x01 \x01(\bR\tevenIfOld\"\xb7\x02\n" +
 	"\vDiskTrusted\x12\x1f\n" +
 	"\vwas_waiting\x18\x01 \x01(\bR\n" +
 	"wasWaiting\x12\x16\n" +
@@ -120,9 +520,39 @@ const file_operator_proto_rawDesc = "" +
 	"\task_again\x18\x03 \x01(\bR\baskAgain\x12\x18\n" +
 	"\apartial\x18\x04 \x01(\bR\apartial\x12\x18\n" +
 	"\arunning\x18\x05 \x03(\tR\arunning\x12\x18\n" +
-	"\aelected\x18\x06 \x01(\bR\aelected2E\n" +
+	"\aelected\x18\x06 \x01(\bR\aelected\x12$\n" +
+	"\x0etables_at_risk\x182 \x03(\tR\ftablesAtRisk\x12&\n" +
+	"\x0fcatalog_at_risk\x183 \x01(\bR\rcatalogAtRisk\x12\x10\n" +
+	"\x03old\x184 \x01(\bR\x03old\x12$\n" +
+	"\x0eseals_lapse_ms\x185 \x01(\x03R\fsealsLapseMs\":\n" +
+	"\n" +
+	"LockOrders\x12\x16\n" +
+	"\x06commit\x18\x01 \x03(\x06R\x06commit\x12\x14\n" +
+	"\x05abort\x18\x02 \x03(\x06R\x05abort\"@\n" +
+	"\rOrphanedLocks\x12/\n" +
+	"\x05locks\x18\x01 \x03(\v2\x19.heatsink.v1.OrphanedLockR\x05locks\"P\n" +
+	"\fOrphanedLock\x12\x18\n" +
+	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12\x14\n" +
+	"\x05table\x18\x02 \x01(\tR\x05table\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\"'\n" +
+	"\rSalvageOrders\x12\x16\n" +
+	"\x06tables\x18\x01 \x03(\tR\x06tables\"L\n" +
+	"\x0eLostPartitions\x12:\n" +
+	"\n" +
+	"partitions\x18\x01 \x03(\v2\x1a.heatsink.v1.LostPartitionR\n" +
+	"partitions\"\x87\x01\n" +
+	"\rLostPartition\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x06R\x05first\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x06R\x04last\x12\x1a\n" +
+	"\bsurvivor\x18\x04 \x01(\tR\bsurvivor\x12\x1a\n" +
+	"\bobstacle\x18\x05 \x01(\tR\bobstacle2\x8f\x02\n" +
 	"\bOperator\x129\n" +
-	"\tTrustDisk\x12\x12.heatsink.v1.Empty\x1a\x18.heatsink.v1.DiskTrustedB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
+	"\tTrustDisk\x12\x12.heatsink.v1.Trust\x1a\x18.heatsink.v1.DiskTrusted\x12:\n" +
+	"\n" +
+	"AssessDisk\x12\x12.heatsink.v1.Empty\x1a\x18.heatsink.v1.DiskTrusted\x12B\n" +
+	"\vSettleLocks\x12\x17.heatsink.v1.LockOrders\x1a\x1a.heatsink.v1.OrphanedLocks\x12H\n" +
+	"\rSalvageTables\x12\x1a.heatsink.v1.SalvageOrders\x1a\x1b.heatsink.v1.LostPartitionsB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
 var (
 	file_operator_proto_rawDescOnce sync.Once
@@ -136,19 +566,34 @@ func file_operator_proto_rawDescGZIP() []byte {
 	return file_operator_proto_rawDescData
 }
 
-var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_operator_proto_goTypes = []any{
-	(*DiskTrusted)(nil), // 0: heatsink.v1.DiskTrusted
-	(*Empty)(nil),       // 1: heatsink.v1.Empty
+	(*Trust)(nil),          // 0: heatsink.v1.Trust
+	(*DiskTrusted)(nil),    // 1: heatsink.v1.DiskTrusted
+	(*LockOrders)(nil),     // 2: heatsink.v1.LockOrders
+	(*OrphanedLocks)(nil),  // 3: heatsink.v1.OrphanedLocks
+	(*OrphanedLock)(nil),   // 4: heatsink.v1.OrphanedLock
+	(*SalvageOrders)(nil),  // 5: heatsink.v1.SalvageOrders
+	(*LostPartitions)(nil), // 6: heatsink.v1.LostPartitions
+	(*LostPartition)(nil),  // 7: heatsink.v1.LostPartition
+	(*Empty)(nil),          // 8: heatsink.v1.Empty
 }
 var file_operator_proto_depIdxs = []int32{
-	1, // 0: heatsink.v1.Operator.TrustDisk:input_type -> heatsink.v1.Empty
-	0, // 1: heatsink.v1.Operator.TrustDisk:output_type -> heatsink.v1.DiskTrusted
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	4, // 0: heatsink.v1.OrphanedLocks.locks:type_name -> heatsink.v1.OrphanedLock
+	7, // 1: heatsink.v1.LostPartitions.partitions:type_name -> heatsink.v1.LostPartition
+	0, // 2: heatsink.v1.Operator.TrustDisk:input_type -> heatsink.v1.Trust
+	8, // 3: heatsink.v1.Operator.AssessDisk:input_type -> heatsink.v1.Empty
+	2, // 4: heatsink.v1.Operator.SettleLocks:input_type -> heatsink.v1.LockOrders
+	5, // 5: heatsink.v1.Operator.SalvageTables:input_type -> heatsink.v1.SalvageOrders
+	1, // 6: heatsink.v1.Operator.TrustDisk:output_type -> heatsink.v1.DiskTrusted
+	1, // 7: heatsink.v1.Operator.AssessDisk:output_type -> heatsink.v1.DiskTrusted
+	3, // 8: heatsink.v1.Operator.SettleLocks:output_type -> heatsink.v1.OrphanedLocks
+	6, // 9: heatsink.v1.Operator.SalvageTables:output_type -> heatsink.v1.LostPartitions
+	6, // [6:10] is the sub-list for method output_type
+	2, // [2:6] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_operator_proto_init() }
@@ -163,7 +608,7 @@ func file_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_operator_proto_rawDesc), len(file_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
