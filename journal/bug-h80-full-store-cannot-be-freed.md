@@ -6,4 +6,9 @@
 
 **Cause**, from reading. Only one set may be under way, and deleting one must first write its tombstone.
 
-**It is open.** No fix has been tried. `TestAFullStoreOfBackupsCanBeFreed` shows it.
+**The fix.** A deletion that has removed everything, and finds no room for its tombstone, now ends. The catalog keeps the ID, and control tries to write the tombstone each second. So the new set can be given up, and an old one deleted.
+Simply leaving the tombstone out was rejected: it is what stops a deposed process, or an old catalog, from publishing a deleted backup. Working on two sets at once would have been a much larger change.
+
+**What it costs.** It needs level 4. While the store stays full, that guard is missing for those backups, and `status` says that a deletion has yet to be recorded. The operator must still give up the new set first.
+
+**The test.** `TestAFullStoreOfBackupsCanBeFreed` runs the tester's script.

@@ -6,4 +6,24 @@
 
 Security and loss; a theft. Source: `docs/security.md`, `journal/catching-up.md`.
 
-**It is open.** No fix has been tried. It has no test yet.
+## What is fixed
+
+`secrets export --advertise` gives a node a certificate that names its address. Whoever dials an address checks it, and so does whoever gets a report, a stream of messages or a snapshot in a node's name ([`speaker.go`](../internal/rpc/link/speaker.go)).
+A replica also drops a message in a member's name that comes from another address.
+
+| who signs it (reasoned) | |
+|---|---|
+| The authority | Its key is forgotten at `init`, so no existing cluster could. Keeping it would add a key to steal. |
+| Control, as a node enrols with the shared certificate | The thief could enrol too. A node must be able to return with an empty disk, so no earlier key can be demanded. |
+| **Control's key, at an export** | Chosen. That key can do everything already, and every folder since 0.2 has it. |
+
+**What it costs.** One export for each node, and again at each step of a rotation. Release 0.3 refuses such a certificate. No message or stored format has changed.
+
+**Tests.** `TestANodesOwnCertificateServesItAndNoOther`, `TestOnlyControlCanCertifyAndOnlyOneNode` and `TestANodesOwnCertificateStaysItsOwnThroughARotation`.
+
+## What is open
+
+Any role must be able to start from the folder that `init` wrote, at any address. So the shared certificate stays valid, and the Kubernetes manifest uses it (`TestTheCertificateThatNodesShareCannotSpeakForEach`, marked).
+Machines that hold the same secrets can't be told apart by any means.
+
+A node can still lie under its own name. Raft must listen to a member that it hasn't heard of yet, and control adopts what a table's replicas say. Ending that takes a protocol for Byzantine faults, which was not tried.

@@ -6,4 +6,9 @@
 
 A listener on the network. Source: `docs/security.md`, `docs/promises.md`.
 
-**It is open.** No fix has been tried. It has no test yet.
+**It is open** (`TestACapturedReadIsNotServedAgain`, marked). Two cures were weighed, and neither was built.
+
+- *Refuse a signature that has been seen.* Routers share no state, so the copy would go to another. And boto3 signs nothing that differs between two honest reads of one item in one second, so the second would be refused.
+- *Serve no reads without TLS or `--private-network`*, as for writes without a signed ID. That stops every working plain-HTTP deployment, to shut out a listener who can read each response anyway.
+
+The console's page warns before a secret is sent without TLS.

@@ -6,4 +6,6 @@
 
 Plain use. Source: `docs/security.md`.
 
-**It is open.** No fix has been tried. It has no test yet.
+**The audit line is fixed.** A router logs `audit=attempt`, and waits for that line to be written, before it tries a change. That costs a short line for each such call, even a rejected one, and 2 s if the log is blocked (`TestAChangeIsAuditedBeforeItIsAnswered`).
+
+**The rest is open** (`TestControlsFolderShowsNoSecret`, marked), and no fix has been tried. A key for control's folder would lie on the same machine, since the process must restart unattended. One for backups would have to outlive the cluster, as they do, and losing it would lose them.
