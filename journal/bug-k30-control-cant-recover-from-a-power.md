@@ -6,4 +6,4 @@
 
 One or two faults. Source: `docs/promises.md`.
 
-**It is open.** No fix has been tried. `TestControlRecoversFromAPowerCutThoughItsDiskIsFull` shows control's part: a restart of the catalog makes a new etcd member beside the old one, which takes about 140 MiB.
+**It is open.** No fix has been tried. `TestControlRecoversFromAPowerCutThoughItsDiskIsFull` shows control's part: a restart of the catalog makes a new etcd member beside the old one, which takes about 170 MiB.
