@@ -26,4 +26,4 @@ A replica also drops a message in a member's name that comes from another addres
 Any role must be able to start from the folder that `init` wrote, at any address. So the shared certificate stays valid, and the Kubernetes manifest uses it (`TestTheCertificateThatNodesShareCannotSpeakForEach`, marked).
 Machines that hold the same secrets can't be told apart by any means.
 
-A node can still lie under its own name. Raft must listen to a member that it hasn't heard of yet, and control adopts what a table's replicas say. Ending that takes a protocol for Byzantine faults, which was not tried.
+A node can still lie under its own name. Raft must listen to a member that it hasn't heard of yet, control adopts what a table's replicas say, and a node that passes on a message for an index or a lock is believed about where it came from. Ending that takes a protocol for Byzantine faults, which was not tried.
