@@ -211,7 +211,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [D70, D71](bug-d70-d71-wrong-copies-verified.md) | `import --from` overwrote newer writes, left some items unchecked, and called the copy verified | fixed |
 | [D60 to D64](old-catalogs-and-upgrades-checked.md) | after an old or empty catalog, a moved partition passed for lost, live tables for missing, old settings for the latest, a deleted table for live, and late copies reached the next table of a name | fixed |
 | [D80](bug-d80-a-deposed-leader-denies-a-write.md) | a leader behind a firewall throttles the retry of a write that its successor stored | fixed |
-| [D91](bug-d91-nodes-that-have-just-joined.md) | an empty catalog can deny a table of nodes that have just joined | open |
+| [D91](bug-d91-nodes-that-have-just-joined.md) | an empty catalog can deny a table of nodes that have just joined | fixed |
 | [time to live's status](bug-disabled-too-soon.md) | it was `DISABLED` while items could still be deleted | fixed |
 
 **Hangs, crashes, and majorities that don't serve**
@@ -363,11 +363,12 @@ These pages number the promises as [the independent check](../experiments/README
 | [D168](bug-d168-last-key-of-a-query.md) | a `Query` has a `LastEvaluatedKey` where no key can follow | fixed |
 | [H105](bug-h105-command-waits-for-a-paused-router.md) | one paused router makes commands fail, though another is up | fixed |
 | [F95](bug-f95-command-signs-the-default-port.md) | commands are told that their secret is wrong behind a proxy that serves SDKs | fixed |
+| [D160](bug-d160-backup-has-a-key-at-no-moment.md) | a backup holds a key as it never was | fixed |
 | [S13](bug-s13-invalid-expressions.md) | invalid expressions took a router's memory and lanes | fixed |
-| [K2](bug-k2-old-catalog-undoes-a-change.md) | an old catalog can undo an acknowledged change to a table | open |
-| [K6](bug-k6-old-catalog-loses-an-access-key.md) | an old catalog loses later access keys, drains and unfinished backups | open |
-| [K17](bug-k17-late-delete-table-deletes-its-successor.md) | after an old catalog, a late `DeleteTable` can delete the next table of that name | open |
-| [K9](bug-k9-an-absent-control-processs-old-catalog.md) | an absent control process's old catalog can win | open |
+| [K2](bug-k2-old-catalog-undoes-a-change.md) | an old catalog can undo an acknowledged change to a table | fixed |
+| [K6](bug-k6-old-catalog-loses-an-access-key.md) | an old catalog loses later access keys, drains and unfinished backups | **partly open** |
+| [K17](bug-k17-late-delete-table-deletes-its-successor.md) | after an old catalog, a late `DeleteTable` can delete the next table of that name | fixed |
+| [K9](bug-k9-an-absent-control-processs-old-catalog.md) | an absent control process's old catalog can win | fixed |
 | [K4](bug-k4-lost-table-undoes-transactions-elsewhere.md) | deleting a table that has lost its disks undoes acknowledged transactions in other tables | fixed |
 | [K5](bug-k5-trust-disks-loses-a-write.md) | `trust-disks` and `declare-lost` lose writes if a waiting disk is an old copy | fixed |
 | [K3](bug-k3-a-sealed-old-disk-can-vote.md) | a sealed old disk can vote after either command | fixed |
@@ -386,7 +387,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [K32](bug-k32-a-very-late-attempt-can-apply.md) | a very late attempt can apply twice | open |
 | [K19](bug-k19-a-retry-can-apply-twice-across.md) | a retry can apply twice across the upgrade from 0.2 | open |
 | [D135](bug-d135-retry-after-restore-through-another-name.md) | a retry can apply twice after a chain of three restores within minutes | fixed |
-| [K14](bug-k14-an-old-catalog-can-briefly-show.md) | an old catalog can briefly show old tags, or a deleted table | open |
+| [K14](bug-k14-an-old-catalog-can-briefly-show.md) | an old catalog can briefly show old tags, or a deleted table | fixed |
 | [K20](bug-k20-strong-scan-gets-an-old-page.md) | a strong `Scan` can get an old page if its client reuses an invocation ID | open |
 | [K22](bug-k22-botos-resume-token-can-repeat-items.md) | boto's resume token can repeat items if the data changes | open |
 | [D104](bug-d104-hashed-tokens-are-rejected.md) | one token in 70,000 that is made by hashing is rejected for good | **partly open** |
@@ -404,8 +405,8 @@ These pages number the promises as [the independent check](../experiments/README
 | [H86](bug-h86-a-stall-during-a-start.md) | a node's start can hang on a stalled disk, in a few of its calls | **partly open** |
 | [K30](bug-k30-control-cant-recover-from-a-power.md) | control can't recover from a power cut while its best log is on a full disk | open |
 | [H80](bug-h80-full-store-cannot-be-freed.md) | a full store of backups can't be freed while a set is under way | fixed |
-| [H63](bug-h63-restore-stuck-after-lost-catalog.md) | a restore that an old catalog has missed never resumes, and `status` shows nothing | open |
-| [K31](bug-k31-a-creation-that-an-old-catalog.md) | a creation that an old catalog cuts short stays stuck too | open |
+| [H63](bug-h63-restore-stuck-after-lost-catalog.md) | a restore that an old catalog has missed never resumes, and `status` shows nothing | fixed |
+| [K31](bug-k31-a-creation-that-an-old-catalog.md) | a creation that an old catalog cuts short stays stuck too | fixed |
 | [H64](bug-h64-restore-all-hangs-on-a-limit.md) | `restore-all` retries a permanent rejection without end | fixed |
 | [H82](bug-h82-run case-undeletable.md) | a large item that has gained entries in many local indexes can't be deleted | **partly open** |
 | [H65](bug-h65-index-backlogs-take-memory.md) | lagging global indexes can take gigabytes of a node's memory | fixed |
@@ -414,11 +415,11 @@ These pages number the promises as [the independent check](../experiments/README
 | [K29](bug-k29-a-router-that-restarts-while-control.md) | a router that restarts while control is down can't serve | open |
 | [H81](bug-h81-keys-create-tries-one-router.md) | `heatsink keys create` tries only the first of its endpoints | fixed |
 | [H88](bug-h88-reused-token-with-a-misfit-is-unknown.md) | a transaction with a key that doesn't fit its table can get a 500 or a 503 in place of its error | open |
-| [K24](bug-k24-old-catalog-revives-a-revoked-key.md) | after an old catalog, a revoked key can work until control hears from the nodes | open |
+| [K24](bug-k24-old-catalog-revives-a-revoked-key.md) | after an old catalog, a revoked key can work until control hears from the nodes | fixed |
 | [S14](bug-s14-one-create-table-fills-the-nodes.md) | one `CreateTable` with 20 global indexes can make 210,000 partitions, and stop other tables | fixed |
 | [S24](bug-s24-key-passes-its-budget.md) | a key raises its budgets past `--max-budget`, for good | fixed |
 | [K25](bug-k25-one-nodes-certificate-passes-for-any.md) | one node's certificate passes for any node's | **partly open** |
-| [S15](bug-s15-revoked-key-splits-partitions.md) | a revoked key can split partitions until its router hears from control | open |
+| [S15](bug-s15-revoked-key-splits-partitions.md) | a revoked key can split partitions until its router hears from control | fixed |
 | [K26](bug-k26-on-plain-http-a-captured-read.md) | on plain HTTP, a captured read can be replayed for 15 minutes | open |
 | [K27](bug-k27-controls-folder-and-backups-arent-encrypted.md) | control's folder and backups aren't encrypted, and metrics need no key | **partly open** |
 | [S16](bug-s16-console-denials-not-audited.md) | denials at the console leave no audit line | fixed |

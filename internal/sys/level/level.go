@@ -48,6 +48,8 @@ const (
 	WholeOutcomes Level = 4 // a cancelled transaction's outcome is recorded with every reason
 	Quotes        Level = 4 // a large transaction asks for its items' prices before it pays
 
+	Escrow Level = 4 // nodes keep, encrypted, what an old catalog could not learn from partitions
+
 	BackupCuts       Level = 4 // a backup holds each transaction whole or not at all
 	FormerNames      Level = 4 // a restored table knows the names that its items have had
 	OwedTombstones   Level = 4 // a deletion from a full store of backups ends before its tombstone is written
@@ -115,8 +117,14 @@ var introduced = map[Level][]string{
 		"Step.RECALL", "Step.reasons", "Step.positions", "StepResult.reasons", "Commitment.reasons", "Settlement.reasons",
 		"WriteResult.BLAMELESS", "WriteResult.reasons", "StepResult.TOO_LARGE", "Step.QUOTE", "Step.unquoted", "Request.bar_result",
 
+		// The escrow.
+		"AdminOp.keep_deposits", "NodeReport.deposits", "TableRecord.ordered_version", "StrayTable.ordered", "StrayTable.planned",
+		"EscrowRecord.caught_up_founding", "EscrowRecord.missed_founding", "EscrowRecord.first_version", "EscrowRecord.parts", "EscrowRecord.keepers",
+		"NodesDeposit.keepers", "NodesDeposit.nodes", "NodesDeposit.lost", "KeysDeposit.keys", "KeysDeposit.first_key",
+		"CallsDeposit.decisions", "CallsDeposit.others_signed_ms", "CallsDeposit.tables", "CallsDeposit.deleted", "CallsDeposit.forgotten",
+
 		// What control remembers of restores, schedules and deletions.
-		"Restore.former_names", "BackupSchedule.controls", "BackupSetRecord.owed_tombstones", "Decision.deleted",
+		"Restore.former_names", "BackupSchedule.controls", "BackupSetRecord.owed_tombstones", "Decision.deleted", "TableRecord.expiry_changed_at_cut",
 
 		// Backups that hold whole transactions.
 		"ExportRequest.cut", "BackupJob.cut", "BackupSetRecord.cut", "BackupSetRecord.last_started", "AdminOp.release_cut", "PartitionStatus.cuts",

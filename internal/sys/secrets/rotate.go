@@ -89,7 +89,13 @@ func Export(dir string, role Role, address, to string) error {
 	if err := WriteFile(filepath.Join(to, role.file()), certificate); err != nil {
 		return err
 	}
-	return writeIdentity(to, identity{Version: secretsVersion, ClusterID: s.ClusterID, AccessKey: s.AccessKey, SecretKey: string(s.SecretKey)})
+	id := identity{Version: secretsVersion, ClusterID: s.ClusterID}
+	if role == Control {
+		if id, err = readIdentity(dir); err != nil {
+			return err
+		}
+	}
+	return writeIdentity(to, id)
 }
 
 // certificateFor returns the text of the role's file for an export. A folder that has a node's own certificate never goes back to the shared one.
