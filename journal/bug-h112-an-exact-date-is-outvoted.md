@@ -7,3 +7,9 @@
 **Cause**, from reading. The first processes take the saved lower bound as their memory. `countMemories` in `sys/clock` goes by the majority, so they outvote the exact date.
 
 **Script.** `experiments/salvage/reboots --spare`. It showed in 2 runs of 2, and neither in its control nor at `27c4f313`.
+
+**The fix.** Control takes the latest memory that the nodes' and the routers' clocks have both reached. A single wrong memory still deletes nothing, since it only lifts a cap on those clocks.
+
+**What it costs.** One machine whose monotonic clock has run far ahead would lift that cap, if all wall clocks were as far ahead.
+
+**The test.** `TestAMachineThatHasTimedTheOutageCountsThoughItsNodeStartsLast`.

@@ -153,8 +153,9 @@ func (t *Tally) count(now Instant) {
 }
 
 func (t *Tally) countMemories(now Instant) {
-	if dates := t.memories.dates(now); len(dates) > 0 {
-		t.agreed = reachedByMost(now, dates, len(dates))
+	memories := t.memories.dates(now)
+	if len(memories) > 0 {
+		t.agreed = reachedByMost(now, memories, len(memories))
 	}
 	if t.trusted.Ms(now) > t.agreed.msAt(now) {
 		t.agreed = t.trusted.date
@@ -164,6 +165,12 @@ func (t *Tally) countMemories(now Instant) {
 	}
 	both := []time.Time{t.byNodes.said, t.byRouters.said}
 	slices.SortFunc(both, time.Time.Compare)
+	// Most may remember only where the date stopped. One that has timed the outage is enough, if the clocks bear it out.
+	for _, date := range memories {
+		if date.After(t.agreed.carriedTo(now)) && date.Before(both[0].Add(tolerance)) {
+			t.agreed = &sample{date, now}
+		}
+	}
 	if t.agreed == nil {
 		if t.beforeRebootMs != 0 { // by now any process that lived through it has been heard
 			t.agreed = &sample{time.UnixMilli(min(t.beforeRebootMs, both[1].UnixMilli())), now}

@@ -421,3 +421,33 @@ func TestARouterThatLivesThroughTheNodesRebootHasTimedIt(t *testing.T) {
 		t.Errorf("the date is %v late", lag)
 	}
 }
+
+func TestAMachineThatHasTimedTheOutageCountsThoughItsNodeStartsLast(t *testing.T) {
+	for _, by := range []time.Duration{0, month} {
+		f := newFleet(t, 3)
+		f.run()
+		spared := f.nodes[2]
+		f.nodes = f.nodes[:2]
+		f.powerCut(time.Hour, by, f.all()...)
+		f.nodes = append(f.nodes, spared)
+		if f.run(); f.lag(f.nodes[0]) != 0 {
+			t.Errorf("with clocks that are off by %v, the date is %v late", by, f.lag(f.nodes[0]))
+		}
+	}
+}
+
+func TestClocksThatAllStartedBehindAreBelievedOnceAllHaveStoppedTogether(t *testing.T) {
+	if knownbug.Fails(t, "F97", `after it, the date is 720h`) {
+		return
+	}
+	f := newFleet(t, 3)
+	f.restart(-month, f.all()...)
+	f.set(0, f.all()...)
+	if lag := f.lag(f.nodes[0]); lag != month {
+		t.Errorf("before the restart, the date is %v late", lag)
+	}
+	f.powerCut(0, 0, f.all()...)
+	if lag := f.lag(f.nodes[0]); lag != 0 {
+		t.Errorf("after it, the date is %v late", lag)
+	}
+}
