@@ -19,7 +19,7 @@ The documents had called this a limit. **Shown on real processes by** an indepen
 ## The fix
 
 A mark now records the number of the file that it was written to, and is believed only in that file, and only while the file's last change is its last write (`isCopy` in `sys/mark`).
-So a mark that is put back as another file, or in place with its dates, proves nothing, and the process asks its peers. Marks of 0.3 have no number, and are judged by their times alone.
+So a mark that is put back as another file, or in place with its dates, proves nothing, and the process asks its peers. It also records when it was written, which gives away a plain `cp` over it (D181). Marks of 0.3 have no number, and are judged by their times alone.
 
 **Tests:** `TestAnOldDiskWithItsMarkLosesNoWrite` and `TestACopyOfAMarkProvesNothing`.
 
@@ -27,7 +27,7 @@ So a mark that is put back as another file, or in place with its dates, proves n
 
 ## What is open
 
-A true snapshot of a machine brings back the kernel's memory, and so the very file. Writing a mark's old bytes into its own file has the same effect. `TestAMarkThatIsRestoredWithTheMemoryProvesNothing` is marked for that.
+A true snapshot of a machine brings back the kernel's memory, and so the very file. `TestAMarkThatIsRestoredWithTheMemoryProvesNothing` is marked for that.
 
 No fix is possible while a restarted process must count at once. Take two histories, in both of which B is down and A's process is killed at a time *t*.
 

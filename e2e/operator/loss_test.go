@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
@@ -108,4 +109,43 @@ func TestATableIsSalvagedFromItsLastReplicas(t *testing.T) {
 	survivor.Kill()
 	s.wantCounter("players", 2)
 	s.wantCounter("cups", 1)
+}
+
+// The two nodes were only paused, and wake with nobody there to tell them of the salvage.
+func TestNoRouterUsesTheLostNodesOfASalvagedTable(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Config{Routers: 2}, "players")
+	nodes, idle := s.Members(cluster.Node), s.Members(cluster.Router)[1]
+	survivor, lost := nodes[0], nodes[1:]
+	throughIdle := s
+	throughIdle.client = client.New([]string{idle.Address}, s.id, s.secret)
+	t.Cleanup(throughIdle.client.Close)
+	throughIdle.setCounter("players", 1)
+	eventually(t, func() error { _, err := s.try("status", "--check"); return err })
+	idle.Pause()
+	cluster.Each(lost, (*cluster.Member).Pause)
+	for _, m := range lost {
+		s.await("declare-lost --yes "+m.Address, "is lost")
+		_, err := s.Add(t.Context(), cluster.Node)
+		check(t, err)
+	}
+	salvage := "salvage --accept-loss players --secrets " + s.Secrets() + " " + survivor.Address
+	s.wantFailure("router "+idle.Address+" is silent", strings.Fields(salvage)...)
+	idle.Resume()
+	s.await(salvage, "Salvaged")
+
+	cluster.Each(append(s.Members(cluster.Control), survivor), (*cluster.Member).Kill)
+	cluster.Each(lost, (*cluster.Member).Resume)
+	time.Sleep(2 * time.Second) // in which they elect a leader
+	write := counterIn("players")
+	write["UpdateExpression"], write["ExpressionAttributeValues"] = "SET n = :n", fields{":n": fields{"N": "2"}}
+	acknowledged := throughIdle.client.Call(t.Context(), client.Dynamo+"UpdateItem", write, nil) == nil
+	for _, m := range append(s.Members(cluster.Control), survivor) {
+		check(t, m.Start())
+	}
+	if !acknowledged { // the newcomers may have had no snapshot yet
+		throughIdle.setCounter("players", 2)
+	}
+	eventually(t, func() error { _, err := s.try("status", "--check"); return err })
+	s.wantCounter("players", 2)
 }

@@ -37,6 +37,6 @@ func (s *service) TrustDisk(ctx context.Context, trust *wire.Trust) (*wire.DiskT
 // SalvageTables is for the elected process.
 func (s *service) SalvageTables(ctx context.Context, orders *wire.SalvageOrders) (*wire.LostPartitions, error) {
 	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.LostPartitions, error) {
-		return st.Losses.Salvage(now, orders.Tables)
+		return st.Losses.Salvage(now, orders)
 	})
 }

@@ -32,6 +32,7 @@ type backend struct {
 	control   wire.ControlClient
 	gate      *level.Gate
 	preloaded atomic.Bool
+	applied   atomic.Uint64 // the cursor of the last changes
 }
 
 // newBackend returns a backend that follows control until ctx ends.
@@ -131,4 +132,5 @@ func (b *backend) apply(changes *wire.Changes) {
 	if len(changes.Nodes) > 0 {
 		b.dispatcher.SetNodes(changes.Nodes)
 	}
+	b.applied.Store(changes.Cursor)
 }

@@ -93,7 +93,7 @@ func Run(ctx context.Context, cfg Config) error {
 	reporting.Go(func() {
 		client.Reporter{
 			Role: wire.Process_ROUTER, Address: address, Ready: ready, Level: keeper, Traffic: recent.take,
-			OutOfReach: dispatcher.OutOfReach, BadLinks: dispatcher.BadLinks,
+			OutOfReach: dispatcher.OutOfReach, BadLinks: dispatcher.BadLinks, Cursor: backend.applied.Load,
 		}.Run(behind, control)
 	})
 	defer func() { stop(); reporting.Wait() }()

@@ -25,7 +25,7 @@ type SettleLocks struct {
 
 // Help is shown by --help.
 func (*SettleLocks) Help() string {
-	return `If the partition that decided a transaction has lost its disks, and has been salvaged or deleted, the transaction's other items may stay locked. Without flags this lists them. Find out from your application what it was told: commit a transaction that was acknowledged, and abort any other. Aborting an acknowledged one loses its changes, and committing another can apply a part of it.`
+	return `If the partition that decided a transaction has lost its disks, and has been salvaged or deleted, the transaction's other items may stay locked. Without flags this lists them. Find out from your application what it was told: commit a transaction that was acknowledged, and abort one that was refused or cancelled. If it got no answer, commit it only if one of its other items shows its change. A wrong choice leaves a part of a transaction.`
 }
 
 // Run runs the command.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -40,6 +41,9 @@ func (c *Salvage) Run(ctx context.Context, cli *kong.Context) error {
 		return errors.New("nothing was done, since no control process is elected")
 	}
 	before, left, err := c.salvage(ctx, elected[0])
+	if err == nil && len(c.AcceptLoss) > 0 && (len(left) < len(before) || !slices.ContainsFunc(left, c.chosen)) { // or an earlier run has salvaged them
+		err = c.reroute(ctx, elected[0])
+	}
 	if err != nil {
 		return errors.New(status.Convert(err).Message())
 	}
@@ -78,4 +82,23 @@ func (c *Salvage) salvage(ctx context.Context, control string) (before, left []*
 		}
 	}
 	return before, lost.GetPartitions(), err
+}
+
+// reroute returns once no router would send the tables' requests to the lost nodes.
+func (c *Salvage) reroute(ctx context.Context, control string) error {
+	answer, err := callDirect(ctx, &c.Direct, control, wire.OperatorClient.SalvageTables, &wire.SalvageOrders{Reroute: c.AcceptLoss})
+	cursor := answer.GetReroutedAt()
+	for began := time.Now(); err == nil; {
+		maps.DeleteFunc(answer.Routers, func(_ string, reached uint64) bool { return reached >= cursor })
+		if len(answer.Routers) == 0 {
+			return nil
+		}
+		if time.Since(began) > longPatience {
+			return fmt.Errorf("these routers may still use the lost nodes: %v. Bring them back, or stop and remove them, and run this again", slices.Sorted(maps.Keys(answer.Routers)))
+		}
+		if err = sleep(ctx, askAgainAfter); err == nil {
+			answer, err = callDirect(ctx, &c.Direct, control, wire.OperatorClient.SalvageTables, &wire.SalvageOrders{})
+		}
+	}
+	return err
 }

@@ -28,6 +28,7 @@ type Reporter struct {
 	Traffic    func() *wire.Traffic // since it was last called; nil for control
 	OutOfReach func() []string      // the nodes that a router can't use; nil for control
 	BadLinks   func() []string      // those of them that are only behind a bad link; nil if OutOfReach is
+	Cursor     func() uint64        // of the last changes that a router has acted on; nil for control
 }
 
 // Run reports until ctx ends. A router then says that it has stopped on purpose.
@@ -53,6 +54,9 @@ func (r Reporter) report(since *time.Time) *wire.MemberReport {
 	}
 	if r.OutOfReach != nil {
 		report.OutOfReach, report.BadLinks = r.OutOfReach(), r.BadLinks()
+	}
+	if r.Cursor != nil {
+		report.Cursor = r.Cursor()
 	}
 	return report
 }

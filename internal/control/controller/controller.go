@@ -110,13 +110,14 @@ func newController(cfg Config) *Controller {
 	}
 	s.partitions = &partitionMap{history: s.history, window: cfg.MergeAfter, tables: s.tables, placement: s.placement, out: s.out}
 	s.directories = &directories{stale: map[*table]struct{}{}, tables: s.tables, nodes: s.nodes, placement: s.placement, levels: s.Levels}
-	s.Losses = &Losses{
-		date: s.date, tables: s.tables, nodes: s.nodes, partitions: s.partitions, directories: s.directories, levels: s.Levels, out: s.out,
-	}
 	s.lifecycle = &lifecycle{
 		unsettled: map[*table]struct{}{}, due: map[*table]struct{}{},
 		policy: cfg.Policy, founding: cfg.Founding, random: cfg.Rand, directories: s.directories,
 		tables: s.tables, partitions: s.partitions, nodes: s.nodes, earlier: s.earlier, leftovers: s.leftovers, out: s.out,
+	}
+	s.Losses = &Losses{
+		date: s.date, tables: s.tables, nodes: s.nodes, partitions: s.partitions, directories: s.directories, levels: s.Levels, out: s.out,
+		processes: s.processes, lifecycle: s.lifecycle,
 	}
 	s.credit = &splitCredit{wanting: map[*table]struct{}{}, tables: s.tables, ask: s.lifecycle.ask}
 	s.merger = &merger{surplus: map[*table]struct{}{}, after: cfg.MergeAfter, tables: s.tables, placement: s.placement, out: s.out, take: s.takeStep}
@@ -185,7 +186,7 @@ func (s *Controller) Flush(now time.Duration) Output {
 func (s *Controller) review(now time.Duration) (plan *Plan) {
 	s.tickHistory(now)
 	s.allowances.review(now)
-	s.processes.review(now)
+	s.processes.review(now, s.nodes)
 	s.nodes.review(now)
 	s.Levels.review(now)
 	s.cells.review(now)

@@ -305,7 +305,7 @@ func (l *lifecycle) delete(now time.Duration, p *partition) bool {
 		l.askFor(now, p, &wire.AdminOp{Kind: &wire.AdminOp_ListWrites{ListWrites: limit}}, func(result *wire.AdminResult) {
 			if writes := result.GetWrites(); writes != nil && writes.First <= p.span.First && p.span.Last <= writes.Last {
 				t.take(writes)
-				p.listed = true
+				p.listed, t.outcomesLost = true, t.outcomesLost || result.OutcomesLost
 			}
 		})
 	}

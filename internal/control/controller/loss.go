@@ -17,6 +17,8 @@ type Losses struct {
 	nodes       *nodeSet
 	partitions  *partitionMap
 	directories *directories
+	processes   *processSet
+	lifecycle   *lifecycle
 	levels      *Levels
 	out         *outbox
 }

@@ -23,6 +23,7 @@ type process struct {
 	heard   time.Duration // zero until it has reported to this controller
 	missed  bool          // its silence has been noted
 	traffic *wire.Traffic // from its latest report
+	cursor  uint64        // of the last changes that it has acted on
 	seconds float64       // that the traffic was counted over
 }
 
@@ -49,7 +50,7 @@ func (ps *processSet) heard(now time.Duration, report *wire.MemberReport) {
 	} else if was != nil && was.missed {
 		ps.history.note(wire.Event_MEMBER, "", "%s %s is back", was.RoleName(), address)
 	}
-	ps.byAddress[address] = &process{Process: report.Member, heard: max(1, now), traffic: report.Traffic, seconds: float64(report.SpanMs) / 1000}
+	ps.byAddress[address] = &process{Process: report.Member, heard: max(1, now), traffic: report.Traffic, cursor: report.Cursor, seconds: float64(report.SpanMs) / 1000}
 }
 
 func (ps *processSet) isRouter(address string) bool {
@@ -64,10 +65,10 @@ func (ps *processSet) forget(address string) {
 	}
 }
 
-// review notices those that have fallen silent.
-func (ps *processSet) review(now time.Duration) {
+// review notices those that have fallen silent. It forgets no router while a node with replicas is down too: they may be cut off together, which a salvage must know.
+func (ps *processSet) review(now time.Duration, nodes *nodeSet) {
 	for address, p := range ps.byAddress {
-		if silent := now - p.heard; silent >= forgetAfter {
+		if silent := now - p.heard; silent >= forgetAfter && !nodes.anyDown(now) {
 			ps.forget(address)
 		} else if silent >= silence && !p.missed {
 			p.missed = true

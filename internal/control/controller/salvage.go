@@ -18,16 +18,20 @@ import (
 const salvageLeap = 1 << 20
 
 // Salvage begins to rebuild the named tables' lost partitions from their last replicas, and returns every table's that are still lost.
-func (s *Losses) Salvage(now time.Duration, names []string) (*wire.LostPartitions, error) {
+func (s *Losses) Salvage(now time.Duration, orders *wire.SalvageOrders) (*wire.LostPartitions, error) {
 	if !s.nodes.warm(now) {
 		return nil, errJustElected
 	}
-	for _, name := range names {
-		if _, err := s.tables.named(name); err != nil {
+	for _, name := range slices.Concat(orders.Tables, orders.Reroute) {
+		t, err := s.tables.named(name)
+		if err == nil {
+			err = t.checkCurrent()
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
-	all := new(wire.LostPartitions)
+	all := s.reroute(orders.Reroute)
 	for _, name := range s.tables.names {
 		for p := range s.tables.byName[name].all() {
 			if !s.nodes.beyondRepair(p.route.Desc) {
@@ -35,7 +39,7 @@ func (s *Losses) Salvage(now time.Duration, names []string) (*wire.LostPartition
 			}
 			lost := &wire.LostPartition{Table: name, First: p.span.First, Last: p.span.Last, Survivor: s.survivor(p).GetAddress(), Obstacle: p.unsalvaged}
 			err := s.checkSalvage(now, p)
-			if err == nil && slices.Contains(names, name) {
+			if err == nil && slices.Contains(orders.Tables, name) {
 				lost.Obstacle, err = "", s.salvage(now, p)
 			}
 			if err != nil {
@@ -45,6 +49,25 @@ func (s *Losses) Salvage(now time.Duration, names []string) (*wire.LostPartition
 		}
 	}
 	return all, nil
+}
+
+// reroute has the routers drop their maps of some tables. Two lost members that wake are a majority of
+// the old group, and nothing can stop them from serving. But they get no request once no router knows of them.
+func (s *Losses) reroute(names []string) *wire.LostPartitions {
+	answer := &wire.LostPartitions{Routers: map[string]uint64{}}
+	for _, name := range names {
+		t := s.tables.byName[name]
+		meta := t.Table.CloneVT()
+		meta.MapVersion++
+		s.lifecycle.revise(t, meta)
+		answer.ReroutedAt = t.Changed
+	}
+	for address, p := range s.processes.byAddress {
+		if p.Role == wire.Process_ROUTER {
+			answer.Routers[address] = p.cursor
+		}
+	}
+	return answer
 }
 
 // survivor returns the member to salvage, or nil. It is the same whichever nodes are up, so that no partition is salvaged twice.
@@ -73,6 +96,11 @@ func (s *Losses) checkSalvage(now time.Duration, p *partition) error {
 			return fmt.Errorf("%s may have a replica, and is down", address)
 		}
 	}
+	for address, router := range s.processes.byAddress {
+		if router.Role == wire.Process_ROUTER && !router.up(now) {
+			return fmt.Errorf(`router %s is silent, and may still use the lost nodes: bring it back, or stop it and run "heatsink remove %[1]s"`, address)
+		}
+	}
 	return s.levels.Require(now, level.LostPartitions)
 }
 
@@ -86,7 +114,7 @@ func (s *Losses) salvage(now time.Duration, p *partition) error {
 	lost, generation := s.lostAround(p, survivor.Store)
 	order := &wire.Salvage{
 		Last: p.span.Last, LostFirst: lost.First, LostLast: lost.Last, Generation: generation + salvageLeap,
-		Voters: []*wire.Identity{s.nodes.byAddress[survivor.Address].identity()}, DateMs: s.date(),
+		Voters: []*wire.Identity{s.nodes.byAddress[survivor.Address].identity()}, DateMs: s.date(), Settings: p.table.Settings,
 	}
 	for _, address := range newcomers {
 		order.Voters = append(order.Voters, s.nodes.byAddress[address].identity())

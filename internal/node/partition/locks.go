@@ -43,7 +43,7 @@ func Changes(lock *wire.Lock) bool { return preparedIn(lock).Change != nil }
 // ForgetOutcomes notes that the state may lack the commitments of any attempt so far. Epochs rise by one at a time, so a date
 // in milliseconds is above all of theirs. The fence stays, since the decisions that are still in the log must take effect.
 func ForgetOutcomes(st *wire.PartitionState, dateMs int64) {
-	epoch := max(uint64(dateMs), st.Transactions.GetEpoch()+1<<20)
+	epoch := max(uint64(dateMs), st.Transactions.GetEpoch()+1)
 	st.Transactions = &wire.TransactionState{Epoch: epoch, SalvagedIn: epoch}
 }
 

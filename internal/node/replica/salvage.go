@@ -3,6 +3,8 @@ package replica
 import (
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"heatsink/internal/node/partition"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/level"
@@ -29,6 +31,9 @@ func Salvage(now time.Duration, old *Replica, owner Owner, order *wire.Salvage) 
 	partition.ForgetOutcomes(state, order.DateMs)
 	state.Level = max(state.Level, uint32(level.LostPartitions))
 	record.Term, record.Vote, record.Seal = record.Term+salvageLeap, 0, nil
+	// They come after the writes that are in the log, and before the replica leads: under those that it has, items might expire.
+	settings := &wire.Command{Kind: &wire.Command_Settings{Settings: order.Settings}}
+	old.log.append([]*raftpb.Entry{{Term: new(record.Term), Index: new(old.log.last.index + 1), Data: encodeCommand(host.Level(), state, settings)}})
 
 	r := start(host, owner, old.name, record, state)
 	r.saveState(host.Batch())

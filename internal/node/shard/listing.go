@@ -60,5 +60,6 @@ func (j *listingJob) finish() {
 		c.conclude(errNotDeletedHere)
 		return
 	}
-	c.done(&wire.AdminResult{Status: wire.AdminResult_OK, Partitions: c.describe(), Writes: j.writes})
+	salvaged := j.g.replica.State().Transactions.GetSalvagedIn() != 0
+	c.done(&wire.AdminResult{Status: wire.AdminResult_OK, Partitions: c.describe(), Writes: j.writes, OutcomesLost: salvaged})
 }

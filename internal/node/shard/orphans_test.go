@@ -54,3 +54,17 @@ func TestASalvagedAnchorAbortsNoEarlierAttempt(t *testing.T) {
 	st.salvage("b", "d", "e")
 	wantOperatorToDecide(st)
 }
+
+func TestASalvagedPartitionTellsItsTablesDeletionThatOutcomesMayBeLost(t *testing.T) {
+	st := newStage(t, "a", "b", "c", "d", "e")
+	st.kill("a")
+	st.kill("c")
+	st.salvage("b", "d", "e")
+	st.wantSettled(1, "b", "d", "e")
+	deleted := st.holder("b", 1).replica.State().Settings.CloneVT()
+	deleted.Version, deleted.Deleted = deleted.Version+1, true
+	st.admin(1, &wire.AdminOp{Kind: &wire.AdminOp_Configure{Configure: deleted}})
+	if result := st.orderAt("b", &wire.AdminOp{Table: testTable, Kind: &wire.AdminOp_ListWrites{}}); !result.OutcomesLost {
+		t.Errorf("it answers %v", result)
+	}
+}

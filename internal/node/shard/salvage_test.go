@@ -19,6 +19,7 @@ func (st *stage) orderAt(name string, op *wire.AdminOp) (result *wire.AdminResul
 // salvageOp is for a table of which only the first of the voters has anything left.
 func (st *stage) salvageOp(voters ...string) *wire.AdminOp {
 	order := &wire.Salvage{Last: keyspace.All.Last, LostLast: keyspace.All.Last, Generation: 1 << 20}
+	order.Settings = st.holder(voters[0], 1).replica.State().Settings.CloneVT()
 	for _, name := range voters {
 		order.Voters = append(order.Voters, st.actors[name].self)
 	}
@@ -98,4 +99,19 @@ func TestNothingIsSalvagedThatMayBeAlive(t *testing.T) {
 	half := st.salvageOp("b", "d", "e")
 	half.GetSalvage().Last, half.GetSalvage().LostLast = loggedSplitAt-1, loggedSplitAt-1
 	wantRefusal("b", half)
+}
+
+func TestASalvagedReplicaHasItsTablesSettingsBeforeItServes(t *testing.T) {
+	st := newStage(t, "a", "b", "c", "d", "e")
+	st.kill("a")
+	st.kill("c")
+	st.run(10 * time.Second)
+	op := st.salvageOp("b", "d", "e")
+	settings := op.GetSalvage().Settings
+	settings.Version++
+	st.orderAt("b", op)
+	serves := func() bool { return st.leader(1) == "b" && st.holder("b", 1).replica.AsLeader().Established() }
+	if !st.runUntil(time.Minute, serves) || !st.holder("b", 1).replica.State().Settings.EqualVT(settings) {
+		t.Fatal("it doesn't serve, or does so under the settings that it had")
+	}
 }

@@ -2263,6 +2263,7 @@ type Salvage struct {
 	Generation    uint64      `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"` // of the new descriptor
 	Voters        []*Identity `protobuf:"bytes,5,rep,name=voters,proto3" json:"voters,omitempty"`          // the first is the survivor
 	DateMs        int64       `protobuf:"varint,6,opt,name=date_ms,json=dateMs,proto3" json:"date_ms,omitempty"`
+	Settings      *Settings   `protobuf:"bytes,7,opt,name=settings,proto3" json:"settings,omitempty"` // the table's, which the survivor may have missed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2337,6 +2338,13 @@ func (x *Salvage) GetDateMs() int64 {
 		return x.DateMs
 	}
 	return 0
+}
+
+func (x *Salvage) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
 }
 
 type MergeOrder struct {
@@ -2448,10 +2456,11 @@ type AdminResult struct {
 	Status        AdminResult_Status     `protobuf:"varint,1,opt,name=status,proto3,enum=heatsink.v1.AdminResult_Status" json:"status,omitempty"`
 	Error         string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	Partitions    []*PartitionStatus     `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"`
-	Heat          *HeatReport            `protobuf:"bytes,30,opt,name=heat,proto3" json:"heat,omitempty"`                                     // for describe_heat, if the node holds the table
-	Writes        *RecentWrites          `protobuf:"bytes,4,opt,name=writes,proto3" json:"writes,omitempty"`                                  // for list_writes
-	TableDropped  bool                   `protobuf:"varint,5,opt,name=table_dropped,json=tableDropped,proto3" json:"table_dropped,omitempty"` // with MISADDRESSED, and for recall: the node has dropped the table, so its deletion has been finished
-	Settings      *Settings              `protobuf:"bytes,100,opt,name=settings,proto3" json:"settings,omitempty"`                            // for recall
+	Heat          *HeatReport            `protobuf:"bytes,30,opt,name=heat,proto3" json:"heat,omitempty"`                                      // for describe_heat, if the node holds the table
+	Writes        *RecentWrites          `protobuf:"bytes,4,opt,name=writes,proto3" json:"writes,omitempty"`                                   // for list_writes
+	TableDropped  bool                   `protobuf:"varint,5,opt,name=table_dropped,json=tableDropped,proto3" json:"table_dropped,omitempty"`  // with MISADDRESSED, and for recall: the node has dropped the table, so its deletion has been finished
+	OutcomesLost  bool                   `protobuf:"varint,50,opt,name=outcomes_lost,json=outcomesLost,proto3" json:"outcomes_lost,omitempty"` // for list_writes: the partition has been salvaged, and so may lack commitments
+	Settings      *Settings              `protobuf:"bytes,100,opt,name=settings,proto3" json:"settings,omitempty"`                             // for recall
 	Directory     *Directory             `protobuf:"bytes,101,opt,name=directory,proto3" json:"directory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2525,6 +2534,13 @@ func (x *AdminResult) GetWrites() *RecentWrites {
 func (x *AdminResult) GetTableDropped() bool {
 	if x != nil {
 		return x.TableDropped
+	}
+	return false
+}
+
+func (x *AdminResult) GetOutcomesLost() bool {
+	if x != nil {
+		return x.OutcomesLost
 	}
 	return false
 }
@@ -3593,7 +3609,7 @@ const file_node_proto_rawDesc = "" +
 	"\rCreateReplica\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x124\n" +
-	"\tdirectory\x18\x03 \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\"\xc1\x01\n" +
+	"\tdirectory\x18\x03 \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\"\xf4\x01\n" +
 	"\aSalvage\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x06R\x04last\x12\x1d\n" +
 	"\n" +
@@ -3603,7 +3619,8 @@ const file_node_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12-\n" +
 	"\x06voters\x18\x05 \x03(\v2\x15.heatsink.v1.IdentityR\x06voters\x12\x17\n" +
-	"\adate_ms\x18\x06 \x01(\x03R\x06dateMs\"O\n" +
+	"\adate_ms\x18\x06 \x01(\x03R\x06dateMs\x121\n" +
+	"\bsettings\x18\a \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\"O\n" +
 	"\n" +
 	"MergeOrder\x12)\n" +
 	"\x10right_generation\x18\x01 \x01(\x04R\x0frightGeneration\x12\x16\n" +
@@ -3611,7 +3628,7 @@ const file_node_proto_rawDesc = "" +
 	"\vMoveReplica\x12\x1d\n" +
 	"\n" +
 	"from_store\x18\x01 \x01(\x06R\tfromStore\x12%\n" +
-	"\x02to\x18\x02 \x01(\v2\x15.heatsink.v1.IdentityR\x02to\"\xb8\x03\n" +
+	"\x02to\x18\x02 \x01(\v2\x15.heatsink.v1.IdentityR\x02to\"\xdd\x03\n" +
 	"\vAdminResult\x127\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1f.heatsink.v1.AdminResult.StatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12<\n" +
@@ -3620,7 +3637,8 @@ const file_node_proto_rawDesc = "" +
 	"partitions\x12+\n" +
 	"\x04heat\x18\x1e \x01(\v2\x17.heatsink.v1.HeatReportR\x04heat\x121\n" +
 	"\x06writes\x18\x04 \x01(\v2\x19.heatsink.v1.RecentWritesR\x06writes\x12#\n" +
-	"\rtable_dropped\x18\x05 \x01(\bR\ftableDropped\x121\n" +
+	"\rtable_dropped\x18\x05 \x01(\bR\ftableDropped\x12#\n" +
+	"\routcomes_lost\x182 \x01(\bR\foutcomesLost\x121\n" +
 	"\bsettings\x18d \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x124\n" +
 	"\tdirectory\x18e \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\".\n" +
 	"\x06Status\x12\n" +
@@ -3866,39 +3884,40 @@ var file_node_proto_depIdxs = []int32{
 	47, // 47: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
 	45, // 48: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
 	1,  // 49: heatsink.v1.Salvage.voters:type_name -> heatsink.v1.Identity
-	1,  // 50: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 51: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	28, // 52: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	50, // 53: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	27, // 54: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	47, // 55: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
-	45, // 56: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
-	51, // 57: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	51, // 58: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	52, // 59: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	53, // 60: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
-	54, // 61: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
-	49, // 62: heatsink.v1.PartitionStatus.cuts:type_name -> heatsink.v1.Cut
-	32, // 63: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
-	1,  // 64: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	46, // 65: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
-	28, // 66: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	28, // 67: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	34, // 68: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	40, // 69: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	35, // 70: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
-	33, // 71: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
-	19, // 72: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	31, // 73: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	32, // 74: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
-	36, // 75: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
-	16, // 76: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	17, // 77: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	77, // [77:78] is the sub-list for method output_type
-	76, // [76:77] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	47, // 50: heatsink.v1.Salvage.settings:type_name -> heatsink.v1.Settings
+	1,  // 51: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 52: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	28, // 53: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	50, // 54: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	27, // 55: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	47, // 56: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
+	45, // 57: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
+	51, // 58: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	51, // 59: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	52, // 60: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	53, // 61: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
+	54, // 62: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
+	49, // 63: heatsink.v1.PartitionStatus.cuts:type_name -> heatsink.v1.Cut
+	32, // 64: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
+	1,  // 65: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	46, // 66: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
+	28, // 67: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	28, // 68: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	34, // 69: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	40, // 70: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	35, // 71: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
+	33, // 72: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
+	19, // 73: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	31, // 74: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	32, // 75: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
+	36, // 76: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
+	16, // 77: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	17, // 78: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	78, // [78:79] is the sub-list for method output_type
+	77, // [77:78] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }

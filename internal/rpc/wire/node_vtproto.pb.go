@@ -826,6 +826,7 @@ func (m *Salvage) CloneVT() *Salvage {
 	r.LostLast = m.LostLast
 	r.Generation = m.Generation
 	r.DateMs = m.DateMs
+	r.Settings = m.Settings.CloneVT()
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]*Identity, len(rhs))
 		for k, v := range rhs {
@@ -890,6 +891,7 @@ func (m *AdminResult) CloneVT() *AdminResult {
 	r.Heat = m.Heat.CloneVT()
 	r.Writes = m.Writes.CloneVT()
 	r.TableDropped = m.TableDropped
+	r.OutcomesLost = m.OutcomesLost
 	r.Settings = m.Settings.CloneVT()
 	r.Directory = m.Directory.CloneVT()
 	if rhs := m.Partitions; rhs != nil {
@@ -2757,6 +2759,9 @@ func (this *Salvage) EqualVT(that *Salvage) bool {
 	if this.DateMs != that.DateMs {
 		return false
 	}
+	if !this.Settings.EqualVT(that.Settings) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2847,6 +2852,9 @@ func (this *AdminResult) EqualVT(that *AdminResult) bool {
 		return false
 	}
 	if !this.Heat.EqualVT(that.Heat) {
+		return false
+	}
+	if this.OutcomesLost != that.OutcomesLost {
 		return false
 	}
 	if !this.Settings.EqualVT(that.Settings) {
@@ -5603,6 +5611,16 @@ func (m *Salvage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Settings != nil {
+		size, err := m.Settings.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.DateMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DateMs))
 		i--
@@ -5793,6 +5811,18 @@ func (m *AdminResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.OutcomesLost {
+		i--
+		if m.OutcomesLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Heat != nil {
 		size, err := m.Heat.MarshalToSizedBufferVT(dAtA[:i])
@@ -7759,6 +7789,10 @@ func (m *Salvage) SizeVT() (n int) {
 	if m.DateMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DateMs))
 	}
+	if m.Settings != nil {
+		l = m.Settings.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7826,6 +7860,9 @@ func (m *AdminResult) SizeVT() (n int) {
 	if m.Heat != nil {
 		l = m.Heat.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OutcomesLost {
+		n += 3
 	}
 	if m.Settings != nil {
 		l = m.Settings.SizeVT()
@@ -12888,6 +12925,42 @@ func (m *Salvage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Settings", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Settings == nil {
+				m.Settings = &Settings{}
+			}
+			if err := m.Settings.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13315,6 +13388,26 @@ func (m *AdminResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomesLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OutcomesLost = bool(v != 0)
 		case 100:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Settings", wireType)

@@ -343,6 +343,7 @@ func (x *OrphanedLock) GetKey() []byte {
 type SalvageOrders struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tables        []string               `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	Reroute       []string               `protobuf:"bytes,2,rep,name=reroute,proto3" json:"reroute,omitempty"` // tables whose maps every router is to load afresh
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,9 +385,18 @@ func (x *SalvageOrders) GetTables() []string {
 	return nil
 }
 
+func (x *SalvageOrders) GetReroute() []string {
+	if x != nil {
+		return x.Reroute
+	}
+	return nil
+}
+
 type LostPartitions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Partitions    []*LostPartition       `protobuf:"bytes,1,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	ReroutedAt    uint64                 `protobuf:"varint,2,opt,name=rerouted_at,json=reroutedAt,proto3" json:"rerouted_at,omitempty"`                                                   // the cursor at which a router has done so
+	Routers       map[string]uint64      `protobuf:"bytes,3,rep,name=routers,proto3" json:"routers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // the cursor that each has reached
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -424,6 +434,20 @@ func (*LostPartitions) Descriptor() ([]byte, []int) {
 func (x *LostPartitions) GetPartitions() []*LostPartition {
 	if x != nil {
 		return x.Partitions
+	}
+	return nil
+}
+
+func (x *LostPartitions) GetReroutedAt() uint64 {
+	if x != nil {
+		return x.ReroutedAt
+	}
+	return 0
+}
+
+func (x *LostPartitions) GetRouters() map[string]uint64 {
+	if x != nil {
+		return x.Routers
 	}
 	return nil
 }
@@ -534,13 +558,20 @@ const file_operator_proto_rawDesc = "" +
 	"\fOrphanedLock\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\fR\x03key\"'\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\"A\n" +
 	"\rSalvageOrders\x12\x16\n" +
-	"\x06tables\x18\x01 \x03(\tR\x06tables\"L\n" +
+	"\x06tables\x18\x01 \x03(\tR\x06tables\x12\x18\n" +
+	"\areroute\x18\x02 \x03(\tR\areroute\"\xed\x01\n" +
 	"\x0eLostPartitions\x12:\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1a.heatsink.v1.LostPartitionR\n" +
-	"partitions\"\x87\x01\n" +
+	"partitions\x12\x1f\n" +
+	"\vrerouted_at\x18\x02 \x01(\x04R\n" +
+	"reroutedAt\x12B\n" +
+	"\arouters\x18\x03 \x03(\v2(.heatsink.v1.LostPartitions.RoutersEntryR\arouters\x1a:\n" +
+	"\fRoutersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x87\x01\n" +
 	"\rLostPartition\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x06R\x05first\x12\x12\n" +
@@ -566,7 +597,7 @@ func file_operator_proto_rawDescGZIP() []byte {
 	return file_operator_proto_rawDescData
 }
 
-var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_operator_proto_goTypes = []any{
 	(*Trust)(nil),          // 0: heatsink.v1.Trust
 	(*DiskTrusted)(nil),    // 1: heatsink.v1.DiskTrusted
@@ -576,24 +607,26 @@ var file_operator_proto_goTypes = []any{
 	(*SalvageOrders)(nil),  // 5: heatsink.v1.SalvageOrders
 	(*LostPartitions)(nil), // 6: heatsink.v1.LostPartitions
 	(*LostPartition)(nil),  // 7: heatsink.v1.LostPartition
-	(*Empty)(nil),          // 8: heatsink.v1.Empty
+	nil,                    // 8: heatsink.v1.LostPartitions.RoutersEntry
+	(*Empty)(nil),          // 9: heatsink.v1.Empty
 }
 var file_operator_proto_depIdxs = []int32{
 	4, // 0: heatsink.v1.OrphanedLocks.locks:type_name -> heatsink.v1.OrphanedLock
 	7, // 1: heatsink.v1.LostPartitions.partitions:type_name -> heatsink.v1.LostPartition
-	0, // 2: heatsink.v1.Operator.TrustDisk:input_type -> heatsink.v1.Trust
-	8, // 3: heatsink.v1.Operator.AssessDisk:input_type -> heatsink.v1.Empty
-	2, // 4: heatsink.v1.Operator.SettleLocks:input_type -> heatsink.v1.LockOrders
-	5, // 5: heatsink.v1.Operator.SalvageTables:input_type -> heatsink.v1.SalvageOrders
-	1, // 6: heatsink.v1.Operator.TrustDisk:output_type -> heatsink.v1.DiskTrusted
-	1, // 7: heatsink.v1.Operator.AssessDisk:output_type -> heatsink.v1.DiskTrusted
-	3, // 8: heatsink.v1.Operator.SettleLocks:output_type -> heatsink.v1.OrphanedLocks
-	6, // 9: heatsink.v1.Operator.SalvageTables:output_type -> heatsink.v1.LostPartitions
-	6, // [6:10] is the sub-list for method output_type
-	2, // [2:6] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	8, // 2: heatsink.v1.LostPartitions.routers:type_name -> heatsink.v1.LostPartitions.RoutersEntry
+	0, // 3: heatsink.v1.Operator.TrustDisk:input_type -> heatsink.v1.Trust
+	9, // 4: heatsink.v1.Operator.AssessDisk:input_type -> heatsink.v1.Empty
+	2, // 5: heatsink.v1.Operator.SettleLocks:input_type -> heatsink.v1.LockOrders
+	5, // 6: heatsink.v1.Operator.SalvageTables:input_type -> heatsink.v1.SalvageOrders
+	1, // 7: heatsink.v1.Operator.TrustDisk:output_type -> heatsink.v1.DiskTrusted
+	1, // 8: heatsink.v1.Operator.AssessDisk:output_type -> heatsink.v1.DiskTrusted
+	3, // 9: heatsink.v1.Operator.SettleLocks:output_type -> heatsink.v1.OrphanedLocks
+	6, // 10: heatsink.v1.Operator.SalvageTables:output_type -> heatsink.v1.LostPartitions
+	7, // [7:11] is the sub-list for method output_type
+	3, // [3:7] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_operator_proto_init() }
@@ -608,7 +641,7 @@ func file_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_operator_proto_rawDesc), len(file_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

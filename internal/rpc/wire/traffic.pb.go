@@ -327,6 +327,7 @@ type MemberReport struct {
 	Traffic       *Traffic               `protobuf:"bytes,4,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	OutOfReach    []string               `protobuf:"bytes,20,rep,name=out_of_reach,json=outOfReach,proto3" json:"out_of_reach,omitempty"` // the nodes that a router has had relieved of leaders, and still can't use
 	BadLinks      []string               `protobuf:"bytes,21,rep,name=bad_links,json=badLinks,proto3" json:"bad_links,omitempty"`         // those of them that do answer it, but over a bad link
+	Cursor        uint64                 `protobuf:"varint,50,opt,name=cursor,proto3" json:"cursor,omitempty"`                            // of the last Changes that a router has acted on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,6 +402,13 @@ func (x *MemberReport) GetBadLinks() []string {
 		return x.BadLinks
 	}
 	return nil
+}
+
+func (x *MemberReport) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
 }
 
 // A Process is a router or a control process. Storage nodes have more to say, in NodeStatus.
@@ -828,7 +836,7 @@ const file_traffic_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1a\n" +
 	"\brequests\x18\x04 \x01(\x01R\brequests\x12\x18\n" +
-	"\arefused\x18\x05 \x01(\x01R\arefused\"\xe6\x01\n" +
+	"\arefused\x18\x05 \x01(\x01R\arefused\"\xfe\x01\n" +
 	"\fMemberReport\x12,\n" +
 	"\x06member\x18\x01 \x01(\v2\x14.heatsink.v1.ProcessR\x06member\x12\x1a\n" +
 	"\bstopping\x18\x02 \x01(\bR\bstopping\x12\x17\n" +
@@ -836,7 +844,8 @@ const file_traffic_proto_rawDesc = "" +
 	"\atraffic\x18\x04 \x01(\v2\x14.heatsink.v1.TrafficR\atraffic\x12 \n" +
 	"\fout_of_reach\x18\x14 \x03(\tR\n" +
 	"outOfReach\x12\x1b\n" +
-	"\tbad_links\x18\x15 \x03(\tR\bbadLinksJ\x04\b\x16\x10\x17\"\x82\x02\n" +
+	"\tbad_links\x18\x15 \x03(\tR\bbadLinks\x12\x16\n" +
+	"\x06cursor\x182 \x01(\x04R\x06cursorJ\x04\b\x16\x10\x17\"\x82\x02\n" +
 	"\aProcess\x12-\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x19.heatsink.v1.Process.RoleR\x04role\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x18\n" +

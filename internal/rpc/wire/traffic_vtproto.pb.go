@@ -109,6 +109,7 @@ func (m *MemberReport) CloneVT() *MemberReport {
 	r.Stopping = m.Stopping
 	r.SpanMs = m.SpanMs
 	r.Traffic = m.Traffic.CloneVT()
+	r.Cursor = m.Cursor
 	if rhs := m.OutOfReach; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -421,6 +422,9 @@ func (this *MemberReport) EqualVT(that *MemberReport) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Cursor != that.Cursor {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -847,6 +851,13 @@ func (m *MemberReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Cursor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cursor))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.BadLinks) > 0 {
 		for iNdEx := len(m.BadLinks) - 1; iNdEx >= 0; iNdEx-- {
@@ -1377,6 +1388,9 @@ func (m *MemberReport) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Cursor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Cursor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2206,6 +2220,25 @@ func (m *MemberReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.BadLinks = append(m.BadLinks, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cursor", wireType)
+			}
+			m.Cursor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Cursor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -19,6 +19,7 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -26,8 +27,11 @@ import (
 // size is that of every write, so that each replaces the last, and none needs new room.
 const size = 256
 
-// inodeAt is where the text ends with the number of the file that it was written to.
-const inodeAt = size - 8
+// The text ends with when it was written, and with the number of the file that it was written to.
+const writtenAt, inodeAt = size - 16, size - 8
+
+// A file's date is within writeLimit of the one in its text. No process can run, stop and have its mark put back so soon.
+const writeLimit = 50 * time.Millisecond
 
 // Config holds the flag of the roles that have a disk.
 type Config struct {
@@ -124,11 +128,18 @@ func Open(path string) (_ *File, mark []byte, err error) {
 	return f, mark, nil
 }
 
-// isCopy reports whether the text was written to another file, or has been put back into this one with its dates.
-// A write sets both of a file's times alike, and nothing can set the time of its last change back. Release 0.3 recorded no number.
+// isCopy reports whether the text was written to another file, or has been put back into this one since.
+// A write sets both of a file's times alike, and nothing can set the time of its last change back. Release 0.3 recorded neither number nor date.
 func isCopy(stat *unix.Stat_t, text []byte) bool {
-	inode := binary.BigEndian.Uint64(text[inodeAt:])
-	return inode != 0 && inode != stat.Ino || stat.Ctim != stat.Mtim
+	written, inode := int64(binary.BigEndian.Uint64(text[writtenAt:])), binary.BigEndian.Uint64(text[inodeAt:])
+	return stat.Ctim != stat.Mtim || inode != 0 && (inode != stat.Ino || time.Duration(stat.Ctim.Nano()-written) > writeLimit)
+}
+
+// fileClock reads the clock by which the kernel dates files.
+func fileClock() int64 {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_REALTIME, &now) // every system has this clock
+	return now.Nano()
 }
 
 func claim(file *os.File) error {
@@ -151,11 +162,19 @@ func (f *File) Set(mark []byte) {
 	}
 	var text [size]byte
 	n := copy(text[:], f.boot)
-	text[n] = byte(copy(text[n+1:inodeAt], mark))
+	text[n] = byte(copy(text[n+1:writtenAt], mark))
 	binary.BigEndian.PutUint64(text[inodeAt:], f.inode)
-	if _, err := f.file.WriteAt(text[:], 0); err != nil {
-		if also := f.file.Truncate(0); also != nil {
-			panic(errors.Join(err, also))
+	const tries = 3 // a process that is paused between the two steps writes a mark that looks like a copy
+	for range tries {
+		began := time.Now()
+		binary.BigEndian.PutUint64(text[writtenAt:], uint64(fileClock()))
+		if _, err := f.file.WriteAt(text[:], 0); err != nil {
+			if also := f.file.Truncate(0); also != nil {
+				panic(errors.Join(err, also))
+			}
+		}
+		if time.Since(began) < writeLimit/2 {
+			return
 		}
 	}
 }

@@ -90,6 +90,10 @@ func TestACopyOfAMarkProvesNothing(t *testing.T) {
 			folder := filepath.Dir(path)
 			return errors.Join(os.Rename(folder, folder+"-aside"), os.Mkdir(folder, 0o700), os.WriteFile(path, text, 0o600))
 		},
+		"in place": func(path string, text []byte, _ time.Time) error {
+			time.Sleep(2 * writeLimit)
+			return os.WriteFile(path, text, 0o600)
+		},
 		"in place, with its dates": func(path string, text []byte, written time.Time) error {
 			return errors.Join(os.WriteFile(path, text, 0o600), os.Chtimes(path, written, written))
 		},
@@ -98,11 +102,18 @@ func TestACopyOfAMarkProvesNothing(t *testing.T) {
 	}
 }
 
-// A machine's snapshot brings back the very file, with times that agree.
+// A machine's snapshot brings back the very file, as if the runs in between had had another.
 func TestAMarkThatIsRestoredWithTheMemoryProvesNothing(t *testing.T) {
-	if !knownbug.Fails(t, "K8", `the mark is "early"`) {
-		wantNoProofFrom(t, func(path string, text []byte, _ time.Time) error { return os.WriteFile(path, text, 0o600) })
+	if knownbug.Fails(t, "K8", `the mark is "early"`) {
+		return
 	}
+	restored, discarded := filepath.Join(t.TempDir(), "mark"), filepath.Join(t.TempDir(), "mark")
+	for _, run := range [][2]string{{restored, "early"}, {discarded, "late"}} {
+		f := wantMark(t, run[0], "")
+		f.Set([]byte(run[1]))
+		f.Close()
+	}
+	wantMark(t, restored, "")
 }
 
 func wantNoProofFrom(t *testing.T, putBack func(path string, text []byte, written time.Time) error) {
