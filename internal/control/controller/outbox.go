@@ -21,11 +21,12 @@ func succeeded(result *wire.AdminResult) bool { return result.GetStatus() == wir
 
 // Output is what Flush leaves for the owner to do, in this order.
 type Output struct {
-	Plan     *Plan             // nil unless one is due, and the owner makes them
-	Records  map[string][]byte // to commit together; nil deletes
-	Level    level.Level       // the cluster's, of which others may then be told
-	Commands []Command
-	Settled  []uint64 // tables that have become active, or are gone
+	Plan        *Plan             // nil unless one is due, and the owner makes them
+	Records     map[string][]byte // to commit together; nil deletes
+	Level       level.Level       // the cluster's, of which others may then be told
+	Commands    []Command
+	Settled     []uint64 // tables that have become active, or are gone
+	JobsChanged bool     // a job on a backup has begun, or reached another stage
 }
 
 type message interface {
@@ -36,11 +37,12 @@ type message interface {
 // An outbox gathers what the controller's parts want done, until the next Flush.
 // A record is encoded only then, so one that changes many times is written once.
 type outbox struct {
-	dirty    map[string]message // nil deletes
-	commands []Command
-	settled  []uint64
-	copies   int                // during weigh: bytes that nodes must store because of those records
-	weighing map[string]message // the records put during weigh; otherwise nil
+	dirty       map[string]message // nil deletes
+	commands    []Command
+	settled     []uint64
+	jobsChanged bool
+	copies      int                // during weigh: bytes that nodes must store because of those records
+	weighing    map[string]message // the records put during weigh; otherwise nil
 }
 
 func (o *outbox) put(key string, m message) {
@@ -84,7 +86,7 @@ func (o *outbox) send(address string, op *wire.AdminOp, then callback) {
 func (o *outbox) settle(table uint64) { o.settled = append(o.settled, table) }
 
 func (o *outbox) take() Output {
-	out := Output{Records: make(map[string][]byte, len(o.dirty)), Commands: o.commands, Settled: o.settled}
+	out := Output{Records: make(map[string][]byte, len(o.dirty)), Commands: o.commands, Settled: o.settled, JobsChanged: o.jobsChanged}
 	for key, m := range o.dirty {
 		if out.Records[key] = nil; m != nil {
 			out.Records[key], _ = m.MarshalVT() // generated code, which can't fail
