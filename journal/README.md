@@ -375,6 +375,10 @@ These pages number the promises as [the independent check](../experiments/README
 | [K3](bug-k3-a-sealed-old-disk-can-vote.md) | a sealed old disk can vote after either command | fixed |
 | [K8](bug-k8-old-disk-with-its-mark-loses-a-write.md) | an old disk passes for the latest if it returns with its mark | **partly open** |
 | [K13](bug-k13-no-command-recovers-a-partition-from.md) | no command recovers a partition from its one surviving replica | fixed |
+| [D180](bug-d180-deleting-a-salvaged-table.md) | deleting a salvaged table undoes acknowledged transactions in others | fixed |
+| [D181](bug-d181-a-mark-copied-in-place.md) | an old disk passes for the latest if plain `cp` puts its mark back | fixed |
+| [D182](bug-d182-salvage-revives-expiry.md) | a salvaged partition deletes items though time to live is off | fixed |
+| [D183](bug-d183-a-lost-pair-serves-again.md) | two lost nodes that wake after a salvage serve as a second group | fixed |
 | [K7](bug-k7-items-expire-early-if-most-machines.md) | items expire early if most machines reboot with their clocks ahead while the routers are down | fixed |
 | [K10](bug-k10-a-node-doesnt-notice-a-data.md) | a node doesn't notice a data file that was swapped for a valid one of the same size | **partly open** |
 | [F97](bug-f97-expiry-is-late-after-a-power-cut.md) | items expire late after every machine has rebooted | open |
