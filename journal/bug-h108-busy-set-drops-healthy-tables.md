@@ -2,7 +2,7 @@
 
 **Found by** an independent tester of backups.
 
-**How it showed.** The nodes were restarted one by one during a set of 36 tables, at a `--backup-rate` of 1. Though all were healthy again, `status --check` went on failing for backups that were "held up".
+**How it showed.** The nodes were restarted one by one during a set of 36 tables, at a `--backup-rate` of 1. Though all were healthy again, `status --check` went on failing for backups that were "held up". In the one run that was followed to its end, the set ended as `INCOMPLETE`, without 12 healthy tables.
 
 **Cause.** `Manager.note` clears a job's problem only when it next finishes a segment, and it may queue behind the other jobs' segments for long. `giveUpHeldUp` drops a table whose problem has stood for ten minutes.
 
