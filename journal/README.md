@@ -365,6 +365,9 @@ These pages number the promises as [the independent check](../experiments/README
 | [H105](bug-h105-command-waits-for-a-paused-router.md) | one paused router makes commands fail, though another is up | fixed |
 | [F95](bug-f95-command-signs-the-default-port.md) | commands are told that their secret is wrong behind a proxy that serves SDKs | fixed |
 | [D160](bug-d160-backup-has-a-key-at-no-moment.md) | a backup holds a key as it never was | fixed |
+| [H108](bug-h108-busy-set-drops-healthy-tables.md) | A backup that only waits its turn counts as stalled | fixed |
+| [D173](bug-d173-key-of-no-moment.md) | A backup can hold a key in a state that it never had | fixed |
+| [D175](bug-d175-set-pairs-old-items-with-new-expiry.md) | `restore-all` deletes items that were never due | fixed |
 | [S13](bug-s13-invalid-expressions.md) | invalid expressions took a router's memory and lanes | fixed |
 | [K2](bug-k2-old-catalog-undoes-a-change.md) | an old catalog can undo an acknowledged change to a table | fixed |
 | [K6](bug-k6-old-catalog-loses-an-access-key.md) | an old catalog loses later access keys, drains and unfinished backups | **partly open** |

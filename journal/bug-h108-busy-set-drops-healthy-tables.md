@@ -7,3 +7,9 @@
 **Cause.** `Manager.note` clears a job's problem only when it next finishes a segment, and it may queue behind the other jobs' segments for long. `giveUpHeldUp` drops a table whose problem has stood for ten minutes.
 
 **Script.** `experiments/maintenance/busy_set_drops_healthy_tables.py`
+
+**Fix.** A job's problem is forgotten once it has not failed for 20 s, and all its calls only wait their turn.
+
+**Cost.** If a store fails every call slowly, a set's jobs queue behind each other, and it takes longer than ten minutes to give them up.
+
+**Test.** `TestAJobThatOnlyWaitsItsTurnIsNotHeldUpByAnOldFailure`.

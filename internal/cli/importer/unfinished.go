@@ -23,10 +23,15 @@ func (im *Import) announce(ctx context.Context, arn string, done *progress) erro
 	}
 	for _, tag := range tags {
 		prefix, ok := strings.CutPrefix(tag.Key, unfinishedTag)
-		if ok && tag.Value != nil && *tag.Value == done.Export && prefix != done.Prefix && !slices.Contains(done.Covered, prefix) {
-			done.Covered = append(done.Covered, prefix)
-			clear(done.Written) // nothing says how far that one had come
+		if !ok || prefix == done.Prefix || slices.Contains(done.Covered, prefix) {
+			continue
 		}
+		if tag.Value == nil || *tag.Value != done.Export {
+			return fmt.Errorf("an import of another export into this table is unfinished. A router may still hold one of its batches, which would overwrite these items. "+
+				"Let it finish, or once it has been stopped for 15 minutes, run: aws dynamodb untag-resource --resource-arn %s --tag-keys %q", arn, tag.Key)
+		}
+		done.Covered = append(done.Covered, prefix)
+		clear(done.Written) // nothing says how far that one had come
 	}
 	if err := done.save(im.Checkpoint); err != nil {
 		return err

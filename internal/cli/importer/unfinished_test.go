@@ -83,3 +83,22 @@ func importAfterLostCheckpoints(t *testing.T, untaggable bool) {
 		t.Errorf("the table is left with the tags %v", table.tags)
 	}
 }
+
+func TestAnotherExportIsRefusedThoughTheStoppedOnesCheckpointIsLost(t *testing.T) {
+	table := &flakyTable{id: "a", items: map[string]bool{}}
+	run := func(items, room int) error {
+		dir, _ := writeExport(t, items)
+		export, err := Open(dir)
+		check(t, err)
+		table.room = room
+		return (&Import{Export: export, Client: table, Table: "players", Checkpoint: filepath.Join(t.TempDir(), "checkpoint")}).Run(t.Context())
+	}
+	if run(1000, 100) == nil {
+		t.Fatal("a rejected batch was passed over")
+	}
+	if err := run(10, 5000); err == nil || !strings.Contains(err.Error(), "unfinished") {
+		t.Errorf("it ended with %v", err)
+	}
+	clear(table.tags)
+	check(t, run(10, 5000))
+}

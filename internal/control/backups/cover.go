@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -26,6 +27,8 @@ type coverage struct {
 	// step works from the first hash on, and returns the last that it has done. If it fails it has done none.
 	step func(ctx context.Context, address string, hashes keyspace.Range) (last uint64, err error)
 	note func(error)
+	// calling counts the steps that have had their turn. While there is none, an old failure says nothing of the job.
+	calling atomic.Int32
 
 	// Each hash that isn't done is in one of these.
 	unplanned []keyspace.Range
@@ -50,6 +53,7 @@ func (c *coverage) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer c.steps.Wait()
 	defer cancel()
+	var failedAt time.Time
 	for pause := firstPause; !c.done(); {
 		err := c.plan(ctx)
 		if status.Code(err) == codes.NotFound {
@@ -66,7 +70,10 @@ func (c *coverage) run(ctx context.Context) error {
 			pause = min(2*pause, longestPause)
 			fallthrough
 		case err != nil:
+			failedAt = time.Now()
 			c.note(cmp.Or(failure, err))
+		case c.calling.Load() == 0 && time.Since(failedAt) > 2*longestPause:
+			c.note(nil)
 		}
 	}
 	return nil

@@ -99,3 +99,29 @@ func TestEveryHashIsDoneOnceThroughSplitsMergesAndFailovers(t *testing.T) {
 		})
 	}
 }
+
+func TestAJobThatOnlyWaitsItsTurnIsNotHeldUpByAnOldFailure(t *testing.T) {
+	for _, atANode := range []int32{0, 1} {
+		synctest.Test(t, func(t *testing.T) {
+			var problem error
+			c := &coverage{note: func(err error) { problem = err }}
+			failure := errNoLeader
+			c.leaders = func(context.Context) (*keyspace.Map[string], error) {
+				defer func() { failure = nil }()
+				leaders := new(keyspace.Map[string])
+				leaders.Set(keyspace.All, "node")
+				return leaders, failure
+			}
+			c.step = func(ctx context.Context, _ string, _ keyspace.Range) (uint64, error) {
+				c.calling.Add(atANode)
+				<-ctx.Done()
+				return 0, ctx.Err()
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			if c.run(ctx); (problem != nil) != (atANode > 0) {
+				t.Errorf("with %d calls at nodes, its problem is %v", atANode, problem)
+			}
+		})
+	}
+}

@@ -149,3 +149,22 @@ func TestASetPairsNoOldItemsWithANewTimeToLive(t *testing.T) {
 		})
 	})
 }
+
+func TestASetWithoutACutKeepsNoTimeToLiveThatWasTurnedOffMeanwhile(t *testing.T) {
+	withSets(t, Schedule{}, func(c *setCluster) {
+		c.elect(func(s *Sets) {
+			table := c.addTables(s, 1)
+			c.quick.broken.Store(table.Id)
+			c.create(s)
+			c.after(s, 0)
+			c.look(s, func(s *controller.Controller, now time.Duration) {
+				_, err := s.UpdateTable(now, &wire.TableUpdate{Name: table.Name, TtlAttribute: new("")})
+				c.check(err)
+			})
+			c.quick.broken.Store(0)
+			if backup, err := s.m.Describe(c.Context(), c.firstBackup(c.after(s, 0)[0])); err != nil || backup.Table.TtlAttribute != "" {
+				t.Errorf("the set has %v: %v", backup, err)
+			}
+		})
+	})
+}

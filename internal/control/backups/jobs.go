@@ -226,7 +226,8 @@ func (m *Manager) cover(ctx context.Context, job *wire.BackupJob, table uint64, 
 		return nil, err
 	}
 	turns, unrecorded := m.turnsOf(job), new(segmentList)
-	c := &coverage{
+	c := new(coverage)
+	*c = coverage{
 		before: done,
 		// Each plan waits for a commit anyway, so that one carries the progress, and no step has to wait.
 		leaders: func(ctx context.Context) (leaders *keyspace.Map[string], err error) {
@@ -244,6 +245,8 @@ func (m *Manager) cover(ctx context.Context, job *wire.BackupJob, table uint64, 
 				return 0, err
 			}
 			defer turn.Release(1)
+			c.calling.Add(1)
+			defer c.calling.Add(-1)
 			var segment *wire.BackupSegment
 			agent, err := m.dial(address)
 			if err == nil {

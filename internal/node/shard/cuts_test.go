@@ -47,3 +47,20 @@ func TestABackupHoldsAKeyAsItWasAtOneMomentThoughALockStraddlesItsCut(t *testing
 		t.Errorf("the backup holds %q", held)
 	}
 }
+
+func TestStepsThatWaitForABackupAreNotTakenForACrowd(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	anchor := &wire.Party{Table: testTable + 1}
+	st.prepare(1, 100, anchor)
+	st.actors["a"].do(func() { st.holder("a", 1).lead.cutter.want(&wire.Cut{Number: 1, Stage: wire.Cut_KEPT}) })
+	st.run(20 * time.Millisecond)
+	for i := range byte(2 * standingWaiters) {
+		req := st.increment(1)
+		req.Key, req.Units = append(slices.Clone(testKey), i), 2
+		req.Step = &wire.Step{Role: wire.Step_PREPARE, Attempt: 1 + uint64(i), Anchor: anchor, Cuts: &wire.CutNumbers{Table: 1}, PatienceMs: 2000}
+		sent := st.send("a", req)
+		if st.run(25 * time.Millisecond); sent.reply != nil {
+			t.Fatalf("step %d got %v", i, sent.reply)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -171,6 +172,9 @@ func (t *locks) logged(place []byte) *wire.Lock {
 // block takes a write that must wait if the place is still locked.
 func (t *locks) block(c *call, place []byte) {
 	s, waiting := t.l.s, t.writers[string(place)]
+	if straddled, _ := t.l.cutter.straddler(c.req.Hash); straddled != 0 { // those that wait only for a backup's sake make no crowd
+		waiting = slices.DeleteFunc(slices.Clone(waiting), func(other *call) bool { return !bytes.Equal(other.req.Key, c.req.Key) })
+	}
 	switch step := c.req.Step; {
 	case t.logged(place) == nil || c.told:
 		s.route(c)
@@ -184,7 +188,7 @@ func (t *locks) block(c *call, place []byte) {
 		}
 		c.rest(s)
 		t.want(t.byPlace[string(place)])
-		t.writers[string(place)] = append(waiting, c)
+		t.writers[string(place)] = append(t.writers[string(place)], c)
 		t.wakeAt(c.waitsForLockUntil())
 	}
 }
