@@ -10,6 +10,6 @@
 
 The first fix looked only at the backup that a table came from, and so missed a way back through three restores. A table now carries its former names: the last 16, and any that was written in the last 41 minutes (level 4). Each has the date of the last UUIDv7 that its table had forgotten.
 
-**Cost.** H87, and a few dozen bytes of a table's description for each name. Release 0.3 refuses a backup that has such names, so they are left out once the table is 41 minutes old.
+**Cost.** H87, and a few dozen bytes of a table's description for each name. Release 0.3 refuses a backup that has such names, so a table that has had only one other leaves that out once it is 41 minutes old.
 
 **Tests.** `TestItemsThatComeBackToTheirFirstNameTakeNoRetryAgain` and `TestItemsRememberTheirFirstNameThroughAChainOfRestores` (`internal/control/controller`).

@@ -164,8 +164,9 @@ func (b *Backups) Create(call uint64, by, table string, backup *wire.Backup) (*w
 	backup.HasRequestIds = true
 	if restore := backup.Table.Restore; restore != nil {
 		restore.AllSettings = false // which has done its work, and would make the previous release refuse the backup
-		if b.earlier.date()-backup.Table.CreatedMs > latecopy.Life.Milliseconds() {
-			restore.FormerNames = nil // likewise
+		oneHop := len(restore.FormerNames) == 1 && restore.FormerNames[0].Name == restore.Backup.GetTable()
+		if oneHop && b.earlier.date()-backup.Table.CreatedMs > latecopy.Life.Milliseconds() {
+			restore.FormerNames = nil // likewise, and UnrecordedOrigin now does as well
 		}
 	}
 	backup.Table.GlobalIndexes = slices.DeleteFunc(backup.Table.GlobalIndexes, func(g *wire.GlobalIndex) bool { return g.Stage == wire.GlobalIndex_DROPPING })

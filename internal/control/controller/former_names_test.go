@@ -38,3 +38,20 @@ func TestItemsRememberTheirFirstNameThroughAChainOfRestores(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOldTablesBackupLeavesOutOnlyTheNameThatItCameFrom(t *testing.T) {
+	for hops, want := range map[int]int{1: 0, 2: 2} {
+		w := newWorld(t, 3)
+		w.cfg.Date = func() int64 { return 1e12 }
+		w.failOver()
+		w.run(time.Second)
+		w.must(w.CreateTable(w.clock, w.call(), 0, spec("last", 1)))
+		w.run(time.Second)
+		names := []*wire.FormerName{{Name: "second"}, {Name: "first"}}
+		w.tables.byName["last"].Table.Restore = &wire.Restore{Stage: wire.Restore_DONE, Backup: &wire.BackupName{Table: "second"}, FormerNames: names[:hops]}
+		backup, err := w.Backups.Create(w.call(), "", "last", new(wire.Backup))
+		if err != nil || len(backup.Table.Restore.FormerNames) != want {
+			t.Errorf("after %d restores: %v, %v", hops, backup, err)
+		}
+	}
+}
