@@ -20,3 +20,8 @@ Making the survivor the only voter was the other way. But a group can only repla
 **Tests:** `TestATableIsSalvagedFromItsLastReplicas` on real processes, `TestAPartitionIsSalvagedFromItsLastReplica`, `TestNothingIsSalvagedThatMayBeAlive` and `TestASalvagedAnchorAbortsNoEarlierAttempt`. The simulation salvages nothing.
 
 **Cost:** it needs level 4. A router that has yet to learn a salvaged partition's epoch, and dies in its first attempt there, leaves locks for an operator though they could have been aborted.
+
+## What is open
+
+The survivor that is refused above still holds the lost piece's items. To salvage it, the replica would have to give up the rest of its range, and unless the lost piece is the first, move its log to that piece's ID. That was not tried.
+`TestAReplicaThatHasMissedASplitIsSalvagedForOnePiece` is marked for it.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"heatsink/internal/data/keyspace"
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -114,4 +115,24 @@ func TestASalvagedReplicaHasItsTablesSettingsBeforeItServes(t *testing.T) {
 	if !st.runUntil(time.Minute, serves) || !st.holder("b", 1).replica.State().Settings.EqualVT(settings) {
 		t.Fatal("it doesn't serve, or does so under the settings that it had")
 	}
+}
+
+// The other piece has moved to healthy nodes, so the replica would have to give up that part of its range.
+func TestAReplicaThatHasMissedASplitIsSalvagedForOnePiece(t *testing.T) {
+	if knownbug.Fails(t, "K13", `has missed a split`) {
+		return
+	}
+	st := newStage(t, "a", "b", "c", "d", "e")
+	st.do(st.increment(1))
+	st.kill("b")
+	st.admin(loggedSplitAt, splitOp())
+	st.kill("a")
+	st.kill("c")
+	st.resume("b")
+	op := st.salvageOp("b", "d", "e")
+	op.GetSalvage().Last, op.GetSalvage().LostLast = loggedSplitAt-1, loggedSplitAt-1
+	if result := st.orderAt("b", op); result.Status != wire.AdminResult_OK {
+		t.Fatal(result.Error)
+	}
+	st.wantCount(1, 1)
 }
