@@ -1,0 +1,18 @@
+"""Some tables' global indexes lag for lack of budget, and their writers stop. Another table, whose index keeps up, then takes five items of 300 KB
+and a hundred small ones a second, well within its budgets. None may be refused. --control has the lagging indexes project only keys."""
+from rig import *
+import collections, random
+def index(name, budget, projection="ALL"): return dict(IndexName=name, KeySchema=ks("g"), Projection=dict(ProjectionType=projection), ProvisionedThroughput=tp(5, budget))
+def put(c, t, size):
+    try: c.once("PutItem", dict(TableName=t, Item=dict(pk=S(uuid.uuid4()), g=S(uuid.uuid4()), v=S("x" * size)))); return "ok"
+    except Err as e: return str(e)[:170]
+def run():
+    c = Cluster(cflags=["--ceiling", "20000"]); c.create("bystander", budget=10000, attrs=["g"], GlobalSecondaryIndexes=[index("index", 10000)])
+    def lag(t):
+        c.create(t, budget=10000, attrs=["g"], GlobalSecondaryIndexes=[index(f"index{i}", 5, "KEYS_ONLY" if CONTROL else "ALL") for i in range(20)])
+        for _ in range(16): put(c, t, 390000); time.sleep(.2)
+    pmap(lag, [f"lagging{i}" for i in range(5)]); time.sleep(5); answers, end = collections.Counter(), time.time() + 12
+    def write(size, gap):
+        while time.time() < end: answers[size, put(c, "bystander", size)] += 1; time.sleep(random.uniform(.5, 1.5) * gap)
+    pmap(lambda x: write(*x), [(300000, .2), (10, .01)]); log(dict(answers)); return any(a != "ok" for _, a in answers)
+main(run)
