@@ -7,16 +7,16 @@ Here the first three to report had lists from before the other two joined. So co
 
 It takes a catalog that lacks two nodes, and a table on both, before the others have been told of them. It is akin to [the limit](old-catalogs-and-upgrades-checked.md) that an empty catalog takes new nodes for a new cluster.
 
-## What is open
+## The fix
 
-Neither cure was tried, since the bug showed after the last change to the store.
+The list of nodes is in [escrow](escrow.md), and no replica of a new table is made until the keepers have a list that names its nodes (level 4). The roll call ends only once the catalog has that list.
+`TestNoTableOfNodesThatHaveJustJoinedIsDeniedOrMadeAgain` tries `DescribeTable`, `CreateTable` and `UpdateTable` throughout the window. The seed is `TestAnEmptyCatalogDeniesNoTableOfNodesThatHaveJustJoined`. It costs a creation one more sync.
+
+That seed runs below level 4, and still failed. So there a catalog that finds that it has forgotten a node also takes the first cure below, which new clusters are thus spared. The second was only reasoned.
 
 | option | cost |
 |---|---|
 | Be sure only once every running node has had its 3 s to report | A new cluster's first table waits that long. It doesn't help if the two are down. |
 | Place nothing on a new node until all nodes but one have confirmed a list that names it | A node is used some seconds later, and not while two others are down. |
 
-## Two more seeds, not traced
-
-They came 16 and 18 s into their runs, so their cause is probably another. In 22000820997, control described a table without a change of tags that every partition had logged. In 21000830156, it described a deleted table as active.
-Each was seen by 22 to 31 checks, which are about 20 ms apart. Both runs put back old catalogs amid faults of the nodes. We don't know whether a documented limit covers them.
+Two more seeds had [other causes](bug-k14-an-old-catalog-can-briefly-show.md).

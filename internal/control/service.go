@@ -55,6 +55,7 @@ type service struct {
 	cfg     Config
 	secrets *secrets.Secrets
 	member  *catalog.Member
+	peers   *client.Client
 	metrics *metrics
 	level   *client.LevelKeeper
 	backups *backups.Store // nil without --backups
@@ -79,7 +80,8 @@ func (s *service) serveTerm(ctx context.Context, term *catalog.Term) {
 		surveys: make(chan struct{}, maxSurveys),
 	}
 	l.sender = newSender(ctx, s.secrets.TLS(secrets.Node), l.answer)
-	l.sender.level = s.level.Gate
+	l.sender.level, l.sender.peers = s.level.Gate, s.peers
+	l.sender.others = slices.DeleteFunc(slices.Clone(s.cfg.Control), func(address string) bool { return address == s.cfg.Advertise })
 	l.backups = backups.NewManager(s.backups, l.decide, l.sender.backupAgent)
 	l.sets = backups.NewSets(l.backups, s.cfg.Schedule, s.time.date, s.cfg.Control...)
 	var managing sync.WaitGroup
@@ -105,7 +107,7 @@ func (s *service) openController(ctx context.Context, term *catalog.Term) (*cont
 	cryptorand.Read(seed[:])
 	return controller.Open(controller.Config{
 		Policy: s.cfg.Policy, Founding: term.FoundingNumber(), Rand: rand.New(rand.NewChaCha8(seed)), Log: slog.Default(), Controls: s.cfg.Control, Date: s.time.date,
-		Level: s.level.Gate, OwnerPlans: true,
+		Level: s.level.Gate, OwnerPlans: true, EscrowKey: s.secrets.EscrowKey(),
 		FirstKey: &wire.AccessKey{
 			Id: s.secrets.AccessKey, Secret: string(s.secrets.SecretKey), Tables: []string{"*"}, Read: true, Write: true, Admin: true,
 			Comment: "made by heatsink init", CreatedMs: s.time.date(),
@@ -128,7 +130,7 @@ func (s *service) ready() error {
 
 // elected returns the leader, or an error that sends the caller elsewhere.
 func (s *service) elected(ctx context.Context) (*leader, error) {
-	if l := s.leader.Load(); l != nil {
+	if l := s.leader.Load(); l != nil && l.ctx.Err() == nil { // one whose commit hangs outlasts its term
 		return l, nil
 	}
 	hint(ctx, s.member.Elected())
@@ -172,7 +174,6 @@ func (s *service) changeCluster(ctx context.Context, change func(*controller.Con
 
 // Report doesn't wait for a commit: if what it brings is lost, the next controller asks again.
 func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.NodeReportAck, error) {
-	s.member.Nodes.Heard(report.GetNode().GetAddress())
 	l, err := s.elected(ctx)
 	if err != nil {
 		return nil, err
@@ -184,9 +185,18 @@ func (s *service) Report(ctx context.Context, report *wire.NodeReport) (*wire.No
 		return &wire.NodeReportAck{Level: uint32(s.level.Level())}, nil
 	}
 	l.sender.heard(report.Node)
-	ack, voters := &wire.NodeReportAck{Ops: l.sender.collect(report.Node.Address)}, 0
+	ack, voters := new(wire.NodeReportAck), 0
+	heard := l.sender.hearWay(report.Node.Address, relayedBy(ctx))
+	switch heard {
+	case heardInVain:
+		hint(ctx, client.Self)
+		return nil, status.Errorf(codes.FailedPrecondition, "control can't call this node at %s: check the firewall, and --advertise", report.Node.Address)
+	case heardOnce:
+		ack.Ops = l.sender.collect(report.Node.Address)
+	}
 	l.with(func(st *controller.Controller, now time.Duration) {
-		ack.WantFull, ack.LostStores = st.Report(now, report), l.lost
+		ack.WantFull, ack.LostStores = st.Report(now, report) || heard == heardTwice, l.lost
+		controller.TellOfLinks(st, report.Node.Address, ack)
 		ack.Replicated = st.Replicated(now, report.Node.Address)
 		ack.RefillsToBegin = st.RefillsToBegin(now, report.Node.Address)
 		ack.SetAsideUnneeded = report.CrowdedBySetAside && st.SpareStores().EarlierStoresUnneeded(now, report.Node)
@@ -349,9 +359,14 @@ func (s *service) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.
 		return nil, err
 	}
 	s.time.hearRouter(request)
-	// A router that has run before remembers what was revoked. A new one must not be given an old catalog's keys.
-	if request.Founding == 0 && !l.poll(ctx, client.WatchHold, func(st *controller.Controller) bool { return !st.Keys.Revocations.Unsure() }) {
-		return nil, keepCaller(ctx, status.Error(codes.Unavailable, "the nodes have yet to say which keys were revoked"))
+	var caughtUp func() error // a router must not be given an old catalog's keys
+	l.besidePlan(func(st *controller.Controller, _ time.Duration) {
+		caughtUp, err = st.Escrow.CheckCaughtUp, st.Escrow.CheckCaughtUp()
+	})
+	if err != nil {
+		if err := l.pass(ctx, caughtUp); err != nil {
+			return nil, keepCaller(ctx, err)
+		}
 	}
 	if request.Founding != 0 && request.Founding != l.term.Founding() {
 		request.Cursor = 0
@@ -392,7 +407,7 @@ func (s *service) CreateAccessKey(ctx context.Context, key *wire.AccessKey) (*wi
 
 func (s *service) ListAccessKeys(ctx context.Context, _ *wire.Empty) (*wire.AccessKeyList, error) {
 	return call(ctx, s, func(st *controller.Controller, _ time.Duration) (*wire.AccessKeyList, error) {
-		return st.Keys.List(), nil
+		return st.Keys.List(), st.Escrow.CheckCaughtUp()
 	})
 }
 
@@ -412,7 +427,7 @@ func (s *service) RevokeAccessKey(ctx context.Context, key *wire.AccessKeyId) (*
 			func(*wire.Decision) (*wire.Empty, error) { return &wire.Empty{}, nil })
 	})
 	if err == nil {
-		l.poll(ctx, settleWait, func(*controller.Controller) bool { err = receipt(); return err == nil })
+		err = l.pass(ctx, receipt)
 	}
 	return answer, keepCaller(ctx, err)
 }
@@ -437,11 +452,15 @@ func (s *service) DescribeHistory(ctx context.Context, request *wire.HistoryRequ
 }
 
 func (s *service) ChangeNode(ctx context.Context, change *wire.NodeChange) (*wire.NodeStatus, error) {
+	once := controller.Once[*wire.NodeStatus]
+	if change.Action == wire.NodeChange_DECLARE_LOST || change.Action == wire.NodeChange_REMOVE {
+		once = controller.OnceWithoutNodes
+	}
 	return call(ctx, s, func(st *controller.Controller, now time.Duration) (*wire.NodeStatus, error) {
 		if change.Action == wire.NodeChange_ASSESS_LOSS {
 			return st.Losses.Assess(now, change.Address)
 		}
-		return controller.Once(st, now, client.OriginOf(ctx),
+		return once(st, now, client.OriginOf(ctx),
 			func() (*wire.NodeStatus, error) { return st.ChangeNode(now, change) },
 			func(*wire.Decision) (*wire.NodeStatus, error) { return st.DescribeNode(now, change.Address), nil })
 	})

@@ -98,6 +98,11 @@ func showSummary(p *page, s inspect.Cluster) {
 	for _, what := range s.Waiting {
 		p.line("Waiting:     %s", what)
 	}
+	for _, n := range s.Nodes {
+		if len(n.CutFrom) > 0 {
+			p.line("Cut links:   from %s to %s", n.Address, strings.Join(n.CutFrom, ", "))
+		}
+	}
 	for _, event := range s.Announcements {
 		p.line("Prepared:    %s, %s", event.TableName, describeEvent(event))
 	}

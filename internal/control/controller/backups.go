@@ -39,7 +39,7 @@ func backupJobKey(id uint64) string { return backupJobPrefix + keyspace.Format(i
 // save begins a stage of a job.
 func (b *Backups) save(job *wire.BackupJob) {
 	b.ForgetProgress(job.Id)
-	b.jobs[job.Id] = job
+	b.jobs[job.Id], b.out.jobsChanged = job, true
 	b.out.put(backupJobKey(job.Id), job)
 }
 

@@ -2,6 +2,8 @@ package controller
 
 import (
 	"cmp"
+	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -24,6 +26,8 @@ const (
 	assuredBytes = 16 << 10
 	// maxRejection cuts short the message of a rejection that is remembered.
 	maxRejection = 200
+	// escrowedDecisions is how many an old catalog gets back. It refuses copies of the others by their dates.
+	escrowedDecisions = 1024
 	// batchesForgottenAtOnce keeps a commit small.
 	batchesForgottenAtOnce = 64
 )
@@ -42,6 +46,9 @@ type decisions struct {
 	total     int
 	forgotten *wire.ForgottenDates
 
+	latest         []*wire.Decision // the escrowedDecisions that were signed last, in that order
+	othersSignedMs int64            // the latest date among the rest
+
 	uptime *uptime
 	date   func() int64
 	out    *outbox
@@ -54,6 +61,18 @@ func newDecisions(out *outbox, uptime *uptime, date func() int64) *decisions {
 // Once makes a change, unless it has been decided before. Then it repeats the rejection,
 // or has again make an answer from the first decision. Nothing else may change the catalog for a client.
 func Once[T any](s *Controller, now time.Duration, origin *wire.Origin, change func() (T, error), again func(first *wire.Decision) (T, error)) (none T, _ error) {
+	if err := s.Escrow.CheckCaughtUp(); err != nil {
+		return none, err
+	}
+	answer, err := OnceWithoutNodes(s, now, origin, change, again)
+	if s.decisions.byName[string(origin.Id)] != nil {
+		s.Escrow.owed = s.Escrow.receipt()
+	}
+	return answer, err
+}
+
+// OnceWithoutNodes is Once for giving a node up. That is how a wait for nodes is ended, so it can't wait for them.
+func OnceWithoutNodes[T any](s *Controller, now time.Duration, origin *wire.Origin, change func() (T, error), again func(first *wire.Decision) (T, error)) (none T, _ error) {
 	d := s.decisions
 	first := d.byName[string(origin.Id)]
 	if first == nil {
@@ -122,11 +141,32 @@ func (d *decisions) checkRefused(origin *wire.Origin) error {
 // noteMissed is for a catalog that has turned out to be an old copy. It has missed decisions too, so any
 // call that was signed before this controller began may be a late copy, which would undo a later change.
 func (d *decisions) noteMissed(now time.Duration) {
-	began := &wire.Origin{Id: []byte(missedCalls), SignedMs: (d.date() - now.Milliseconds()) / 1000 * 1000} // as signatures are dated
-	if began.SignedMs > max(d.missedUntil(), 0) {
+	d.barUntil(now, (d.date()-now.Milliseconds())/1000*1000) // as signatures are dated
+}
+
+func (d *decisions) barUntil(now time.Duration, signedMs int64) {
+	if last := (&wire.Origin{Id: []byte(missedCalls), SignedMs: signedMs}); signedMs > max(d.missedUntil(), 0) {
 		why := status.Error(codes.Unknown, "control has gone back to an old catalog since the call was signed, so it may be a late copy; sign it anew, and check the client's clock")
-		d.remember(now, began, decisionOf(began, nil, why))
+		d.remember(now, last, decisionOf(last, nil, why))
 	}
+}
+
+// takeMissed takes a later catalog's decisions, which a fast clock may have dated after this controller began. It reports whether any may be new.
+func (d *decisions) takeMissed(now time.Duration, later *wire.CallsDeposit) (news bool) {
+	news = len(later.Decisions) == escrowedDecisions || !later.Forgotten.EqualVT(d.forgotten)
+	for _, theirs := range later.Decisions {
+		if mine := d.byName[string(theirs.Name)]; mine == nil || mine.SignedMs < theirs.SignedMs {
+			d.remember(now, &wire.Origin{Id: theirs.Name, By: theirs.By}, theirs)
+			news = news || string(theirs.Name) != missedCalls
+		}
+	}
+	if news {
+		d.noteMissed(now)
+		d.barUntil(now, min(later.OthersSignedMs, d.date()+latecopy.MaxSkewMs))
+		d.forgotten.Signed = latecopy.JoinDates(d.forgotten.Signed, later.Forgotten.GetSigned())
+		d.out.put(forgottenKey, d.forgotten)
+	}
+	return news
 }
 
 // missedUntil returns the latest date at which a request may have been signed that the catalog has missed, or zero.
@@ -231,6 +271,11 @@ func (d *decisions) index(decision *wire.Decision) {
 	}
 	d.held[decision.By] += decision.SizeVT()
 	d.total += decision.SizeVT()
+	after := sort.Search(len(d.latest), func(i int) bool { return d.latest[i].SignedMs > decision.SignedMs })
+	d.latest = slices.Insert(d.latest, after, forEscrow(decision))
+	if len(d.latest) > escrowedDecisions {
+		d.othersSignedMs, d.latest = max(d.othersSignedMs, d.latest[0].SignedMs), d.latest[1:]
+	}
 }
 
 // load takes the batches in order.
@@ -266,6 +311,7 @@ func (d *decisions) forget(decision *wire.Decision) {
 	if d.byName[string(decision.Name)] == decision {
 		delete(d.byName, string(decision.Name))
 	}
+	d.latest = slices.DeleteFunc(d.latest, func(other *wire.Decision) bool { return other.ClockMs <= decision.ClockMs })
 	if d.deletions[decision.Table] == decision {
 		delete(d.deletions, decision.Table)
 	}

@@ -25,7 +25,7 @@ func (w *world) attempt(origin *wire.Origin, err error) (made bool, answer error
 	_, answer = Once(w.Controller, w.clock, origin,
 		func() (any, error) { made = true; return nil, err },
 		func(*wire.Decision) (any, error) { return nil, nil })
-	w.commit()
+	w.round()
 	return made, answer
 }
 
@@ -181,7 +181,8 @@ func TestALateCopyOfACallThatAnOldCatalogHasMissedHasNoEffect(t *testing.T) {
 			w.clock = 0
 		})
 		w.failOver()
-		w.wantAttempt("a call from before the founding", signedAt("a", 0), !missed, map[bool]codes.Code{true: codes.Unknown}[missed])
+		w.wantAttempt("a copy of the call", signedAt("a", 0), !missed, codes.OK)
+		w.wantAttempt("another call from before the founding", signedAt("c", 0), !missed, map[bool]codes.Code{true: codes.Unknown}[missed])
 		w.wantAttempt("a later call", signedAt("b", 11*time.Second), true, codes.OK)
 	}
 }

@@ -20,7 +20,7 @@ type knownFailure struct {
 
 // knownSeeds are those that fail for a bug in docs/known-issues.md. Nearly any change to the store
 // reshuffles what a seed does, and a mark that no longer holds fails the run.
-var knownSeeds = map[uint64]knownFailure{5196: {"F81", StaysUp}}
+var knownSeeds = map[uint64]knownFailure{}
 
 // markable are the promises of prompt service. No mark covers lost data or a wrong answer.
 var markable = []history.Promise{StaysUp, RebootServes, MajorityHasTokens, NotKeptWaiting, history.NotRefused}
@@ -75,6 +75,11 @@ func TestASeedsMarkCoversOneBrokenPromiseOfService(t *testing.T) {
 	}
 }
 
+// F81.
+func TestTheSeedThatHadASlowElectionAfterAOneWayCut(t *testing.T) {
+	runAll(t, 5196, 1)
+}
+
 // In this seed, nodes were cut off while they owed for work that had stalled, and asked for tokens for as long as that lasted.
 func TestALongOutageStaysWithinTheBoundOnWork(t *testing.T) {
 	t.Parallel()
@@ -85,9 +90,6 @@ func TestALongOutageStaysWithinTheBoundOnWork(t *testing.T) {
 
 // The catalog is emptied 0.9 s after the nodes have joined, and the first three to report have yet to hear of the other two.
 func TestAnEmptyCatalogDeniesNoTableOfNodesThatHaveJustJoined(t *testing.T) {
-	if knownbug.Fails(t, "D91", `is described as <nil>.*NotFound`) {
-		return
-	}
 	if denials := Run(firstOldCatalogSeed+820150, nil).Violations[KeepsChanges]; len(denials) > 0 {
 		t.Error(denials)
 	}

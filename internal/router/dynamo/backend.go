@@ -69,6 +69,9 @@ type Table interface {
 	// otherwise nil. It is asked once before each Send but a Scan's, before the request is decoded.
 	Shed(hash uint64, key item.Key, write bool) *wire.Reply
 
+	// ShedByLot is Shed for a write whose lot, from 0 to 1, is the same at every router. Throughout says that it has lost for all of the write's age.
+	ShedByLot(hash uint64, key item.Key, lot float64, age time.Duration) (refusal *wire.Reply, throughout bool)
+
 	// ShedsByItem reports whether Shed needs the whole primary key. If not, the hash is enough.
 	ShedsByItem(hash uint64) bool
 
@@ -87,7 +90,7 @@ type Table interface {
 
 	// Split returns once a partition starts at the hash. It asks wanted before each try, and gives up with its error.
 	// A try has no effect if the partition has changed since that question.
-	Split(ctx context.Context, hash uint64, wanted func() error) error
+	Split(ctx context.Context, hash, caller uint64, wanted func() error) error
 
 	// Heat asks the nodes that are known to hold the table, and names those that didn't answer.
 	Heat(ctx context.Context, q *wire.HeatQuestion) (reports []*wire.HeatReport, silent []string)

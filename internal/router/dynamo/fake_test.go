@@ -44,6 +44,8 @@ type fakeCluster struct {
 	hot       map[uint64]bool                 // hashes to shed
 	asked     int                             // whether to
 	intercept func(*wire.Request) *wire.Reply // answers in place of the partition, unless it returns nil
+	justHot   bool                            // they have only just begun to be shed
+	lots      []float64                       // that writes have brought
 	pageUnits uint32
 	budget    uint64 // for reads; it is reported, and not enforced
 	forgotten func(name string)
@@ -51,6 +53,7 @@ type fakeCluster struct {
 	deadline  time.Time // of the latest request
 
 	upgrading, levelHeard bool
+	keyedDigests          bool // transactions are recorded as below level 4
 }
 
 type fakeTable struct {
@@ -165,6 +168,11 @@ func (t *fakeTable) Shed(hash uint64, _ item.Key, _ bool) (reply *wire.Reply) {
 	return reply
 }
 
+func (t *fakeTable) ShedByLot(hash uint64, key item.Key, lot float64, _ time.Duration) (_ *wire.Reply, throughout bool) {
+	t.with(func() { t.lots, throughout = append(t.lots, lot), !t.justHot })
+	return t.Shed(hash, key, true), throughout
+}
+
 func (*fakeTable) ShedsByItem(uint64) bool { return false }
 
 func (t *fakeTable) Send(r *wire.Request, deadline time.Time, gone func() bool, answer func(*wire.Reply)) {
@@ -243,7 +251,7 @@ func (t *fakeTable) Partitions(context.Context) (list []*wire.PartitionStatus, _
 	return list, nil
 }
 
-func (t *fakeTable) Split(_ context.Context, _ uint64, wanted func() error) error {
+func (t *fakeTable) Split(_ context.Context, _, _ uint64, wanted func() error) error {
 	err := wanted()
 	if err == nil {
 		t.with(func() { t.splits++ })

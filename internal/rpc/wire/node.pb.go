@@ -69,7 +69,56 @@ func (x AdminResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AdminResult_Status.Descriptor instead.
 func (AdminResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{25, 0}
+	return file_node_proto_rawDescGZIP(), []int{26, 0}
+}
+
+type Deposit_Part int32
+
+const (
+	Deposit_NODES Deposit_Part = 0 // a NodesDeposit, which every node holds
+	Deposit_KEYS  Deposit_Part = 1 // a KeysDeposit
+	Deposit_CALLS Deposit_Part = 2 // a CallsDeposit
+)
+
+// Enum value maps for Deposit_Part.
+var (
+	Deposit_Part_name = map[int32]string{
+		0: "NODES",
+		1: "KEYS",
+		2: "CALLS",
+	}
+	Deposit_Part_value = map[string]int32{
+		"NODES": 0,
+		"KEYS":  1,
+		"CALLS": 2,
+	}
+)
+
+func (x Deposit_Part) Enum() *Deposit_Part {
+	p := new(Deposit_Part)
+	*p = x
+	return p
+}
+
+func (x Deposit_Part) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Deposit_Part) Descriptor() protoreflect.EnumDescriptor {
+	return file_node_proto_enumTypes[1].Descriptor()
+}
+
+func (Deposit_Part) Type() protoreflect.EnumType {
+	return &file_node_proto_enumTypes[1]
+}
+
+func (x Deposit_Part) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Deposit_Part.Descriptor instead.
+func (Deposit_Part) EnumDescriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{34, 0}
 }
 
 // An Identity names one run of one store.
@@ -149,13 +198,14 @@ type Ping struct {
 	Needless      bool                   `protobuf:"varint,9,opt,name=needless,proto3" json:"needless,omitempty"`                                  // the sender has no traffic that depends on the receiver; if neither has, they ping less often
 	Held          int64                  `protobuf:"varint,10,opt,name=held,proto3" json:"held,omitempty"`                                         // since the echoed ping arrived
 	Lateness      int64                  `protobuf:"varint,11,opt,name=lateness,proto3" json:"lateness,omitempty"`                                 // the sender's; see package liveness
-	ShardWait     int64                  `protobuf:"varint,13,opt,name=shard_wait,json=shardWait,proto3" json:"shard_wait,omitempty"`              // how long work has lately waited for the sender's slowest shard
+	ShardWait     int64                  `protobuf:"varint,13,opt,name=shard_wait,json=shardWait,proto3" json:"shard_wait,omitempty"`              // how long work has lately waited for the sender's slowest shard, or for a read of its disk
 	Stalling      bool                   `protobuf:"varint,30,opt,name=stalling,proto3" json:"stalling,omitempty"`                                 // its disk is slow, and if that lasts it will fall silent on purpose
 	DisprovedBoot uint64                 `protobuf:"fixed64,40,opt,name=disproved_boot,json=disprovedBoot,proto3" json:"disproved_boot,omitempty"` // a run of the receiver that can't have the latest disk, whatever its mark says
 	Comparing     bool                   `protobuf:"varint,410,opt,name=comparing,proto3" json:"comparing,omitempty"`                              // the sender may be slow, and wants to know the receiver's effort
 	Effort        *Effort                `protobuf:"bytes,411,opt,name=effort,proto3" json:"effort,omitempty"`                                     // if that was asked for, unless the sender is slow too
 	Overwhelmed   bool                   `protobuf:"varint,413,opt,name=overwhelmed,proto3" json:"overwhelmed,omitempty"`                          // the sender is slow, and has not shown that it can even follow
 	VeryLate      bool                   `protobuf:"varint,414,opt,name=very_late,json=veryLate,proto3" json:"very_late,omitempty"`                // most of the sender's pings are, or are lost, which its lateness may not show yet
+	InTouch       bool                   `protobuf:"varint,70,opt,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"`                    // control answers the sender's reports, and the sender is fit to lead
 	Ballast       []byte                 `protobuf:"bytes,412,opt,name=ballast,proto3" json:"ballast,omitempty"`                                   // means nothing: it loads the sender's link
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -320,6 +370,13 @@ func (x *Ping) GetOverwhelmed() bool {
 func (x *Ping) GetVeryLate() bool {
 	if x != nil {
 		return x.VeryLate
+	}
+	return false
+}
+
+func (x *Ping) GetInTouch() bool {
+	if x != nil {
+		return x.InTouch
 	}
 	return false
 }
@@ -563,6 +620,7 @@ type PeerMessage struct {
 	//	*PeerMessage_DelegationResult
 	Kind          isPeerMessage_Kind `protobuf_oneof:"kind"`
 	ToStore       uint64             `protobuf:"fixed64,9,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"` // a new store at the same address must not take its predecessor's messages
+	Detour        *Detour            `protobuf:"bytes,70,opt,name=detour,proto3" json:"detour,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -774,6 +832,13 @@ func (x *PeerMessage) GetToStore() uint64 {
 	return 0
 }
 
+func (x *PeerMessage) GetDetour() *Detour {
+	if x != nil {
+		return x.Detour
+	}
+	return nil
+}
+
 type isPeerMessage_Kind interface {
 	isPeerMessage_Kind()
 }
@@ -868,6 +933,59 @@ func (*PeerMessage_Delegation) isPeerMessage_Kind() {}
 
 func (*PeerMessage_DelegationResult) isPeerMessage_Kind() {}
 
+// A Detour names the two ends of a message that a third node passes on, because they may not reach each other.
+type Detour struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Detour) Reset() {
+	*x = Detour{}
+	mi := &file_node_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Detour) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Detour) ProtoMessage() {}
+
+func (x *Detour) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Detour.ProtoReflect.Descriptor instead.
+func (*Detour) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Detour) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *Detour) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
 // A RecoveryRequest asks another replica what it knows of the group.
 type RecoveryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -882,7 +1000,7 @@ type RecoveryRequest struct {
 
 func (x *RecoveryRequest) Reset() {
 	*x = RecoveryRequest{}
-	mi := &file_node_proto_msgTypes[6]
+	mi := &file_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +1012,7 @@ func (x *RecoveryRequest) String() string {
 func (*RecoveryRequest) ProtoMessage() {}
 
 func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[6]
+	mi := &file_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1025,7 @@ func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRequest.ProtoReflect.Descriptor instead.
 func (*RecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{6}
+	return file_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecoveryRequest) GetNonce() uint64 {
@@ -968,7 +1086,7 @@ type RecoveryResponse struct {
 
 func (x *RecoveryResponse) Reset() {
 	*x = RecoveryResponse{}
-	mi := &file_node_proto_msgTypes[7]
+	mi := &file_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1098,7 @@ func (x *RecoveryResponse) String() string {
 func (*RecoveryResponse) ProtoMessage() {}
 
 func (x *RecoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[7]
+	mi := &file_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1111,7 @@ func (x *RecoveryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryResponse.ProtoReflect.Descriptor instead.
 func (*RecoveryResponse) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{7}
+	return file_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecoveryResponse) GetNonce() uint64 {
@@ -1090,7 +1208,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_node_proto_msgTypes[8]
+	mi := &file_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1220,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[8]
+	mi := &file_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1233,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{8}
+	return file_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SealRequest) GetGeneration() uint64 {
@@ -1136,7 +1254,7 @@ type SealOffer struct {
 
 func (x *SealOffer) Reset() {
 	*x = SealOffer{}
-	mi := &file_node_proto_msgTypes[9]
+	mi := &file_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1266,7 @@ func (x *SealOffer) String() string {
 func (*SealOffer) ProtoMessage() {}
 
 func (x *SealOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[9]
+	mi := &file_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1279,7 @@ func (x *SealOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealOffer.ProtoReflect.Descriptor instead.
 func (*SealOffer) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{9}
+	return file_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SealOffer) GetGeneration() uint64 {
@@ -1203,7 +1321,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_node_proto_msgTypes[10]
+	mi := &file_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1333,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[10]
+	mi := &file_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1346,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{10}
+	return file_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotHeader) GetSender() *Identity {
@@ -1313,7 +1431,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_node_proto_msgTypes[11]
+	mi := &file_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1443,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[11]
+	mi := &file_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1456,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{11}
+	return file_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotChunk) GetHeader() *SnapshotHeader {
@@ -1370,7 +1488,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1500,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1513,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{12}
+	return file_node_proto_rawDescGZIP(), []int{13}
 }
 
 // A Delegation asks a follower to send a snapshot in its leader's name. It is always answered.
@@ -1412,7 +1530,7 @@ type Delegation struct {
 
 func (x *Delegation) Reset() {
 	*x = Delegation{}
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1542,7 @@ func (x *Delegation) String() string {
 func (*Delegation) ProtoMessage() {}
 
 func (x *Delegation) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1555,7 @@ func (x *Delegation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delegation.ProtoReflect.Descriptor instead.
 func (*Delegation) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{13}
+	return file_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Delegation) GetId() uint64 {
@@ -1486,7 +1604,7 @@ type DelegationResult struct {
 
 func (x *DelegationResult) Reset() {
 	*x = DelegationResult{}
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1616,7 @@ func (x *DelegationResult) String() string {
 func (*DelegationResult) ProtoMessage() {}
 
 func (x *DelegationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1629,7 @@ func (x *DelegationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DelegationResult.ProtoReflect.Descriptor instead.
 func (*DelegationResult) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{14}
+	return file_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DelegationResult) GetId() uint64 {
@@ -1547,7 +1665,7 @@ type AdminRequest struct {
 
 func (x *AdminRequest) Reset() {
 	*x = AdminRequest{}
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1677,7 @@ func (x *AdminRequest) String() string {
 func (*AdminRequest) ProtoMessage() {}
 
 func (x *AdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1690,7 @@ func (x *AdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminRequest.ProtoReflect.Descriptor instead.
 func (*AdminRequest) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{15}
+	return file_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AdminRequest) GetOps() []*AdminOp {
@@ -1614,7 +1732,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1744,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1757,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{16}
+	return file_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AdminResponse) GetResults() []*AdminResult {
@@ -1676,7 +1794,7 @@ type NodeHealth struct {
 
 func (x *NodeHealth) Reset() {
 	*x = NodeHealth{}
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1806,7 @@ func (x *NodeHealth) String() string {
 func (*NodeHealth) ProtoMessage() {}
 
 func (x *NodeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1819,7 @@ func (x *NodeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeHealth.ProtoReflect.Descriptor instead.
 func (*NodeHealth) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{17}
+	return file_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeHealth) GetReplicas() uint32 {
@@ -1739,6 +1857,7 @@ type AdminOp struct {
 	Table        uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
 	Hash         uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
 	Generation   uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`                          // if not zero, the partition must be at this generation
+	Caller       uint64                 `protobuf:"fixed64,41,opt,name=caller,proto3" json:"caller,omitempty"`                                // with split: the Fingerprint of the access key that asked, which the router may not know to be revoked
 	VouchedTo    uint64                 `protobuf:"fixed64,70,opt,name=vouched_to,json=vouchedTo,proto3" json:"vouched_to,omitempty"`         // with collect: the run of the node to which control vouches that the partition has no other voters
 	OutcomesLost bool                   `protobuf:"varint,51,opt,name=outcomes_lost,json=outcomesLost,proto3" json:"outcomes_lost,omitempty"` // with drop_table: it may have decided transactions that are unfinished in other tables
 	// Types that are valid to be assigned to Kind:
@@ -1757,6 +1876,7 @@ type AdminOp struct {
 	//	*AdminOp_ListWrites
 	//	*AdminOp_Recall
 	//	*AdminOp_KeepRevocations
+	//	*AdminOp_KeepDeposits
 	//	*AdminOp_DescribeHeat
 	//	*AdminOp_Merge
 	//	*AdminOp_ReleaseCut
@@ -1768,7 +1888,7 @@ type AdminOp struct {
 
 func (x *AdminOp) Reset() {
 	*x = AdminOp{}
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1900,7 @@ func (x *AdminOp) String() string {
 func (*AdminOp) ProtoMessage() {}
 
 func (x *AdminOp) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1913,7 @@ func (x *AdminOp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminOp.ProtoReflect.Descriptor instead.
 func (*AdminOp) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{18}
+	return file_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AdminOp) GetTable() uint64 {
@@ -1813,6 +1933,13 @@ func (x *AdminOp) GetHash() uint64 {
 func (x *AdminOp) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *AdminOp) GetCaller() uint64 {
+	if x != nil {
+		return x.Caller
 	}
 	return 0
 }
@@ -1964,6 +2091,15 @@ func (x *AdminOp) GetKeepRevocations() *Revocations {
 	return nil
 }
 
+func (x *AdminOp) GetKeepDeposits() *Deposits {
+	if x != nil {
+		if x, ok := x.Kind.(*AdminOp_KeepDeposits); ok {
+			return x.KeepDeposits
+		}
+	}
+	return nil
+}
+
 func (x *AdminOp) GetDescribeHeat() *HeatQuestion {
 	if x != nil {
 		if x, ok := x.Kind.(*AdminOp_DescribeHeat); ok {
@@ -2060,6 +2196,10 @@ type AdminOp_KeepRevocations struct {
 	KeepRevocations *Revocations `protobuf:"bytes,330,opt,name=keep_revocations,json=keepRevocations,proto3,oneof"` // any node, for no table: answered once synced
 }
 
+type AdminOp_KeepDeposits struct {
+	KeepDeposits *Deposits `protobuf:"bytes,40,opt,name=keep_deposits,json=keepDeposits,proto3,oneof"` // likewise
+}
+
 type AdminOp_DescribeHeat struct {
 	DescribeHeat *HeatQuestion `protobuf:"bytes,30,opt,name=describe_heat,json=describeHeat,proto3,oneof"` // any host
 }
@@ -2104,6 +2244,8 @@ func (*AdminOp_Recall) isAdminOp_Kind() {}
 
 func (*AdminOp_KeepRevocations) isAdminOp_Kind() {}
 
+func (*AdminOp_KeepDeposits) isAdminOp_Kind() {}
+
 func (*AdminOp_DescribeHeat) isAdminOp_Kind() {}
 
 func (*AdminOp_Merge) isAdminOp_Kind() {}
@@ -2120,7 +2262,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2274,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2287,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{19}
+	return file_node_proto_rawDescGZIP(), []int{20}
 }
 
 // A Recall is answered with the status of every replica that has data, the table's directory, and the latest settings that any has logged.
@@ -2158,7 +2300,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2312,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2325,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{20}
+	return file_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Recall) GetKnownVersion() uint64 {
@@ -2204,7 +2346,7 @@ type CreateReplica struct {
 
 func (x *CreateReplica) Reset() {
 	*x = CreateReplica{}
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2358,7 @@ func (x *CreateReplica) String() string {
 func (*CreateReplica) ProtoMessage() {}
 
 func (x *CreateReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2371,7 @@ func (x *CreateReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateReplica.ProtoReflect.Descriptor instead.
 func (*CreateReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{21}
+	return file_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CreateReplica) GetDesc() *Descriptor {
@@ -2263,13 +2405,14 @@ type Salvage struct {
 	Generation    uint64      `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"` // of the new descriptor
 	Voters        []*Identity `protobuf:"bytes,5,rep,name=voters,proto3" json:"voters,omitempty"`          // the first is the survivor
 	DateMs        int64       `protobuf:"varint,6,opt,name=date_ms,json=dateMs,proto3" json:"date_ms,omitempty"`
+	Settings      *Settings   `protobuf:"bytes,7,opt,name=settings,proto3" json:"settings,omitempty"` // the table's, which the survivor may have missed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Salvage) Reset() {
 	*x = Salvage{}
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2424,7 @@ func (x *Salvage) String() string {
 func (*Salvage) ProtoMessage() {}
 
 func (x *Salvage) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2437,7 @@ func (x *Salvage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Salvage.ProtoReflect.Descriptor instead.
 func (*Salvage) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{22}
+	return file_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Salvage) GetLast() uint64 {
@@ -2339,6 +2482,13 @@ func (x *Salvage) GetDateMs() int64 {
 	return 0
 }
 
+func (x *Salvage) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
 type MergeOrder struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	RightGeneration uint64                 `protobuf:"varint,1,opt,name=right_generation,json=rightGeneration,proto3" json:"right_generation,omitempty"` // if not zero, the next partition must be at this generation
@@ -2349,7 +2499,7 @@ type MergeOrder struct {
 
 func (x *MergeOrder) Reset() {
 	*x = MergeOrder{}
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2511,7 @@ func (x *MergeOrder) String() string {
 func (*MergeOrder) ProtoMessage() {}
 
 func (x *MergeOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2524,7 @@ func (x *MergeOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeOrder.ProtoReflect.Descriptor instead.
 func (*MergeOrder) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{23}
+	return file_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MergeOrder) GetRightGeneration() uint64 {
@@ -2401,7 +2551,7 @@ type MoveReplica struct {
 
 func (x *MoveReplica) Reset() {
 	*x = MoveReplica{}
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2563,7 @@ func (x *MoveReplica) String() string {
 func (*MoveReplica) ProtoMessage() {}
 
 func (x *MoveReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2576,7 @@ func (x *MoveReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplica.ProtoReflect.Descriptor instead.
 func (*MoveReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{24}
+	return file_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MoveReplica) GetFromStore() uint64 {
@@ -2448,10 +2598,12 @@ type AdminResult struct {
 	Status        AdminResult_Status     `protobuf:"varint,1,opt,name=status,proto3,enum=heatsink.v1.AdminResult_Status" json:"status,omitempty"`
 	Error         string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	Partitions    []*PartitionStatus     `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"`
-	Heat          *HeatReport            `protobuf:"bytes,30,opt,name=heat,proto3" json:"heat,omitempty"`                                     // for describe_heat, if the node holds the table
-	Writes        *RecentWrites          `protobuf:"bytes,4,opt,name=writes,proto3" json:"writes,omitempty"`                                  // for list_writes
-	TableDropped  bool                   `protobuf:"varint,5,opt,name=table_dropped,json=tableDropped,proto3" json:"table_dropped,omitempty"` // with MISADDRESSED, and for recall: the node has dropped the table, so its deletion has been finished
-	Settings      *Settings              `protobuf:"bytes,100,opt,name=settings,proto3" json:"settings,omitempty"`                            // for recall
+	Heat          *HeatReport            `protobuf:"bytes,30,opt,name=heat,proto3" json:"heat,omitempty"`                                         // for describe_heat, if the node holds the table
+	Writes        *RecentWrites          `protobuf:"bytes,4,opt,name=writes,proto3" json:"writes,omitempty"`                                      // for list_writes
+	TableDropped  bool                   `protobuf:"varint,5,opt,name=table_dropped,json=tableDropped,proto3" json:"table_dropped,omitempty"`     // with MISADDRESSED, and for recall: the node has dropped the table, so its deletion has been finished
+	OutcomesLost  bool                   `protobuf:"varint,50,opt,name=outcomes_lost,json=outcomesLost,proto3" json:"outcomes_lost,omitempty"`    // for list_writes: the partition has been salvaged, and so may lack commitments
+	CallerRevoked bool                   `protobuf:"varint,40,opt,name=caller_revoked,json=callerRevoked,proto3" json:"caller_revoked,omitempty"` // with FAILED
+	Settings      *Settings              `protobuf:"bytes,100,opt,name=settings,proto3" json:"settings,omitempty"`                                // for recall
 	Directory     *Directory             `protobuf:"bytes,101,opt,name=directory,proto3" json:"directory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2459,7 +2611,7 @@ type AdminResult struct {
 
 func (x *AdminResult) Reset() {
 	*x = AdminResult{}
-	mi := &file_node_proto_msgTypes[25]
+	mi := &file_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2471,7 +2623,7 @@ func (x *AdminResult) String() string {
 func (*AdminResult) ProtoMessage() {}
 
 func (x *AdminResult) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[25]
+	mi := &file_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2484,7 +2636,7 @@ func (x *AdminResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResult.ProtoReflect.Descriptor instead.
 func (*AdminResult) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{25}
+	return file_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AdminResult) GetStatus() AdminResult_Status {
@@ -2529,6 +2681,20 @@ func (x *AdminResult) GetTableDropped() bool {
 	return false
 }
 
+func (x *AdminResult) GetOutcomesLost() bool {
+	if x != nil {
+		return x.OutcomesLost
+	}
+	return false
+}
+
+func (x *AdminResult) GetCallerRevoked() bool {
+	if x != nil {
+		return x.CallerRevoked
+	}
+	return false
+}
+
 func (x *AdminResult) GetSettings() *Settings {
 	if x != nil {
 		return x.Settings
@@ -2564,7 +2730,7 @@ type RecentWrites struct {
 
 func (x *RecentWrites) Reset() {
 	*x = RecentWrites{}
-	mi := &file_node_proto_msgTypes[26]
+	mi := &file_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2576,7 +2742,7 @@ func (x *RecentWrites) String() string {
 func (*RecentWrites) ProtoMessage() {}
 
 func (x *RecentWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[26]
+	mi := &file_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2589,7 +2755,7 @@ func (x *RecentWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentWrites.ProtoReflect.Descriptor instead.
 func (*RecentWrites) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{26}
+	return file_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RecentWrites) GetFirst() uint64 {
@@ -2702,7 +2868,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_node_proto_msgTypes[27]
+	mi := &file_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2714,7 +2880,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[27]
+	mi := &file_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2727,7 +2893,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{27}
+	return file_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PartitionStatus) GetRoute() *Route {
@@ -2865,6 +3031,7 @@ type NodeReport struct {
 	SettingsVersions  map[uint64]uint64      `protobuf:"bytes,101,rep,name=settings_versions,json=settingsVersions,proto3" json:"settings_versions,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // in a full report: for each table, the latest that any of its replicas has applied
 	LastDropped       []uint64               `protobuf:"fixed64,102,rep,packed,name=last_dropped,json=lastDropped,proto3" json:"last_dropped,omitempty"`                                                                                    // in a full report: the table that each shard dropped last, which an old catalog may never have heard of
 	Revocations       *Revocations           `protobuf:"bytes,330,opt,name=revocations,proto3" json:"revocations,omitempty"`                                                                                                                // in a full report: all that it has been told to keep
+	Deposits          *Deposits              `protobuf:"bytes,41,opt,name=deposits,proto3" json:"deposits,omitempty"`                                                                                                                       // likewise
 	Nodes             []string               `protobuf:"bytes,100,rep,name=nodes,proto3" json:"nodes,omitempty"`                                                                                                                            // in a full report: its NodeList, which may name nodes that an old catalog lacks
 	OrphanedLocks     []uint64               `protobuf:"fixed64,51,rep,packed,name=orphaned_locks,json=orphanedLocks,proto3" json:"orphaned_locks,omitempty"`                                                                               // some of the tables that have a lock whose outcome is lost
 	Stopping          bool                   `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
@@ -2880,13 +3047,15 @@ type NodeReport struct {
 	Version           string                 `protobuf:"bytes,90,opt,name=version,proto3" json:"version,omitempty"`
 	AsksIfReplicated  bool                   `protobuf:"varint,91,opt,name=asks_if_replicated,json=asksIfReplicated,proto3" json:"asks_if_replicated,omitempty"` // it is ready, and has not yet been told so in this run
 	NodesDigest       uint64                 `protobuf:"fixed64,96,opt,name=nodes_digest,json=nodesDigest,proto3" json:"nodes_digest,omitempty"`                 // of the NodeList that it has
+	PeersDown         []string               `protobuf:"bytes,70,rep,name=peers_down,json=peersDown,proto3" json:"peers_down,omitempty"`                         // of those that it watches
+	PeersUp           uint32                 `protobuf:"varint,72,opt,name=peers_up,json=peersUp,proto3" json:"peers_up,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_node_proto_msgTypes[28]
+	mi := &file_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2898,7 +3067,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[28]
+	mi := &file_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2911,7 +3080,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{28}
+	return file_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *NodeReport) GetMembership() *Membership {
@@ -2994,6 +3163,13 @@ func (x *NodeReport) GetLastDropped() []uint64 {
 func (x *NodeReport) GetRevocations() *Revocations {
 	if x != nil {
 		return x.Revocations
+	}
+	return nil
+}
+
+func (x *NodeReport) GetDeposits() *Deposits {
+	if x != nil {
+		return x.Deposits
 	}
 	return nil
 }
@@ -3103,6 +3279,20 @@ func (x *NodeReport) GetNodesDigest() uint64 {
 	return 0
 }
 
+func (x *NodeReport) GetPeersDown() []string {
+	if x != nil {
+		return x.PeersDown
+	}
+	return nil
+}
+
+func (x *NodeReport) GetPeersUp() uint32 {
+	if x != nil {
+		return x.PeersUp
+	}
+	return 0
+}
+
 type NodeReportAck struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Level            uint32                 `protobuf:"varint,130,opt,name=level,proto3" json:"level,omitempty"`                                          // the cluster's
@@ -3117,13 +3307,15 @@ type NodeReportAck struct {
 	AgreedMs         int64                  `protobuf:"varint,45,opt,name=agreed_ms,json=agreedMs,proto3" json:"agreed_ms,omitempty"`                           // see clock.Tally.Agreed
 	Ops              []*AdminOp             `protobuf:"bytes,3,rep,name=ops,proto3" json:"ops,omitempty"`                                                       // that could wait for this report, and need no answer
 	Nodes            *NodeList              `protobuf:"bytes,96,opt,name=nodes,proto3" json:"nodes,omitempty"`                                                  // unless the report's digest shows that the node has it
+	KeepWatching     []string               `protobuf:"bytes,70,rep,name=keep_watching,json=keepWatching,proto3" json:"keep_watching,omitempty"`                // those of its peers_down that report too, so that control hears when the links are mended
+	CutOff           bool                   `protobuf:"varint,72,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`                                 // it reaches none of its peers, though they are up
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeReportAck) Reset() {
 	*x = NodeReportAck{}
-	mi := &file_node_proto_msgTypes[29]
+	mi := &file_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3135,7 +3327,7 @@ func (x *NodeReportAck) String() string {
 func (*NodeReportAck) ProtoMessage() {}
 
 func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[29]
+	mi := &file_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3148,7 +3340,7 @@ func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReportAck.ProtoReflect.Descriptor instead.
 func (*NodeReportAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{29}
+	return file_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NodeReportAck) GetLevel() uint32 {
@@ -3235,6 +3427,20 @@ func (x *NodeReportAck) GetNodes() *NodeList {
 	return nil
 }
 
+func (x *NodeReportAck) GetKeepWatching() []string {
+	if x != nil {
+		return x.KeepWatching
+	}
+	return nil
+}
+
+func (x *NodeReportAck) GetCutOff() bool {
+	if x != nil {
+		return x.CutOff
+	}
+	return false
+}
+
 // A NodeList is every node that control knows of, up or down.
 type NodeList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3247,7 +3453,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_node_proto_msgTypes[30]
+	mi := &file_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3259,7 +3465,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[30]
+	mi := &file_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3272,7 +3478,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{30}
+	return file_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *NodeList) GetAddresses() []string {
@@ -3307,7 +3513,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_node_proto_msgTypes[31]
+	mi := &file_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3319,7 +3525,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[31]
+	mi := &file_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3332,7 +3538,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{31}
+	return file_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Membership) GetCell() uint32 {
@@ -3359,7 +3565,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_node_proto_msgTypes[32]
+	mi := &file_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3371,7 +3577,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[32]
+	mi := &file_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3384,7 +3590,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{32}
+	return file_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Revocations) GetRevokedMs() map[uint64]int64 {
@@ -3392,6 +3598,119 @@ func (x *Revocations) GetRevokedMs() map[uint64]int64 {
 		return x.RevokedMs
 	}
 	return nil
+}
+
+// A Deposit is one version of a part of the escrow (escrow.proto). Only control can read or make one.
+type Deposit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Part          Deposit_Part           `protobuf:"varint,1,opt,name=part,proto3,enum=heatsink.v1.Deposit_Part" json:"part,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Sealed        []byte                 `protobuf:"bytes,3,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deposit) Reset() {
+	*x = Deposit{}
+	mi := &file_node_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deposit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deposit) ProtoMessage() {}
+
+func (x *Deposit) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deposit.ProtoReflect.Descriptor instead.
+func (*Deposit) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *Deposit) GetPart() Deposit_Part {
+	if x != nil {
+		return x.Part
+	}
+	return Deposit_NODES
+}
+
+func (x *Deposit) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Deposit) GetSealed() []byte {
+	if x != nil {
+		return x.Sealed
+	}
+	return nil
+}
+
+type Deposits struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Parts         []*Deposit             `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	ToStore       uint64                 `protobuf:"fixed64,2,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"` // in an order
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deposits) Reset() {
+	*x = Deposits{}
+	mi := &file_node_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deposits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deposits) ProtoMessage() {}
+
+func (x *Deposits) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deposits.ProtoReflect.Descriptor instead.
+func (*Deposits) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *Deposits) GetParts() []*Deposit {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *Deposits) GetToStore() uint64 {
+	if x != nil {
+		return x.ToStore
+	}
+	return 0
 }
 
 var File_node_proto protoreflect.FileDescriptor
@@ -3404,7 +3723,7 @@ const file_node_proto_rawDesc = "" +
 	"\bIdentity\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x06R\x05store\x12\x12\n" +
-	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xbc\x04\n" +
+	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xd7\x04\n" +
 	"\x04Ping\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12\x1b\n" +
 	"\techo_boot\x18\x02 \x01(\x06R\bechoBoot\x12\x12\n" +
@@ -3427,6 +3746,7 @@ const file_node_proto_rawDesc = "" +
 	"\x06effort\x18\x9b\x03 \x01(\v2\x13.heatsink.v1.EffortR\x06effort\x12!\n" +
 	"\voverwhelmed\x18\x9d\x03 \x01(\bR\voverwhelmed\x12\x1c\n" +
 	"\tvery_late\x18\x9e\x03 \x01(\bR\bveryLate\x12\x19\n" +
+	"\bin_touch\x18F \x01(\bR\ainTouch\x12\x19\n" +
 	"\aballast\x18\x9c\x03 \x01(\fR\aballast\"N\n" +
 	"\x06Effort\x12\x14\n" +
 	"\x05cores\x18\x01 \x01(\x02R\x05cores\x12\x14\n" +
@@ -3443,7 +3763,7 @@ const file_node_proto_rawDesc = "" +
 	"\x04ping\x18\x04 \x01(\v2\x11.heatsink.v1.PingR\x04ping\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.heatsink.v1.PeerMessageR\bmessages\x12\x15\n" +
 	"\x06gap_ns\x18\x05 \x01(\x03R\x05gapNs\x12\x12\n" +
-	"\x04last\x18\x06 \x01(\bR\x04last\"\xfe\a\n" +
+	"\x04last\x18\x06 \x01(\bR\x04last\"\xab\b\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x12\n" +
@@ -3471,8 +3791,12 @@ const file_node_proto_rawDesc = "" +
 	"delegation\x18\xfc\x02 \x01(\v2\x17.heatsink.v1.DelegationH\x00R\n" +
 	"delegation\x12M\n" +
 	"\x11delegation_result\x18\xfd\x02 \x01(\v2\x1d.heatsink.v1.DelegationResultH\x00R\x10delegationResult\x12\x19\n" +
-	"\bto_store\x18\t \x01(\x06R\atoStoreB\x06\n" +
-	"\x04kindJ\x04\b\x18\x10\x19\"\xbc\x01\n" +
+	"\bto_store\x18\t \x01(\x06R\atoStore\x12+\n" +
+	"\x06detour\x18F \x01(\v2\x13.heatsink.v1.DetourR\x06detourB\x06\n" +
+	"\x04kindJ\x04\b\x18\x10\x19\",\n" +
+	"\x06Detour\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\"\xbc\x01\n" +
 	"\x0fRecoveryRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
@@ -3554,13 +3878,14 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"leaderless\x18\x03 \x01(\rR\n" +
 	"leaderless\x12\x18\n" +
-	"\awaiting\x18\x04 \x01(\tR\awaiting\"\xd5\b\n" +
+	"\awaiting\x18\x04 \x01(\tR\awaiting\"\xab\t\n" +
 	"\aAdminOp\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\x12\x1d\n" +
+	"generation\x12\x16\n" +
+	"\x06caller\x18) \x01(\x06R\x06caller\x12\x1d\n" +
 	"\n" +
 	"vouched_to\x18F \x01(\x06R\tvouchedTo\x12#\n" +
 	"\routcomes_lost\x183 \x01(\bR\foutcomesLost\x124\n" +
@@ -3580,7 +3905,8 @@ const file_node_proto_rawDesc = "" +
 	"\vlist_writes\x18\x0f \x01(\rH\x00R\n" +
 	"listWrites\x12-\n" +
 	"\x06recall\x18d \x01(\v2\x13.heatsink.v1.RecallH\x00R\x06recall\x12F\n" +
-	"\x10keep_revocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsH\x00R\x0fkeepRevocations\x12@\n" +
+	"\x10keep_revocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsH\x00R\x0fkeepRevocations\x12<\n" +
+	"\rkeep_deposits\x18( \x01(\v2\x15.heatsink.v1.DepositsH\x00R\fkeepDeposits\x12@\n" +
 	"\rdescribe_heat\x18\x1e \x01(\v2\x19.heatsink.v1.HeatQuestionH\x00R\fdescribeHeat\x12/\n" +
 	"\x05merge\x182 \x01(\v2\x17.heatsink.v1.MergeOrderH\x00R\x05merge\x124\n" +
 	"\vrelease_cut\x18\xe2\x04 \x01(\v2\x10.heatsink.v1.CutH\x00R\n" +
@@ -3593,7 +3919,7 @@ const file_node_proto_rawDesc = "" +
 	"\rCreateReplica\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x124\n" +
-	"\tdirectory\x18\x03 \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\"\xc1\x01\n" +
+	"\tdirectory\x18\x03 \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\"\xf4\x01\n" +
 	"\aSalvage\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x06R\x04last\x12\x1d\n" +
 	"\n" +
@@ -3603,7 +3929,8 @@ const file_node_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12-\n" +
 	"\x06voters\x18\x05 \x03(\v2\x15.heatsink.v1.IdentityR\x06voters\x12\x17\n" +
-	"\adate_ms\x18\x06 \x01(\x03R\x06dateMs\"O\n" +
+	"\adate_ms\x18\x06 \x01(\x03R\x06dateMs\x121\n" +
+	"\bsettings\x18\a \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\"O\n" +
 	"\n" +
 	"MergeOrder\x12)\n" +
 	"\x10right_generation\x18\x01 \x01(\x04R\x0frightGeneration\x12\x16\n" +
@@ -3611,7 +3938,7 @@ const file_node_proto_rawDesc = "" +
 	"\vMoveReplica\x12\x1d\n" +
 	"\n" +
 	"from_store\x18\x01 \x01(\x06R\tfromStore\x12%\n" +
-	"\x02to\x18\x02 \x01(\v2\x15.heatsink.v1.IdentityR\x02to\"\xb8\x03\n" +
+	"\x02to\x18\x02 \x01(\v2\x15.heatsink.v1.IdentityR\x02to\"\x84\x04\n" +
 	"\vAdminResult\x127\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1f.heatsink.v1.AdminResult.StatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12<\n" +
@@ -3620,7 +3947,9 @@ const file_node_proto_rawDesc = "" +
 	"partitions\x12+\n" +
 	"\x04heat\x18\x1e \x01(\v2\x17.heatsink.v1.HeatReportR\x04heat\x121\n" +
 	"\x06writes\x18\x04 \x01(\v2\x19.heatsink.v1.RecentWritesR\x06writes\x12#\n" +
-	"\rtable_dropped\x18\x05 \x01(\bR\ftableDropped\x121\n" +
+	"\rtable_dropped\x18\x05 \x01(\bR\ftableDropped\x12#\n" +
+	"\routcomes_lost\x182 \x01(\bR\foutcomesLost\x12%\n" +
+	"\x0ecaller_revoked\x18( \x01(\bR\rcallerRevoked\x121\n" +
 	"\bsettings\x18d \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x124\n" +
 	"\tdirectory\x18e \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\".\n" +
 	"\x06Status\x12\n" +
@@ -3664,7 +3993,8 @@ const file_node_proto_rawDesc = "" +
 	"\vcatching_up\x18d \x01(\bR\n" +
 	"catchingUp\x12\x18\n" +
 	"\adeleted\x18e \x01(\bR\adeleted\x12%\n" +
-	"\x04cuts\x18\xe2\x04 \x03(\v2\x10.heatsink.v1.CutR\x04cutsJ\x04\b\x16\x10\x19\"\xe6\t\n" +
+	"\x04cuts\x18\xe2\x04 \x03(\v2\x10.heatsink.v1.CutR\x04cutsJ\x04\b\x16\x10\x19\"\xd3\n" +
+	"\n" +
 	"\n" +
 	"NodeReport\x128\n" +
 	"\n" +
@@ -3684,7 +4014,8 @@ const file_node_proto_rawDesc = "" +
 	"tombstones\x12Z\n" +
 	"\x11settings_versions\x18e \x03(\v2-.heatsink.v1.NodeReport.SettingsVersionsEntryR\x10settingsVersions\x12!\n" +
 	"\flast_dropped\x18f \x03(\x06R\vlastDropped\x12;\n" +
-	"\vrevocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsR\vrevocations\x12\x14\n" +
+	"\vrevocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsR\vrevocations\x121\n" +
+	"\bdeposits\x18) \x01(\v2\x15.heatsink.v1.DepositsR\bdeposits\x12\x14\n" +
 	"\x05nodes\x18d \x03(\tR\x05nodes\x12%\n" +
 	"\x0eorphaned_locks\x183 \x03(\x06R\rorphanedLocks\x12\x1a\n" +
 	"\bstopping\x18\a \x01(\bR\bstopping\x12\x1b\n" +
@@ -3701,13 +4032,16 @@ const file_node_proto_rawDesc = "" +
 	"queueingNs\x12\x18\n" +
 	"\aversion\x18Z \x01(\tR\aversion\x12,\n" +
 	"\x12asks_if_replicated\x18[ \x01(\bR\x10asksIfReplicated\x12!\n" +
-	"\fnodes_digest\x18` \x01(\x06R\vnodesDigest\x1a>\n" +
+	"\fnodes_digest\x18` \x01(\x06R\vnodesDigest\x12\x1d\n" +
+	"\n" +
+	"peers_down\x18F \x03(\tR\tpeersDown\x12\x19\n" +
+	"\bpeers_up\x18H \x01(\rR\apeersUp\x1a>\n" +
 	"\x10DirectoriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aC\n" +
 	"\x15SettingsVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x18\x10\x19\"\xc5\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x18\x10\x19\"\x83\x04\n" +
 	"\rNodeReportAck\x12\x15\n" +
 	"\x05level\x18\x82\x01 \x01(\rR\x05level\x12(\n" +
 	"\x10refills_to_begin\x18\\ \x01(\bR\x0erefillsToBegin\x12\x1e\n" +
@@ -3724,7 +4058,9 @@ const file_node_proto_rawDesc = "" +
 	"\x12routers_reached_ms\x18) \x01(\x03R\x10routersReachedMs\x12\x1b\n" +
 	"\tagreed_ms\x18- \x01(\x03R\bagreedMs\x12&\n" +
 	"\x03ops\x18\x03 \x03(\v2\x14.heatsink.v1.AdminOpR\x03ops\x12+\n" +
-	"\x05nodes\x18` \x01(\v2\x15.heatsink.v1.NodeListR\x05nodes\"z\n" +
+	"\x05nodes\x18` \x01(\v2\x15.heatsink.v1.NodeListR\x05nodes\x12#\n" +
+	"\rkeep_watching\x18F \x03(\tR\fkeepWatching\x12\x17\n" +
+	"\acut_off\x18H \x01(\bR\x06cutOff\"z\n" +
 	"\bNodeList\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x128\n" +
@@ -3740,7 +4076,18 @@ const file_node_proto_rawDesc = "" +
 	"revoked_ms\x18\x01 \x03(\v2'.heatsink.v1.Revocations.RevokedMsEntryR\trevokedMs\x1a<\n" +
 	"\x0eRevokedMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x012F\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x92\x01\n" +
+	"\aDeposit\x12-\n" +
+	"\x04part\x18\x01 \x01(\x0e2\x19.heatsink.v1.Deposit.PartR\x04part\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06sealed\x18\x03 \x01(\fR\x06sealed\"&\n" +
+	"\x04Part\x12\t\n" +
+	"\x05NODES\x10\x00\x12\b\n" +
+	"\x04KEYS\x10\x01\x12\t\n" +
+	"\x05CALLS\x10\x02\"Q\n" +
+	"\bDeposits\x12*\n" +
+	"\x05parts\x18\x01 \x03(\v2\x14.heatsink.v1.DepositR\x05parts\x12\x19\n" +
+	"\bto_store\x18\x02 \x01(\x06R\atoStore2F\n" +
 	"\x04Node\x12>\n" +
 	"\x05Admin\x12\x19.heatsink.v1.AdminRequest\x1a\x1a.heatsink.v1.AdminResponseB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
@@ -3756,149 +4103,159 @@ func file_node_proto_rawDescGZIP() []byte {
 	return file_node_proto_rawDescData
 }
 
-var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_node_proto_goTypes = []any{
 	(AdminResult_Status)(0),  // 0: heatsink.v1.AdminResult.Status
-	(*Identity)(nil),         // 1: heatsink.v1.Identity
-	(*Ping)(nil),             // 2: heatsink.v1.Ping
-	(*Effort)(nil),           // 3: heatsink.v1.Effort
-	(*Lineage)(nil),          // 4: heatsink.v1.Lineage
-	(*PeerBatch)(nil),        // 5: heatsink.v1.PeerBatch
-	(*PeerMessage)(nil),      // 6: heatsink.v1.PeerMessage
-	(*RecoveryRequest)(nil),  // 7: heatsink.v1.RecoveryRequest
-	(*RecoveryResponse)(nil), // 8: heatsink.v1.RecoveryResponse
-	(*SealRequest)(nil),      // 9: heatsink.v1.SealRequest
-	(*SealOffer)(nil),        // 10: heatsink.v1.SealOffer
-	(*SnapshotHeader)(nil),   // 11: heatsink.v1.SnapshotHeader
-	(*SnapshotChunk)(nil),    // 12: heatsink.v1.SnapshotChunk
-	(*SnapshotAck)(nil),      // 13: heatsink.v1.SnapshotAck
-	(*Delegation)(nil),       // 14: heatsink.v1.Delegation
-	(*DelegationResult)(nil), // 15: heatsink.v1.DelegationResult
-	(*AdminRequest)(nil),     // 16: heatsink.v1.AdminRequest
-	(*AdminResponse)(nil),    // 17: heatsink.v1.AdminResponse
-	(*NodeHealth)(nil),       // 18: heatsink.v1.NodeHealth
-	(*AdminOp)(nil),          // 19: heatsink.v1.AdminOp
-	(*Empty)(nil),            // 20: heatsink.v1.Empty
-	(*Recall)(nil),           // 21: heatsink.v1.Recall
-	(*CreateReplica)(nil),    // 22: heatsink.v1.CreateReplica
-	(*Salvage)(nil),          // 23: heatsink.v1.Salvage
-	(*MergeOrder)(nil),       // 24: heatsink.v1.MergeOrder
-	(*MoveReplica)(nil),      // 25: heatsink.v1.MoveReplica
-	(*AdminResult)(nil),      // 26: heatsink.v1.AdminResult
-	(*RecentWrites)(nil),     // 27: heatsink.v1.RecentWrites
-	(*PartitionStatus)(nil),  // 28: heatsink.v1.PartitionStatus
-	(*NodeReport)(nil),       // 29: heatsink.v1.NodeReport
-	(*NodeReportAck)(nil),    // 30: heatsink.v1.NodeReportAck
-	(*NodeList)(nil),         // 31: heatsink.v1.NodeList
-	(*Membership)(nil),       // 32: heatsink.v1.Membership
-	(*Revocations)(nil),      // 33: heatsink.v1.Revocations
-	nil,                      // 34: heatsink.v1.NodeReport.DirectoriesEntry
-	nil,                      // 35: heatsink.v1.NodeReport.SettingsVersionsEntry
-	nil,                      // 36: heatsink.v1.Revocations.RevokedMsEntry
-	(*RaftMessage)(nil),      // 37: heatsink.v1.RaftMessage
-	(*AdmissionMessage)(nil), // 38: heatsink.v1.AdmissionMessage
-	(*LogPosition)(nil),      // 39: heatsink.v1.LogPosition
-	(*Descriptor)(nil),       // 40: heatsink.v1.Descriptor
-	(*Settlement)(nil),       // 41: heatsink.v1.Settlement
-	(*FeedBatch)(nil),        // 42: heatsink.v1.FeedBatch
-	(*FeedReceipt)(nil),      // 43: heatsink.v1.FeedReceipt
-	(*PartitionState)(nil),   // 44: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 45: heatsink.v1.Directory
-	(*Levels)(nil),           // 46: heatsink.v1.Levels
-	(*Settings)(nil),         // 47: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 48: heatsink.v1.HeatQuestion
-	(*Cut)(nil),              // 49: heatsink.v1.Cut
-	(*HeatReport)(nil),       // 50: heatsink.v1.HeatReport
-	(*DateRange)(nil),        // 51: heatsink.v1.DateRange
-	(*Route)(nil),            // 52: heatsink.v1.Route
-	(*IndexCount)(nil),       // 53: heatsink.v1.IndexCount
-	(*FeedStatus)(nil),       // 54: heatsink.v1.FeedStatus
+	(Deposit_Part)(0),        // 1: heatsink.v1.Deposit.Part
+	(*Identity)(nil),         // 2: heatsink.v1.Identity
+	(*Ping)(nil),             // 3: heatsink.v1.Ping
+	(*Effort)(nil),           // 4: heatsink.v1.Effort
+	(*Lineage)(nil),          // 5: heatsink.v1.Lineage
+	(*PeerBatch)(nil),        // 6: heatsink.v1.PeerBatch
+	(*PeerMessage)(nil),      // 7: heatsink.v1.PeerMessage
+	(*Detour)(nil),           // 8: heatsink.v1.Detour
+	(*RecoveryRequest)(nil),  // 9: heatsink.v1.RecoveryRequest
+	(*RecoveryResponse)(nil), // 10: heatsink.v1.RecoveryResponse
+	(*SealRequest)(nil),      // 11: heatsink.v1.SealRequest
+	(*SealOffer)(nil),        // 12: heatsink.v1.SealOffer
+	(*SnapshotHeader)(nil),   // 13: heatsink.v1.SnapshotHeader
+	(*SnapshotChunk)(nil),    // 14: heatsink.v1.SnapshotChunk
+	(*SnapshotAck)(nil),      // 15: heatsink.v1.SnapshotAck
+	(*Delegation)(nil),       // 16: heatsink.v1.Delegation
+	(*DelegationResult)(nil), // 17: heatsink.v1.DelegationResult
+	(*AdminRequest)(nil),     // 18: heatsink.v1.AdminRequest
+	(*AdminResponse)(nil),    // 19: heatsink.v1.AdminResponse
+	(*NodeHealth)(nil),       // 20: heatsink.v1.NodeHealth
+	(*AdminOp)(nil),          // 21: heatsink.v1.AdminOp
+	(*Empty)(nil),            // 22: heatsink.v1.Empty
+	(*Recall)(nil),           // 23: heatsink.v1.Recall
+	(*CreateReplica)(nil),    // 24: heatsink.v1.CreateReplica
+	(*Salvage)(nil),          // 25: heatsink.v1.Salvage
+	(*MergeOrder)(nil),       // 26: heatsink.v1.MergeOrder
+	(*MoveReplica)(nil),      // 27: heatsink.v1.MoveReplica
+	(*AdminResult)(nil),      // 28: heatsink.v1.AdminResult
+	(*RecentWrites)(nil),     // 29: heatsink.v1.RecentWrites
+	(*PartitionStatus)(nil),  // 30: heatsink.v1.PartitionStatus
+	(*NodeReport)(nil),       // 31: heatsink.v1.NodeReport
+	(*NodeReportAck)(nil),    // 32: heatsink.v1.NodeReportAck
+	(*NodeList)(nil),         // 33: heatsink.v1.NodeList
+	(*Membership)(nil),       // 34: heatsink.v1.Membership
+	(*Revocations)(nil),      // 35: heatsink.v1.Revocations
+	(*Deposit)(nil),          // 36: heatsink.v1.Deposit
+	(*Deposits)(nil),         // 37: heatsink.v1.Deposits
+	nil,                      // 38: heatsink.v1.NodeReport.DirectoriesEntry
+	nil,                      // 39: heatsink.v1.NodeReport.SettingsVersionsEntry
+	nil,                      // 40: heatsink.v1.Revocations.RevokedMsEntry
+	(*RaftMessage)(nil),      // 41: heatsink.v1.RaftMessage
+	(*AdmissionMessage)(nil), // 42: heatsink.v1.AdmissionMessage
+	(*LogPosition)(nil),      // 43: heatsink.v1.LogPosition
+	(*Descriptor)(nil),       // 44: heatsink.v1.Descriptor
+	(*Settlement)(nil),       // 45: heatsink.v1.Settlement
+	(*FeedBatch)(nil),        // 46: heatsink.v1.FeedBatch
+	(*FeedReceipt)(nil),      // 47: heatsink.v1.FeedReceipt
+	(*PartitionState)(nil),   // 48: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 49: heatsink.v1.Directory
+	(*Levels)(nil),           // 50: heatsink.v1.Levels
+	(*Settings)(nil),         // 51: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 52: heatsink.v1.HeatQuestion
+	(*Cut)(nil),              // 53: heatsink.v1.Cut
+	(*HeatReport)(nil),       // 54: heatsink.v1.HeatReport
+	(*DateRange)(nil),        // 55: heatsink.v1.DateRange
+	(*Route)(nil),            // 56: heatsink.v1.Route
+	(*IndexCount)(nil),       // 57: heatsink.v1.IndexCount
+	(*FeedStatus)(nil),       // 58: heatsink.v1.FeedStatus
 }
 var file_node_proto_depIdxs = []int32{
-	3,  // 0: heatsink.v1.Ping.effort:type_name -> heatsink.v1.Effort
-	1,  // 1: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
-	4,  // 2: heatsink.v1.PeerBatch.lineage:type_name -> heatsink.v1.Lineage
-	2,  // 3: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
-	6,  // 4: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
-	37, // 5: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
-	7,  // 6: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
-	8,  // 7: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
-	38, // 8: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	39, // 9: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
-	40, // 10: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
-	9,  // 11: heatsink.v1.PeerMessage.seal_request:type_name -> heatsink.v1.SealRequest
-	10, // 12: heatsink.v1.PeerMessage.seal_offer:type_name -> heatsink.v1.SealOffer
-	41, // 13: heatsink.v1.PeerMessage.settlement:type_name -> heatsink.v1.Settlement
-	42, // 14: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
-	43, // 15: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
-	14, // 16: heatsink.v1.PeerMessage.delegation:type_name -> heatsink.v1.Delegation
-	15, // 17: heatsink.v1.PeerMessage.delegation_result:type_name -> heatsink.v1.DelegationResult
-	39, // 18: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	40, // 19: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	40, // 20: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	39, // 21: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
-	1,  // 22: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	44, // 23: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	45, // 24: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
-	11, // 25: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
-	11, // 26: heatsink.v1.Delegation.header:type_name -> heatsink.v1.SnapshotHeader
-	19, // 27: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	46, // 28: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
-	26, // 29: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
-	18, // 30: heatsink.v1.AdminResponse.health:type_name -> heatsink.v1.NodeHealth
-	22, // 31: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	47, // 32: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
-	20, // 33: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	25, // 34: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
-	20, // 35: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
-	20, // 36: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	45, // 37: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
-	20, // 38: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	40, // 39: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	21, // 40: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
-	33, // 41: heatsink.v1.AdminOp.keep_revocations:type_name -> heatsink.v1.Revocations
-	48, // 42: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	24, // 43: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	49, // 44: heatsink.v1.AdminOp.release_cut:type_name -> heatsink.v1.Cut
-	23, // 45: heatsink.v1.AdminOp.salvage:type_name -> heatsink.v1.Salvage
-	40, // 46: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	47, // 47: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	45, // 48: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	1,  // 49: heatsink.v1.Salvage.voters:type_name -> heatsink.v1.Identity
-	1,  // 50: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 51: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	28, // 52: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	50, // 53: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	27, // 54: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	47, // 55: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
-	45, // 56: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
-	51, // 57: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	51, // 58: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	52, // 59: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	53, // 60: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
-	54, // 61: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
-	49, // 62: heatsink.v1.PartitionStatus.cuts:type_name -> heatsink.v1.Cut
-	32, // 63: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
-	1,  // 64: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	46, // 65: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
-	28, // 66: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	28, // 67: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	34, // 68: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	40, // 69: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	35, // 70: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
-	33, // 71: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
-	19, // 72: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	31, // 73: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	32, // 74: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
-	36, // 75: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
-	16, // 76: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	17, // 77: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	77, // [77:78] is the sub-list for method output_type
-	76, // [76:77] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	4,  // 0: heatsink.v1.Ping.effort:type_name -> heatsink.v1.Effort
+	2,  // 1: heatsink.v1.PeerBatch.sender:type_name -> heatsink.v1.Identity
+	5,  // 2: heatsink.v1.PeerBatch.lineage:type_name -> heatsink.v1.Lineage
+	3,  // 3: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
+	7,  // 4: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
+	41, // 5: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
+	9,  // 6: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
+	10, // 7: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
+	42, // 8: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
+	43, // 9: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
+	44, // 10: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
+	11, // 11: heatsink.v1.PeerMessage.seal_request:type_name -> heatsink.v1.SealRequest
+	12, // 12: heatsink.v1.PeerMessage.seal_offer:type_name -> heatsink.v1.SealOffer
+	45, // 13: heatsink.v1.PeerMessage.settlement:type_name -> heatsink.v1.Settlement
+	46, // 14: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
+	47, // 15: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
+	16, // 16: heatsink.v1.PeerMessage.delegation:type_name -> heatsink.v1.Delegation
+	17, // 17: heatsink.v1.PeerMessage.delegation_result:type_name -> heatsink.v1.DelegationResult
+	8,  // 18: heatsink.v1.PeerMessage.detour:type_name -> heatsink.v1.Detour
+	43, // 19: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	44, // 20: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	44, // 21: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	43, // 22: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	2,  // 23: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
+	48, // 24: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	49, // 25: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	13, // 26: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
+	13, // 27: heatsink.v1.Delegation.header:type_name -> heatsink.v1.SnapshotHeader
+	21, // 28: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
+	50, // 29: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
+	28, // 30: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	20, // 31: heatsink.v1.AdminResponse.health:type_name -> heatsink.v1.NodeHealth
+	24, // 32: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
+	51, // 33: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	22, // 34: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
+	27, // 35: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	22, // 36: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
+	22, // 37: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
+	49, // 38: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	22, // 39: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
+	44, // 40: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	23, // 41: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
+	35, // 42: heatsink.v1.AdminOp.keep_revocations:type_name -> heatsink.v1.Revocations
+	37, // 43: heatsink.v1.AdminOp.keep_deposits:type_name -> heatsink.v1.Deposits
+	52, // 44: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	26, // 45: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	53, // 46: heatsink.v1.AdminOp.release_cut:type_name -> heatsink.v1.Cut
+	25, // 47: heatsink.v1.AdminOp.salvage:type_name -> heatsink.v1.Salvage
+	44, // 48: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	51, // 49: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	49, // 50: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	2,  // 51: heatsink.v1.Salvage.voters:type_name -> heatsink.v1.Identity
+	51, // 52: heatsink.v1.Salvage.settings:type_name -> heatsink.v1.Settings
+	2,  // 53: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 54: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	30, // 55: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	54, // 56: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	29, // 57: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	51, // 58: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
+	49, // 59: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
+	55, // 60: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	55, // 61: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	56, // 62: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	57, // 63: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
+	58, // 64: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
+	53, // 65: heatsink.v1.PartitionStatus.cuts:type_name -> heatsink.v1.Cut
+	34, // 66: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
+	2,  // 67: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	50, // 68: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
+	30, // 69: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	30, // 70: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	38, // 71: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	44, // 72: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	39, // 73: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
+	35, // 74: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
+	37, // 75: heatsink.v1.NodeReport.deposits:type_name -> heatsink.v1.Deposits
+	21, // 76: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	33, // 77: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	34, // 78: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
+	40, // 79: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
+	1,  // 80: heatsink.v1.Deposit.part:type_name -> heatsink.v1.Deposit.Part
+	36, // 81: heatsink.v1.Deposits.parts:type_name -> heatsink.v1.Deposit
+	18, // 82: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	19, // 83: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	83, // [83:84] is the sub-list for method output_type
+	82, // [82:83] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -3933,7 +4290,7 @@ func file_node_proto_init() {
 		(*PeerMessage_Delegation)(nil),
 		(*PeerMessage_DelegationResult)(nil),
 	}
-	file_node_proto_msgTypes[18].OneofWrappers = []any{
+	file_node_proto_msgTypes[19].OneofWrappers = []any{
 		(*AdminOp_Create)(nil),
 		(*AdminOp_Configure)(nil),
 		(*AdminOp_Split)(nil),
@@ -3948,6 +4305,7 @@ func file_node_proto_init() {
 		(*AdminOp_ListWrites)(nil),
 		(*AdminOp_Recall)(nil),
 		(*AdminOp_KeepRevocations)(nil),
+		(*AdminOp_KeepDeposits)(nil),
 		(*AdminOp_DescribeHeat)(nil),
 		(*AdminOp_Merge)(nil),
 		(*AdminOp_ReleaseCut)(nil),
@@ -3958,8 +4316,8 @@ func file_node_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   36,
+			NumEnums:      2,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

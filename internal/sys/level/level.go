@@ -48,10 +48,15 @@ const (
 	WholeOutcomes Level = 4 // a cancelled transaction's outcome is recorded with every reason
 	Quotes        Level = 4 // a large transaction asks for its items' prices before it pays
 
+	Escrow Level = 4 // nodes keep, encrypted, what an old catalog could not learn from partitions
+
 	BackupCuts       Level = 4 // a backup holds each transaction whole or not at all
 	FormerNames      Level = 4 // a restored table knows the names that its items have had
+	OwedTombstones   Level = 4 // a deletion from a full store of backups ends before its tombstone is written
 	ScheduleHomes    Level = 4 // a schedule of backups knows which control processes run it
 	LastDescriptions Level = 4 // control can describe a deleted table to a retry
+
+	Detours Level = 4 // a third process passes on what two can't send each other, and control hears of cut links
 
 	latest Level = 4
 )
@@ -113,9 +118,20 @@ var introduced = map[Level][]string{
 		// Outcomes of transactions.
 		"Step.RECALL", "Step.reasons", "Step.positions", "StepResult.reasons", "Commitment.reasons", "Settlement.reasons",
 		"WriteResult.BLAMELESS", "WriteResult.reasons", "StepResult.TOO_LARGE", "Step.QUOTE", "Step.unquoted", "Request.bar_result",
+		"Step.plain_digest", "WriteCommand.plain_digest",
+
+		// The escrow.
+		"AdminOp.keep_deposits", "NodeReport.deposits", "TableRecord.ordered_version", "StrayTable.ordered", "StrayTable.planned",
+		"EscrowRecord.caught_up_founding", "EscrowRecord.missed_founding", "EscrowRecord.first_version", "EscrowRecord.parts", "EscrowRecord.keepers",
+		"NodesDeposit.keepers", "NodesDeposit.nodes", "NodesDeposit.lost", "KeysDeposit.keys", "KeysDeposit.first_key",
+		"CallsDeposit.decisions", "CallsDeposit.others_signed_ms", "CallsDeposit.tables", "CallsDeposit.deleted", "CallsDeposit.forgotten",
+
+		// Ways around cut links.
+		"Ping.in_touch", "PeerMessage.detour", "FeedBatch.via", "FeedReceipt.via", "Settlement.via", "RelayedCall.node", "RelayedCall.via",
+		"NodeReport.peers_down", "NodeReport.peers_up", "NodeReportAck.keep_watching", "NodeReportAck.cut_off", "NodeStatus.cut_from",
 
 		// What control remembers of restores, schedules and deletions.
-		"Restore.former_names", "BackupSchedule.controls", "Decision.deleted", "TableRecord.expiry_changed_at_cut",
+		"Restore.former_names", "BackupSchedule.controls", "BackupSetRecord.owed_tombstones", "Decision.deleted", "TableRecord.expiry_changed_at_cut",
 
 		// Backups that hold whole transactions.
 		"ExportRequest.cut", "BackupJob.cut", "BackupSetRecord.cut", "BackupSetRecord.last_started", "AdminOp.release_cut", "PartitionStatus.cuts",
