@@ -1,4 +1,4 @@
-"""Tries the fixes of D131, D165, H64, H81, H105 and S14 from other sides than their own tests do."""
+"""Tries the fixes of D131, D165, H81, H105 and S14 from other sides than their own tests do."""
 from rig import *
 def answer(f):
     try: f(); return "ok"

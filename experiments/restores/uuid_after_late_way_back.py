@@ -18,7 +18,7 @@ def run():
     if saved := flag("--resume"):
         state = json.load(open(saved + "/state.json")); c = Cluster(); pmap(c.kill, list(c.argv))
         for to, part in ((c.dir, "dir"), (c.marks, "marks")): shutil.rmtree(to); shutil.copytree(f"{saved}/{part}", to)
-        pmap(c.start, list(c.argv)); time.sleep(5); log(c.cli("trust-disks", "--yes", "--secrets", c.dir + "/secrets", "--control", c.ctl)); c.ready()
+        pmap(c.start, list(c.argv)); c.ready()
     else: c = Cluster(); state = dict(tables=pmap(lambda t: away(c, t), ["one", "two", "early", "deleted"]), at=time.time())
     if saved := flag("--save"):
         pmap(c.stop, list(c.argv)); shutil.copytree(c.dir, saved + "/dir"); shutil.copytree(c.marks, saved + "/marks"); json.dump(state, open(saved + "/state.json", "w")); return False

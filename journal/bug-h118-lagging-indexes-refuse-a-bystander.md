@@ -1,0 +1,10 @@
+# H118: other tables' lagging indexes get a healthy table's writes refused
+
+**Found by** an independent tester of backups and limits, at `c780d16c`. It came with the fix for [H65](bug-h65-index-backlogs-take-memory.md).
+
+**How it showed.** One node led three idle tables, each with 20 lagging indexes, and a fourth whose index kept up. That took five items of 300 KB and about 70 small ones a second, within its budgets.
+87 of 1,499 small writes were refused as `busy`, and 77 of 1,443 in a second run. At `27c4f313` none was.
+
+**Cause**, from reading. An index's room can shrink to `leastRoomBytes` (`internal/node/feed/room.go`), a third of the largest item. One change on its way is then over twice the room, and `limits.review` refuses every write until the next review.
+
+**Script.** `experiments/restores/lagging_indexes_refuse_a_bystander.py`. It passes with `--control`.
