@@ -6,4 +6,10 @@
 
 One or two faults. Source: `docs/promises.md`.
 
-**It is open.** No fix has been tried. `TestControlRecoversFromAPowerCutThoughItsDiskIsFull` shows control's part: a restart of the catalog makes a new etcd member beside the old one, which takes about 170 MiB.
+**The cause** of control's part is that a restart of the catalog makes a new etcd member beside the old one, which takes about 170 MiB.
+
+**The fix.** With under 8 GiB free, a control process holds that room in a file, `BALLAST`, as a node does. It gives that up only when it lacks room to start and nobody leads (`TestControlsBallastLetsItRecoverOnAFullDisk`).
+
+**What it costs.** Such a disk is full about 190 MiB sooner.
+
+**What is open.** A disk that never had twice that free gets no ballast (`TestControlRecoversFromAPowerCutThoughItsDiskIsFull`, marked). And a program that keeps filling a disk takes any room that a node or control gives up. To prevent that, Pebble and etcd would have to write inside files that they already hold, which was not tried.

@@ -199,7 +199,24 @@ func TestControlRecoversFromAPowerCutThoughItsDiskIsFull(t *testing.T) {
 	if knownbug.FailsSlowly(t, "K30", `the disk is full: waiting for`) {
 		return
 	}
-	control := startWithASmallControl(t, 1).Machines.Members(cluster.Control)[0]
+	rebootOnAFullDisk(t, startWithASmallControl(t, 1, 320).Machines.Members(cluster.Control)[0]) // too small for a ballast
+}
+
+func TestControlsBallastLetsItRecoverOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	rig := startWithASmallControl(t, 1, 640)
+	control := rig.Machines.Members(cluster.Control)[0]
+	Check(t, workload.Until(Patiently(t), func() error {
+		info, err := os.Stat(filepath.Join(control.Dir, "BALLAST"))
+		if err == nil && info.Size() == 0 {
+			return errors.New("the ballast is empty")
+		}
+		return err
+	}))
+	rebootOnAFullDisk(t, control)
+}
+
+func rebootOnAFullDisk(t *testing.T, control *cluster.Member) {
 	free, err := fillUp(control)
 	Check(t, err)
 	defer free()
@@ -207,8 +224,8 @@ func TestControlRecoversFromAPowerCutThoughItsDiskIsFull(t *testing.T) {
 	Check(t, control.WaitReady(Patiently(t)))
 }
 
-func startWithASmallControl(t *testing.T, controls int) *torture.Rig {
-	disk := smallDisk(t, 320)
+func startWithASmallControl(t *testing.T, controls, mib int) *torture.Rig {
+	disk := smallDisk(t, mib)
 	return Start(t, cluster.Config{Controls: controls, Ceiling: RoomyCeiling, Customize: func(m *cluster.Member) error {
 		if m.Name == "control-0" {
 			m.Dir = filepath.Join(disk, m.Name)
@@ -218,7 +235,7 @@ func startWithASmallControl(t *testing.T, controls int) *torture.Rig {
 }
 
 func controlRunsOutOfRoom(t *testing.T, controls int) {
-	rig := startWithASmallControl(t, controls)
+	rig := startWithASmallControl(t, controls, 320)
 	ms, ctx := rig.Machines, Patiently(t)
 	all := ms.Members(cluster.Control)
 	Check(t, EveryRouterWrites(ctx, rig))

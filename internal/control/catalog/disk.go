@@ -2,16 +2,12 @@ package catalog
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
-	"os"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
 
-	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
@@ -37,6 +33,7 @@ func (m *Member) watchDisk(ctx context.Context) {
 			_, _ = m.lock.WriteAt([]byte{'\n'}, 0) // only the time matters: etcd meets errors soon enough
 			_ = m.lock.Sync()
 			probe.End()
+			m.keepBallast()
 		}
 	})
 	for wait.For(ctx, stall.LookEvery) {
@@ -44,21 +41,6 @@ func (m *Member) watchDisk(ctx context.Context) {
 			slog.Warn("the disk's state has changed", "stalled", stalled)
 		}
 	}
-}
-
-// checkRoom says if a new member would not fit beside the old one. It takes a segment
-// of log and a spare, and a database, which is briefly there twice.
-func checkRoom(root string, old log) error {
-	const mib, slack = 1 << 20, 16 << 20
-	need := 2*wal.SegmentSizeBytes + slack
-	if db, err := os.Stat(datadir.ToBackendFileName(old.dir)); old.dir != "" && err == nil {
-		need += 2 * db.Size()
-	}
-	var disk syscall.Statfs_t
-	if syscall.Statfs(root, &disk) == nil && int64(disk.Bavail)*int64(disk.Bsize) < need {
-		return fmt.Errorf("the disk is full: waiting for %d MiB to be free in %s", need/mib+1, root)
-	}
-	return nil
 }
 
 // lastRites sees the errors that etcd can't live with, before they end the process.
