@@ -2,7 +2,7 @@
 
 **Found by** the developer who fixed [K7](bug-k7-items-expire-early-if-most-machines.md), whose cost it is. An independent tester showed that it is not always needed.
 
-**How it shows.** After a power cut, items expire late by its length, until an operator runs `trust-clocks`.
+**How it shows.** After a power cut, items expire late by its length, until an operator runs `trust-clocks`. `status` says so. Meanwhile the remembered date can't [clear a router's right clock](bug-h24-a-right-clock-was-blamed.md) either (reasoned).
 
 **Cause.** Nothing has timed the outage, and the clocks may be ahead.
 

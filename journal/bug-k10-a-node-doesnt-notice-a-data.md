@@ -23,7 +23,7 @@ At a start, and after each read from the file, it compares the inode and the tim
 A damaged or lost line of `SUMS` costs no store: its file is taken as it is found, and summed again in the background. So are the files of earlier releases.
 Lines are appended without a sync, so a power cut can leave the newest files in that state. Whoever swaps a file and forges its time could also rewrite `SUMS`, so this guards against mistakes only.
 
-**A gap among 0.2's writes is still open.** One store can't show it, though comparing the replicas' digests could, which was not tried. 0.2 recorded nothing of a batch but its keys, and compactions drop those. So its store with a hole is the same, byte for byte, as one that never made those writes.
+**A gap among 0.2's writes is still open.** One store can't show it, though comparing the replicas' digests could, which was not tried (`TestAGapAmongUnchainedWritesIsNoticed`, marked). 0.2 recorded nothing of a batch but its keys, and compactions drop those. So its store with a hole is the same, byte for byte, as one that never made those writes.
 
 **What it costs.** One `fstat` for each block that misses the cache, and a CRC of all that flushes and compactions write. Neither was timed. A folder that was copied is read whole at its first start.
 

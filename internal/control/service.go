@@ -431,6 +431,7 @@ func (s *service) DescribeCluster(ctx context.Context, _ *wire.Empty) (*wire.Clu
 	return decide(ctx, l, func(_ *controller.Controller, now time.Duration) (*wire.ClusterStatus, error) {
 		cluster := census.Status(now)
 		cluster.Elected, cluster.Controls, cluster.BackupsHeldUp = s.cfg.Advertise, s.cfg.Control, l.sets.HeldUp()
+		cluster.ExpiryLateSeconds = uint64(s.time.lateness() / time.Second)
 		return cluster, nil
 	})
 }

@@ -77,3 +77,9 @@ func (k *timekeeper) trust(date time.Time) error {
 	defer k.mu.Unlock()
 	return k.tally.Trust(clock.Now(), date)
 }
+
+func (k *timekeeper) lateness() time.Duration {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.tally.Lateness(clock.Now())
+}

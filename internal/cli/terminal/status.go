@@ -95,6 +95,9 @@ func showSummary(p *page, s inspect.Cluster) {
 	if !s.CanCreateTables {
 		p.line("Tables can't be created just now: too few nodes are up and have room.")
 	}
+	if s.ExpiryLateSeconds > 0 {
+		p.line("Expiry:      %d s late, since the clocks may be ahead; if they are right, run \"heatsink trust-clocks\"", s.ExpiryLateSeconds)
+	}
 	for _, what := range s.Waiting {
 		p.line("Waiting:     %s", what)
 	}

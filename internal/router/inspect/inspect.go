@@ -54,6 +54,7 @@ type Cluster struct {
 
 	Zones               uint32 // that nodes name
 	PartitionsInOneZone uint32 // with a majority there; counted only among three zones or more
+	ExpiryLateSeconds   uint64 // until an operator vouches for the clocks
 	PartitionsAstray    uint32 // on their way to their cells
 
 	Traffic                          Traffic // requests a second, just now
@@ -100,7 +101,8 @@ func (c calls) describeCluster(ctx context.Context, scope dynamo.Scope, _ *struc
 		Tables: s.Tables, Indexes: s.Indexes, Partitions: s.Partitions, UnhealthyPartitions: s.UnhealthyPartitions,
 		LeaderlessPartitions: s.LeaderlessPartitions, Moves: s.Moves, Nodes: []Node{}, Waiting: append([]string{}, s.Waiting...),
 		Traffic: showTraffic(s.Traffic, scope.Caller), UnavailableTables: s.UnavailableTables, RefusedTables: s.RefusedTables,
-		Zones: s.Zones, PartitionsAstray: s.PartitionsAstray, PartitionsInOneZone: s.PartitionsInOneZone, BackupsHeldUp: append([]string{}, s.BackupsHeldUp...),
+		ExpiryLateSeconds: s.ExpiryLateSeconds,
+		Zones:             s.Zones, PartitionsAstray: s.PartitionsAstray, PartitionsInOneZone: s.PartitionsInOneZone, BackupsHeldUp: append([]string{}, s.BackupsHeldUp...),
 	}
 	cluster.Announcements, cluster.Lagging = []Announcement{}, []Lag{}
 	for _, lag := range s.Lagging {

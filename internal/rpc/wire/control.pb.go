@@ -3390,6 +3390,7 @@ type ClusterStatus struct {
 	Traffic              *Traffic               `protobuf:"bytes,91,opt,name=traffic,proto3" json:"traffic,omitempty"`     // a second, just now
 	UnavailableTables    uint32                 `protobuf:"varint,92,opt,name=unavailable_tables,json=unavailableTables,proto3" json:"unavailable_tables,omitempty"`
 	RefusedTables        uint32                 `protobuf:"varint,93,opt,name=refused_tables,json=refusedTables,proto3" json:"refused_tables,omitempty"`                       // that are available, but have had requests refused
+	ExpiryLateSeconds    uint64                 `protobuf:"varint,80,opt,name=expiry_late_seconds,json=expiryLateSeconds,proto3" json:"expiry_late_seconds,omitempty"`         // see clock.Tally.Lateness
 	Zones                uint32                 `protobuf:"varint,94,opt,name=zones,proto3" json:"zones,omitempty"`                                                            // that nodes name
 	PartitionsInOneZone  uint32                 `protobuf:"varint,95,opt,name=partitions_in_one_zone,json=partitionsInOneZone,proto3" json:"partitions_in_one_zone,omitempty"` // with a majority there, though there are zones enough
 	BackupsHeldUp        []string               `protobuf:"bytes,96,rep,name=backups_held_up,json=backupsHeldUp,proto3" json:"backups_held_up,omitempty"`                      // for each job on a backup that is failing: which it is, and why
@@ -3550,6 +3551,13 @@ func (x *ClusterStatus) GetUnavailableTables() uint32 {
 func (x *ClusterStatus) GetRefusedTables() uint32 {
 	if x != nil {
 		return x.RefusedTables
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetExpiryLateSeconds() uint64 {
+	if x != nil {
+		return x.ExpiryLateSeconds
 	}
 	return 0
 }
@@ -4400,7 +4408,7 @@ const file_control_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"x\n" +
 	"\rAccessKeyList\x12*\n" +
 	"\x04keys\x18\x01 \x03(\v2\x16.heatsink.v1.AccessKeyR\x04keys\x12;\n" +
-	"\vrevocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsR\vrevocations\"\xf4\x06\n" +
+	"\vrevocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsR\vrevocations\"\xa4\a\n" +
 	"\rClusterStatus\x12,\n" +
 	"\x11partitions_astray\x18\xbe\x01 \x01(\rR\x10partitionsAstray\x12\x18\n" +
 	"\aelected\x18\x01 \x01(\tR\aelected\x12\x1a\n" +
@@ -4422,7 +4430,8 @@ const file_control_proto_rawDesc = "" +
 	"\tprocesses\x18Z \x03(\v2\x14.heatsink.v1.ProcessR\tprocesses\x12.\n" +
 	"\atraffic\x18[ \x01(\v2\x14.heatsink.v1.TrafficR\atraffic\x12-\n" +
 	"\x12unavailable_tables\x18\\ \x01(\rR\x11unavailableTables\x12%\n" +
-	"\x0erefused_tables\x18] \x01(\rR\rrefusedTables\x12\x14\n" +
+	"\x0erefused_tables\x18] \x01(\rR\rrefusedTables\x12.\n" +
+	"\x13expiry_late_seconds\x18P \x01(\x04R\x11expiryLateSeconds\x12\x14\n" +
 	"\x05zones\x18^ \x01(\rR\x05zones\x123\n" +
 	"\x16partitions_in_one_zone\x18_ \x01(\rR\x13partitionsInOneZone\x12&\n" +
 	"\x0fbackups_held_up\x18` \x03(\tR\rbackupsHeldUp\x12@\n" +

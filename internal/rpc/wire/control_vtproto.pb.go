@@ -1028,6 +1028,7 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.Traffic = m.Traffic.CloneVT()
 	r.UnavailableTables = m.UnavailableTables
 	r.RefusedTables = m.RefusedTables
+	r.ExpiryLateSeconds = m.ExpiryLateSeconds
 	r.Zones = m.Zones
 	r.PartitionsInOneZone = m.PartitionsInOneZone
 	if rhs := m.Controls; rhs != nil {
@@ -2850,6 +2851,9 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.ExpiryLateSeconds != that.ExpiryLateSeconds {
+		return false
 	}
 	if len(this.Processes) != len(that.Processes) {
 		return false
@@ -6260,6 +6264,13 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xd2
 		}
 	}
+	if m.ExpiryLateSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryLateSeconds))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.Waiting) > 0 {
 		for iNdEx := len(m.Waiting) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Waiting[iNdEx])
@@ -8012,6 +8023,9 @@ func (m *ClusterStatus) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ExpiryLateSeconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiryLateSeconds))
 	}
 	if len(m.Processes) > 0 {
 		for _, e := range m.Processes {
@@ -16141,6 +16155,25 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Waiting = append(m.Waiting, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryLateSeconds", wireType)
+			}
+			m.ExpiryLateSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiryLateSeconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Processes", wireType)

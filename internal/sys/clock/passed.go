@@ -143,6 +143,16 @@ func (t *Tally) Reached(now Instant) (byNodes, byRouters int64) {
 	return byNodes, byRouters
 }
 
+// Lateness returns how far the agreed date lags one that both the nodes and the routers have reached, or zero if that is little.
+func (t *Tally) Lateness(now Instant) time.Duration {
+	agreed := t.Agreed(now)
+	late := time.Duration(min(t.byNodes.msAt(now), t.byRouters.msAt(now))-agreed) * time.Millisecond
+	if agreed == 0 || late < largestCatchUp {
+		return 0
+	}
+	return late
+}
+
 func (t *Tally) count(now Instant) {
 	if t.counted != nil && !now.longAfter(*t.counted, countEvery) {
 		return

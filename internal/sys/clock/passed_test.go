@@ -398,6 +398,9 @@ func TestAfterEveryMachineHasRebootedTheDateWaitsForAnOperator(t *testing.T) {
 		if lag := f.lag(f.nodes[0]); lag > 2*time.Hour+10*time.Second {
 			t.Errorf("after two hours of outages, the date is %v late", lag)
 		}
+		if shown := f.control.tally.Lateness(f.now(f.control)); shown != f.lag(f.nodes[0])+by {
+			t.Errorf("operators are told that it is %v late", shown)
+		}
 		if by != 0 && f.trust(0) == nil {
 			t.Errorf("clocks that are %v ahead of the operator's were trusted", by)
 		}

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/node/store"
 	"heatsink/internal/sys/level"
 )
@@ -150,8 +152,8 @@ func forLives(t *testing.T, test func(*testing.T, life, *rand.Rand)) {
 
 const unchainedStore = 42
 
-func formatUnchained(t *testing.T, fs vfs.FS) {
-	db, err := pebble.Open(dataDir, &pebble.Options{FS: fs, Logger: logger{}, FormatMajorVersion: pebble.FormatTableFormatV6})
+func formatUnchained(t *testing.T, fs vfs.FS, use ...func(*pebble.DB) error) {
+	db, err := pebble.Open(dataDir, &pebble.Options{FS: fs, Logger: logger{}, FormatMajorVersion: pebble.FormatTableFormatV6, MemTableSize: 64 << 20})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -159,6 +161,11 @@ func formatUnchained(t *testing.T, fs vfs.FS) {
 	raw, _ := json.Marshal(map[string]any{"format": oldestFormat, "store": unchainedStore, "address": options(fs).Address})
 	if err := db.Set(labelKey, raw, pebble.Sync); err != nil {
 		t.Fatal(err)
+	}
+	for _, write := range use {
+		if err := write(db); err != nil {
+			t.Fatal(err)
+		}
 	}
 }
 
@@ -170,6 +177,28 @@ func TestAStoreWithoutAChainIsKept(t *testing.T) {
 		if e.Close(); e.ID() != unchainedStore {
 			t.Fatalf("it was replaced by %x", e.ID())
 		}
+	}
+}
+
+func TestAGapAmongUnchainedWritesIsNoticed(t *testing.T) {
+	if knownbug.Fails(t, "K10", `it was kept with [1-9]\d* of its 32 items`) {
+		return
+	}
+	const items = 32 // enough for four logs, and too little for a flush
+	fs := vfs.NewCrashableMem()
+	formatUnchained(t, fs, func(db *pebble.DB) (err error) {
+		for i := range uint64(items) {
+			err = errors.Join(err, db.Set(store.Items.Key(i), make([]byte, 64<<10), pebble.Sync))
+		}
+		return err
+	})
+	files := copyFolder(t, fs)
+	logs := slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(name string) bool { return !strings.HasSuffix(name, ".log") })
+	e, held := open(t, options(files.without(logs[1]).disk(t))), 0
+	defer e.Close()
+	e.Scan(store.Under(store.Items.Key()), false, func(_, _ []byte) bool { held++; return true })
+	if _, hasLast := e.Get(store.Items.Key(items - 1)); hasLast && held < items {
+		t.Errorf("it was kept with %d of its %d items", held, items)
 	}
 }
 
