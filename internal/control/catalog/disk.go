@@ -33,7 +33,9 @@ func (m *Member) watchDisk(ctx context.Context) {
 			_, _ = m.lock.WriteAt([]byte{'\n'}, 0) // only the time matters: etcd meets errors soon enough
 			_ = m.lock.Sync()
 			probe.End()
-			m.keepBallast()
+			if e := m.etcd.Load(); e != nil {
+				room(m.cfg.Dir).keepBallast(e.dir)
+			}
 		}
 	})
 	for wait.For(ctx, stall.LookEvery) {

@@ -306,7 +306,7 @@ func (m *Member) enter(ctx context.Context) (*etcd, error) {
 	if err != nil {
 		return nil, err
 	}
-	noRoom := m.checkRoom(ctx, best)
+	noRoom := room(m.cfg.Dir).check(ctx, best, m.look)
 	m.hasLog.Store(best.index > 0)
 	vouched := m.vouched.Load()
 	m.standing.Store(&wire.CatalogStanding{
@@ -317,7 +317,7 @@ func (m *Member) enter(ctx context.Context) (*etcd, error) {
 	})
 	defer m.standing.Store(nil)
 	for before := (view)(nil); wait.For(ctx, lookEvery); {
-		if full := m.checkRoom(ctx, best) != nil; full != (noRoom != nil) {
+		if full := room(m.cfg.Dir).check(ctx, best, m.look) != nil; full != (noRoom != nil) {
 			return nil, errors.New("the room on its disk has changed") // a standing is fixed for its spell
 		} else if m.vouched.Load() != vouched {
 			return nil, errors.New("an operator has vouched for its disk")

@@ -19,7 +19,7 @@ const (
 	// The ballast holds the room that a start needs, where other programs can't take it.
 	// After a power cut only the best log can restart the catalog, so all would wait for its disk.
 	ballastFile = "BALLAST"
-	// With more than ballastBelow free, no disk fills between two looks at it.
+	// A disk with more than ballastBelow free seldom fills between two looks at it.
 	ballastBelow = 8 << 30
 )
 
@@ -34,52 +34,49 @@ func roomNeeded(dir string) int64 {
 	return need
 }
 
-func freeBytes(root string) int64 {
+// A room is the free space of the process's folder.
+type room string
+
+func (r room) free() int64 {
 	var disk syscall.Statfs_t
-	if syscall.Statfs(root, &disk) != nil {
+	if syscall.Statfs(string(r), &disk) != nil {
 		return math.MaxInt64
 	}
 	return int64(disk.Bavail) * int64(disk.Bsize)
 }
 
-// checkRoom says if a new member would not fit beside the old one.
+// check says if a new member would not fit beside the old one.
 // It gives up the ballast only while nobody leads, since whoever has filled the disk may take that too.
-func (m *Member) checkRoom(ctx context.Context, old log) error {
-	root, need := m.cfg.Dir, roomNeeded(old.dir)
-	if freeBytes(root) < need && m.hasBallast() && m.look(ctx).leader() < 0 {
-		slog.Warn("catalog: the disk is full and nobody leads; giving up the ballast", "err", os.Remove(m.ballastPath()))
+func (r room) check(ctx context.Context, old log, look func(context.Context) view) error {
+	need := roomNeeded(old.dir)
+	if r.free() < need && r.ballast() > 0 && look(ctx).leader() < 0 {
+		slog.Warn("catalog: the disk is full and nobody leads; giving up the ballast", "err", os.Remove(r.ballastPath()))
 	}
-	if freeBytes(root) < need {
-		return fmt.Errorf("the disk is full: waiting for %d MiB to be free in %s", need>>20+1, root)
+	if r.free() < need {
+		return fmt.Errorf("the disk is full: waiting for %d MiB to be free in %s", need>>20+1, r)
 	}
 	return nil
 }
 
-func (m *Member) ballastPath() string { return filepath.Join(m.cfg.Dir, ballastFile) }
+func (r room) ballastPath() string { return filepath.Join(string(r), ballastFile) }
 
-func (m *Member) ballast() int64 {
-	info, err := os.Stat(m.ballastPath())
+func (r room) ballast() int64 {
+	info, err := os.Stat(r.ballastPath())
 	if err != nil {
 		return 0
 	}
 	return info.Size()
 }
 
-func (m *Member) hasBallast() bool { return m.ballast() > 0 }
-
-// keepBallast does its best, and leaves the running member as much again.
-func (m *Member) keepBallast() {
-	e := m.etcd.Load()
-	if e == nil {
-		return
-	}
+// keepBallast does its best for the member that runs in a folder, and leaves it as much again.
+func (r room) keepBallast(dir string) {
 	const growth = 16 << 20 // of the database, once the disk is too full for more ballast
-	need, held, free := roomNeeded(e.dir)+growth, m.ballast(), freeBytes(m.cfg.Dir)
+	need, held, free := roomNeeded(dir)+growth, r.ballast(), r.free()
 	if held >= need || free > ballastBelow || free+held < 2*need {
 		return
 	}
-	file, err := os.OpenFile(m.ballastPath(), os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(r.ballastPath(), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err == nil && errors.Join(fileutil.Preallocate(file, need, true), file.Close()) != nil {
-		_ = os.Remove(m.ballastPath()) // it may hold part of the room
+		_ = os.Remove(r.ballastPath()) // it may hold part of the room
 	}
 }

@@ -19,7 +19,8 @@ const stayEvery = 4 * lookEvery
 
 // resume starts the member that the last process ran. To the others it has only been paused.
 func (m *Member) resume(ctx context.Context, last log) (_ *etcd, err error) {
-	for err := m.checkRoom(ctx, last); err != nil; err = m.checkRoom(ctx, last) {
+	disk := room(m.cfg.Dir)
+	for err := disk.check(ctx, last, m.look); err != nil; err = disk.check(ctx, last, m.look) {
 		if m.waitsFor(err.Error()); m.look(ctx).allOthersWait(m.self) || !wait.For(ctx, stayEvery) {
 			return nil, err
 		}
