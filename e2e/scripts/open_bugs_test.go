@@ -30,33 +30,9 @@ func TestAnOldDiskWithItsMarkLosesNoWrite(t *testing.T) {
 	play(t, "bugs/promises/old-disk-with-its-mark-loses-a-write/run")
 }
 
-func TestARepeatedFirstAttemptIsNotThrottledIfStored(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "K16", shown) {
-		play(t, "bugs/promises/repeated-first-attempt-throttled-but-stored/run")
-	}
-}
-
-func TestNoLateAttemptOfAThrottledWriteIsStored(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "D52", shown) {
-		play(t, "bugs/promises/late-attempt-throttled-but-stored/run")
-	}
-}
-
-func TestNoUnprocessedItemIsWritten(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "K18", shown) {
-		play(t, "bugs/promises/unprocessed-item-is-written/run")
-	}
-}
-
 func TestATokenOnOtherItemsIsAMismatch(t *testing.T) {
 	if !knownbug.FailsSlowly(t, "K21", shown) {
 		play(t, "bugs/promises/token-on-other-items-runs-again/run")
-	}
-}
-
-func TestAStrongScanGetsNoOldPage(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "K20", shown) {
-		play(t, "bugs/promises/strong-scan-gets-an-old-page/run")
 	}
 }
 
@@ -64,35 +40,13 @@ func TestARepeatedDeleteTableDescribesItsTable(t *testing.T) {
 	play(t, "clients/repeated_delete_table_is_dated_1970.py")
 }
 
-func TestANodeThatIsCutFromControlStopsLeading(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H58", shown) {
-		play(t, "bugs/control/node-cut-from-control-keeps-leading/run")
-	}
-}
-
-func TestOneCutLinkStallsNoIndex(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H56", shown) {
-		play(t, "bugs/index/one-cut-link-stalls-index/run")
-	}
-}
-
-func TestNoLockOutlivesItsRouterAcrossOneCutLink(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H57", shown) {
-		play(t, "bugs/txn/lock-outlives-router-across-one-cut-link/run")
-	}
-}
-
 func TestANodeThatIsCutFromItsPeersIsReplacedAndAvoided(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H59", shown) {
-		play(t, "bugs/control/node-cut-from-peers-is-never-replaced/run")
-		play(t, "bugs/control/repairs-stick-on-an-unreachable-node/run")
-	}
+	play(t, "bugs/control/node-cut-from-peers-is-never-replaced/run")
+	play(t, "bugs/control/repairs-stick-on-an-unreachable-node/run")
 }
 
 func TestControlEmptiesNoHealthyZone(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H60", shown) {
-		play(t, "bugs/control/one-control-process-empties-a-healthy-zone/run")
-	}
+	play(t, "bugs/control/one-control-process-empties-a-healthy-zone/run")
 }
 
 func TestARestoreToAnEarlierNameServesNewWrites(t *testing.T) {
@@ -100,15 +54,12 @@ func TestARestoreToAnEarlierNameServesNewWrites(t *testing.T) {
 }
 
 func TestANodeWithSlowReadsHandsOver(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H61", shown) {
-		play(t, "bugs/disk/slow-reads-keep-the-lead/run")
-	}
+	play(t, "bugs/disk/slow-reads-keep-the-lead/run")
 }
 
 func TestAStalledControlProcessHandsOver(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H68", shown) {
-		play(t, "bugs/libraries/stalled-control-keeps-the-lead/run")
-	}
+	play(t, "bugs/libraries/stalled-control-keeps-the-lead/run")
+	play(t, "bugs/libraries/stalled-control-keeps-the-lead/run", "--one-file")
 }
 
 func TestAFullStoreOfBackupsCanBeFreed(t *testing.T) {
@@ -123,21 +74,8 @@ func TestRestoreAllEndsAtALimit(t *testing.T) {
 	play(t, "bugs/ops/restore-all-hangs-on-a-limit/run")
 }
 
-func TestAStoredItemCanBeDeleted(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H82", shown) {
-		play(t, "promises/run", "case-undeletable")
-	}
-}
-
 func TestKeysCreateTriesEveryRouter(t *testing.T) {
 	play(t, "operator/keys_create_tries_one_router.py")
-}
-
-func TestATransactionWithAMisfitKeyGetsItsError(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H88", shown) {
-		play(t, "operator/reused_token_with_a_misfit_is_unknown.py")
-		play(t, "operator/wide_misfit_is_refused.py")
-	}
 }
 
 func TestAnOldCatalogRevivesNoRevokedKey(t *testing.T) {

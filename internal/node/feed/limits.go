@@ -91,6 +91,10 @@ func (l *lane) isLate(now time.Duration) bool {
 	return l.changes.Len() > 0 && now-l.oldest().queued >= lateAfter
 }
 
+func (l *lane) grewSlowly() bool {
+	return l.changes.Back().Value.(*change).queued-l.oldest().queued > keyLag
+}
+
 // cause says why an outlet's writers are refused, if their key isn't to blame.
 func (ls *limits) cause(now time.Duration, o *outlet) wire.Refusal {
 	switch {
@@ -119,6 +123,9 @@ func (ls *limits) review(now time.Duration, index uint64, b *backlog) {
 		case !l.isLate(now):
 		case l.weight > shortQueue && late.room(now, o, l) < 0:
 			r.keys[l.key] = wire.Refusal_HOT_KEY
+			if o.leader == "" && l.grewSlowly() { // as any key's queue does, if nothing is taken
+				r.keys[l.key] = ls.cause(now, o)
+			}
 		case float64(min(l.weight, shortQueue)) <= longestAllowed:
 			if l.weight > shortQueue {
 				r.rations[l.key] = new(atomic.Int64)

@@ -84,7 +84,8 @@ type Node struct {
 	Address, Zone, Store string
 	Cell                 uint32 // from 1
 	Version              string
-	State                string // up, down, lost, disk-full, slow, draining or drained
+	State                string   // up, down, lost, disk-full, cut-links, slow, draining or drained
+	CutFrom              []string `json:",omitempty"` // the nodes that are up, and to which it has no link
 	Replicas, Leaders    uint32
 	Bytes                int64
 	Load                 float32 // units a second, admitted by its leaders
@@ -118,7 +119,7 @@ func (c calls) describeCluster(ctx context.Context, scope dynamo.Scope, _ *struc
 	}
 	for _, n := range s.Nodes {
 		cluster.Nodes = append(cluster.Nodes, Node{
-			Address: n.Node.GetAddress(), Zone: n.Zone, Store: keyspace.Format(n.Node.GetStore()), State: stateOf(n), Version: n.Version,
+			Address: n.Node.GetAddress(), Zone: n.Zone, Store: keyspace.Format(n.Node.GetStore()), State: stateOf(n), CutFrom: n.CutFrom, Version: n.Version,
 			Cell: max(1, n.Cell), Replicas: n.Replicas, Leaders: n.Leaders, Bytes: n.Bytes, Load: n.Load, SilentSeconds: float64(n.SilentMs) / 1000,
 		})
 	}
@@ -137,6 +138,8 @@ func stateOf(n *wire.NodeStatus) string {
 		return "disk-full"
 	case n.Draining:
 		return "draining"
+	case len(n.CutFrom) > 0:
+		return "cut-links"
 	case n.Slow:
 		return "slow"
 	}
