@@ -272,7 +272,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [S7](bug-s7-partitions-of-deleted-tables.md) | a key that was limited to 500 partitions could put 39,000 replicas on a node | fixed |
 | [S8](bug-s8-handshakes-and-forged-bodies.md) | nothing bounded the CPU of strangers' TLS handshakes, or of bodies sent under a known key's ID | fixed |
 | [S9](bug-s9-summing-a-keys-tables.md) | each change by a limited key summed all its tables, while every other key's calls waited | fixed |
-| [S10](bug-s10-forged-bodies-take-memory.md) | strangers' forged bodies take several times the router's memory for bodies | fixed |
+| [S10](bug-s10-forged-bodies-take-memory.md) | strangers' forged bodies take several times the router's memory for bodies | **partly open** |
 | [S11](bug-s11-a-revoked-key-made-another.md) | a revoked key could make itself a successor, and delete tables | fixed |
 | [S12](bug-s12-two-raises-passed-a-limit.md) | a key passed its limit on partitions by raising a budget twice | fixed |
 

@@ -1,6 +1,6 @@
 # S10: strangers' forged bodies take several times the router's memory for bodies
 
-**Both the memory and [the wait at a router with few files](#routers-with-few-files) are fixed.** A tester found both while attacking [the last fix of S8](bug-s8-handshakes-and-forged-bodies.md).
+**The memory is fixed. The wait at a router with few files is [open](#what-is-open).** A tester found both while attacking [the last fix of S8](bug-s8-handshakes-and-forged-bodies.md).
 
 **How it showed.** 4,000 TLS connections from one address each streamed a forged body of 1 MB, under a key's ID, and reconnected. The router reached 2.9 GB resident, where bodies may take 512 MiB. Trusted connections were unharmed.
 It did so before that fix too. But with 8,000 it reached 0.6 to 0.8 GB before, and 2.1 to 2.9 GB after, since such strangers now keep their places for longer.
@@ -46,19 +46,20 @@ A node's rule for garbage, a fifth of what is live, should bring the peak to abo
 **Tests.** `TestAStrangerThatIsEvictedForItsMemoryWaitsForNoTurn`, `TestAnEvictedBodyIsLetGoAndRefusedWithoutATurn`, `TestAPageThatIsEvictedWhileItWaitsForItsTurnIsNotServed` and `TestSpareBuffersDoNotOutliveACollection`
 each fail without the fix. `TestSpareBuffersAreUsedAgain` holds the pool to its purpose.
 
-## Routers with few files
+## What is open
 
-A router that may open under about 5,500 files had fewer slots than its 4,096 places for strangers. So a flood took every slot before anybody waited in the lobby, and newcomers waited in the kernel's queue, which knows no addresses.
+A router that may open under about 5,500 files has fewer slots than its 4,096 places for strangers. So a flood takes every slot before anybody waits in the lobby, and newcomers wait in the kernel's queue, which knows no addresses.
 With 4,096 files, honest newcomers at other addresses waited 9 s in the median beside the first row's attack, with this fix or without. All were served. With 20,000 files they waited 20 ms.
 The last fix of S8 lengthened that wait, from 1.9 s at most to 8.2 in the tester's runs. It was kept, since without it honest newcomers are evicted.
 
-`TestOneAddressCannotKeepAnotherWaitingThoughFilesAreFew` shows it.
+`TestOneAddressCannotKeepAnotherWaitingThoughFilesAreFew` shows it, and is marked as expected to fail.
 At first no fix could have passed it, since it waited for nine connections in eight slots. It now waits for the newcomer itself, and passes if half of its slots are kept from strangers.
 
-**The fix.** Strangers get at most half of the slots, so a small router has a lobby too, which is fair by address.
+**Why it was left** (reasoned). To reach a newcomer in the kernel's queue, a router with no file to spare must close a connection that it hasn't read. It could close only those of an address that has most of the slots, and only so many a second,
+which should avoid both harms of that wrong guess. But a load balancer's honest rush looks just the same. Such a router now serves all of that rush late, and would then close part of it.
 
-**What it costs.** To reach a newcomer in the kernel's queue, a router with no file to spare must close a connection that it hasn't read, and a load balancer's honest rush looks just like a flood.
-Such a router used to serve all of a rush that outnumbered its files, late. It now closes part of it, as a larger router always did, and clients must retry. That is why the bug was first left open.
+**That fix was tried, and undone.** Strangers got at most half of the slots, and the marked test passed. But a newcomer at the flood's own address, as every client behind a load balancer is, was then closed unanswered, and `TestOneClientCannotStopARouter` failed.
+Being served late is the lesser harm. Closing an address's oldest waiting connection, and not its newest, has not been tried.
 
 ## What an attack on the fix found
 

@@ -45,7 +45,7 @@ With a `--cache` of 256 MiB, a node that was catching up on large items took 721
 
 Test: `TestACatchUpOfManyPartitionsTakesUnderThreeTimesTheCache`
 
-### [S10](bug-s10-forged-bodies-take-memory.md#routers-with-few-files): One address can keep a router from accepting connections
+### [S10](bug-s10-forged-bodies-take-memory.md#what-is-open): One address can keep a router from accepting connections
 
 If a router may open fewer than about 5,500 files, a flood from one address keeps everybody's new connections waiting for 10 s or more.
 

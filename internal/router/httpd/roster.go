@@ -43,7 +43,6 @@ type roster struct {
 func newRoster(limits Limits, files int) *roster {
 	room := min(limits.Connections, files-min(spareFiles, files/4))
 	slog.Debug("clients' connections are bounded", "files", files, "connections", room)
-	limits.Strangers = min(limits.Strangers, max(1, room/2)) // or a flood would fill every slot, and others wait in the kernel and not in the lobby
 	r := &roster{limits: limits, slots: make([]atomic.Pointer[conn], room), free: make(chan int32, room), byClient: map[netip.Addr]int{}}
 	r.turns = lane.New(max(1, limits.Turns), 0)
 	r.bodies = budget{roster: r, most: limits.Bodies, during: reading, held: map[*conn]int64{}}
