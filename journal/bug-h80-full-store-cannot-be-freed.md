@@ -11,4 +11,4 @@ Simply leaving the tombstone out was rejected: it is what stops a deposed proces
 
 **What it costs.** It needs level 4. While the store stays full, that guard is missing for those backups, and `status` says that a deletion has yet to be recorded. The operator must still give up the new set first.
 
-**The test.** `TestAFullStoreOfBackupsCanBeFreed` runs the tester's script.
+**The test.** `TestAFullStoreOfBackupsCanBeFreed` runs the tester's script. The first fix knew only a full folder, as a tester read. An object store's 507 or `QuotaExceeded` now counts too (`TestAFullStoreSaysSoAsAFullDiskDoes`, on a stub).

@@ -15,7 +15,7 @@ const transferTimeout = 2 * time.Minute
 // A Bucket holds objects of a few megabytes, under names whose parts are joined by slashes.
 // It is safe for concurrent use. Every call returns when its context ends, though a change may yet take effect.
 type Bucket interface {
-	// Put returns once the object is durable. Nobody sees a part of it.
+	// Put returns once the object is durable. Nobody sees a part of it. A full store fails with ENOSPC or EDQUOT.
 	Put(ctx context.Context, name string, data []byte) error
 	// Get fails with fs.ErrNotExist if there is no such object.
 	Get(ctx context.Context, name string) ([]byte, error)

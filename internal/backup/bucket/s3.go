@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -66,7 +67,17 @@ func (b *s3Bucket) Put(ctx context.Context, name string, data []byte) error {
 			Bucket: b.name, Key: new(b.prefix + name), Body: bytes.NewReader(data), ContentMD5: new(base64.StdEncoding.EncodeToString(sum[:])),
 		})
 	})
+	if isFull(err) {
+		return fmt.Errorf("%w: %w", syscall.ENOSPC, err)
+	}
 	return err
+}
+
+// isFull knows the ways in which stores of a fixed size say so. Amazon's has none.
+func isFull(err error) bool {
+	response, answered := errors.AsType[*awshttp.ResponseError](err)
+	answer, coded := errors.AsType[smithy.APIError](err)
+	return answered && response.HTTPStatusCode() == http.StatusInsufficientStorage || coded && strings.HasSuffix(answer.ErrorCode(), "QuotaExceeded")
 }
 
 func (b *s3Bucket) Get(ctx context.Context, name string) ([]byte, error) {

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 )
 
@@ -143,6 +144,15 @@ func TestAnEmptyAnswerIsAnEmptyObjectOnlyIfThatIsListed(t *testing.T) {
 	for _, name := range []string{"empty", "full", "absent"} {
 		if _, err := b.Get(t.Context(), name); (err == nil) != (name == "empty") {
 			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func TestAFullStoreSaysSoAsAFullDiskDoes(t *testing.T) {
+	for code, status := range map[string]int{"StorageFull": http.StatusInsufficientStorage, "QuotaExceeded": http.StatusForbidden, "AccessDenied": http.StatusForbidden} {
+		b, _ := stubStore(t, func(w http.ResponseWriter, _ *http.Request) { refuse(w, status, code) })
+		if err := b.Put(t.Context(), "a", nil); errors.Is(err, syscall.ENOSPC) == (code == "AccessDenied") {
+			t.Errorf("%s became %v", code, err)
 		}
 	}
 }
