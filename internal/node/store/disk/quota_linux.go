@@ -28,7 +28,7 @@ func readQuota(dir string) quota {
 	if err != nil {
 		return q
 	}
-	defer unix.Close(fd)
+	defer func() { _ = unix.Close(fd) }() // it only names the folder
 	for kind, id := range [...]int{userQuota: os.Geteuid(), groupQuota: os.Getegid()} {
 		var d diskQuota
 		if _, _, errno := unix.Syscall6(unix.SYS_QUOTACTL_FD, uintptr(fd), getQuota|uintptr(kind), uintptr(id), uintptr(unsafe.Pointer(&d)), 0, 0); errno == 0 {
