@@ -17,6 +17,8 @@ A replica also drops a message in a member's name that comes from another addres
 | Control, as a node enrols with the shared certificate | The thief could enrol too. A node must be able to return with an empty disk, so no earlier key can be demanded. |
 | **Control's key, at an export** | Chosen. That key can do everything already, and every folder since 0.2 has it. |
 
+A tester read two holes in the first fix. Control relayed a report before it had checked the name, and a running node would take up another's certificate. Both are closed.
+
 **What it costs.** One export for each node, and again at each step of a rotation. Release 0.3 refuses such a certificate. No message or stored format has changed.
 
 **Tests.** `TestANodesOwnCertificateServesItAndNoOther`, `TestOnlyControlCanCertifyAndOnlyOneNode` and `TestANodesOwnCertificateStaysItsOwnThroughARotation`.

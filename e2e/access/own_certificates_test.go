@@ -5,15 +5,18 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
+	controlclient "heatsink/internal/control/client"
 	"heatsink/internal/lab/clustertest"
 	. "heatsink/internal/lab/e2etest"
 	"heatsink/internal/lab/knownbug"
@@ -33,17 +36,23 @@ func tlsOf(dir string) *tls.Config {
 	return must(secrets.Load(dir, secrets.Node)).TLS(secrets.Roles...)
 }
 
-// controlHears reports whether control takes a call in the node's name.
+// controlHears reports whether any control process takes a report in the node's name, or relays it.
 func controlHears(t *testing.T, c *cluster.Cluster, config *tls.Config, node string) bool {
-	conn := must(link.Dial(c.Members(cluster.Control)[0].Address, config))
-	defer conn.Close()
-	_, err := wire.NewControlClient(conn).Report(Patiently(t), &wire.NodeReport{Node: &wire.Identity{Address: node}}, grpc.WaitForReady(true))
-	return status.Code(err) != codes.PermissionDenied
+	ctx, controls := Patiently(t), c.Members(cluster.Control)
+	for _, m := range controls {
+		ctx = metadata.AppendToOutgoingContext(ctx, controlclient.SilentHeader, m.Address)
+	}
+	return slices.ContainsFunc(controls, func(m *cluster.Member) bool {
+		conn := must(link.Dial(m.Address, config))
+		defer conn.Close()
+		_, err := wire.NewControlClient(conn).Report(ctx, &wire.NodeReport{Node: &wire.Identity{Address: node}}, grpc.WaitForReady(true))
+		return status.Code(err) != codes.PermissionDenied
+	})
 }
 
 func TestANodesOwnCertificateServesItAndNoOther(t *testing.T) {
 	t.Parallel()
-	c, ctx := clustertest.Start(t, cluster.Config{}), Patiently(t)
+	c, ctx := clustertest.Start(t, cluster.Config{Controls: 3}), Patiently(t)
 	nodes := c.Members(cluster.Node)
 	for _, m := range nodes {
 		m.Kill()

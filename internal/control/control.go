@@ -83,7 +83,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	relay := new(relay)
-	server := link.NewServer(link.AsOneOf(cfg.Control, cfg.Advertise, keys.TLS(secrets.Roles...)), grpc.UnaryInterceptor(relay.intercept))
+	server := link.NewServer(link.AsOneOf(cfg.Control, cfg.Advertise, keys.TLS(secrets.Roles...)), grpc.ChainUnaryInterceptor(relay.intercept)) // after link's checks
 	member, err := catalog.New(catalog.Config{
 		Dir: cfg.Dir, Listen: cfg.Listen, Advertise: cfg.Advertise, Controls: cfg.Control, Secrets: keys,
 		Mark: cfg.Mark.Path(keys.ClusterID, cfg.Advertise), Remedy: func() string { return link.Remedy(secrets.OperatorFolder(cfg.Secrets), cfg.Advertise) }, StartAfresh: abandonEtcd,

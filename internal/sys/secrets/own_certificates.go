@@ -51,7 +51,8 @@ func MayBe(state tls.ConnectionState, address string) error {
 	return mayBe(state.PeerCertificates[0], address)
 }
 
-// MayAdvertise does the same for this process.
-func (s *Secrets) MayAdvertise(address string) error {
+// Advertise does the same for this process, now and at each step of a rotation. It must come before Follow.
+func (s *Secrets) Advertise(address string) error {
+	s.advertised = address
 	return mayBe(s.credentials.Current().certificate.Leaf, address)
 }

@@ -1,10 +1,13 @@
 package secrets
 
 import (
+	"context"
 	"crypto/x509/pkix"
 	"errors"
 	"os"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestOnlyControlCanCertifyAndOnlyOneNode(t *testing.T) {
@@ -40,8 +43,24 @@ func TestANodesOwnCertificateStaysItsOwnThroughARotation(t *testing.T) {
 		if err := errors.Join(err1, err2, err3); err != nil {
 			t.Fatal(err)
 		}
-		if node.Revision() != revision || node.MayAdvertise("a:1") != nil || !errors.Is(node.MayAdvertise("b:1"), ErrAnotherNode) {
-			t.Errorf("after %s it is at revision %d of %d, and another address gets %v", step, node.Revision(), revision, node.MayAdvertise("b:1"))
+		if node.Revision() != revision || node.Advertise("a:1") != nil || !errors.Is(node.Advertise("b:1"), ErrAnotherNode) {
+			t.Errorf("after %s it is at revision %d of %d, and another address gets %v", step, node.Revision(), revision, node.Advertise("b:1"))
 		}
 	}
+}
+
+func TestARunningNodeDoesNotTakeUpAnothersCertificate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		whole, part := newSecrets(t).dir, t.TempDir()
+		exported := Export(whole, Node, "a:1", part)
+		node, err := Load(part, Node)
+		if err := errors.Join(exported, err, node.Advertise("a:1"), Export(whole, Node, "b:1", part)); err != nil {
+			t.Fatal(err)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if node.Next(ctx) {
+			t.Error("it took it up")
+		}
+	})
 }

@@ -45,6 +45,7 @@ type Secrets struct {
 	escrowKey   *[32]byte // only control has it
 	dir         string
 	role        Role
+	advertised  string
 	credentials *reload.Value[credentials] // behind a pointer, where no format verb shows them
 }
 
@@ -95,7 +96,11 @@ func load(dir string, role Role) (*Secrets, error) {
 	}
 	authorities, certificate := s.Files()
 	s.credentials, err = reload.Open(func(texts []string) (*credentials, error) {
-		return parseCredentials(texts[0], texts[1], role)
+		c, err := parseCredentials(texts[0], texts[1], role)
+		if err == nil && s.advertised != "" {
+			err = mayBe(c.certificate.Leaf, s.advertised)
+		}
+		return c, err
 	}, authorities, certificate)
 	if err == nil && role == Control && (id.AccessKey == "" || id.SecretKey == "") {
 		err = fmt.Errorf("%s lacks the first access key, which control needs", identityFile)
