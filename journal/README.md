@@ -272,7 +272,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [S7](bug-s7-partitions-of-deleted-tables.md) | a key that was limited to 500 partitions could put 39,000 replicas on a node | fixed |
 | [S8](bug-s8-handshakes-and-forged-bodies.md) | nothing bounded the CPU of strangers' TLS handshakes, or of bodies sent under a known key's ID | fixed |
 | [S9](bug-s9-summing-a-keys-tables.md) | each change by a limited key summed all its tables, while every other key's calls waited | fixed |
-| [S10](bug-s10-forged-bodies-take-memory.md) | strangers' forged bodies take several times the router's memory for bodies | fixed |
+| [S10](bug-s10-forged-bodies-take-memory.md) | strangers' forged bodies take several times the router's memory for bodies | **partly open** |
 | [S11](bug-s11-a-revoked-key-made-another.md) | a revoked key could make itself a successor, and delete tables | fixed |
 | [S12](bug-s12-two-raises-passed-a-limit.md) | a key passed its limit on partitions by raising a budget twice | fixed |
 
@@ -413,7 +413,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [H61](bug-h61-slow-reads-keep-the-lead.md) | a node whose disk reads slowly keeps leading, and refuses most requests | fixed |
 | [H68](bug-h68-stalled-control-keeps-the-lead.md) | a stalled disk under the elected control process can stop control for 32 s or more | fixed |
 | [H86](bug-h86-a-stall-during-a-start.md) | a node's start can hang on a stalled disk, in a few of its calls | **partly open** |
-| [K30](bug-k30-control-cant-recover-from-a-power.md) | control can't recover from a power cut while its best log is on a full disk | open |
+| [K30](bug-k30-control-cant-recover-from-a-power.md) | control can't recover from a power cut while its best log is on a full disk | **partly open** |
 | [H80](bug-h80-full-store-cannot-be-freed.md) | a full store of backups can't be freed while a set is under way | fixed |
 | [H63](bug-h63-restore-stuck-after-lost-catalog.md) | a restore that an old catalog has missed never resumes, and `status` shows nothing | fixed |
 | [K31](bug-k31-a-creation-that-an-old-catalog.md) | a creation that an old catalog cuts short stays stuck too | fixed |
