@@ -403,7 +403,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [H87](bug-h87-restore-to-first-name-refuses-new-writes.md) | a table that is restored back to its earlier name can refuse all writes for 15 to 25 minutes | **partly open** |
 | [H61](bug-h61-slow-reads-keep-the-lead.md) | a node whose disk reads slowly keeps leading, and refuses most requests | fixed |
 | [H68](bug-h68-stalled-control-keeps-the-lead.md) | a stalled disk under the elected control process can stop control for 32 s or more | fixed |
-| [H86](bug-h86-a-stall-during-a-start.md) | a node's start can hang on a stalled disk, in a few of its calls | **partly open** |
+| [H86](bug-h86-a-stall-during-a-start.md) | a node's start can hang on a stalled disk, in a few of its calls | fixed |
 | [K30](bug-k30-control-cant-recover-from-a-power.md) | control can't recover from a power cut while its best log is on a full disk | open |
 | [H80](bug-h80-full-store-cannot-be-freed.md) | a full store of backups can't be freed while a set is under way | open |
 | [H63](bug-h63-restore-stuck-after-lost-catalog.md) | a restore that an old catalog has missed never resumes, and `status` shows nothing | fixed |

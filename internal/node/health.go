@@ -59,6 +59,13 @@ func watchCalls(calls *disk.Calls) (stop func()) {
 	return func() { cancel(); watching.Wait() }
 }
 
+// watchAsOneCall is watchCalls for a little work outside the store.
+func watchAsOneCall() (stop func()) {
+	calls := new(disk.Calls)
+	calls.Changes.Begin()
+	return watchCalls(calls)
+}
+
 // lookForStall forgives the writers if a slow sync has ended, since the commit that fills a memtable waits for several in a row.
 // A read waits for none, so no sync excuses it.
 func lookForStall(reads *stall.Calls, writers []*stall.Activity, plodded, waitingForRoom bool) (stalled bool) {

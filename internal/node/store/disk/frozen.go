@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"heatsink/internal/sys/stall"
 )
 
 // Frozen reports whether a commit waits, while one call on the log has taken longer than the limit.
@@ -27,12 +25,6 @@ const slowSync = 250 * time.Millisecond
 
 // Plodded reports whether a slow sync has ended since the last call: the disk is slow, but it answers.
 func (e *Engine) Plodded() bool { return e.plodded.Swap(false) }
-
-// Calls counts a store's calls to the disk while they are under way. None of them includes a wait for room.
-type Calls struct {
-	Reads   stall.Calls // that list, open and read files
-	Changes stall.Calls // that create, write, sync, rename and remove them
-}
 
 // Calls returns those of the options, or else the store's own.
 func (e *Engine) Calls() *Calls { return e.options.Calls }
@@ -76,7 +68,7 @@ func (f logFile) SyncData() error {
 	return f.File.SyncData()
 }
 
-// A readFile counts its reads while they are under way, and notes those that fail.
+// A readFile notes the reads that fail.
 type readFile struct {
 	vfs.File
 	engine *Engine
@@ -85,13 +77,11 @@ type readFile struct {
 }
 
 func (f readFile) Read(p []byte) (int, error) {
-	defer beginRead(f.engine).end()
 	n, err := f.File.Read(p)
 	return n, f.engine.noteRead(f.name, err)
 }
 
 func (f readFile) ReadAt(p []byte, offset int64) (int, error) {
-	defer beginRead(f.engine).end()
 	n, err := f.File.ReadAt(p, offset)
 	if err != nil {
 		return n, f.engine.noteRead(f.name, err)
@@ -107,9 +97,4 @@ func (f readFile) ReadAt(p []byte, offset int64) (int, error) {
 func (f readFile) Stat() (vfs.FileInfo, error) {
 	info, err := f.File.Stat()
 	return info, f.engine.noteRead(f.name, err)
-}
-
-func (f readFile) Prefetch(offset, length int64) error {
-	defer beginRead(f.engine).end()
-	return f.File.Prefetch(offset, length)
 }

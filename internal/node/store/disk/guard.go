@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"heatsink/internal/sys/stall"
 )
 
 // A guardedFS stands under Pebble, and decides what a lack of room, a failed sync or a failed read means for each file.
@@ -20,21 +18,6 @@ type guardedFS struct {
 	vfs.FS
 	engine *Engine
 }
-
-// A diskCall is one of [Calls].
-type diskCall struct {
-	calls *stall.Calls
-	era   uint32
-}
-
-func beginRead(e *Engine) diskCall { return diskCall{&e.Calls().Reads, e.Calls().Reads.Begin()} }
-
-func beginChange(e *Engine) diskCall {
-	e.haltIfFailed()
-	return diskCall{&e.Calls().Changes, e.Calls().Changes.Begin()}
-}
-
-func (c diskCall) end() { c.calls.End(c.era) }
 
 func (g guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	switch h := &g.engine.history; {
@@ -108,19 +91,16 @@ func (g guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error
 }
 
 func (g guardedFS) openForReading(name string, options ...vfs.OpenOption) (readFile, error) {
-	defer beginRead(g.engine).end()
 	file, err := g.FS.Open(name, options...)
 	return readFile{file, g.engine, name, g.engine.sums.of(name)}, g.engine.noteRead(name, err)
 }
 
 func (g guardedFS) List(dir string) ([]string, error) {
-	defer beginRead(g.engine).end()
 	names, err := g.FS.List(dir)
 	return names, g.engine.noteRead(dir, err)
 }
 
 func (g guardedFS) Stat(name string) (vfs.FileInfo, error) {
-	defer beginRead(g.engine).end()
 	info, err := g.FS.Stat(name)
 	return info, g.engine.noteRead(name, err)
 }
@@ -130,19 +110,19 @@ func (g guardedFS) OpenDir(name string) (vfs.File, error) {
 }
 
 func (g guardedFS) Remove(name string) error {
-	defer beginChange(g.engine).end()
+	g.engine.haltIfFailed()
 	g.engine.sums.forget(name)
 	return g.FS.Remove(name)
 }
 
 func (g guardedFS) Rename(old, name string) error {
-	defer beginChange(g.engine).end()
+	g.engine.haltIfFailed()
 	return g.FS.Rename(old, name)
 }
 
 // Link rewords EPERM, by which Linux says that a file system has no hard links. Pebble copies the file after any other error.
 func (g guardedFS) Link(old, name string) error {
-	defer beginChange(g.engine).end()
+	g.engine.haltIfFailed()
 	err := g.FS.Link(old, name)
 	if errors.Is(err, syscall.EPERM) {
 		return fmt.Errorf("link %s: %w", name, syscall.ENOTSUP)
@@ -183,7 +163,7 @@ var errCramped = fmt.Errorf("what room is left is for the log: %w", syscall.ENOS
 // at once, so it may well be what took the room, and abandoning it gives the room back.
 func (e *Engine) write(category vfs.DiskWriteCategory, call func() error) error {
 	write := func() error {
-		defer beginChange(e).end()
+		e.haltIfFailed()
 		return call()
 	}
 	switch {
@@ -213,7 +193,7 @@ func (f guardedFile) Write(p []byte) (written int, err error) {
 
 // WriteAt is the ring's, which waits for room by itself.
 func (f guardedFile) WriteAt(p []byte, offset int64) (int, error) {
-	defer beginChange(f.engine).end()
+	f.engine.haltIfFailed()
 	n, err := f.File.WriteAt(p, offset)
 	return n, f.written(err)
 }
@@ -240,7 +220,7 @@ func (f guardedFile) Sync() error     { return f.sync(f.File.Sync) }
 func (f guardedFile) SyncData() error { return f.sync(f.File.SyncData) }
 
 func (f guardedFile) sync(sync func() error) error {
-	defer beginChange(f.engine).end()
+	f.engine.haltIfFailed()
 	began := time.Now()
 	err := sync()
 	if time.Since(began) > slowSync {
@@ -250,7 +230,7 @@ func (f guardedFile) sync(sync func() error) error {
 }
 
 func (f guardedFile) SyncTo(length int64) (bool, error) {
-	defer beginChange(f.engine).end()
+	f.engine.haltIfFailed()
 	full, err := f.File.SyncTo(length)
 	return full, f.engine.synced(err)
 }

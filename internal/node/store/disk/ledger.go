@@ -81,7 +81,7 @@ func (l *sumLedger) add(path string, sum *fileSum) {
 func (l *sumLedger) refresh() { l.change(l.rewrite) }
 
 func (l *sumLedger) change(write func() error) {
-	defer beginChange(l.sums.engine).end()
+	l.sums.engine.haltIfFailed()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if err := write(); err != nil {

@@ -476,7 +476,7 @@ func TestAnIdleLogOnAFullDiskTakesRoomForVotesWhileThereIsSome(t *testing.T) {
 			e.check(e.db.Flush()) // it begins another log
 			if begunWithoutRoom {
 				log := e.room.log.Load()
-				log.held, log.File.(*takenFile).held = 0, 0
+				log.held, log.File.(countedFile).File.(*takenFile).held = 0, 0
 				e.Fullness()
 			}
 			fs.taken.Store(true)

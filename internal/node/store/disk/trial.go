@@ -24,7 +24,6 @@ func TryRead(e *Engine) {
 	if info, err := file.Stat(); err == nil && info.Size() > 0 {
 		offset := rand.N(info.Size()) / page * page
 		pagecache.DropRange(file.Fd(), offset, page)
-		defer beginRead(e).end()
 		_, _ = file.ReadAt(make([]byte, page), offset)
 	}
 }
