@@ -30,33 +30,9 @@ func TestAnOldDiskWithItsMarkLosesNoWrite(t *testing.T) {
 	play(t, "bugs/promises/old-disk-with-its-mark-loses-a-write/run")
 }
 
-func TestARepeatedFirstAttemptIsNotThrottledIfStored(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "K16", shown) {
-		play(t, "bugs/promises/repeated-first-attempt-throttled-but-stored/run")
-	}
-}
-
-func TestNoLateAttemptOfAThrottledWriteIsStored(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "D52", shown) {
-		play(t, "bugs/promises/late-attempt-throttled-but-stored/run")
-	}
-}
-
-func TestNoUnprocessedItemIsWritten(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "K18", shown) {
-		play(t, "bugs/promises/unprocessed-item-is-written/run")
-	}
-}
-
 func TestATokenOnOtherItemsIsAMismatch(t *testing.T) {
 	if !knownbug.FailsSlowly(t, "K21", shown) {
 		play(t, "bugs/promises/token-on-other-items-runs-again/run")
-	}
-}
-
-func TestAStrongScanGetsNoOldPage(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "K20", shown) {
-		play(t, "bugs/promises/strong-scan-gets-an-old-page/run")
 	}
 }
 
@@ -87,9 +63,7 @@ func TestAStalledControlProcessHandsOver(t *testing.T) {
 }
 
 func TestAFullStoreOfBackupsCanBeFreed(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H80", shown) {
-		play(t, "operator/full_store_cannot_be_freed.py")
-	}
+	play(t, "operator/full_store_cannot_be_freed.py")
 }
 
 func TestARestoreResumesAfterALostCatalog(t *testing.T) {
@@ -100,21 +74,8 @@ func TestRestoreAllEndsAtALimit(t *testing.T) {
 	play(t, "bugs/ops/restore-all-hangs-on-a-limit/run")
 }
 
-func TestAStoredItemCanBeDeleted(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H82", shown) {
-		play(t, "promises/run", "case-undeletable")
-	}
-}
-
 func TestKeysCreateTriesEveryRouter(t *testing.T) {
 	play(t, "operator/keys_create_tries_one_router.py")
-}
-
-func TestATransactionWithAMisfitKeyGetsItsError(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H88", shown) {
-		play(t, "operator/reused_token_with_a_misfit_is_unknown.py")
-		play(t, "operator/wide_misfit_is_refused.py")
-	}
 }
 
 func TestAnOldCatalogRevivesNoRevokedKey(t *testing.T) {

@@ -2405,6 +2405,7 @@ type Salvage struct {
 	Generation    uint64      `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"` // of the new descriptor
 	Voters        []*Identity `protobuf:"bytes,5,rep,name=voters,proto3" json:"voters,omitempty"`          // the first is the survivor
 	DateMs        int64       `protobuf:"varint,6,opt,name=date_ms,json=dateMs,proto3" json:"date_ms,omitempty"`
+	Settings      *Settings   `protobuf:"bytes,7,opt,name=settings,proto3" json:"settings,omitempty"` // the table's, which the survivor may have missed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2479,6 +2480,13 @@ func (x *Salvage) GetDateMs() int64 {
 		return x.DateMs
 	}
 	return 0
+}
+
+func (x *Salvage) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
 }
 
 type MergeOrder struct {
@@ -2593,6 +2601,7 @@ type AdminResult struct {
 	Heat          *HeatReport            `protobuf:"bytes,30,opt,name=heat,proto3" json:"heat,omitempty"`                                         // for describe_heat, if the node holds the table
 	Writes        *RecentWrites          `protobuf:"bytes,4,opt,name=writes,proto3" json:"writes,omitempty"`                                      // for list_writes
 	TableDropped  bool                   `protobuf:"varint,5,opt,name=table_dropped,json=tableDropped,proto3" json:"table_dropped,omitempty"`     // with MISADDRESSED, and for recall: the node has dropped the table, so its deletion has been finished
+	OutcomesLost  bool                   `protobuf:"varint,50,opt,name=outcomes_lost,json=outcomesLost,proto3" json:"outcomes_lost,omitempty"`    // for list_writes: the partition has been salvaged, and so may lack commitments
 	CallerRevoked bool                   `protobuf:"varint,40,opt,name=caller_revoked,json=callerRevoked,proto3" json:"caller_revoked,omitempty"` // with FAILED
 	Settings      *Settings              `protobuf:"bytes,100,opt,name=settings,proto3" json:"settings,omitempty"`                                // for recall
 	Directory     *Directory             `protobuf:"bytes,101,opt,name=directory,proto3" json:"directory,omitempty"`
@@ -2668,6 +2677,13 @@ func (x *AdminResult) GetWrites() *RecentWrites {
 func (x *AdminResult) GetTableDropped() bool {
 	if x != nil {
 		return x.TableDropped
+	}
+	return false
+}
+
+func (x *AdminResult) GetOutcomesLost() bool {
+	if x != nil {
+		return x.OutcomesLost
 	}
 	return false
 }
@@ -3903,7 +3919,7 @@ const file_node_proto_rawDesc = "" +
 	"\rCreateReplica\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x124\n" +
-	"\tdirectory\x18\x03 \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\"\xc1\x01\n" +
+	"\tdirectory\x18\x03 \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\"\xf4\x01\n" +
 	"\aSalvage\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x06R\x04last\x12\x1d\n" +
 	"\n" +
@@ -3913,7 +3929,8 @@ const file_node_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12-\n" +
 	"\x06voters\x18\x05 \x03(\v2\x15.heatsink.v1.IdentityR\x06voters\x12\x17\n" +
-	"\adate_ms\x18\x06 \x01(\x03R\x06dateMs\"O\n" +
+	"\adate_ms\x18\x06 \x01(\x03R\x06dateMs\x121\n" +
+	"\bsettings\x18\a \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\"O\n" +
 	"\n" +
 	"MergeOrder\x12)\n" +
 	"\x10right_generation\x18\x01 \x01(\x04R\x0frightGeneration\x12\x16\n" +
@@ -3921,7 +3938,7 @@ const file_node_proto_rawDesc = "" +
 	"\vMoveReplica\x12\x1d\n" +
 	"\n" +
 	"from_store\x18\x01 \x01(\x06R\tfromStore\x12%\n" +
-	"\x02to\x18\x02 \x01(\v2\x15.heatsink.v1.IdentityR\x02to\"\xdf\x03\n" +
+	"\x02to\x18\x02 \x01(\v2\x15.heatsink.v1.IdentityR\x02to\"\x84\x04\n" +
 	"\vAdminResult\x127\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1f.heatsink.v1.AdminResult.StatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12<\n" +
@@ -3930,7 +3947,8 @@ const file_node_proto_rawDesc = "" +
 	"partitions\x12+\n" +
 	"\x04heat\x18\x1e \x01(\v2\x17.heatsink.v1.HeatReportR\x04heat\x121\n" +
 	"\x06writes\x18\x04 \x01(\v2\x19.heatsink.v1.RecentWritesR\x06writes\x12#\n" +
-	"\rtable_dropped\x18\x05 \x01(\bR\ftableDropped\x12%\n" +
+	"\rtable_dropped\x18\x05 \x01(\bR\ftableDropped\x12#\n" +
+	"\routcomes_lost\x182 \x01(\bR\foutcomesLost\x12%\n" +
 	"\x0ecaller_revoked\x18( \x01(\bR\rcallerRevoked\x121\n" +
 	"\bsettings\x18d \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x124\n" +
 	"\tdirectory\x18e \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\".\n" +
@@ -4201,42 +4219,43 @@ var file_node_proto_depIdxs = []int32{
 	51, // 49: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
 	49, // 50: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
 	2,  // 51: heatsink.v1.Salvage.voters:type_name -> heatsink.v1.Identity
-	2,  // 52: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 53: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	30, // 54: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	54, // 55: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	29, // 56: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	51, // 57: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
-	49, // 58: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
-	55, // 59: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	55, // 60: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	56, // 61: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	57, // 62: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
-	58, // 63: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
-	53, // 64: heatsink.v1.PartitionStatus.cuts:type_name -> heatsink.v1.Cut
-	34, // 65: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
-	2,  // 66: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	50, // 67: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
-	30, // 68: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	30, // 69: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	38, // 70: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	44, // 71: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	39, // 72: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
-	35, // 73: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
-	37, // 74: heatsink.v1.NodeReport.deposits:type_name -> heatsink.v1.Deposits
-	21, // 75: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	33, // 76: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	34, // 77: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
-	40, // 78: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
-	1,  // 79: heatsink.v1.Deposit.part:type_name -> heatsink.v1.Deposit.Part
-	36, // 80: heatsink.v1.Deposits.parts:type_name -> heatsink.v1.Deposit
-	18, // 81: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	19, // 82: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	82, // [82:83] is the sub-list for method output_type
-	81, // [81:82] is the sub-list for method input_type
-	81, // [81:81] is the sub-list for extension type_name
-	81, // [81:81] is the sub-list for extension extendee
-	0,  // [0:81] is the sub-list for field type_name
+	51, // 52: heatsink.v1.Salvage.settings:type_name -> heatsink.v1.Settings
+	2,  // 53: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 54: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	30, // 55: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	54, // 56: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	29, // 57: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	51, // 58: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
+	49, // 59: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
+	55, // 60: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	55, // 61: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	56, // 62: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	57, // 63: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
+	58, // 64: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
+	53, // 65: heatsink.v1.PartitionStatus.cuts:type_name -> heatsink.v1.Cut
+	34, // 66: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
+	2,  // 67: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	50, // 68: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
+	30, // 69: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	30, // 70: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	38, // 71: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	44, // 72: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	39, // 73: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
+	35, // 74: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
+	37, // 75: heatsink.v1.NodeReport.deposits:type_name -> heatsink.v1.Deposits
+	21, // 76: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	33, // 77: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	34, // 78: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
+	40, // 79: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
+	1,  // 80: heatsink.v1.Deposit.part:type_name -> heatsink.v1.Deposit.Part
+	36, // 81: heatsink.v1.Deposits.parts:type_name -> heatsink.v1.Deposit
+	18, // 82: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	19, // 83: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	83, // [83:84] is the sub-list for method output_type
+	82, // [82:83] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
