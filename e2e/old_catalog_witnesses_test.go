@@ -59,6 +59,16 @@ func (c *oldCatalog) wantTTLStillOff() {
 	c.wantNoExpiry("kept")
 }
 
+// leaderForRouters has the routers ask a follower to take over. For a minute, that one then leads even if it is cut off from control.
+func (c *oldCatalog) leaderForRouters() *cluster.Member {
+	c.t.Helper()
+	leader, followers := LeaderOf(c.t, c.Rig)
+	c.Machines.Separate([]*cluster.Member{leader, followers[1]}, c.Machines.Members(cluster.Router))
+	defer c.Machines.Heal()
+	Check(c.t, WriteThrough(Patiently(c.t), c.Rig, 0, "probe"))
+	return followers[0]
+}
+
 func TestTimeToLiveStaysOffThoughOnlyFollowersOfAMovedPartitionAreHeard(t *testing.T) {
 	t.Parallel()
 	c := startOldCatalog(t, 6)
@@ -72,7 +82,7 @@ func TestTimeToLiveStaysOffThoughOnlyFollowersOfAMovedPartitionAreHeard(t *testi
 		Check(t, errors.Join(m.Wipe(), c.Machines.Up(m)))
 	}
 	Check(t, c.Machines.AwaitReady(Patiently(t), former...))
-	if leader, _ = LeaderOf(t, c.Rig); slices.Contains(former, leader) {
+	if leader = c.leaderForRouters(); slices.Contains(former, leader) {
 		t.Fatal("the partition has moved back")
 	}
 	c.cutFromControl(leader)
@@ -80,6 +90,19 @@ func TestTimeToLiveStaysOffThoughOnlyFollowersOfAMovedPartitionAreHeard(t *testi
 	update := c.heldUp("UpdateTable", budget(10_001))
 	c.Machines.Heal()
 	Check(t, update())
+	c.wantTTLStillOff()
+}
+
+func TestTimeToLiveStaysOffThoughALeaderThatControlMissesHandsOver(t *testing.T) {
+	t.Parallel()
+	c := startOldCatalog(t, 3)
+	c.setTTL(true)
+	c.takeCopy()
+	c.setTTL(false)
+	leader, _ := LeaderOf(t, c.Rig)
+	c.cutFromControl(leader)
+	c.goBack()
+	Check(t, c.answer(0, "UpdateTable", budget(10_001)).Err())
 	c.wantTTLStillOff()
 }
 

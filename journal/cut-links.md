@@ -38,4 +38,6 @@ Nothing while links work, apart from three bytes in each ping and a few in each 
 
 `TestEveryFeatureWorksAcrossAnyOneCutLink` cuts each kind of link, each way, and takes a table through transactions, indexes, a split, a backup, a restore, expiry and deletion. In its first run that took 3 to 4 s across a cut between nodes or between control processes, and 6 to 9 s across the others.
 
-**What is left** takes several cuts: a partition all of whose nodes miss all of control takes no orders, and a leader that misses every node of another partition can't feed it.
+With a firewall that dropped only the elected process's calls to one node, a change to a table took 7 s with three control processes, and 19 s with one (one run each). Loans of tokens needed no detour: keys at five times their partitions' shares were served in full across each link of three nodes.
+
+**What is left** takes several faults: a leader that routers asked for keeps control waiting for up to a minute, a partition all of whose nodes miss all of control takes no orders, and a leader that misses every node of another partition can't feed it.
