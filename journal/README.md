@@ -377,6 +377,10 @@ These pages number the promises as [the independent check](../experiments/README
 | [H108](bug-h108-busy-set-drops-healthy-tables.md) | A backup that only waits its turn counts as stalled | fixed |
 | [D173](bug-d173-key-of-no-moment.md) | A backup can hold a key in a state that it never had | fixed |
 | [D175](bug-d175-set-pairs-old-items-with-new-expiry.md) | `restore-all` deletes items that were never due | fixed |
+| [D187](bug-d187-late-batch-of-another-export.md) | a stopped import's late batch overwrites the import of another export | fixed |
+| [D188](bug-d188-expiry-in-a-set-below-level-4.md) | below level 4, a restored set still expires items that its source never would | fixed |
+| [D189](bug-d189-uuid-after-a-late-way-back.md) | a UUIDv7 applies twice after a late way back through two other names | fixed |
+| [H117](bug-h117-backup-refuses-a-keys-transactions.md) | a backup gets transactions on cold items throttled as a hot key's | fixed |
 | [S13](bug-s13-invalid-expressions.md) | invalid expressions took a router's memory and lanes | fixed |
 | [K2](bug-k2-old-catalog-undoes-a-change.md) | an old catalog can undo an acknowledged change to a table | fixed |
 | [K6](bug-k6-old-catalog-loses-an-access-key.md) | an old catalog loses later access keys, drains and unfinished backups | **partly open** |

@@ -12,6 +12,8 @@ Loss of backups; operator's action. Source: `docs/backups.md`.
 
 **Fix.** A schedule takes a new ID, and so deletes no earlier set, on either of two signs. Every control process has a new address (level 4). Or a set under its ID appears that it didn't begin. Sets that were there when control was elected don't count, since an old catalog has forgotten some of its own.
 
+An independent tester of this fix saw that a copy taken during a set would give its members up after ten minutes, and so delete them. A copy at new addresses now leaves that set alone.
+
 **Cost.** After control has moved to new addresses all at once, the operator must delete the earlier sets.
 
 **What is left.** A copy at the same addresses, in another network, looks just like a restart until the other cluster makes a set. And a schedule checks the sizes of the newest set's files, but not their checksums, before it deletes an older set.

@@ -107,9 +107,6 @@ func (s *scheduler) step(ctx context.Context) error {
 	date := s.date()
 	err := s.m.decide(ctx, func(c *controller.Controller, now time.Duration) error {
 		c.BackupSets.EnsureSchedule(now, newScheduleID(), date)
-		if c.BackupSets.MoveSchedule(s.controls) {
-			s.disown(c, "every control process has a new address")
-		}
 		state = c.BackupSets.Schedule()
 		return nil
 	})
@@ -144,6 +141,14 @@ func (s *scheduler) step(ctx context.Context) error {
 		c.BackupSets.BeginScheduled(set)
 		return nil
 	})
+}
+
+// checkHome must come before any work on a set.
+func (s *scheduler) checkHome(c *controller.Controller) {
+	if c.BackupSets.MoveSchedule(s.controls) {
+		c.BackupSets.Abandon()
+		s.disown(c, "every control process has a new address")
+	}
 }
 
 func newScheduleID() uint64 { return rand.Uint64() | 1 }

@@ -132,6 +132,7 @@ func (s *Sets) step(ctx context.Context) error {
 // current returns the set that is being worked on, if any, and how many jobs it has.
 func (s *Sets) current(ctx context.Context) (set *wire.BackupSet, jobs uint32, err error) {
 	err = s.m.decide(ctx, func(c *controller.Controller, _ time.Duration) error {
+		s.scheduler.checkHome(c)
 		set, jobs = c.BackupSets.Current(), uint32(len(c.BackupSets.Jobs()))
 		return nil
 	})

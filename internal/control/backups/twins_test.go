@@ -41,6 +41,27 @@ func TestACopyOfACatalogAtOtherAddressesDeletesNoEarlierSet(t *testing.T) {
 	}
 }
 
+func TestACopyThatWasTakenDuringASetLeavesThatToTheOriginal(t *testing.T) {
+	withSets(t, Schedule{Every: day}, func(c *setCluster) {
+		c.controls = []string{"a"}
+		c.catalog["level"], _ = (&wire.ClusterLevel{Level: uint32(level.ScheduleHomes)}).MarshalVT()
+		c.elect(func(s *Sets) {
+			c.after(s, 0)
+			c.quick.broken.Store(c.addTables(s, 1).Id)
+			c.after(s, day)
+		})
+		twin := c.twin("x")
+		twin.quick.broken.Store(c.quick.broken.Swap(0)) // it can't reach that table's nodes
+		twin.elect(func(s *Sets) {
+			twin.after(s, 0)
+			c.elect(func(s *Sets) { c.after(s, 0) })
+			twin.waited.Store(int64(patience))
+			twin.after(s, 0)
+		})
+		c.wantBackups(3)
+	})
+}
+
 func TestACopyOfACatalogAtTheSameAddressesDeletesNoSetOnceItHasSeenItsTwin(t *testing.T) {
 	withSets(t, Schedule{Every: day}, func(c *setCluster) {
 		c.elect(func(s *Sets) { c.after(s, 0) })

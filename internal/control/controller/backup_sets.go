@@ -183,6 +183,14 @@ func (b *BackupSets) MoveSchedule(controls []string) (elsewhere bool) {
 	return len(before) > 0 && !slices.ContainsFunc(controls, func(address string) bool { return slices.Contains(before, address) })
 }
 
+// Abandon ends the work on the current set, and leaves the store as it is. Another cluster may be doing the same work.
+func (b *BackupSets) Abandon() {
+	for _, job := range b.Jobs() {
+		b.backups.end(job)
+	}
+	b.Save(nil)
+}
+
 // DisownSets gives the schedule a new ID, so that it deletes none of the sets that were made under its old one.
 func (b *BackupSets) DisownSets(id uint64) {
 	b.update(func(r *wire.BackupSetRecord) { r.Schedule.Id = id })
