@@ -141,3 +141,5 @@ Two cases remain, and in both no hang-up reaches the router. Any store could esc
    If that attempt had been waiting inside the cluster, its age gives it away, and it is refused if its key still has any denial on record. Refusing it on any key would refuse bystanders that a failover has held up.
 
 Until `heatsink upgrade --finish` reaches level 3, denials are not logged, and bind only the leader that gave them.
+
+An independent tester of refusals judged the limit proven only for an application's own ID in case 1: an SDK's count could decide at any date, and in case 2 a 503 for attempts dated no later than the newest dropped denial would cost only availability.

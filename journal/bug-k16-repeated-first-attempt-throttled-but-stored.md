@@ -41,3 +41,5 @@ A table that is over its budget has one for each refused write. A client whose c
 Two routers can have different hints: one has just connected, or has missed the latest. The first copy can then pass one, and the second be shed by the other. `TestNoRouterIsSureOfALotThatAnotherLetsThrough` shows it.
 
 To close that, a leader would have to refuse every lot that any router may still be sure of, for the 2.5 s that a hint lasts, and so would its successor. Hints would have to be logged before they were given.
+
+An independent tester of refusals judged that this shows no fix to be impossible: checking every first attempt, if only at routers behind a proxy, would close it and cost nothing but speed.
