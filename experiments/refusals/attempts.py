@@ -54,13 +54,12 @@ def stored(c):
 
 
 class Storm:
-    """About a thousand first attempts a second on the key "hot"."""
+    """About a thousand first attempts a second on the key "hot". Each has its own item, or routers would spare the others."""
 
     def __init__(self, c, routers=("r0",)):
         def work(router):
-            data, h = sign("PutItem", put("hot", "storm"), {})
             while True:
-                time.sleep(max(0, 0.016 - send(c, (data, {**h, **sdk(new_id())}), router).took))
+                time.sleep(max(0, 0.016 - send(c, sign("PutItem", put("hot", new_id()), sdk(new_id())), router).took))
         self.process = multiprocessing.get_context("fork").Process(target=lambda: pmap(work, (routers * 16)[:16]), daemon=True)
 
     def __enter__(self):

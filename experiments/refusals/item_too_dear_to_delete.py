@@ -6,7 +6,7 @@ from attempts import *
 def run():
     c, busy, names = Cluster(), "--busy" in sys.argv, list("abcde")
     c.create("scores", sk=True, budget=400 if CONTROL or busy else 50, attrs=names, tags={"heatsink:reshape": "off", "heatsink:partitions": "1"},
-             LocalSecondaryIndexes=[dict(IndexName="by-" + n, KeySchema=ks("pk", n), Projection=dict(ProjectionType="ALL")) for n in names])
+             LocalSecondaryIndexes=[dict(IndexName="by-" + n, KeySchema=ks("pk", n), Projection=dict(ProjectionType="INCLUDE", NonKeyAttributes=["padding"])) for n in names])
 
     def read():
         while busy:
