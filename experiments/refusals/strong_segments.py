@@ -1,5 +1,5 @@
 """A strong parallel Scan on a small budget, with two more attempts than segments, as the reference advises. Every page must be served.
-Arguments: the read budget, the ceiling and the segments. --control: the reads are eventual."""
+Arguments: the read budget, the ceiling and the segments. --control: the reads are eventual. --eager: retries don't back off."""
 from attempts import *
 
 
@@ -17,11 +17,13 @@ def run():
             kinds.append(send(c, sign("Scan", dict(TableName="scores", ConsistentRead=not CONTROL, Segment=segment, TotalSegments=segments), sdk(call, n))).kind)
             if kinds[-1] == "OK":
                 break
-            time.sleep(random.random() * 0.1)
+            time.sleep(random.random() * (0.1 if "--eager" in sys.argv else min(20, 0.05 * 2 ** n)))
         log(segment, kinds)
         return kinds[-1] != "OK"
     log("filled")
-    return any(pmap(scan, range(segments), segments))
+    unserved = sum(pmap(scan, range(segments), segments))
+    log(unserved, "of", segments, "pages were never served")
+    return unserved
 
 
 main(run)
