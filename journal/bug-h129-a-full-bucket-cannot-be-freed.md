@@ -7,3 +7,5 @@
 **Cause**, from reading. `PutTombstone` takes only `ENOSPC` and `EDQUOT` for a lack of room, and no S3 error is either.
 
 **Script.** `experiments/refusals/full_bucket_cannot_be_freed.py`. It showed in 2 runs of 2, and not in its control.
+
+It no longer showed in one run at `1ddea6fe`.

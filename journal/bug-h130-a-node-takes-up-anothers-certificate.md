@@ -7,3 +7,5 @@
 **Cause**, from reading. `MayAdvertise` is asked only as a node starts, and not when it reloads its secrets.
 
 **Script.** `experiments/refusals/own_certificates.py --mixed-up`. It showed in 2 runs of 2, and not without that flag.
+
+It no longer showed in one run at `1ddea6fe`.
