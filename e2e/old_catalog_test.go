@@ -236,7 +236,8 @@ func TestTimeToLiveIsNotCalledDisabledWhileItsLeaderIsUnheard(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startMissedTTL(t, 3)
-			leader, others := LeaderOf(t, c.Rig)
+			leader := c.leaderForRouters()
+			others := c.Machines.Others([]*cluster.Member{leader}, cluster.Node)
 			c.cutFromControl(append(others[:followers], leader)...)
 			c.goBack()
 			c.wantExpiry("meanwhile")

@@ -18,4 +18,4 @@
 
 **Cost.** The index falls behind by about 0.7 s as the cut begins, and then each batch takes one more hop. It needs level 4.
 
-**Tests.** `TestBatchesTakeADetourForJustAsLongAsTheLinkIsCut`, `TestAQuietKeyIsNotCalledHotBecauseItsIndexHasNoLeader` and `TestEveryFeatureWorksAcrossAnyOneCutLink`. In the tester's script all 500 writes are served, and the index is whole.
+**Tests.** `TestBatchesTakeADetourForJustAsLongAsTheLinkIsCut`, `TestAQuietKeyIsNotCalledHotBecauseItsIndexHasNoLeader` and `TestEveryFeatureWorksAcrossAnyOneCutLink`. In the tester's script, which `TestOneCutLinkStallsNoIndex` runs, all 500 writes are served, and the index is whole.

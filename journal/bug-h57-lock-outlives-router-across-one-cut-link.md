@@ -22,4 +22,4 @@
 
 **Cost.** Up to two more questions for each try from the third on, with their answers, each over two hops. It needs level 4.
 
-**Test.** `TestALockIsSettledThoughItsLeaderCannotReachTheAnchors`. In the tester's script the item is free after 1.1 s.
+**Test.** `TestALockIsSettledThoughItsLeaderCannotReachTheAnchors`. In the tester's script, which `TestNoLockOutlivesItsRouterAcrossOneCutLink` runs, the item is free after 1.1 s.

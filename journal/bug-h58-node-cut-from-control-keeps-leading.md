@@ -25,4 +25,4 @@ It all ends only with the cut. Any table with one leader on that node is affecte
 
 **Cost.** One planned handover for each partition that the node led. Changes to its tables wait about 6 s for that, and until then it goes by their old settings. It needs level 4.
 
-**Tests.** `TestEveryFeatureWorksAcrossAnyOneCutLink`, `TestANodeIsCutFromControlOnlyIfItsPeerHasLongHeardFromThat`, `TestALeaderThatControlMissesHandsOverToAVoterThatItReaches` and `TestANodeThatCannotBeCalledReportsInVain`. In the tester's script all three changes complete, and all 120 items stay.
+**Tests.** `TestEveryFeatureWorksAcrossAnyOneCutLink`, `TestANodeIsCutFromControlOnlyIfItsPeerHasLongHeardFromThat`, `TestALeaderThatControlMissesHandsOverToAVoterThatItReaches` and `TestANodeThatCannotBeCalledReportsInVain`. In the tester's script, which `TestANodeThatIsCutFromControlStopsLeading` runs, all three changes complete, and all 120 items stay.

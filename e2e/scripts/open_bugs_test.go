@@ -45,6 +45,18 @@ func TestANodeThatIsCutFromItsPeersIsReplacedAndAvoided(t *testing.T) {
 	play(t, "bugs/control/repairs-stick-on-an-unreachable-node/run")
 }
 
+func TestANodeThatIsCutFromControlStopsLeading(t *testing.T) {
+	play(t, "bugs/control/node-cut-from-control-keeps-leading/run")
+}
+
+func TestOneCutLinkStallsNoIndex(t *testing.T) {
+	play(t, "bugs/index/one-cut-link-stalls-index/run")
+}
+
+func TestNoLockOutlivesItsRouterAcrossOneCutLink(t *testing.T) {
+	play(t, "bugs/txn/lock-outlives-router-across-one-cut-link/run")
+}
+
 func TestControlEmptiesNoHealthyZone(t *testing.T) {
 	play(t, "bugs/control/one-control-process-empties-a-healthy-zone/run")
 }
