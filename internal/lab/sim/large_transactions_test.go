@@ -75,6 +75,23 @@ func TestALargeTransactionOutlastsItsCeilingsOnAnyBudgetAndAmidEventualReads(t *
 	}
 }
 
+func TestALargeTransactionOutlastsItsCeilingsAmidStrongReads(t *testing.T) {
+	for _, budget := range []float64{2000, 4000} {
+		t.Run(fmt.Sprint(budget), func(t *testing.T) {
+			playMarket(t, budget, func(m market) {
+				b, players := new(tab), m.w.control.named("players")
+				stored := m.storeLarge(b)
+				m.over(2*time.Second, 24, func(_ *tab, r *router, i int) {
+					key := stored[i%len(stored)].key
+					caller{router: r}.send(players, &wire.Request{Key: encoded(key), Hash: hashOf(players, key), Units: 1, Strong: true}, b.answer(m.w))
+				})
+				m.w.runFor(requestTimeout)
+				m.wantAllDone("the transaction and its readers", b, 1+24)
+			})
+		})
+	}
+}
+
 // The update costs 5 s of the budget and the read 6 s, which is several times what their requests suggest.
 func TestATransactionOnStoredItemsMayCostSecondsOfItsBudget(t *testing.T) {
 	playMarket(t, 40, func(m market) {

@@ -91,18 +91,6 @@ func (b Basis) evaluateBar(disk store.Reader, req *wire.Request) Evaluation {
 	return Evaluation{Command: cmd, Effort: lookupEffort}
 }
 
-var otherTransaction = marshal(&wire.WriteResult{Status: wire.WriteResult_MISMATCH, Message: wire.TokenReused})
-
-// hasPlainDigest reports whether the ID's record has plainMark.
-func (q request) hasPlainDigest(disk store.Reader, b Basis) bool {
-	for volume := range uint32(volumes) {
-		if record, found := disk.Get(q.keyIn(b.table, volume)); found && marked(record, plainMark) {
-			return true
-		}
-	}
-	return false
-}
-
 // probe tells whether the ID has a record of any kind, or may have had one.
 func (b Basis) probe(disk store.Reader, req *wire.Request) (Outcome, bool) {
 	if _, found, old := identify(req.Hash, req.Key, req.RequestId, 0).recall(disk, b); found || old.refusal != 0 {

@@ -119,13 +119,14 @@ func (q request) recall(r store.Reader, b Basis) (first Outcome, found bool, bar
 		if !ok {
 			continue
 		}
-		switch units, n := binary.Uvarint(record[8:]); {
+		units, n := binary.Uvarint(record[8:])
+		switch result, plain := cutPlainDigest(record[8+n:], units); {
 		case units&barMark != 0:
-			barred = barred.join(decodeBar(record[8+n:]))
-		case !q.hasDigest(binary.BigEndian.Uint64(record)):
+			barred = barred.join(decodeBar(result))
+		case !q.hasDigest(binary.BigEndian.Uint64(record)) && (plain == 0 || !q.hasDigest(plain)):
 			return Outcome{Body: mismatch, Replayed: true}, true, bar{}
 		default:
-			return Outcome{Body: record[8+n:], Units: uint32(units), Replayed: true}, true, bar{}
+			return Outcome{Body: result, Units: uint32(units), Replayed: true}, true, bar{}
 		}
 	}
 	return Outcome{}, false, barred
@@ -133,10 +134,6 @@ func (q request) recall(r store.Reader, b Basis) (first Outcome, found bool, bar
 
 // fastMark is set in a record, above the 32 bits of its units, if the write was dated over latecopy.FastMs ahead.
 const fastMark = 1 << 32
-
-// plainMark is set if the record is a transaction's, and its digest depends on no table's schema. Only then can a router
-// that lacks one of the tables be sure that another digest means another transaction.
-const plainMark = 1 << 34
 
 func marked(record []byte, mark uint64) bool {
 	units, _ := binary.Uvarint(record[8:])
@@ -164,8 +161,8 @@ func recordOf(cmd *wire.WriteCommand) record {
 	if cmd.SignedAheadMs > latecopy.FastMs {
 		r.markedUnits |= fastMark
 	}
-	if cmd.PlainDigest {
-		r.markedUnits |= plainMark
+	if cmd.PlainDigest != 0 {
+		r.markedUnits, r.result = r.markedUnits|plainMark, withPlainDigest(r.result, cmd.PlainDigest)
 	}
 	if cmd.Bar {
 		r.markedUnits |= barMark

@@ -54,6 +54,7 @@ type Outcome struct {
 	undoBytes int                    // the most that AddUndo will add to a step's command, besides a name
 	reasons   wire.Reasons           // see wire.StepResult
 	inLock    bool                   // see wire.StepResult
+	slow      bool                   // and that lock is a slow one
 	status    wire.StepResult_Status // if the Body is a StepResult
 }
 

@@ -60,7 +60,7 @@ func (b *Basis) EvaluateOn(disk store.Reader, req *wire.Request, it Item, paid u
 		e.Command, e.Units = nil, 0
 	case step.Role == wire.Step_PREPARE:
 		e.Command = b.locking(req, e.Command)
-		e.inLock = true
+		e.inLock, e.slow = true, e.Command.Lock.Slow
 	case status == wire.StepResult_FAILED: // it is recorded, like any write's
 	case step.Role == wire.Step_REVIEW || status != wire.StepResult_OK:
 		e.Command = b.inert(req)
@@ -139,7 +139,7 @@ func hasFailed(body []byte) bool {
 // stepOutcome wraps an item's outcome in a wire.StepResult.
 func (b *Basis) stepOutcome(status wire.StepResult_Status, o Outcome) Outcome {
 	o.Body = marshal(&wire.StepResult{
-		Status: status, Epoch: b.epoch, Cuts: b.cutsToTell(status), InLock: o.inLock && status == wire.StepResult_FAILED, Reasons: o.reasons,
+		Status: status, Epoch: b.epoch, Cuts: b.cutsToTell(status), InLock: o.inLock && status == wire.StepResult_FAILED, Reasons: o.reasons, Slow: o.slow,
 		Parts: []*wire.TransactionResult_Part{{Body: o.Body, Units: o.Units}},
 	})
 	o.status = status
@@ -207,7 +207,7 @@ func (b *Basis) evaluateOwnLock(req *wire.Request, it Item, maxEffort int) Evalu
 		} else if hasFailed(o.Body) {
 			status = wire.StepResult_FAILED
 		}
-		o.Replayed, o.inLock = true, true
+		o.Replayed, o.inLock, o.slow = true, true, it.Lock.Slow
 		e.Outcome = b.stepOutcome(status, o)
 	}
 	e.Command.Unlock = req.Step.Releases()

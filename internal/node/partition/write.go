@@ -154,10 +154,10 @@ func (b Basis) replay(disk store.Reader, q request, req *wire.Request, first Out
 
 // command returns one that records a result, and changes no item.
 func (b Basis) command(q request, req *wire.Request, units uint32, result []byte) *wire.WriteCommand {
+	digest, plain := q.digestsToRecord(req)
 	return &wire.WriteCommand{
-		Hash: req.Hash, Key: req.Key, Fence: b.Fence, RequestId: req.RequestId, RandomId: req.RandomId, Digest: q.digest, Units: units, Result: result,
-		SignedMs: req.SignedMs, SignedAheadMs: uint32(min(max(req.SignedMs-b.wallMs, 0), maxSkewMs)),
-		PlainDigest: req.Step.GetPlainDigest() || len(req.BarResult) > 0,
+		Hash: req.Hash, Key: req.Key, Fence: b.Fence, RequestId: req.RequestId, RandomId: req.RandomId, Digest: digest, Units: units, Result: result,
+		SignedMs: req.SignedMs, SignedAheadMs: uint32(min(max(req.SignedMs-b.wallMs, 0), maxSkewMs)), PlainDigest: plain,
 	}
 }
 

@@ -131,6 +131,19 @@ func (t *locks) want(held *heldLock) {
 	}
 }
 
+// renew takes a probe. If that says that a slow lock's router is still at work, nobody asks about the lock for another staleLock.
+func (t *locks) renew(probe *wire.Request) {
+	if probe.Renews == 0 || !t.l.admitting {
+		return
+	}
+	held := t.current()[string(partition.Place(probe.Table, probe.Hash, probe.Key))]
+	if held != nil && held.Attempt == probe.Renews {
+		stale := t.l.s.now + staleLock
+		held.question.due = max(held.question.due, stale)
+		held.respite = min(held.respite, held.question.due-stale)
+	}
+}
+
 // applied takes one item's part of an entry, whether or not that had an effect.
 func (t *locks) applied(cmd *wire.WriteCommand, took bool) {
 	if t.l.g.replica.State().Transactions == nil && cmd.Lock == nil {

@@ -201,6 +201,7 @@ func (s *server) route(c *call) {
 		}
 		s.reply(c, &wire.Reply{Status: wire.Reply_MISADDRESSED}, 0)
 	case c.req.Kind == wire.Request_PROBE && (len(c.req.RequestId) == 0 || c.recalled):
+		g.lead.locks.renew(c.req)
 		s.reply(c, &wire.Reply{Status: wire.Reply_DONE}, 0)
 	case c.expired(s.now):
 		s.turnAway(c)

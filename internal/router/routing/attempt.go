@@ -172,6 +172,9 @@ func (a *attempt) prepared(p *part, reply *wire.Reply) {
 			a.stopped = p
 		}
 	}
+	if result.GetSlow() {
+		a.renewLater(p)
+	}
 	goesOn := a.stopped == nil && (a.status == wire.StepResult_OK || a.status == wire.StepResult_FAILED && !a.whole)
 	if !goesOn { // at once, since another of the wave may be waiting out a failover
 		a.abort()

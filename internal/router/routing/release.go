@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"slices"
 	"time"
 
 	"heatsink/internal/rpc/wire"
@@ -9,9 +10,21 @@ import (
 const (
 	// A router tries for releaseTime to remove a lock. By then the lock's leader has begun to see to that.
 	releaseTime = 2 * time.Second
+	// renewalGap is well under the age at which nodes take a lock for abandoned.
+	renewalGap = 400 * time.Millisecond
 	// forgetGap is how long the news that an attempt has no locks left waits for more of its kind.
 	forgetGap = 20 * time.Millisecond
 )
+
+// renewLater keeps a large transaction's lock from being taken for abandoned, while its other steps wait for their ceilings.
+func (a *attempt) renewLater(p *part) {
+	a.r.at(a.r.now+renewalGap, func() {
+		if a.answer != nil && slices.Contains(a.locked, p) {
+			a.send(p, &wire.Request{Kind: wire.Request_PROBE, Hash: p.req.Hash, Key: p.req.Key, Renews: a.id}, a.r.now+renewalGap, func(*wire.Reply) {})
+			a.renewLater(p)
+		}
+	})
+}
 
 // abort removes the locks that the attempt may have.
 func (a *attempt) abort() {

@@ -670,7 +670,7 @@ const file_item_proto_rawDesc = "" +
 	"\aALL_OLD\x10\x01\x12\x0f\n" +
 	"\vUPDATED_OLD\x10\x02\x12\v\n" +
 	"\aALL_NEW\x10\x03\x12\x0f\n" +
-	"\vUPDATED_NEW\x10\x04\"\xd3\x03\n" +
+	"\vUPDATED_NEW\x10\x04\"\xd9\x03\n" +
 	"\vWriteResult\x127\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1f.heatsink.v1.WriteResult.StatusR\x06status\x12\x12\n" +
 	"\x04item\x18\x02 \x01(\fR\x04item\x12\x18\n" +
@@ -690,7 +690,7 @@ const file_item_proto_rawDesc = "" +
 	"\bMISMATCH\x10\x03\x12\v\n" +
 	"\aWRITTEN\x10\x04\x12\x13\n" +
 	"\x0fCOLLECTION_FULL\x10\x05\x12\r\n" +
-	"\tBLAMELESS\x10\x06\"\xe8\x01\n" +
+	"\tBLAMELESS\x10\x06J\x04\b<\x10=\"\xe8\x01\n" +
 	"\tRangeRead\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x18\n" +

@@ -2030,8 +2030,8 @@ type WriteCommand struct {
 	Change *Change                `protobuf:"bytes,10,opt,name=change,proto3" json:"change,omitempty"` // absent if the item stays as it is
 	// For the record of its ID:
 	RequestId     []byte `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Digest        uint64 `protobuf:"fixed64,11,opt,name=digest,proto3" json:"digest,omitempty"`                             // of the request's body
-	PlainDigest   bool   `protobuf:"varint,60,opt,name=plain_digest,json=plainDigest,proto3" json:"plain_digest,omitempty"` // as in Step
+	Digest        uint64 `protobuf:"fixed64,11,opt,name=digest,proto3" json:"digest,omitempty"`                              // of the request's body
+	PlainDigest   uint64 `protobuf:"fixed64,61,opt,name=plain_digest,json=plainDigest,proto3" json:"plain_digest,omitempty"` // of a transaction: its digest that depends on no table's schema
 	Units         uint32 `protobuf:"varint,12,opt,name=units,proto3" json:"units,omitempty"`
 	Result        []byte `protobuf:"bytes,13,opt,name=result,proto3" json:"result,omitempty"`                                       // a WriteResult
 	SignedMs      int64  `protobuf:"varint,14,opt,name=signed_ms,json=signedMs,proto3" json:"signed_ms,omitempty"`                  // as in Request
@@ -2123,11 +2123,11 @@ func (x *WriteCommand) GetDigest() uint64 {
 	return 0
 }
 
-func (x *WriteCommand) GetPlainDigest() bool {
+func (x *WriteCommand) GetPlainDigest() uint64 {
 	if x != nil {
 		return x.PlainDigest
 	}
-	return false
+	return 0
 }
 
 func (x *WriteCommand) GetUnits() uint32 {
@@ -3296,7 +3296,7 @@ const file_partition_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x03 \x01(\fR\trequestId\x12\x16\n" +
 	"\x06digest\x18\v \x01(\x06R\x06digest\x12!\n" +
-	"\fplain_digest\x18< \x01(\bR\vplainDigest\x12\x14\n" +
+	"\fplain_digest\x18= \x01(\x06R\vplainDigest\x12\x14\n" +
 	"\x05units\x18\f \x01(\rR\x05units\x12\x16\n" +
 	"\x06result\x18\r \x01(\fR\x06result\x12\x1b\n" +
 	"\tsigned_ms\x18\x0e \x01(\x03R\bsignedMs\x12&\n" +

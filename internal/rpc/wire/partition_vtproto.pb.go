@@ -5044,17 +5044,13 @@ func (m *WriteCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
-	if m.PlainDigest {
-		i--
-		if m.PlainDigest {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.PlainDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PlainDigest))
 		i--
 		dAtA[i] = 0x3
 		i--
-		dAtA[i] = 0xe0
+		dAtA[i] = 0xe9
 	}
 	if m.RandomId {
 		i--
@@ -6651,8 +6647,8 @@ func (m *WriteCommand) SizeVT() (n int) {
 	if m.RandomId {
 		n += 3
 	}
-	if m.PlainDigest {
-		n += 3
+	if m.PlainDigest != 0 {
+		n += 10
 	}
 	if m.Combined != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Combined))
@@ -11860,26 +11856,16 @@ func (m *WriteCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RandomId = bool(v != 0)
-		case 60:
-			if wireType != 0 {
+		case 61:
+			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PlainDigest", wireType)
 			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
+			m.PlainDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
 			}
-			m.PlainDigest = bool(v != 0)
+			m.PlainDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 270:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Combined", wireType)
@@ -18548,26 +18534,16 @@ func (m *WriteCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RandomId = bool(v != 0)
-		case 60:
-			if wireType != 0 {
+		case 61:
+			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PlainDigest", wireType)
 			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
+			m.PlainDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
 			}
-			m.PlainDigest = bool(v != 0)
+			m.PlainDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 270:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Combined", wireType)

@@ -513,6 +513,7 @@ type Request struct {
 	BarUnpaid   bool      `protobuf:"varint,600,opt,name=bar_unpaid,json=barUnpaid,proto3" json:"bar_unpaid,omitempty"`           // no item of its call has been admitted, so no budget bounds such bars
 	BarResult   []byte    `protobuf:"bytes,601,opt,name=bar_result,json=barResult,proto3" json:"bar_result,omitempty"`            // a WriteResult that is to be recorded under the digest, in place of the bar
 	Digest      uint64    `protobuf:"fixed64,52,opt,name=digest,proto3" json:"digest,omitempty"`                                  // with a bar: the WriteDigest of the write to bar, or its transaction's digest. If the ID's result is that write's success, the answer is WRITTEN
+	Renews      uint64    `protobuf:"fixed64,64,opt,name=renews,proto3" json:"renews,omitempty"`                                  // for a probe with a key: this attempt at a transaction is still under way, so its lock on the item isn't stale
 	ExpectsLock bool      `protobuf:"varint,341,opt,name=expects_lock,json=expectsLock,proto3" json:"expects_lock,omitempty"`     // its router has been told that it will wait for one, and has left it out of the node's window
 	Step        *Step     `protobuf:"bytes,340,opt,name=step,proto3" json:"step,omitempty"`                                       // if it is a part of a transaction
 	Strong      bool      `protobuf:"varint,8,opt,name=strong,proto3" json:"strong,omitempty"`                                    // reads only
@@ -681,6 +682,13 @@ func (x *Request) GetBarResult() []byte {
 func (x *Request) GetDigest() uint64 {
 	if x != nil {
 		return x.Digest
+	}
+	return 0
+}
+
+func (x *Request) GetRenews() uint64 {
+	if x != nil {
+		return x.Renews
 	}
 	return 0
 }
@@ -1302,7 +1310,7 @@ const file_request_proto_rawDesc = "" +
 	"\vlateness_ns\x18\x06 \x01(\x03R\n" +
 	"latenessNs\x12\x17\n" +
 	"\x06losing\x18\x98\x02 \x01(\bR\x06losing\x12\x15\n" +
-	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xf0\v\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\x88\f\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -1323,7 +1331,8 @@ const file_request_proto_rawDesc = "" +
 	"bar_unpaid\x18\xd8\x04 \x01(\bR\tbarUnpaid\x12\x1e\n" +
 	"\n" +
 	"bar_result\x18\xd9\x04 \x01(\fR\tbarResult\x12\x16\n" +
-	"\x06digest\x184 \x01(\x06R\x06digest\x12\"\n" +
+	"\x06digest\x184 \x01(\x06R\x06digest\x12\x16\n" +
+	"\x06renews\x18@ \x01(\x06R\x06renews\x12\"\n" +
 	"\fexpects_lock\x18\xd5\x02 \x01(\bR\vexpectsLock\x12&\n" +
 	"\x04step\x18\xd4\x02 \x01(\v2\x11.heatsink.v1.StepR\x04step\x12\x16\n" +
 	"\x06strong\x18\b \x01(\bR\x06strong\x12\x14\n" +

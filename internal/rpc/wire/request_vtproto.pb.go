@@ -133,6 +133,7 @@ func (m *Request) CloneVT() *Request {
 	r.BatchItems = m.BatchItems
 	r.BarUnpaid = m.BarUnpaid
 	r.Digest = m.Digest
+	r.Renews = m.Renews
 	r.ExpectsLock = m.ExpectsLock
 	r.Step = m.Step.CloneVT()
 	r.Strong = m.Strong
@@ -587,6 +588,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Renews != that.Renews {
+		return false
 	}
 	if this.MayRepeat != that.MayRepeat {
 		return false
@@ -1293,6 +1297,14 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.Renews != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Renews))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x81
 	}
 	if len(m.Grounds) > 0 {
 		var pksize4 int
@@ -2114,6 +2126,9 @@ func (m *Request) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Renews != 0 {
+		n += 10
 	}
 	if m.MayRepeat {
 		n += 3
@@ -3663,6 +3678,16 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Grounds", wireType)
 			}
+		case 64:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Renews", wireType)
+			}
+			m.Renews = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Renews = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MayRepeat", wireType)

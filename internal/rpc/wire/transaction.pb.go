@@ -578,6 +578,7 @@ type StepResult struct {
 	Cuts          *CutNumbers               `protobuf:"bytes,610,opt,name=cuts,proto3" json:"cuts,omitempty"`                  // with VOID: those that the partition is at
 	Epoch         uint64                    `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`                 // the partition's
 	Item          uint32                    `protobuf:"varint,4,opt,name=item,proto3" json:"item,omitempty"`                   // which of them is CROWDED or in CONFLICT
+	Slow          bool                      `protobuf:"varint,60,opt,name=slow,proto3" json:"slow,omitempty"`                  // of a PREPARE: its lock is a slow one, which the router may renew
 	InLock        bool                      `protobuf:"varint,6,opt,name=in_lock,json=inLock,proto3" json:"in_lock,omitempty"` // with FAILED: the failure is only in a lock, and not yet on record
 	Reasons       []byte                    `protobuf:"bytes,600,opt,name=reasons,proto3" json:"reasons,omitempty"`            // with REPLAYED or DECIDED: the Reasons for which it was cancelled. If there are none, it has committed
 	Combines      bool                      `protobuf:"varint,5,opt,name=combines,proto3" json:"combines,omitempty"`           // that one's writes are combined, so a DECIDE of it should have no others
@@ -648,6 +649,13 @@ func (x *StepResult) GetItem() uint32 {
 		return x.Item
 	}
 	return 0
+}
+
+func (x *StepResult) GetSlow() bool {
+	if x != nil {
+		return x.Slow
+	}
+	return false
 }
 
 func (x *StepResult) GetInLock() bool {
@@ -1167,14 +1175,15 @@ const file_transaction_proto_rawDesc = "" +
 	"\x05Party\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x14\n" +
-	"\x05hosts\x18\x03 \x03(\tR\x05hosts\"\xb1\x03\n" +
+	"\x05hosts\x18\x03 \x03(\tR\x05hosts\"\xc5\x03\n" +
 	"\n" +
 	"StepResult\x126\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1e.heatsink.v1.StepResult.StatusR\x06status\x129\n" +
 	"\x05parts\x18\x02 \x03(\v2#.heatsink.v1.TransactionResult.PartR\x05parts\x12,\n" +
 	"\x04cuts\x18\xe2\x04 \x01(\v2\x17.heatsink.v1.CutNumbersR\x04cuts\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04item\x18\x04 \x01(\rR\x04item\x12\x17\n" +
+	"\x04item\x18\x04 \x01(\rR\x04item\x12\x12\n" +
+	"\x04slow\x18< \x01(\bR\x04slow\x12\x17\n" +
 	"\ain_lock\x18\x06 \x01(\bR\x06inLock\x12\x19\n" +
 	"\areasons\x18\xd8\x04 \x01(\fR\areasons\x12\x1a\n" +
 	"\bcombines\x18\x05 \x01(\bR\bcombines\"\x87\x01\n" +

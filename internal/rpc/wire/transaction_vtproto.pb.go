@@ -196,6 +196,7 @@ func (m *StepResult) CloneVT() *StepResult {
 	r.Cuts = m.Cuts.CloneVT()
 	r.Epoch = m.Epoch
 	r.Item = m.Item
+	r.Slow = m.Slow
 	r.InLock = m.InLock
 	r.Combines = m.Combines
 	if rhs := m.Parts; rhs != nil {
@@ -609,6 +610,9 @@ func (this *StepResult) EqualVT(that *StepResult) bool {
 		return false
 	}
 	if this.InLock != that.InLock {
+		return false
+	}
+	if this.Slow != that.Slow {
 		return false
 	}
 	if string(this.Reasons) != string(that.Reasons) {
@@ -1296,6 +1300,18 @@ func (m *StepResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.Slow {
+		i--
+		if m.Slow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.InLock {
 		i--
 		if m.InLock {
@@ -1809,6 +1825,9 @@ func (m *StepResult) SizeVT() (n int) {
 	}
 	if m.InLock {
 		n += 2
+	}
+	if m.Slow {
+		n += 3
 	}
 	l = len(m.Reasons)
 	if l > 0 {
@@ -3210,6 +3229,26 @@ func (m *StepResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.InLock = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Slow = bool(v != 0)
 		case 600:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Reasons", wireType)
@@ -5204,6 +5243,26 @@ func (m *StepResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.InLock = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Slow = bool(v != 0)
 		case 600:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Reasons", wireType)
