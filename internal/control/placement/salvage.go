@@ -4,7 +4,7 @@ package placement
 func (c *Cluster) Fellows(survivor string) (addresses []string, _ error) {
 	seats := []*node{c.byAddress[survivor]}
 	for len(seats) < Replicas {
-		n := c.choose(seats, seats[0].cell, peersForNewTables, func(*node) int { return 0 })
+		n := c.choose(nil, seats, seats[0].cell, peersForNewTables, func(*node) int { return 0 })
 		if n == nil || n.condition != Up {
 			return nil, ErrTooFewNodes
 		}

@@ -75,6 +75,11 @@ func TestASeedsMarkCoversOneBrokenPromiseOfService(t *testing.T) {
 	}
 }
 
+// F81.
+func TestTheSeedThatHadASlowElectionAfterAOneWayCut(t *testing.T) {
+	runAll(t, 5196, 1)
+}
+
 // In this seed, nodes were cut off while they owed for work that had stalled, and asked for tokens for as long as that lasted.
 func TestALongOutageStaysWithinTheBoundOnWork(t *testing.T) {
 	t.Parallel()

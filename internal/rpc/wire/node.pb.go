@@ -69,7 +69,7 @@ func (x AdminResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AdminResult_Status.Descriptor instead.
 func (AdminResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{25, 0}
+	return file_node_proto_rawDescGZIP(), []int{26, 0}
 }
 
 type Deposit_Part int32
@@ -118,7 +118,7 @@ func (x Deposit_Part) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Deposit_Part.Descriptor instead.
 func (Deposit_Part) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{33, 0}
+	return file_node_proto_rawDescGZIP(), []int{34, 0}
 }
 
 // An Identity names one run of one store.
@@ -198,13 +198,14 @@ type Ping struct {
 	Needless      bool                   `protobuf:"varint,9,opt,name=needless,proto3" json:"needless,omitempty"`                                  // the sender has no traffic that depends on the receiver; if neither has, they ping less often
 	Held          int64                  `protobuf:"varint,10,opt,name=held,proto3" json:"held,omitempty"`                                         // since the echoed ping arrived
 	Lateness      int64                  `protobuf:"varint,11,opt,name=lateness,proto3" json:"lateness,omitempty"`                                 // the sender's; see package liveness
-	ShardWait     int64                  `protobuf:"varint,13,opt,name=shard_wait,json=shardWait,proto3" json:"shard_wait,omitempty"`              // how long work has lately waited for the sender's slowest shard
+	ShardWait     int64                  `protobuf:"varint,13,opt,name=shard_wait,json=shardWait,proto3" json:"shard_wait,omitempty"`              // how long work has lately waited for the sender's slowest shard, or for a read of its disk
 	Stalling      bool                   `protobuf:"varint,30,opt,name=stalling,proto3" json:"stalling,omitempty"`                                 // its disk is slow, and if that lasts it will fall silent on purpose
 	DisprovedBoot uint64                 `protobuf:"fixed64,40,opt,name=disproved_boot,json=disprovedBoot,proto3" json:"disproved_boot,omitempty"` // a run of the receiver that can't have the latest disk, whatever its mark says
 	Comparing     bool                   `protobuf:"varint,410,opt,name=comparing,proto3" json:"comparing,omitempty"`                              // the sender may be slow, and wants to know the receiver's effort
 	Effort        *Effort                `protobuf:"bytes,411,opt,name=effort,proto3" json:"effort,omitempty"`                                     // if that was asked for, unless the sender is slow too
 	Overwhelmed   bool                   `protobuf:"varint,413,opt,name=overwhelmed,proto3" json:"overwhelmed,omitempty"`                          // the sender is slow, and has not shown that it can even follow
 	VeryLate      bool                   `protobuf:"varint,414,opt,name=very_late,json=veryLate,proto3" json:"very_late,omitempty"`                // most of the sender's pings are, or are lost, which its lateness may not show yet
+	InTouch       bool                   `protobuf:"varint,70,opt,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"`                    // control answers the sender's reports, and the sender is fit to lead
 	Ballast       []byte                 `protobuf:"bytes,412,opt,name=ballast,proto3" json:"ballast,omitempty"`                                   // means nothing: it loads the sender's link
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -369,6 +370,13 @@ func (x *Ping) GetOverwhelmed() bool {
 func (x *Ping) GetVeryLate() bool {
 	if x != nil {
 		return x.VeryLate
+	}
+	return false
+}
+
+func (x *Ping) GetInTouch() bool {
+	if x != nil {
+		return x.InTouch
 	}
 	return false
 }
@@ -612,6 +620,7 @@ type PeerMessage struct {
 	//	*PeerMessage_DelegationResult
 	Kind          isPeerMessage_Kind `protobuf_oneof:"kind"`
 	ToStore       uint64             `protobuf:"fixed64,9,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"` // a new store at the same address must not take its predecessor's messages
+	Detour        *Detour            `protobuf:"bytes,70,opt,name=detour,proto3" json:"detour,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -823,6 +832,13 @@ func (x *PeerMessage) GetToStore() uint64 {
 	return 0
 }
 
+func (x *PeerMessage) GetDetour() *Detour {
+	if x != nil {
+		return x.Detour
+	}
+	return nil
+}
+
 type isPeerMessage_Kind interface {
 	isPeerMessage_Kind()
 }
@@ -917,6 +933,59 @@ func (*PeerMessage_Delegation) isPeerMessage_Kind() {}
 
 func (*PeerMessage_DelegationResult) isPeerMessage_Kind() {}
 
+// A Detour names the two ends of a message that a third node passes on, because they may not reach each other.
+type Detour struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Detour) Reset() {
+	*x = Detour{}
+	mi := &file_node_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Detour) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Detour) ProtoMessage() {}
+
+func (x *Detour) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Detour.ProtoReflect.Descriptor instead.
+func (*Detour) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Detour) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *Detour) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
 // A RecoveryRequest asks another replica what it knows of the group.
 type RecoveryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -931,7 +1000,7 @@ type RecoveryRequest struct {
 
 func (x *RecoveryRequest) Reset() {
 	*x = RecoveryRequest{}
-	mi := &file_node_proto_msgTypes[6]
+	mi := &file_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1012,7 @@ func (x *RecoveryRequest) String() string {
 func (*RecoveryRequest) ProtoMessage() {}
 
 func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[6]
+	mi := &file_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1025,7 @@ func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRequest.ProtoReflect.Descriptor instead.
 func (*RecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{6}
+	return file_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecoveryRequest) GetNonce() uint64 {
@@ -1017,7 +1086,7 @@ type RecoveryResponse struct {
 
 func (x *RecoveryResponse) Reset() {
 	*x = RecoveryResponse{}
-	mi := &file_node_proto_msgTypes[7]
+	mi := &file_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1098,7 @@ func (x *RecoveryResponse) String() string {
 func (*RecoveryResponse) ProtoMessage() {}
 
 func (x *RecoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[7]
+	mi := &file_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1111,7 @@ func (x *RecoveryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryResponse.ProtoReflect.Descriptor instead.
 func (*RecoveryResponse) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{7}
+	return file_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecoveryResponse) GetNonce() uint64 {
@@ -1139,7 +1208,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_node_proto_msgTypes[8]
+	mi := &file_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1220,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[8]
+	mi := &file_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1233,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{8}
+	return file_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SealRequest) GetGeneration() uint64 {
@@ -1185,7 +1254,7 @@ type SealOffer struct {
 
 func (x *SealOffer) Reset() {
 	*x = SealOffer{}
-	mi := &file_node_proto_msgTypes[9]
+	mi := &file_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1266,7 @@ func (x *SealOffer) String() string {
 func (*SealOffer) ProtoMessage() {}
 
 func (x *SealOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[9]
+	mi := &file_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1279,7 @@ func (x *SealOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealOffer.ProtoReflect.Descriptor instead.
 func (*SealOffer) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{9}
+	return file_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SealOffer) GetGeneration() uint64 {
@@ -1252,7 +1321,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_node_proto_msgTypes[10]
+	mi := &file_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1333,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[10]
+	mi := &file_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1346,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{10}
+	return file_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotHeader) GetSender() *Identity {
@@ -1362,7 +1431,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_node_proto_msgTypes[11]
+	mi := &file_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1443,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[11]
+	mi := &file_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1456,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{11}
+	return file_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotChunk) GetHeader() *SnapshotHeader {
@@ -1419,7 +1488,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1500,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1513,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{12}
+	return file_node_proto_rawDescGZIP(), []int{13}
 }
 
 // A Delegation asks a follower to send a snapshot in its leader's name. It is always answered.
@@ -1461,7 +1530,7 @@ type Delegation struct {
 
 func (x *Delegation) Reset() {
 	*x = Delegation{}
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1542,7 @@ func (x *Delegation) String() string {
 func (*Delegation) ProtoMessage() {}
 
 func (x *Delegation) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1555,7 @@ func (x *Delegation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delegation.ProtoReflect.Descriptor instead.
 func (*Delegation) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{13}
+	return file_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Delegation) GetId() uint64 {
@@ -1535,7 +1604,7 @@ type DelegationResult struct {
 
 func (x *DelegationResult) Reset() {
 	*x = DelegationResult{}
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1616,7 @@ func (x *DelegationResult) String() string {
 func (*DelegationResult) ProtoMessage() {}
 
 func (x *DelegationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1629,7 @@ func (x *DelegationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DelegationResult.ProtoReflect.Descriptor instead.
 func (*DelegationResult) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{14}
+	return file_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DelegationResult) GetId() uint64 {
@@ -1596,7 +1665,7 @@ type AdminRequest struct {
 
 func (x *AdminRequest) Reset() {
 	*x = AdminRequest{}
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1677,7 @@ func (x *AdminRequest) String() string {
 func (*AdminRequest) ProtoMessage() {}
 
 func (x *AdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1690,7 @@ func (x *AdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminRequest.ProtoReflect.Descriptor instead.
 func (*AdminRequest) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{15}
+	return file_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AdminRequest) GetOps() []*AdminOp {
@@ -1663,7 +1732,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1744,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1757,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{16}
+	return file_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AdminResponse) GetResults() []*AdminResult {
@@ -1725,7 +1794,7 @@ type NodeHealth struct {
 
 func (x *NodeHealth) Reset() {
 	*x = NodeHealth{}
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1806,7 @@ func (x *NodeHealth) String() string {
 func (*NodeHealth) ProtoMessage() {}
 
 func (x *NodeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1819,7 @@ func (x *NodeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeHealth.ProtoReflect.Descriptor instead.
 func (*NodeHealth) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{17}
+	return file_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeHealth) GetReplicas() uint32 {
@@ -1819,7 +1888,7 @@ type AdminOp struct {
 
 func (x *AdminOp) Reset() {
 	*x = AdminOp{}
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1900,7 @@ func (x *AdminOp) String() string {
 func (*AdminOp) ProtoMessage() {}
 
 func (x *AdminOp) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1913,7 @@ func (x *AdminOp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminOp.ProtoReflect.Descriptor instead.
 func (*AdminOp) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{18}
+	return file_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AdminOp) GetTable() uint64 {
@@ -2193,7 +2262,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2205,7 +2274,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2218,7 +2287,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{19}
+	return file_node_proto_rawDescGZIP(), []int{20}
 }
 
 // A Recall is answered with the status of every replica that has data, the table's directory, and the latest settings that any has logged.
@@ -2231,7 +2300,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2243,7 +2312,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2256,7 +2325,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{20}
+	return file_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Recall) GetKnownVersion() uint64 {
@@ -2277,7 +2346,7 @@ type CreateReplica struct {
 
 func (x *CreateReplica) Reset() {
 	*x = CreateReplica{}
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2358,7 @@ func (x *CreateReplica) String() string {
 func (*CreateReplica) ProtoMessage() {}
 
 func (x *CreateReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2371,7 @@ func (x *CreateReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateReplica.ProtoReflect.Descriptor instead.
 func (*CreateReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{21}
+	return file_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CreateReplica) GetDesc() *Descriptor {
@@ -2342,7 +2411,7 @@ type Salvage struct {
 
 func (x *Salvage) Reset() {
 	*x = Salvage{}
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2354,7 +2423,7 @@ func (x *Salvage) String() string {
 func (*Salvage) ProtoMessage() {}
 
 func (x *Salvage) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2367,7 +2436,7 @@ func (x *Salvage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Salvage.ProtoReflect.Descriptor instead.
 func (*Salvage) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{22}
+	return file_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Salvage) GetLast() uint64 {
@@ -2422,7 +2491,7 @@ type MergeOrder struct {
 
 func (x *MergeOrder) Reset() {
 	*x = MergeOrder{}
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2503,7 @@ func (x *MergeOrder) String() string {
 func (*MergeOrder) ProtoMessage() {}
 
 func (x *MergeOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2516,7 @@ func (x *MergeOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeOrder.ProtoReflect.Descriptor instead.
 func (*MergeOrder) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{23}
+	return file_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MergeOrder) GetRightGeneration() uint64 {
@@ -2474,7 +2543,7 @@ type MoveReplica struct {
 
 func (x *MoveReplica) Reset() {
 	*x = MoveReplica{}
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2486,7 +2555,7 @@ func (x *MoveReplica) String() string {
 func (*MoveReplica) ProtoMessage() {}
 
 func (x *MoveReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2499,7 +2568,7 @@ func (x *MoveReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplica.ProtoReflect.Descriptor instead.
 func (*MoveReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{24}
+	return file_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MoveReplica) GetFromStore() uint64 {
@@ -2533,7 +2602,7 @@ type AdminResult struct {
 
 func (x *AdminResult) Reset() {
 	*x = AdminResult{}
-	mi := &file_node_proto_msgTypes[25]
+	mi := &file_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2545,7 +2614,7 @@ func (x *AdminResult) String() string {
 func (*AdminResult) ProtoMessage() {}
 
 func (x *AdminResult) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[25]
+	mi := &file_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2558,7 +2627,7 @@ func (x *AdminResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResult.ProtoReflect.Descriptor instead.
 func (*AdminResult) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{25}
+	return file_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AdminResult) GetStatus() AdminResult_Status {
@@ -2645,7 +2714,7 @@ type RecentWrites struct {
 
 func (x *RecentWrites) Reset() {
 	*x = RecentWrites{}
-	mi := &file_node_proto_msgTypes[26]
+	mi := &file_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +2726,7 @@ func (x *RecentWrites) String() string {
 func (*RecentWrites) ProtoMessage() {}
 
 func (x *RecentWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[26]
+	mi := &file_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +2739,7 @@ func (x *RecentWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentWrites.ProtoReflect.Descriptor instead.
 func (*RecentWrites) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{26}
+	return file_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RecentWrites) GetFirst() uint64 {
@@ -2783,7 +2852,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_node_proto_msgTypes[27]
+	mi := &file_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2795,7 +2864,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[27]
+	mi := &file_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2808,7 +2877,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{27}
+	return file_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PartitionStatus) GetRoute() *Route {
@@ -2962,13 +3031,15 @@ type NodeReport struct {
 	Version           string                 `protobuf:"bytes,90,opt,name=version,proto3" json:"version,omitempty"`
 	AsksIfReplicated  bool                   `protobuf:"varint,91,opt,name=asks_if_replicated,json=asksIfReplicated,proto3" json:"asks_if_replicated,omitempty"` // it is ready, and has not yet been told so in this run
 	NodesDigest       uint64                 `protobuf:"fixed64,96,opt,name=nodes_digest,json=nodesDigest,proto3" json:"nodes_digest,omitempty"`                 // of the NodeList that it has
+	PeersDown         []string               `protobuf:"bytes,70,rep,name=peers_down,json=peersDown,proto3" json:"peers_down,omitempty"`                         // of those that it watches
+	PeersUp           uint32                 `protobuf:"varint,72,opt,name=peers_up,json=peersUp,proto3" json:"peers_up,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_node_proto_msgTypes[28]
+	mi := &file_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2980,7 +3051,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[28]
+	mi := &file_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2993,7 +3064,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{28}
+	return file_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *NodeReport) GetMembership() *Membership {
@@ -3192,6 +3263,20 @@ func (x *NodeReport) GetNodesDigest() uint64 {
 	return 0
 }
 
+func (x *NodeReport) GetPeersDown() []string {
+	if x != nil {
+		return x.PeersDown
+	}
+	return nil
+}
+
+func (x *NodeReport) GetPeersUp() uint32 {
+	if x != nil {
+		return x.PeersUp
+	}
+	return 0
+}
+
 type NodeReportAck struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Level            uint32                 `protobuf:"varint,130,opt,name=level,proto3" json:"level,omitempty"`                                          // the cluster's
@@ -3206,13 +3291,15 @@ type NodeReportAck struct {
 	AgreedMs         int64                  `protobuf:"varint,45,opt,name=agreed_ms,json=agreedMs,proto3" json:"agreed_ms,omitempty"`                           // see clock.Tally.Agreed
 	Ops              []*AdminOp             `protobuf:"bytes,3,rep,name=ops,proto3" json:"ops,omitempty"`                                                       // that could wait for this report, and need no answer
 	Nodes            *NodeList              `protobuf:"bytes,96,opt,name=nodes,proto3" json:"nodes,omitempty"`                                                  // unless the report's digest shows that the node has it
+	KeepWatching     []string               `protobuf:"bytes,70,rep,name=keep_watching,json=keepWatching,proto3" json:"keep_watching,omitempty"`                // those of its peers_down that report too, so that control hears when the links are mended
+	CutOff           bool                   `protobuf:"varint,72,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`                                 // it reaches none of its peers, though they are up
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeReportAck) Reset() {
 	*x = NodeReportAck{}
-	mi := &file_node_proto_msgTypes[29]
+	mi := &file_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3224,7 +3311,7 @@ func (x *NodeReportAck) String() string {
 func (*NodeReportAck) ProtoMessage() {}
 
 func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[29]
+	mi := &file_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3237,7 +3324,7 @@ func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReportAck.ProtoReflect.Descriptor instead.
 func (*NodeReportAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{29}
+	return file_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NodeReportAck) GetLevel() uint32 {
@@ -3324,6 +3411,20 @@ func (x *NodeReportAck) GetNodes() *NodeList {
 	return nil
 }
 
+func (x *NodeReportAck) GetKeepWatching() []string {
+	if x != nil {
+		return x.KeepWatching
+	}
+	return nil
+}
+
+func (x *NodeReportAck) GetCutOff() bool {
+	if x != nil {
+		return x.CutOff
+	}
+	return false
+}
+
 // A NodeList is every node that control knows of, up or down.
 type NodeList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3336,7 +3437,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_node_proto_msgTypes[30]
+	mi := &file_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3348,7 +3449,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[30]
+	mi := &file_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3361,7 +3462,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{30}
+	return file_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *NodeList) GetAddresses() []string {
@@ -3396,7 +3497,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_node_proto_msgTypes[31]
+	mi := &file_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3408,7 +3509,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[31]
+	mi := &file_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3421,7 +3522,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{31}
+	return file_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Membership) GetCell() uint32 {
@@ -3448,7 +3549,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_node_proto_msgTypes[32]
+	mi := &file_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3460,7 +3561,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[32]
+	mi := &file_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3473,7 +3574,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{32}
+	return file_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Revocations) GetRevokedMs() map[uint64]int64 {
@@ -3495,7 +3596,7 @@ type Deposit struct {
 
 func (x *Deposit) Reset() {
 	*x = Deposit{}
-	mi := &file_node_proto_msgTypes[33]
+	mi := &file_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3507,7 +3608,7 @@ func (x *Deposit) String() string {
 func (*Deposit) ProtoMessage() {}
 
 func (x *Deposit) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[33]
+	mi := &file_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3520,7 +3621,7 @@ func (x *Deposit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deposit.ProtoReflect.Descriptor instead.
 func (*Deposit) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{33}
+	return file_node_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Deposit) GetPart() Deposit_Part {
@@ -3554,7 +3655,7 @@ type Deposits struct {
 
 func (x *Deposits) Reset() {
 	*x = Deposits{}
-	mi := &file_node_proto_msgTypes[34]
+	mi := &file_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3566,7 +3667,7 @@ func (x *Deposits) String() string {
 func (*Deposits) ProtoMessage() {}
 
 func (x *Deposits) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[34]
+	mi := &file_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3579,7 +3680,7 @@ func (x *Deposits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deposits.ProtoReflect.Descriptor instead.
 func (*Deposits) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{34}
+	return file_node_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Deposits) GetParts() []*Deposit {
@@ -3606,7 +3707,7 @@ const file_node_proto_rawDesc = "" +
 	"\bIdentity\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x06R\x05store\x12\x12\n" +
-	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xbc\x04\n" +
+	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xd7\x04\n" +
 	"\x04Ping\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12\x1b\n" +
 	"\techo_boot\x18\x02 \x01(\x06R\bechoBoot\x12\x12\n" +
@@ -3629,6 +3730,7 @@ const file_node_proto_rawDesc = "" +
 	"\x06effort\x18\x9b\x03 \x01(\v2\x13.heatsink.v1.EffortR\x06effort\x12!\n" +
 	"\voverwhelmed\x18\x9d\x03 \x01(\bR\voverwhelmed\x12\x1c\n" +
 	"\tvery_late\x18\x9e\x03 \x01(\bR\bveryLate\x12\x19\n" +
+	"\bin_touch\x18F \x01(\bR\ainTouch\x12\x19\n" +
 	"\aballast\x18\x9c\x03 \x01(\fR\aballast\"N\n" +
 	"\x06Effort\x12\x14\n" +
 	"\x05cores\x18\x01 \x01(\x02R\x05cores\x12\x14\n" +
@@ -3645,7 +3747,7 @@ const file_node_proto_rawDesc = "" +
 	"\x04ping\x18\x04 \x01(\v2\x11.heatsink.v1.PingR\x04ping\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.heatsink.v1.PeerMessageR\bmessages\x12\x15\n" +
 	"\x06gap_ns\x18\x05 \x01(\x03R\x05gapNs\x12\x12\n" +
-	"\x04last\x18\x06 \x01(\bR\x04last\"\xfe\a\n" +
+	"\x04last\x18\x06 \x01(\bR\x04last\"\xab\b\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x12\n" +
@@ -3673,8 +3775,12 @@ const file_node_proto_rawDesc = "" +
 	"delegation\x18\xfc\x02 \x01(\v2\x17.heatsink.v1.DelegationH\x00R\n" +
 	"delegation\x12M\n" +
 	"\x11delegation_result\x18\xfd\x02 \x01(\v2\x1d.heatsink.v1.DelegationResultH\x00R\x10delegationResult\x12\x19\n" +
-	"\bto_store\x18\t \x01(\x06R\atoStoreB\x06\n" +
-	"\x04kindJ\x04\b\x18\x10\x19\"\xbc\x01\n" +
+	"\bto_store\x18\t \x01(\x06R\atoStore\x12+\n" +
+	"\x06detour\x18F \x01(\v2\x13.heatsink.v1.DetourR\x06detourB\x06\n" +
+	"\x04kindJ\x04\b\x18\x10\x19\",\n" +
+	"\x06Detour\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\"\xbc\x01\n" +
 	"\x0fRecoveryRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
@@ -3869,7 +3975,7 @@ const file_node_proto_rawDesc = "" +
 	"\vcatching_up\x18d \x01(\bR\n" +
 	"catchingUp\x12\x18\n" +
 	"\adeleted\x18e \x01(\bR\adeleted\x12%\n" +
-	"\x04cuts\x18\xe2\x04 \x03(\v2\x10.heatsink.v1.CutR\x04cutsJ\x04\b\x16\x10\x19\"\x99\n" +
+	"\x04cuts\x18\xe2\x04 \x03(\v2\x10.heatsink.v1.CutR\x04cutsJ\x04\b\x16\x10\x19\"\xd3\n" +
 	"\n" +
 	"\n" +
 	"NodeReport\x128\n" +
@@ -3908,13 +4014,16 @@ const file_node_proto_rawDesc = "" +
 	"queueingNs\x12\x18\n" +
 	"\aversion\x18Z \x01(\tR\aversion\x12,\n" +
 	"\x12asks_if_replicated\x18[ \x01(\bR\x10asksIfReplicated\x12!\n" +
-	"\fnodes_digest\x18` \x01(\x06R\vnodesDigest\x1a>\n" +
+	"\fnodes_digest\x18` \x01(\x06R\vnodesDigest\x12\x1d\n" +
+	"\n" +
+	"peers_down\x18F \x03(\tR\tpeersDown\x12\x19\n" +
+	"\bpeers_up\x18H \x01(\rR\apeersUp\x1a>\n" +
 	"\x10DirectoriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aC\n" +
 	"\x15SettingsVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x18\x10\x19\"\xc5\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x18\x10\x19\"\x83\x04\n" +
 	"\rNodeReportAck\x12\x15\n" +
 	"\x05level\x18\x82\x01 \x01(\rR\x05level\x12(\n" +
 	"\x10refills_to_begin\x18\\ \x01(\bR\x0erefillsToBegin\x12\x1e\n" +
@@ -3931,7 +4040,9 @@ const file_node_proto_rawDesc = "" +
 	"\x12routers_reached_ms\x18) \x01(\x03R\x10routersReachedMs\x12\x1b\n" +
 	"\tagreed_ms\x18- \x01(\x03R\bagreedMs\x12&\n" +
 	"\x03ops\x18\x03 \x03(\v2\x14.heatsink.v1.AdminOpR\x03ops\x12+\n" +
-	"\x05nodes\x18` \x01(\v2\x15.heatsink.v1.NodeListR\x05nodes\"z\n" +
+	"\x05nodes\x18` \x01(\v2\x15.heatsink.v1.NodeListR\x05nodes\x12#\n" +
+	"\rkeep_watching\x18F \x03(\tR\fkeepWatching\x12\x17\n" +
+	"\acut_off\x18H \x01(\bR\x06cutOff\"z\n" +
 	"\bNodeList\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x128\n" +
@@ -3975,7 +4086,7 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_node_proto_goTypes = []any{
 	(AdminResult_Status)(0),  // 0: heatsink.v1.AdminResult.Status
 	(Deposit_Part)(0),        // 1: heatsink.v1.Deposit.Part
@@ -3985,56 +4096,57 @@ var file_node_proto_goTypes = []any{
 	(*Lineage)(nil),          // 5: heatsink.v1.Lineage
 	(*PeerBatch)(nil),        // 6: heatsink.v1.PeerBatch
 	(*PeerMessage)(nil),      // 7: heatsink.v1.PeerMessage
-	(*RecoveryRequest)(nil),  // 8: heatsink.v1.RecoveryRequest
-	(*RecoveryResponse)(nil), // 9: heatsink.v1.RecoveryResponse
-	(*SealRequest)(nil),      // 10: heatsink.v1.SealRequest
-	(*SealOffer)(nil),        // 11: heatsink.v1.SealOffer
-	(*SnapshotHeader)(nil),   // 12: heatsink.v1.SnapshotHeader
-	(*SnapshotChunk)(nil),    // 13: heatsink.v1.SnapshotChunk
-	(*SnapshotAck)(nil),      // 14: heatsink.v1.SnapshotAck
-	(*Delegation)(nil),       // 15: heatsink.v1.Delegation
-	(*DelegationResult)(nil), // 16: heatsink.v1.DelegationResult
-	(*AdminRequest)(nil),     // 17: heatsink.v1.AdminRequest
-	(*AdminResponse)(nil),    // 18: heatsink.v1.AdminResponse
-	(*NodeHealth)(nil),       // 19: heatsink.v1.NodeHealth
-	(*AdminOp)(nil),          // 20: heatsink.v1.AdminOp
-	(*Empty)(nil),            // 21: heatsink.v1.Empty
-	(*Recall)(nil),           // 22: heatsink.v1.Recall
-	(*CreateReplica)(nil),    // 23: heatsink.v1.CreateReplica
-	(*Salvage)(nil),          // 24: heatsink.v1.Salvage
-	(*MergeOrder)(nil),       // 25: heatsink.v1.MergeOrder
-	(*MoveReplica)(nil),      // 26: heatsink.v1.MoveReplica
-	(*AdminResult)(nil),      // 27: heatsink.v1.AdminResult
-	(*RecentWrites)(nil),     // 28: heatsink.v1.RecentWrites
-	(*PartitionStatus)(nil),  // 29: heatsink.v1.PartitionStatus
-	(*NodeReport)(nil),       // 30: heatsink.v1.NodeReport
-	(*NodeReportAck)(nil),    // 31: heatsink.v1.NodeReportAck
-	(*NodeList)(nil),         // 32: heatsink.v1.NodeList
-	(*Membership)(nil),       // 33: heatsink.v1.Membership
-	(*Revocations)(nil),      // 34: heatsink.v1.Revocations
-	(*Deposit)(nil),          // 35: heatsink.v1.Deposit
-	(*Deposits)(nil),         // 36: heatsink.v1.Deposits
-	nil,                      // 37: heatsink.v1.NodeReport.DirectoriesEntry
-	nil,                      // 38: heatsink.v1.NodeReport.SettingsVersionsEntry
-	nil,                      // 39: heatsink.v1.Revocations.RevokedMsEntry
-	(*RaftMessage)(nil),      // 40: heatsink.v1.RaftMessage
-	(*AdmissionMessage)(nil), // 41: heatsink.v1.AdmissionMessage
-	(*LogPosition)(nil),      // 42: heatsink.v1.LogPosition
-	(*Descriptor)(nil),       // 43: heatsink.v1.Descriptor
-	(*Settlement)(nil),       // 44: heatsink.v1.Settlement
-	(*FeedBatch)(nil),        // 45: heatsink.v1.FeedBatch
-	(*FeedReceipt)(nil),      // 46: heatsink.v1.FeedReceipt
-	(*PartitionState)(nil),   // 47: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 48: heatsink.v1.Directory
-	(*Levels)(nil),           // 49: heatsink.v1.Levels
-	(*Settings)(nil),         // 50: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 51: heatsink.v1.HeatQuestion
-	(*Cut)(nil),              // 52: heatsink.v1.Cut
-	(*HeatReport)(nil),       // 53: heatsink.v1.HeatReport
-	(*DateRange)(nil),        // 54: heatsink.v1.DateRange
-	(*Route)(nil),            // 55: heatsink.v1.Route
-	(*IndexCount)(nil),       // 56: heatsink.v1.IndexCount
-	(*FeedStatus)(nil),       // 57: heatsink.v1.FeedStatus
+	(*Detour)(nil),           // 8: heatsink.v1.Detour
+	(*RecoveryRequest)(nil),  // 9: heatsink.v1.RecoveryRequest
+	(*RecoveryResponse)(nil), // 10: heatsink.v1.RecoveryResponse
+	(*SealRequest)(nil),      // 11: heatsink.v1.SealRequest
+	(*SealOffer)(nil),        // 12: heatsink.v1.SealOffer
+	(*SnapshotHeader)(nil),   // 13: heatsink.v1.SnapshotHeader
+	(*SnapshotChunk)(nil),    // 14: heatsink.v1.SnapshotChunk
+	(*SnapshotAck)(nil),      // 15: heatsink.v1.SnapshotAck
+	(*Delegation)(nil),       // 16: heatsink.v1.Delegation
+	(*DelegationResult)(nil), // 17: heatsink.v1.DelegationResult
+	(*AdminRequest)(nil),     // 18: heatsink.v1.AdminRequest
+	(*AdminResponse)(nil),    // 19: heatsink.v1.AdminResponse
+	(*NodeHealth)(nil),       // 20: heatsink.v1.NodeHealth
+	(*AdminOp)(nil),          // 21: heatsink.v1.AdminOp
+	(*Empty)(nil),            // 22: heatsink.v1.Empty
+	(*Recall)(nil),           // 23: heatsink.v1.Recall
+	(*CreateReplica)(nil),    // 24: heatsink.v1.CreateReplica
+	(*Salvage)(nil),          // 25: heatsink.v1.Salvage
+	(*MergeOrder)(nil),       // 26: heatsink.v1.MergeOrder
+	(*MoveReplica)(nil),      // 27: heatsink.v1.MoveReplica
+	(*AdminResult)(nil),      // 28: heatsink.v1.AdminResult
+	(*RecentWrites)(nil),     // 29: heatsink.v1.RecentWrites
+	(*PartitionStatus)(nil),  // 30: heatsink.v1.PartitionStatus
+	(*NodeReport)(nil),       // 31: heatsink.v1.NodeReport
+	(*NodeReportAck)(nil),    // 32: heatsink.v1.NodeReportAck
+	(*NodeList)(nil),         // 33: heatsink.v1.NodeList
+	(*Membership)(nil),       // 34: heatsink.v1.Membership
+	(*Revocations)(nil),      // 35: heatsink.v1.Revocations
+	(*Deposit)(nil),          // 36: heatsink.v1.Deposit
+	(*Deposits)(nil),         // 37: heatsink.v1.Deposits
+	nil,                      // 38: heatsink.v1.NodeReport.DirectoriesEntry
+	nil,                      // 39: heatsink.v1.NodeReport.SettingsVersionsEntry
+	nil,                      // 40: heatsink.v1.Revocations.RevokedMsEntry
+	(*RaftMessage)(nil),      // 41: heatsink.v1.RaftMessage
+	(*AdmissionMessage)(nil), // 42: heatsink.v1.AdmissionMessage
+	(*LogPosition)(nil),      // 43: heatsink.v1.LogPosition
+	(*Descriptor)(nil),       // 44: heatsink.v1.Descriptor
+	(*Settlement)(nil),       // 45: heatsink.v1.Settlement
+	(*FeedBatch)(nil),        // 46: heatsink.v1.FeedBatch
+	(*FeedReceipt)(nil),      // 47: heatsink.v1.FeedReceipt
+	(*PartitionState)(nil),   // 48: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 49: heatsink.v1.Directory
+	(*Levels)(nil),           // 50: heatsink.v1.Levels
+	(*Settings)(nil),         // 51: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 52: heatsink.v1.HeatQuestion
+	(*Cut)(nil),              // 53: heatsink.v1.Cut
+	(*HeatReport)(nil),       // 54: heatsink.v1.HeatReport
+	(*DateRange)(nil),        // 55: heatsink.v1.DateRange
+	(*Route)(nil),            // 56: heatsink.v1.Route
+	(*IndexCount)(nil),       // 57: heatsink.v1.IndexCount
+	(*FeedStatus)(nil),       // 58: heatsink.v1.FeedStatus
 }
 var file_node_proto_depIdxs = []int32{
 	4,  // 0: heatsink.v1.Ping.effort:type_name -> heatsink.v1.Effort
@@ -4042,88 +4154,89 @@ var file_node_proto_depIdxs = []int32{
 	5,  // 2: heatsink.v1.PeerBatch.lineage:type_name -> heatsink.v1.Lineage
 	3,  // 3: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
 	7,  // 4: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
-	40, // 5: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
-	8,  // 6: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
-	9,  // 7: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
-	41, // 8: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	42, // 9: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
-	43, // 10: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
-	10, // 11: heatsink.v1.PeerMessage.seal_request:type_name -> heatsink.v1.SealRequest
-	11, // 12: heatsink.v1.PeerMessage.seal_offer:type_name -> heatsink.v1.SealOffer
-	44, // 13: heatsink.v1.PeerMessage.settlement:type_name -> heatsink.v1.Settlement
-	45, // 14: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
-	46, // 15: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
-	15, // 16: heatsink.v1.PeerMessage.delegation:type_name -> heatsink.v1.Delegation
-	16, // 17: heatsink.v1.PeerMessage.delegation_result:type_name -> heatsink.v1.DelegationResult
-	42, // 18: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	43, // 19: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	43, // 20: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	42, // 21: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
-	2,  // 22: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	47, // 23: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	48, // 24: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
-	12, // 25: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
-	12, // 26: heatsink.v1.Delegation.header:type_name -> heatsink.v1.SnapshotHeader
-	20, // 27: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	49, // 28: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
-	27, // 29: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
-	19, // 30: heatsink.v1.AdminResponse.health:type_name -> heatsink.v1.NodeHealth
-	23, // 31: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	50, // 32: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
-	21, // 33: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	26, // 34: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
-	21, // 35: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
-	21, // 36: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	48, // 37: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
-	21, // 38: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	43, // 39: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
-	22, // 40: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
-	34, // 41: heatsink.v1.AdminOp.keep_revocations:type_name -> heatsink.v1.Revocations
-	36, // 42: heatsink.v1.AdminOp.keep_deposits:type_name -> heatsink.v1.Deposits
-	51, // 43: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	25, // 44: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	52, // 45: heatsink.v1.AdminOp.release_cut:type_name -> heatsink.v1.Cut
-	24, // 46: heatsink.v1.AdminOp.salvage:type_name -> heatsink.v1.Salvage
-	43, // 47: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	50, // 48: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	48, // 49: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	2,  // 50: heatsink.v1.Salvage.voters:type_name -> heatsink.v1.Identity
-	2,  // 51: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 52: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	29, // 53: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	53, // 54: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	28, // 55: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	50, // 56: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
-	48, // 57: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
-	54, // 58: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	54, // 59: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	55, // 60: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	56, // 61: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
-	57, // 62: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
-	52, // 63: heatsink.v1.PartitionStatus.cuts:type_name -> heatsink.v1.Cut
-	33, // 64: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
-	2,  // 65: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	49, // 66: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
-	29, // 67: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	29, // 68: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	37, // 69: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	43, // 70: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	38, // 71: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
-	34, // 72: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
-	36, // 73: heatsink.v1.NodeReport.deposits:type_name -> heatsink.v1.Deposits
-	20, // 74: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	32, // 75: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	33, // 76: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
-	39, // 77: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
-	1,  // 78: heatsink.v1.Deposit.part:type_name -> heatsink.v1.Deposit.Part
-	35, // 79: heatsink.v1.Deposits.parts:type_name -> heatsink.v1.Deposit
-	17, // 80: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	18, // 81: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	81, // [81:82] is the sub-list for method output_type
-	80, // [80:81] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	41, // 5: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
+	9,  // 6: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
+	10, // 7: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
+	42, // 8: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
+	43, // 9: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
+	44, // 10: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
+	11, // 11: heatsink.v1.PeerMessage.seal_request:type_name -> heatsink.v1.SealRequest
+	12, // 12: heatsink.v1.PeerMessage.seal_offer:type_name -> heatsink.v1.SealOffer
+	45, // 13: heatsink.v1.PeerMessage.settlement:type_name -> heatsink.v1.Settlement
+	46, // 14: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
+	47, // 15: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
+	16, // 16: heatsink.v1.PeerMessage.delegation:type_name -> heatsink.v1.Delegation
+	17, // 17: heatsink.v1.PeerMessage.delegation_result:type_name -> heatsink.v1.DelegationResult
+	8,  // 18: heatsink.v1.PeerMessage.detour:type_name -> heatsink.v1.Detour
+	43, // 19: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	44, // 20: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	44, // 21: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	43, // 22: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	2,  // 23: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
+	48, // 24: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	49, // 25: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	13, // 26: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
+	13, // 27: heatsink.v1.Delegation.header:type_name -> heatsink.v1.SnapshotHeader
+	21, // 28: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
+	50, // 29: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
+	28, // 30: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	20, // 31: heatsink.v1.AdminResponse.health:type_name -> heatsink.v1.NodeHealth
+	24, // 32: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
+	51, // 33: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	22, // 34: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
+	27, // 35: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	22, // 36: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
+	22, // 37: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
+	49, // 38: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	22, // 39: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
+	44, // 40: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	23, // 41: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
+	35, // 42: heatsink.v1.AdminOp.keep_revocations:type_name -> heatsink.v1.Revocations
+	37, // 43: heatsink.v1.AdminOp.keep_deposits:type_name -> heatsink.v1.Deposits
+	52, // 44: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	26, // 45: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	53, // 46: heatsink.v1.AdminOp.release_cut:type_name -> heatsink.v1.Cut
+	25, // 47: heatsink.v1.AdminOp.salvage:type_name -> heatsink.v1.Salvage
+	44, // 48: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	51, // 49: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	49, // 50: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	2,  // 51: heatsink.v1.Salvage.voters:type_name -> heatsink.v1.Identity
+	2,  // 52: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 53: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	30, // 54: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	54, // 55: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	29, // 56: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	51, // 57: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
+	49, // 58: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
+	55, // 59: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	55, // 60: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	56, // 61: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	57, // 62: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
+	58, // 63: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
+	53, // 64: heatsink.v1.PartitionStatus.cuts:type_name -> heatsink.v1.Cut
+	34, // 65: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
+	2,  // 66: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	50, // 67: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
+	30, // 68: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	30, // 69: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	38, // 70: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	44, // 71: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	39, // 72: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
+	35, // 73: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
+	37, // 74: heatsink.v1.NodeReport.deposits:type_name -> heatsink.v1.Deposits
+	21, // 75: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	33, // 76: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	34, // 77: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
+	40, // 78: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
+	1,  // 79: heatsink.v1.Deposit.part:type_name -> heatsink.v1.Deposit.Part
+	36, // 80: heatsink.v1.Deposits.parts:type_name -> heatsink.v1.Deposit
+	18, // 81: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	19, // 82: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	82, // [82:83] is the sub-list for method output_type
+	81, // [81:82] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -4158,7 +4271,7 @@ func file_node_proto_init() {
 		(*PeerMessage_Delegation)(nil),
 		(*PeerMessage_DelegationResult)(nil),
 	}
-	file_node_proto_msgTypes[18].OneofWrappers = []any{
+	file_node_proto_msgTypes[19].OneofWrappers = []any{
 		(*AdminOp_Create)(nil),
 		(*AdminOp_Configure)(nil),
 		(*AdminOp_Split)(nil),
@@ -4185,7 +4298,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
