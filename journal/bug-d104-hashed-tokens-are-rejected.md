@@ -10,4 +10,7 @@
 
 **What remains.** A hash whose date falls in those eight years or so, of 8,900, can't be told from a UUIDv7 that may have been forgotten. By arithmetic that is one in 70,000. A hash without hyphens, or a proper UUIDv3 or v5, is never affected.
 
+No fix can tell the two apart, since every such hash is also a valid UUIDv7, and the interface says that one of those is rejected if it is dated ahead or may have been forgotten.
+A partition could spare the dates before its own first UUIDv7, which is not built. `TestAHashThatLooksLikeAUUIDv7OfNextMonthIsAnOrdinaryID` is marked for the rest.
+
 **Test.** `TestAHashThatLooksLikeAUUIDv7IsAnOrdinaryID`, in `internal/router/dynamo`.

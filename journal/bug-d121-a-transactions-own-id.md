@@ -1,4 +1,4 @@
-# D121: the reference promised that `X-Heatsink-Request-Id` covers a transaction
+# D121: a transaction that is repeated under one `X-Heatsink-Request-Id` applies twice
 
 **Found by** an independent tester of clients, at `abcc0f6f`.
 
@@ -6,6 +6,11 @@
 
 **Cause.** A transaction's ID is its `ClientRequestToken`, and SDKs make up a new one for each call. The page on transactions said so, and the reference said that the header comes first.
 
-**Fix.** Only the reference has changed. A token that an SDK has made can't be told from the application's, and two tokens must be two transactions, as in DynamoDB.
+**It is open.** The reference has been corrected, which is no fix. None is possible while a transaction's ID is its token:
+
+- A token that an SDK has made is a random UUID, as an application's own may be. So these two calls are also those of an application that chose two tokens, and sends one header with all that it does for an order.
+- The interface promises that application two transactions. Letting the header win, or recording both IDs, would answer its second with a 200 and drop it.
+
+So a fix means changing that promise, with an upgrade step. `TestAnOwnIDCoversATransactionWhoseSDKMakesUpTokens` is marked for it.
 
 `experiments/clients/own_id_on_transaction.py` still shows it.

@@ -25,7 +25,8 @@ A tester of this fix noted that a half-written batch was still *unknown*, with n
 
 ## What is open
 
-These were only reasoned.
+No fix has been built for these. `TestNoDelayedAttemptAppliesOnceItsMissingTableIsCreated` shows the first.
 
 - A table that doesn't exist can't record a bar. If it is then created, an attempt that was held up meanwhile can write to it, unless it is a transaction with an item in another table. A cure is for a new table to refuse what was signed before its creation, which would spread D10 to every table.
+  Control could instead note the names that writes were rejected for. But each such rejection would then be a write to the catalog that no budget pays for, and a 503 while control is down.
 - A retry whose access key has been revoked is rejected without a question to any item.

@@ -11,6 +11,9 @@ But "large" meant that it had prepaid the budget, and the wait is for the ceilin
 
 **Cost.** If such a transaction's router dies, locks that nobody wants last 3 s longer.
 
-**What remains.** A write or a strong read of a locked item still ends the attempt after a second, so that it needn't wait longer itself.
+**The second fix.** A write or a strong read of a locked item still ended the attempt after a second, since the lock's leader couldn't tell a slow router from a dead one.
+The leader now tells the router that the lock is a slow one, and the router renews it every 400 ms, by a probe. Having the anchor spare an attempt whose decision is waiting there was simpler, but misses one that waits at a third partition (reasoned).
 
-**Test.** `TestALargeTransactionOutlastsItsCeilingsOnAnyBudgetAndAmidEventualReads`.
+Those who want such an item now wait until the transaction ends, which can take 4 s. A dead router's locks go no later than a second after its death, as before.
+
+**Tests.** `TestALargeTransactionOutlastsItsCeilingsOnAnyBudgetAndAmidEventualReads` and `TestALargeTransactionOutlastsItsCeilingsAmidStrongReads`.
