@@ -457,6 +457,23 @@ func TestARestoreThatRelease02BeganBarsCopiesAndRetries(t *testing.T) {
 	}
 }
 
+func TestARestoreThatRelease02FinishedBarsRetriesIfItIsRecent(t *testing.T) {
+	for age, bars := range map[time.Duration]bool{time.Minute: true, time.Hour: false} {
+		w := writtenWorld(t, 0)
+		backup := &wire.Backup{Id: "b", Table: w.deletedBy02("players")}
+		meta := spec("players", 1)
+		meta.Restore = &wire.Restore{Backup: backup.FullName(), Stage: wire.Restore_DONE}
+		w.must(w.CreateTable(w.clock, w.call(), someDateMs, meta))
+		w.run(5 * time.Second)
+		w.wantStatus("players", wire.Table_ACTIVE)
+		w.moveDate(age)
+		w.failOver()
+		w.run(5 * time.Second)
+		w.wantBarred(bars, writeAt("a retry", age+time.Minute))
+		w.wantBarred(false, writeAt("any", max(age, 26*time.Minute)))
+	}
+}
+
 func TestARestoreThatRelease02BeganUnderAnotherNameBarsNothing(t *testing.T) {
 	w, job := begunBy02(t, "saves", false)
 	w.run(5 * time.Second)

@@ -1,9 +1,13 @@
 package controller
 
-// adoptRestore sets the bars of an unfinished restore that release 0.2 began, which set none.
+import "heatsink/internal/rpc/latecopy"
+
+// adoptRestore sets the bars of a restore that release 0.2 began, which set none, unless it has finished and they would have run out.
 // The backup had ended by the time the table was created. Loading starts over, since it is loads that tell partitions which UUIDv7s to refuse.
 func (b *Backups) adoptRestore(t *table) {
-	if meta := t.Table; !meta.Restoring() || meta.Restore.BarsSet || meta.Restore.Backup.GetTable() != meta.Name {
+	meta := t.Table
+	recent := b.earlier.date() <= meta.CreatedMs+latecopy.Life.Milliseconds()
+	if meta.Restore.GetBackup().GetTable() != meta.Name || meta.Restore.BarsSet || !meta.Restoring() && !recent {
 		return
 	}
 	t.Table = t.Table.CloneVT()

@@ -2,6 +2,7 @@ package dynamo
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -50,7 +51,7 @@ var errEarlierTable = &refusal{
 // identifyWrite gives a write all that its attempts are told apart by. It fails for what may be a late copy.
 func identifyWrite(c *call, t *table, write *wire.Request, id []byte) error {
 	write.RequestId, write.SignedMs, write.RandomId, write.MayRepeat = id, c.signedMs, isRandomID(c, id), mayRepeat(c)
-	return checkEarlier(c, t.EarlierWrites(), write)
+	return cmp.Or(checkEarlier(c, t.EarlierWrites(), write), checkRestoredBy02(t.Meta(), write))
 }
 
 // checkEarlier refuses a write that an earlier table of the same name may have taken.
