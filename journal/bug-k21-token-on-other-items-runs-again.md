@@ -16,4 +16,23 @@ The documents had called this a limit. **Shown on real processes by** an indepen
 
 **Cause:** a token is recorded only with its items (`internal/node/partition/dedup.go:97`).
 
-**It is open.** No fix has been tried. `TestATokenOnOtherItemsIsAMismatch` shows it.
+## The fix
+
+Each of a transaction's tables now also files the token under the token's own hash, with the digest (`routing/token.go`, level 4). That *claim* is sent beside the prepares, and the decision waits for it.
+If it finds another digest, the router first rules out an earlier attempt at the items, and then answers with a mismatch.
+
+| option that lost (only reasoned) | why |
+|---|---|
+| Routers remember tokens | The second call goes to another router |
+| Control remembers them | Transactions would need control, and load it |
+| Make the claim an item of the transaction | Every transaction would take a lock, and fail whenever any one partition of its table was down. A hot item's thousands of combined transactions would each cost a bystanders' partition two log entries |
+
+**Cost.** One more log entry and record for each table, which no budget pays for. A leader takes at most its ceiling of them in a second. COSTS
+
+**Test.** `TestATokenIsAMismatchOnOtherItemsOfItsTables`.
+
+## What is open
+
+- Two transactions that share no table have no place in common. That would take a table of the cluster's own. `TestATokenIsAMismatchInAnotherTable` shows it.
+- A transaction goes without its claim if it has a hot key, if its table is over its budget, or if the token's partition is full, has had its ration, or doesn't answer in 250 ms.
+  That is a choice: to refuse it would let one partition's fault, or one hot key, cost all of a table's sound transactions.

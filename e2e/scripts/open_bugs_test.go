@@ -30,12 +30,6 @@ func TestAnOldDiskWithItsMarkLosesNoWrite(t *testing.T) {
 	play(t, "bugs/promises/old-disk-with-its-mark-loses-a-write/run")
 }
 
-func TestATokenOnOtherItemsIsAMismatch(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "K21", shown) {
-		play(t, "bugs/promises/token-on-other-items-runs-again/run")
-	}
-}
-
 func TestARepeatedDeleteTableDescribesItsTable(t *testing.T) {
 	play(t, "clients/repeated_delete_table_is_dated_1970.py")
 }

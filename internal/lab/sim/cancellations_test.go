@@ -9,6 +9,7 @@ import (
 
 	"heatsink/internal/data/expr"
 	"heatsink/internal/data/item"
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/level"
 )
@@ -26,6 +27,7 @@ func (m market) welcome(r *router, token string, holdings []holding, answer func
 		t := m.w.control.named(h.table)
 		req := &wire.Request{Kind: wire.Request_WRITE, Key: encoded(h.key), Hash: hashOf(t, h.key), Body: body, Units: 1}
 		req.RequestId, req.SignedMs, req.MayRepeat = []byte(token), m.w.wallMs(), true
+		req.Attempt = wire.CountMayRestart
 		tables, requests = append(tables, t), append(requests, req)
 	}
 	caller{router: r}.transact(tables, requests, answer)
@@ -154,4 +156,25 @@ func TestARetryIsKnownAcrossTheUpgradeToWholeOutcomes(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestATokenIsAMismatchOnOtherItemsOfItsTables(t *testing.T) {
+	playMarket(t, 1000, func(m market) {
+		m.wantWelcome("order", layouts["one in each"], "COMMITTED")
+		for i, others := range [][]holding{{{"players", "x"}}, {{"pools", "y"}}, {{"players", "z"}, {"pools", "z"}}} {
+			m.wantWelcome("order", others, "MISMATCH")
+			m.wantWelcome(fmt.Sprint("another", i), others, "COMMITTED") // so they had no gold yet
+		}
+		m.wantWelcome("order", layouts["one in each"], "COMMITTED")
+	})
+}
+
+func TestATokenIsAMismatchInAnotherTable(t *testing.T) {
+	if knownbug.Fails(t, "K21", "got COMMITTED, want MISMATCH") {
+		return
+	}
+	playMarket(t, 1000, func(m market) {
+		m.wantWelcome("order", []holding{{"players", "x"}}, "COMMITTED")
+		m.wantWelcome("order", []holding{{"pools", "y"}}, "MISMATCH")
+	})
 }

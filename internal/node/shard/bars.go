@@ -16,15 +16,28 @@ const (
 // bars counts a leader's probes that ask for a bar.
 type bars struct {
 	underWay int
-	rationed int // taken since then
-	since    time.Duration
+	rationed ration
+	claims   ration // of transactions' tokens
+}
+
+// A ration counts what has been asked for since the start of its second.
+type ration struct {
+	asked int
+	since time.Duration
 }
 
 // bar queues a probe among its item's writes. It may use the disks' reserves, so that a batch of deletes gets its answer.
 func (l *leadership) bar(c *call) {
 	c.leaveBars() // it may have been routed anew
 	r, b := l.g.replica.AsLeader(), &l.bars
-	fits := r.HasRoom(wire.Fullness_FULL) && !c.req.BarUnpaid || r.HasRoom(wire.Fullness_SPENT) && b.takeRation(l.s.now)
+	if c.req.ClaimsToken() { // its transaction can do without
+		ceiling := int(l.g.replica.State().Settings.Ceiling)
+		if !r.HasRoom(wire.Fullness_FULL) || b.underWay >= maxBars/2 || !b.claims.take(l.s.now, ceiling) {
+			l.s.reply(c, &wire.Reply{Status: wire.Reply_DONE}, 0)
+			return
+		}
+	}
+	fits := r.HasRoom(wire.Fullness_FULL) && !c.req.BarUnpaid || r.HasRoom(wire.Fullness_SPENT) && b.rationed.take(l.s.now, maxRationedBars)
 	if b.underWay == maxBars || !fits {
 		l.s.refuse(c, wire.Refusal_BUSY, busyRetry)
 		return
@@ -34,12 +47,12 @@ func (l *leadership) bar(c *call) {
 	l.writes.add(c)
 }
 
-func (b *bars) takeRation(now time.Duration) bool {
-	if now >= b.since+time.Second {
-		b.rationed, b.since = 0, now
+func (r *ration) take(now time.Duration, perSecond int) bool {
+	if now >= r.since+time.Second {
+		*r = ration{since: now}
 	}
-	b.rationed++
-	return b.rationed <= maxRationedBars
+	r.asked++
+	return r.asked <= perSecond
 }
 
 func (c *call) leaveBars() {

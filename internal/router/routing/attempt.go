@@ -119,7 +119,7 @@ func (a *attempt) prepare() {
 	case len(a.cold) > 0:
 		wave, a.cold = a.cold, nil
 	default:
-		a.decide()
+		a.decideIfClaimed()
 		return
 	}
 	a.awaited = len(wave)

@@ -16,6 +16,7 @@ import (
 //	transaction.go   a client's call, from its arrival to its answer
 //	attempt.go       one run of two-phase commit
 //	anchor.go        which item decides it
+//	token.go         whether another has used its token
 //	cancellation.go  the reasons, if it doesn't commit
 //	release.go       its end, after the client has been answered
 //	snapshot.go      reads, which first try without locks
@@ -44,6 +45,7 @@ type transaction struct {
 	gone     func() bool
 	answer   func(*wire.Reply) // nil once it has been called
 	attempts int
+	claim    claim
 	mayQuote bool // it has yet to ask for its items' true prices, and its leaders would understand
 	tooLarge bool // for one step to hold a partition's items
 
@@ -117,6 +119,7 @@ func (co *Coordinator) Run(now time.Duration, tables []*Table, requests []*wire.
 	if shed := t.shed(); shed != nil {
 		t.refuse(shed, shed.table.ShedReply(now, t.writes))
 	} else {
+		t.claim.begin(t)
 		t.begin()
 	}
 }

@@ -31,7 +31,8 @@ func (a Attempt) Signed() int64 { return int64(a >> 8) }
 // Count is 1 for an SDK's first attempt.
 func (a Attempt) Count() byte { return byte(a) &^ CountMayRestart }
 
-func (a Attempt) mayRestart() bool { return a&CountMayRestart != 0 }
+// HasToken reports whether the ID is a transaction's token, and so the count may restart.
+func (a Attempt) HasToken() bool { return a&CountMayRestart != 0 }
 
 // EarliestRetry is the earliest date of any attempt that this one Precedes, or TiesWith.
 func (a Attempt) EarliestRetry() int64 {
@@ -43,7 +44,7 @@ func (a Attempt) EarliestRetry() int64 {
 
 // Precedes reports whether a shows that it was made before b. A lower count with a much later date doesn't: its client has begun again.
 func (a Attempt) Precedes(b Attempt) bool {
-	return a.countedBefore(b) || (a.Count() == 0 || a.mayRestart()) && a.Signed() < b.Signed()
+	return a.countedBefore(b) || (a.Count() == 0 || a.HasToken()) && a.Signed() < b.Signed()
 }
 
 func (a Attempt) countedBefore(b Attempt) bool {
@@ -73,7 +74,7 @@ func (t SDKTry) Follows(other SDKTry) bool { return other != 0 && t>>8 == other>
 // GivesWayTo reports whether a must have no effect once the other has been throttled.
 // CameFirst says that a may have reached its router before that. Only a higher count of the same call outweighs that, since dates can go back.
 func (a Attempt) GivesWayTo(throttled Attempt, cameFirst bool) bool {
-	return a.Precedes(throttled) || cameFirst && (a.mayRestart() || !throttled.countedBefore(a))
+	return a.Precedes(throttled) || cameFirst && (a.HasToken() || !throttled.countedBefore(a))
 }
 
 // Age is how long before its arrival at a node a write reached its router's machine.

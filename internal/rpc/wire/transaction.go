@@ -30,3 +30,6 @@ func (d *Descriptor) Addresses() []string {
 	}
 	return addresses
 }
+
+// ClaimsToken reports whether a probe files a transaction's token under no item.
+func (r *Request) ClaimsToken() bool { return len(r.Key) == 0 && len(r.BarResult) > 0 }

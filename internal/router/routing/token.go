@@ -1,0 +1,79 @@
+package routing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"heatsink/internal/rpc/wire"
+)
+
+// A transaction's items know its token, but another transaction under that token may have none of them. So each of its tables
+// also files the token under the token's own hash, with the digest. That goes on beside the prepares, and the decision waits for it.
+//
+// The claim only catches a client's mistake. So it is left out where it would make a hot key's load, or another partition's fault,
+// cost others. See journal/bug-k21-token-on-other-items-runs-again.md.
+type claim struct {
+	awaited int    // tables that have yet to answer
+	taken   bool   // by another transaction
+	then    func() // what waits for it
+}
+
+// claimPatience is well under the age at which nodes take a lock for abandoned.
+const claimPatience = 250 * time.Millisecond
+
+// claimed is what a claim records. Any result would do but an empty one.
+var claimed, _ = (&wire.WriteResult{Status: wire.WriteResult_BLAMELESS}).MarshalVT()
+
+func (c *claim) begin(t *transaction) {
+	given := t.parts[0].req
+	contested := func(p *part) bool { return t.heat(p) > 0 || t.short(p) }
+	if !t.whole || !wire.AttemptOf(given).HasToken() || slices.ContainsFunc(t.parts, contested) {
+		return
+	}
+	hash := xxhash.Sum64(given.RequestId)
+	for parts := t.parts; len(parts) > 0; parts = parts[inFirstTable(parts):] {
+		if leader := parts[0].table.routes.at(hash).leader; leader == nil || leader.silent(t.r.now, false) {
+			continue
+		}
+		c.awaited++
+		probe := &wire.Request{
+			Kind: wire.Request_PROBE, Hash: hash, RequestId: given.RequestId, SignedMs: given.SignedMs, RandomId: given.RandomId,
+			Bar: wire.Refusal_BUSY, BarResult: claimed, Digest: t.digest,
+		}
+		t.send(parts[0], probe, t.deadline, c.hear)
+	}
+	t.r.at(t.r.now+claimPatience, c.end)
+}
+
+func (c *claim) hear(reply *wire.Reply) {
+	if c.awaited == 0 { // too late: the transaction may have been decided
+		return
+	}
+	var result wire.WriteResult
+	c.taken = c.taken || result.UnmarshalVT(reply.Body) == nil && result.Message == wire.TokenReused
+	if c.awaited--; c.awaited == 0 {
+		c.end()
+	}
+}
+
+func (c *claim) end() {
+	then := c.then
+	if c.awaited, c.then = 0, nil; then != nil {
+		then()
+	}
+}
+
+// decideIfClaimed takes an attempt that has prepared all its items.
+func (a *attempt) decideIfClaimed() {
+	switch {
+	case a.claim.awaited > 0:
+		a.claim.then = a.decideIfClaimed
+	case a.claim.taken: // an earlier attempt may have gone without a claim, and committed
+		a.abort()
+		a.denyUnlessSeen(a.done(wire.TransactionResult_MISMATCH, false))
+	default:
+		a.decide()
+	}
+}
