@@ -140,4 +140,6 @@ Two cases remain, and in both no hang-up reaches the router. Any store could esc
    Take an ID that is in only one of them. Its first attempt must be refused in one history, and is a new write from a slow clock in the other.
    If that attempt had been waiting inside the cluster, its age gives it away, and it is refused if its key still has any denial on record. Refusing it on any key would refuse bystanders that a failover has held up.
 
+Neither is a proof that no fix is possible, as an independent tester has pointed out. A store could stop serving an ID once it was throttled, or refuse the slow clocks of a key whose denials it has dropped. Both cost service, and neither is built.
+
 Until `heatsink upgrade --finish` reaches level 3, denials are not logged, and bind only the leader that gave them.

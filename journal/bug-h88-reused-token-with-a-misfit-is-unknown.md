@@ -12,6 +12,6 @@ We kept the fix, since a cancelled transaction that commits is worse.
 
 A transaction commits on all its items or on none, so one bar rules it out. The router now asks four items of each table, and the rest only if one of those has an outcome.
 
-**Cost.** Only those four record a cancellation for a key that doesn't fit. A record takes four more bytes. A token that was used below level 4, or as a single write's ID, still gets the 500 until it is forgotten. A leader still takes only 256 such bars a second, which is now 32 calls or more.
+**Cost.** The other items record a cancellation for a key that doesn't fit only up to a ceiling's worth in a second. At first they recorded none, until a tester noted that the token could then be used again on them. A record takes four more bytes. A token that was used below level 4, or as a single write's ID, still gets the 500 until it is forgotten. A leader still takes only 256 such bars a second, which is now 32 calls or more.
 
 **Tests.** `TestAUsedTokenIsAMismatchThoughItsTransactionMeetsAnObstacle` and `TestAWideTransactionIsRuledOutByAFewOfItsItems`.

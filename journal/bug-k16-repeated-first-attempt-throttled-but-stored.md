@@ -22,7 +22,8 @@ A router must go on shedding a hot key's first attempts by itself. Each used to 
 
 - **The lot now comes from the request ID**, hashed with the table's seed. All copies draw the same one, at any router.
 - **A router keeps a key's last 24 hints.** It throttles a first attempt unasked only if its lot has lost under every hint since the attempt was signed, and would lose even if half as many again were let through. Then no router with those hints has passed a copy on.
-- **Every other throttle of a first attempt is checked**, as a retry's is. That covers the leader's own refusals, a full window, and the first second of a surge.
+- **Every other throttle of a first attempt is checked**, as a retry's is. That covers the leader's own refusals, a full window, the first second of a surge, and a date in the future.
+- **So is every first attempt that a proxy has marked**, with `Via`, `Forwarded` or `X-Forwarded-For`. A storm behind such a proxy costs what a storm of retries does.
 
 | option that lost (only reasoned) | why |
 |---|---|
@@ -38,6 +39,11 @@ A table that is over its budget has one for each refused write. A client whose c
 
 ## What is open
 
-Two routers can have different hints: one has just connected, or has missed the latest. The first copy can then pass one, and the second be shed by the other. `TestNoRouterIsSureOfALotThatAnotherLetsThrough` shows it.
+These need a proxy that sets none of those headers. An independent tester found the last three by reading the fix.
 
-To close that, a leader would have to refuse every lot that any router may still be sure of, for the 2.5 s that a hint lasts, and so would its successor. Hints would have to be logged before they were given.
+- Two routers have different hints, since one has just connected. The first copy passes that one, and the other sheds the second. `TestNoRouterIsSureOfALotThatAnotherLetsThrough` shows it.
+- A write that is shed unasked leaves no denial. So a copy that was held up can be stored later, once its key has cooled.
+- A client's clock is fast by about as long as the proxy waits, so that the repeat looks new.
+- A batch's first attempt is throttled undecoded, and so unchecked, while its table is very far over its budget.
+
+Checking every first attempt would close them, at the cost that the table gives.

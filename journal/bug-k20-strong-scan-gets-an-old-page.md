@@ -27,4 +27,4 @@ The documents had called this a limit. **Shown on real processes by** an indepen
 A strong page that was refused half read is still continued. `TestAStrongPageThatWasReadInPartIsNotGivenToAnotherCall` shows it.
 
 A true retry, and the second attempt of a new call under the same ID, are the same bytes, so they get the same answer. If that is always read afresh, a page that takes over 4 s to read, as under a low or busy ceiling, is never served to any SDK.
-It can't be cut short either, since where a page ends must not depend on load. So no fix keeps both promises for a client that gives two calls one invocation ID.
+It can't be cut short either, since where a page ends must not depend on load. A retry could ask each leader what has changed in the part that was read, which is not built.

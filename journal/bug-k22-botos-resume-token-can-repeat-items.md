@@ -6,7 +6,7 @@
 
 Wrong answer; plain use.
 
-**It is open, and only the client could close it.** `TestBotosPaginatorRepeatsNoItemThoughOneIsAddedBeforeIt` shows it.
+**It is open.** We see no fix outside the client, but nobody has checked this argument. `TestBotosPaginatorRepeatsNoItemThoughOneIsAddedBeforeIt` shows it.
 
 The token is a page's start and a number of items to drop. botocore asks for that page again, and never sends the number. So its request is that of a new reader, who must be given an item that has been added meanwhile.
 Every later item then moves up by one, and botocore gives one twice. An item that is deleted makes it skip one in the same way. DynamoDB's clients meet the same.

@@ -126,7 +126,7 @@ If your application's last answer is a 500 or a 503, or there is none, the write
 
 A client may time out as soon as it likes. Once its retry has been throttled, no attempt that it has hung up on is stored. A router sends on no write whose client has closed its connection, or the sending half of it.
 
-That also holds behind a proxy that hides hang-ups, but for [two cases that no store can prevent](../docs/promises.md#where-the-promises-stop). To rule those out, have the proxy close its connection to the router when the client hangs up, and don't let it repeat requests by itself.
+That also holds behind a proxy that hides hang-ups, but for [two open cases](../docs/promises.md#where-the-promises-stop). To rule those out, have the proxy close its connection to the router when the client hangs up, and don't let it repeat requests by itself.
 
 ## Query and Scan
 

@@ -107,17 +107,17 @@ func feedUnits(c *wire.Change) (each []*wire.FeedUnits) {
 }
 
 // indexUnits returns what a change costs for each local index up to the last that it touches, and their sum.
-// Entries that it removes cost only as much as keeps the sum within the limit: an item gains them one by one, and must be able to lose them all at once.
+// Entries that it removes are free if the sum would pass the limit: an item gains them one by one, and must be able to lose them all at once.
 func indexUnits(c *wire.Change, limit uint32) (each []uint32, sum uint32) {
 	for _, e := range c.GetEntries() {
 		units := entryUnits(c, e)
 		each = append(each, make([]uint32, int(e.Index)-len(each))...)
 		each, sum = append(each, units), sum+units
 	}
+	tooDear := sum > limit
 	for _, e := range c.GetEntries() {
-		if sum > limit && len(e.Key) == 0 {
-			waived := min(sum-limit, each[e.Index])
-			each[e.Index], sum = each[e.Index]-waived, sum-waived
+		if tooDear && len(e.Key) == 0 {
+			each[e.Index], sum = 0, sum-each[e.Index]
 		}
 	}
 	return each, sum

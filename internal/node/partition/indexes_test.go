@@ -237,9 +237,12 @@ func TestAFetchedItemIsAsOldAsItsEntry(t *testing.T) {
 func TestAnItemCanLoseAllItsEntriesAtOnce(t *testing.T) {
 	key := keyOf(1, 1)
 	for _, last := range []write{remove(key), put(key)} {
-		tb := newIndexedTable()
-		tb.do(put(key, number("m", 1), number("n", 1), padding(99<<10)))
-		tb.parts[0].state.Settings.Ceiling = 100
-		expect(t, tb.price(last), "OK 145 [43 1 1]")
+		for _, limits := range [][2]uint64{{100, 1000}, {1000, 15}} {
+			tb := newIndexedTable()
+			tb.do(put(key, number("m", 1), number("n", 1), padding(99<<10)))
+			settings := tb.parts[0].state.Settings
+			settings.Ceiling, settings.WriteBudget = limits[0], limits[1]
+			expect(t, tb.price(last), "OK 100 [0 0 0]")
+		}
 	}
 }

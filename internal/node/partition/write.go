@@ -27,6 +27,7 @@ type Basis struct {
 	table           uint64
 	epoch           uint64 // of transactions
 	ceiling         uint64
+	writeBudget     uint64
 	cuts            wire.Cuts
 	inUse           [volumes]bool
 	signed          [volumes]signedDates
@@ -43,7 +44,7 @@ func BasisOf(st *wire.PartitionState, wallMs int64) Basis {
 	b := Basis{
 		Fence: st.Fence, table: st.Desc.Table, epoch: st.Transactions.GetEpoch(), forgottenUUIDMs: st.Dedup.GetForgottenUuidMs(),
 		forgottenSigned: st.Dedup.GetForgottenSigned(), denialsSpanMs: denialsSpanMs(st), layout: layoutOf(st), wallMs: wallMs, cuts: st.Cuts,
-		ceiling: st.Settings.GetCeiling(),
+		ceiling: st.Settings.GetCeiling(), writeBudget: st.Settings.GetWriteBudget(),
 	}
 	if b.layout.indexes != nil {
 		b.collection = collectionIn(st)
@@ -120,7 +121,7 @@ func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, pai
 	}
 	result.FeedUnits = feedUnits(change)
 	units = max(units, priceFactor(req)*item.WriteUnits(next.size))
-	each, forIndexes := indexUnits(change, b.leftOfCeiling(units)/priceFactor(req))
+	each, forIndexes := indexUnits(change, b.leftOfLimits(units)/priceFactor(req))
 	result.IndexUnits, result.CollectionLeastGb, result.CollectionMostGb = each, b.collection.leastGB, b.collection.mostGB
 	if units += priceFactor(req) * forIndexes; units > paid {
 		return Evaluation{Outcome: Outcome{Underpaid: true, Units: units}, Effort: effort}
@@ -135,12 +136,12 @@ func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, pai
 	return Evaluation{Outcome{Body: cmd.Result, Units: units}, cmd, effort}
 }
 
-// leftOfCeiling returns by how much a price can rise before the ceiling would never admit it.
-func (b Basis) leftOfCeiling(units uint32) uint32 {
-	if b.ceiling == 0 {
+// leftOfLimits returns by how much a price can rise before the ceiling or the budget would never admit it.
+func (b Basis) leftOfLimits(units uint32) uint32 {
+	if b.ceiling == 0 || b.writeBudget == 0 {
 		return math.MaxUint32
 	}
-	return max(budget.MostUnder(b.ceiling), units) - units
+	return max(budget.MostUnder(b.ceiling, b.writeBudget), units) - units
 }
 
 // replay answers a request with its ID's first result.

@@ -17,7 +17,7 @@ const (
 type bars struct {
 	underWay int
 	rationed ration
-	claims   ration // of transactions' tokens
+	spare    ration // see wire.Request.IsSpareRecord
 }
 
 // A ration counts what has been asked for since the start of its second.
@@ -30,9 +30,9 @@ type ration struct {
 func (l *leadership) bar(c *call) {
 	c.leaveBars() // it may have been routed anew
 	r, b := l.g.replica.AsLeader(), &l.bars
-	if c.req.ClaimsToken() { // its transaction can do without
+	if c.req.IsSpareRecord() {
 		ceiling := int(l.g.replica.State().Settings.Ceiling)
-		if !r.HasRoom(wire.Fullness_FULL) || b.underWay >= maxBars/2 || !b.claims.take(l.s.now, ceiling) {
+		if !r.HasRoom(wire.Fullness_FULL) || b.underWay >= maxBars/2 || !b.spare.take(l.s.now, ceiling) {
 			l.s.reply(c, &wire.Reply{Status: wire.Reply_DONE}, 0)
 			return
 		}

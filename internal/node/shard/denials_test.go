@@ -120,14 +120,14 @@ func TestAnAttemptOfTheThrottledOnesSecondIsServedOnlyIfItIsSurelyLater(t *testi
 			write.SignedMs = 1_800_000_000_000
 			st.ask("a", &wire.Request{
 				Table: write.Table, Hash: write.Hash, Kind: wire.Request_INQUIRY, Body: wire.AppendInquired(nil, write),
-				Attempts: []uint64{uint64(wire.AttemptOf(write))}, SdkTries: []uint32{c.throttled}, Grounds: []wire.Refusal{wire.Refusal_TABLE_BUDGET},
+				Attempts: []uint64{uint64(wire.AttemptOf(write))}, SdkTries: []uint32{c.throttled}, Grounds: []wire.Refusal{wire.Refusal_TABLE_BUDGET}, Leasts: []uint32{7},
 			})
 			if c.failover {
 				st.kill("a")
 			}
 			st.run(5 * time.Second)
 			write.SignedMs, write.SdkTry = write.SignedMs+c.laterMs, c.next
-			if reply := st.ask(st.leader(1), write); reply.Refusal != c.want || c.want == 0 && reply.Status != wire.Reply_DONE {
+			if reply := st.ask(st.leader(1), write); reply.Refusal != c.want || c.want == 0 && reply.Status != wire.Reply_DONE || c.want.OverALimit() && reply.Least != 7 {
 				t.Errorf("got %v, want %v", reply, c.want)
 			}
 		})
@@ -147,4 +147,16 @@ func TestADenialStopsAnEarlierAttemptThoughTheClientsClockWentBack(t *testing.T)
 	st.run(time.Second)
 	st.ask("a", held)
 	st.wantCount(1, 1)
+}
+
+func TestNoAttemptFollowsTwoCallsThatWereThrottledInItsSecond(t *testing.T) {
+	var u unseenIDs
+	for _, call := range []string{"a", "b"} {
+		u.note(1, [16]byte{}, denial{time.Second, wire.NewAttempt(9, 0), wire.Throttle{Try: wire.NewSDKTry([]byte(call), 1)}})
+	}
+	for _, call := range []string{"a", "b"} {
+		if !u.find(fingerprint(1, [16]byte{})).ties(&wire.Request{SignedMs: 9000, SdkTry: uint32(wire.NewSDKTry([]byte(call), 2))}) {
+			t.Errorf("call %s's second attempt may have been made before the other call", call)
+		}
+	}
 }

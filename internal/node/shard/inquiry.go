@@ -57,8 +57,7 @@ func inquire(s *server, c *call) {
 		if finding == wire.Unseen && (slices.Contains(w.inLog, name) || s.unanswered.has(c.req.Table, hash, name)) {
 			finding = wire.Seen
 		} else if finding == wire.Unseen { // now, since an attempt may arrive while the job runs
-			try, grounds := c.req.InquiredThrottle(len(j.findings))
-			s.unseen.note(c.req.Table, name, denial{s.now, c.req.InquiredAttempt(len(j.findings)), try, grounds})
+			s.unseen.note(c.req.Table, name, denial{s.now, c.req.InquiredAttempt(len(j.findings)), c.req.InquiredThrottle(len(j.findings))})
 		}
 		j.findings, j.witness = append(j.findings, finding), append(j.witness, w)
 	}

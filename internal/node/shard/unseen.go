@@ -19,7 +19,7 @@ import (
 //
 // See journal/bug-d51-an-attempt-that-was-given-up.md.
 
-// unseenPerGeneration bounds unseenIDs to about 9 MB, which last for 6 s at 10,000 checked refusals a second.
+// unseenPerGeneration bounds unseenIDs to about 11 MB, which last for 6 s at 10,000 checked refusals a second.
 const unseenPerGeneration = 1 << 16
 
 // unseenIDs remembers a shard's latest denials, which spares nearly all writes a look at those on the disk. It outlasts splits and terms.
@@ -32,17 +32,16 @@ type unseenIDs struct {
 
 // A denial is when a write was last called unseen, and the latest date and count of the attempts that were asked about.
 type denial struct {
-	at        time.Duration
-	throttled wire.Attempt
-	try       wire.SDKTry  // the latest of the call that was first throttled with that date
-	grounds   wire.Refusal // zero if the router didn't tell
+	at            time.Duration
+	throttled     wire.Attempt
+	wire.Throttle // its Try joins all that were throttled with that date
 }
 
 // ties reports whether the write was signed in the same second as the throttled attempt, and may have been made before it.
 func (d denial) ties(write *wire.Request) bool {
 	attempt, try := wire.AttemptOf(write), wire.SDKTry(write.SdkTry)
-	if try != 0 && d.try != 0 {
-		return attempt.Signed() == d.throttled.Signed() && !try.Follows(d.try)
+	if try != 0 && d.Try != 0 {
+		return attempt.Signed() == d.throttled.Signed() && !try.Follows(d.Try)
 	}
 	return attempt.TiesWith(d.throttled)
 }
@@ -70,8 +69,10 @@ func (u *unseenIDs) note(table uint64, name [16]byte, d denial) {
 	if u.newer == nil || len(u.newer) == unseenPerGeneration {
 		*u = unseenIDs{newer: map[uint64]denial{}, older: u.newer, noted: u.noted, turned: u.noted, forgotten: u.turned}
 	}
-	if before.throttled.Signed() >= d.throttled.Signed() && !d.try.Follows(before.try) {
-		d.try = before.try
+	if before.throttled.Signed() > d.throttled.Signed() {
+		d.Try = before.Try
+	} else if before.throttled.Signed() == d.throttled.Signed() {
+		d.Try = d.Try.Join(before.Try)
 	}
 	d.throttled = wire.NewAttempt(max(d.throttled.Signed(), before.throttled.Signed()), max(d.throttled.Count(), before.throttled.Count()))
 	u.newer[key], u.noted = d, horizon{d.at, max(u.noted.signed, d.throttled.Signed())}
@@ -121,11 +122,17 @@ func (u *unseenIDs) judge(c *call, soleSince time.Duration) standing {
 
 // refuseTied answers a write that is most likely an honest retry, only too prompt. It is told what the last one was, and to wait for the next date.
 func (s *server) refuseTied(c *call) {
-	grounds := s.unseen.find(fingerprint(c.req.Table, c.writeName())).grounds
-	if !grounds.OverALimit() {
-		grounds = wire.Refusal_BUSY
+	last := s.unseen.find(fingerprint(c.req.Table, c.writeName()))
+	if c.told {
+		s.release(c, 0)
+		return
 	}
-	s.refuse(c, grounds, time.Second)
+	if !last.Grounds.OverALimit() {
+		last.Grounds = wire.Refusal_BUSY
+	}
+	reply := s.stats.refusal(last.Grounds, time.Second)
+	reply.Least = last.Least
+	s.reply(c, reply, 0)
 }
 
 // referToRecord has a write's evaluation look at the denials on the disk, if one that this shard doesn't remember could stop it.

@@ -143,7 +143,7 @@ func shedEntry(c *call, t *table, req *wire.Request) (refusal *wire.Reply, sure 
 // enterBatch returns once a batch may be decoded and sent. Those for several tables share one table's turns.
 func (c *call) enterBatch(right Right) error {
 	name, entries := c.params.BatchOutline()
-	if err := enterMany(c, right, name, entries, right == Write && mayRepeat(c)); err != nil || c.mayWait {
+	if err := enterMany(c, right, name, entries, right == Write && showsRepeats(c)); err != nil || c.mayWait {
 		return err
 	}
 	return errMustWait

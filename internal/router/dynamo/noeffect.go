@@ -25,10 +25,17 @@ import (
 const insistencePause = 100 * time.Millisecond
 
 // A transaction commits on all its items or on none, so a bar on one rules it out. Only so many of each table's are asked, since no budget pays for that.
+// The others record a cancellation only if their leaders can spare the work: see wire.Request.IsSpareRecord.
 const sampledItems = 4
 
 // mayRepeat reports whether a write may have been sent before, if only by a proxy.
 func mayRepeat(c *call) bool { return c.attempt() != onlyAttempt }
+
+// showsRepeats reports whether the request itself gives reason to think so: it may be a retry, or a proxy has marked it.
+func showsRepeats(c *call) bool {
+	marked := func(header string) bool { return len(c.http.Header.Get(header)) > 0 }
+	return mayBeRetry(c) || mayRepeat(c) && (marked("via") || marked("forwarded") || marked("x-forwarded-for"))
+}
 
 // shedWrite returns a refusal for a hot key's write that is to be shed, and whether that needs no inquiry. Salt tells a batch's items apart.
 //
@@ -40,7 +47,8 @@ func shedWrite(c *call, t *table, hash uint64, key item.Key, salt uint64) (refus
 	}
 	lot := float64((t.seed.Hash(c.http.Header.Get(sdkIDHeader))+salt)>>11) / (1 << 53)
 	age := c.server.backend.Clock().Read(clock.At(c.start)).Best.Sub(time.UnixMilli(c.signedMs))
-	return t.ShedByLot(hash, key, lot, max(age, dateStep))
+	refusal, sure = t.ShedByLot(hash, key, lot, max(age, dateStep))
+	return refusal, sure && age > -dateStep && !showsRepeats(c) // a fast clock hides the age
 }
 
 // refuseUnlessSeen ends a call for one item with c.shed, which is a refusal over a limit. If it is a write
@@ -153,14 +161,15 @@ func (c *multiCall) ruleOut() error {
 	var asking sync.WaitGroup
 	for _, p := range c.parts {
 		for i, e := range p.entries {
-			if p.obstructed() || c.samples && i >= sampledItems || e.reply.GetStatus() == wire.Reply_DONE {
+			spare := c.samples && i >= sampledItems
+			if p.obstructed() || spare && c.record == nil || e.reply.GetStatus() == wire.Reply_DONE {
 				continue
 			}
 			q := &question{e, &p.table, e.reply}
 			questions = append(questions, q)
 			if e.reply.GetStatus() != wire.Reply_NO_TABLE {
 				asking.Add(1)
-				sendBar(q.table, c.bar(e), c.deadline(), func(reply *wire.Reply) {
+				sendBar(q.table, c.bar(e, spare), c.deadline(), func(reply *wire.Reply) {
 					q.answer = reply
 					asking.Done()
 				})
@@ -188,11 +197,11 @@ func (c *multiCall) ruleOut() error {
 
 // bar returns the probe that stops an entry's attempts up to this one's date. An SDK's dates can go back, since it sets
 // its clock by the answers that it gets. But it takes a new ID for each call, so under its ID any date can be barred.
-func (c *multiCall) bar(e *entry) *wire.Request {
+func (c *multiCall) bar(e *entry, spare bool) *wire.Request {
 	write := e.compiled
 	return &wire.Request{
 		Kind: wire.Request_PROBE, Hash: write.Hash, Key: write.Key, RequestId: write.RequestId, SignedMs: write.SignedMs, RandomId: write.RandomId,
-		Bar: barFor(e.reply.GetRefusal()), BarAnyDate: c.attempt() != anyAttempt, BarUnpaid: e.reply == nil, BatchItems: c.barsBatchesOf,
+		Bar: barFor(e.reply.GetRefusal()), BarAnyDate: c.attempt() != anyAttempt, BarUnpaid: e.reply == nil && !spare, BatchItems: c.barsBatchesOf,
 		Digest: cmp.Or(c.digest, wire.WriteDigest(write.Body)), BarResult: c.record,
 	}
 }

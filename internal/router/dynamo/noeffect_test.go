@@ -171,6 +171,7 @@ func TestAUsedTokenIsAMismatchThoughItsTransactionMeetsAnObstacle(t *testing.T) 
 		d.call("PutItem", putAnn).is(`{}`)
 		d.call("TransactWriteItems", firstPurchase).is(`{}`)
 		obstruct()
+		d.call("TransactWriteItems", firstPurchase).is(`{}`)
 		d.call("TransactWriteItems", `{'ClientRequestToken':'first','TransactItems':[{'Delete':{`+sword+`}},`+takeGold+`]}`).
 			fails(400, "IdempotentParameterMismatchException", "")
 	})
@@ -189,6 +190,7 @@ func TestAWideTransactionIsRuledOutByAFewOfItsItems(t *testing.T) {
 	})
 	wide := actions(`{'Delete':{'TableName':'bags','Key':{}}}`, numbered(`{'Delete':{'TableName':'players','Key':{'pk':{'S':'%d'}}}}`, 99))
 	d.call("TransactWriteItems", wide, ownIDHeader, "mine").fails(400, "TransactionCanceledException", "[ValidationError, None")
+	d.call("DeleteItem", `{'TableName':'players','Key':{'pk':{'S':'50'}}}`, ownIDHeader, "mine").fails(400, "IdempotentParameterMismatchException", "")
 }
 
 func TestAProxysRepeatOfAFirstAttemptIsNotThrottledIfStored(t *testing.T) {
@@ -206,6 +208,10 @@ func TestAProxysRepeatOfAFirstAttemptIsNotThrottledIfStored(t *testing.T) {
 		}
 		d.justHot = false
 	})
+	d.call("UpdateItem", payAnn, sdkIDHeader, "stored", sdkCountHeader, "attempt=1", "Via", "1.1 proxy").is(`{'Attributes':{'gold':{'N':'1'}}}`)
+	d.skew = time.Minute
+	first("stored").is(`{'Attributes':{'gold':{'N':'1'}}}`)
+	d.skew = 0
 	d.interceptWith(func(r *wire.Request) *wire.Reply {
 		t.Errorf("a first attempt that no router would have let through cost its leader a %v", r.Kind)
 		return nil

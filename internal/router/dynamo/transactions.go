@@ -74,7 +74,7 @@ func (t *transaction) checkLevel() error {
 	return nil
 }
 
-func (t *transaction) mayRepeat() bool { return t.right == Write && mayRepeat(t.call) }
+func (t *transaction) mayRepeat() bool { return t.right == Write && showsRepeats(t.call) }
 
 // openTables checks every right before it looks up any table. A ConditionCheck needs the right to write, since it locks its item and spends the write budget.
 func (t *transaction) openTables() error {

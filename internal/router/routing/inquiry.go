@@ -66,10 +66,14 @@ func (q *inquiries) send(r *Router, n *node) {
 			req.Body, inquiry.deadline = wire.AppendInquired(req.Body, waiting[count].req), min(inquiry.deadline, waiting[count].deadline)
 			req.Attempts = append(req.Attempts, uint64(wire.AttemptOf(waiting[count].req)))
 			req.SdkTries, req.Grounds = append(req.SdkTries, waiting[count].req.SdkTry), append(req.Grounds, waiting[count].grounds())
+			req.Leasts = append(req.Leasts, waiting[count].outcome.withheld.Least)
 			req.Hurried = req.Hurried || cameLate(waiting[count].outcome.withheld)
 		}
 		if slices.Max(req.SdkTries) == 0 {
 			req.SdkTries = nil
+		}
+		if slices.Max(req.Leasts) == 0 {
+			req.Leasts = nil
 		}
 		inquiry.inquirers, waiting = waiting[:count], waiting[count:]
 		switch {
@@ -85,8 +89,7 @@ func (q *inquiries) send(r *Router, n *node) {
 
 // grounds returns why a call that inquires is to be throttled.
 func (c *call) grounds() wire.Refusal {
-	_, given := c.req.InquiredThrottle(0)
-	return cmp.Or(given, c.outcome.withheld.Refusal)
+	return cmp.Or(c.req.InquiredThrottle(0).Grounds, c.outcome.withheld.Refusal)
 }
 
 // cameLate reports whether a hot key's write had waited at its leader, as for a new partition's first tokens, before it got this refusal.

@@ -71,6 +71,14 @@ func NewSDKTry(call []byte, count byte) SDKTry {
 // Follows reports whether t is a later attempt of the same call.
 func (t SDKTry) Follows(other SDKTry) bool { return other != 0 && t>>8 == other>>8 && t > other }
 
+// Join returns what an attempt must follow to be later than both. None follows that of two calls.
+func (t SDKTry) Join(other SDKTry) SDKTry {
+	if t>>8 != other>>8 {
+		return math.MaxUint32
+	}
+	return max(t, other)
+}
+
 // GivesWayTo reports whether a must have no effect once the other has been throttled.
 // CameFirst says that a may have reached its router before that. Only a higher count of the same call outweighs that, since dates can go back.
 func (a Attempt) GivesWayTo(throttled Attempt, cameFirst bool) bool {

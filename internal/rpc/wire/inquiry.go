@@ -41,21 +41,26 @@ func Inquired(body []byte) iter.Seq2[uint64, [16]byte] {
 
 // InquiredAttempt returns that of an INQUIRY's ith write. An older router doesn't say.
 func (r *Request) InquiredAttempt(i int) Attempt {
-	if i >= len(r.Attempts) {
-		return 0
-	}
-	return Attempt(r.Attempts[i])
+	return Attempt(atOrZero(r.Attempts, i))
 }
 
-// InquiredThrottle returns the SDKTry of an INQUIRY's write, and why it is to be throttled. An older router tells neither.
-func (r *Request) InquiredThrottle(i int) (try SDKTry, grounds Refusal) {
-	if i < len(r.SdkTries) {
-		try = SDKTry(r.SdkTries[i])
+// A Throttle says which try of a write is to be throttled, and what it is told. An older router leaves it zero.
+type Throttle struct {
+	Try     SDKTry
+	Grounds Refusal
+	Least   uint32 // see Reply
+}
+
+// InquiredThrottle returns that of an INQUIRY's write.
+func (r *Request) InquiredThrottle(i int) Throttle {
+	return Throttle{SDKTry(atOrZero(r.SdkTries, i)), atOrZero(r.Grounds, i), atOrZero(r.Leasts, i)}
+}
+
+func atOrZero[T any](list []T, i int) (element T) {
+	if i < len(list) {
+		element = list[i]
 	}
-	if i < len(r.Grounds) {
-		grounds = r.Grounds[i]
-	}
-	return try, grounds
+	return element
 }
 
 // OverALimit reports whether clients are told of the refusal as throttling.

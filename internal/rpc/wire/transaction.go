@@ -31,5 +31,5 @@ func (d *Descriptor) Addresses() []string {
 	return addresses
 }
 
-// ClaimsToken reports whether a probe files a transaction's token under no item.
-func (r *Request) ClaimsToken() bool { return len(r.Key) == 0 && len(r.BarResult) > 0 }
+// IsSpareRecord reports whether a probe's record serves only to catch another use of its token, so that a leader may leave it out.
+func (r *Request) IsSpareRecord() bool { return len(r.BarResult) > 0 && !r.BarUnpaid }
