@@ -529,6 +529,7 @@ type Request struct {
 	SdkTry      uint32    `protobuf:"fixed32,61,opt,name=sdk_try,json=sdkTry,proto3" json:"sdk_try,omitempty"`                    // of a write: its SDKTry
 	SdkTries    []uint32  `protobuf:"fixed32,62,rep,packed,name=sdk_tries,json=sdkTries,proto3" json:"sdk_tries,omitempty"`       // of an inquiry: that of each write in its body. It is empty if all are zero
 	Grounds     []Refusal `protobuf:"varint,63,rep,packed,name=grounds,proto3,enum=heatsink.v1.Refusal" json:"grounds,omitempty"` // of an inquiry: for what each is to be throttled
+	Leasts      []uint32  `protobuf:"varint,65,rep,packed,name=leasts,proto3" json:"leasts,omitempty"`                            // of an inquiry: the least of each one's refusal, as in Reply. It is empty if all are zero
 	// Of a write. Its leader fills these in, if it may not remember every denial that concerns it: see DenialsCommand.
 	CheckDenials       bool     `protobuf:"varint,333,opt,name=check_denials,json=checkDenials,proto3" json:"check_denials,omitempty"`
 	PredatesMemory     bool     `protobuf:"varint,334,opt,name=predates_memory,json=predatesMemory,proto3" json:"predates_memory,omitempty"`            // it reached its router before the leader's memory begins
@@ -794,6 +795,13 @@ func (x *Request) GetSdkTries() []uint32 {
 func (x *Request) GetGrounds() []Refusal {
 	if x != nil {
 		return x.Grounds
+	}
+	return nil
+}
+
+func (x *Request) GetLeasts() []uint32 {
+	if x != nil {
+		return x.Leasts
 	}
 	return nil
 }
@@ -1310,7 +1318,7 @@ const file_request_proto_rawDesc = "" +
 	"\vlateness_ns\x18\x06 \x01(\x03R\n" +
 	"latenessNs\x12\x17\n" +
 	"\x06losing\x18\x98\x02 \x01(\bR\x06losing\x12\x15\n" +
-	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\x88\f\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xa0\f\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -1351,7 +1359,8 @@ const file_request_proto_rawDesc = "" +
 	"\battempts\x18\xcc\x02 \x03(\x04R\battempts\x12\x17\n" +
 	"\asdk_try\x18= \x01(\aR\x06sdkTry\x12\x1b\n" +
 	"\tsdk_tries\x18> \x03(\aR\bsdkTries\x12.\n" +
-	"\agrounds\x18? \x03(\x0e2\x14.heatsink.v1.RefusalR\agrounds\x12$\n" +
+	"\agrounds\x18? \x03(\x0e2\x14.heatsink.v1.RefusalR\agrounds\x12\x16\n" +
+	"\x06leasts\x18A \x03(\rR\x06leasts\x12$\n" +
 	"\rcheck_denials\x18\xcd\x02 \x01(\bR\fcheckDenials\x12(\n" +
 	"\x0fpredates_memory\x18\xce\x02 \x01(\bR\x0epredatesMemory\x12\x1c\n" +
 	"\twanted_ns\x18\x99\x02 \x01(\x03R\bwantedNs\x12\x14\n" +
