@@ -27,7 +27,7 @@ If it finds another digest, the router first rules out an earlier attempt at the
 | Control remembers them | Transactions would need control, and load it |
 | Make the claim an item of the transaction | Every transaction would take a lock, and fail whenever any one partition of its table was down. A hot item's thousands of combined transactions would each cost a bystanders' partition two log entries |
 
-**Cost.** One more log entry and record for each table, which no budget pays for. A leader takes at most its ceiling of them in a second. COSTS
+**Cost.** One more log entry and record for each table, which no budget pays for. A leader takes at most its ceiling of them in a second. A transaction within one partition waits for two syncs in place of one.
 
 **Test.** `TestATokenIsAMismatchOnOtherItemsOfItsTables`.
 

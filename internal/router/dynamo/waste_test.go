@@ -103,3 +103,14 @@ func TestHugeExpressionsAreWasteThoughTheyAreServed(t *testing.T) {
 	d.call("DeleteItem", huge).has("X-Heatsink-Refusal", "busy")
 	d.call("PutItem", putWith(text(390_000))).is(`{}`)
 }
+
+func TestOnlyARetryOrAProxiedBatchIsTooDearToThrottle(t *testing.T) {
+	d := openDoor(t)
+	d.server.waste.mu.Lock()
+	d.server.waste.debts = map[account]*debt{{table: 1, write: true}: {repaid: time.Now().Add(time.Hour), refusal: overBudget}}
+	d.server.waste.mu.Unlock()
+	batch := `{'RequestItems':{'players':[{'PutRequest':{'Item':{'pk':{'S':'ann'},'pad':` + text(2*quickBytes) + `}}}]}}`
+	d.call("BatchWriteItem", batch, sdkIDHeader, "id", sdkCountHeader, "attempt=1").has("X-Heatsink-Refusal", "table-budget")
+	d.call("BatchWriteItem", batch, sdkIDHeader, "id", sdkCountHeader, "attempt=1", "Via", "1.1 proxy").has("X-Heatsink-Refusal", "busy")
+	d.call("BatchWriteItem", batch, sdkIDHeader, "id", sdkCountHeader, "attempt=2").has("X-Heatsink-Refusal", "busy")
+}
