@@ -272,7 +272,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [S7](bug-s7-partitions-of-deleted-tables.md) | a key that was limited to 500 partitions could put 39,000 replicas on a node | fixed |
 | [S8](bug-s8-handshakes-and-forged-bodies.md) | nothing bounded the CPU of strangers' TLS handshakes, or of bodies sent under a known key's ID | fixed |
 | [S9](bug-s9-summing-a-keys-tables.md) | each change by a limited key summed all its tables, while every other key's calls waited | fixed |
-| [S10](bug-s10-forged-bodies-take-memory.md) | strangers' forged bodies take several times the router's memory for bodies | fixed |
+| [S10](bug-s10-forged-bodies-take-memory.md) | strangers' forged bodies take several times the router's memory for bodies | **partly open** |
 | [S11](bug-s11-a-revoked-key-made-another.md) | a revoked key could make itself a successor, and delete tables | fixed |
 | [S12](bug-s12-two-raises-passed-a-limit.md) | a key passed its limit on partitions by raising a budget twice | fixed |
 
@@ -362,12 +362,25 @@ These pages number the promises as [the independent check](../experiments/README
 | [D166](bug-d166-indexes-disagree-on-a-type.md) | a slow `UpdateTable` gives an attribute two types, and sound writes are rejected | fixed |
 | [D167](bug-d167-import-limits-an-index.md) | `import --from` gives an on-demand index a write limit that the source lacks | fixed |
 | [D168](bug-d168-last-key-of-a-query.md) | a `Query` has a `LastEvaluatedKey` where no key can follow | fixed |
+| [D194](bug-d194-retry-gets-200-for-nothing.md) | after an old catalog, a retry gets a 200 for a change that is never made | **open** |
+| [D195](bug-d195-change-to-a-creating-table-is-lost.md) | a lost catalog drops the protection and tags that a table got while it was CREATING | **open** |
+| [D196](bug-d196-deleted-backup-returns.md) | a deleted backup returns with a lost catalog, and the same call no longer deletes it | **open** |
+| [D197](bug-d197-false-start-destroys-the-keys.md) | one start on an empty folder destroys the access keys of the true catalog | **open** |
+| [D198](bug-d198-late-write-reaches-the-successor.md) | after an old catalog, a late write from a fast clock reaches the next table of its name | **open** |
+| [D199](bug-d199-running-router-believes-a-new-cluster.md) | a running router rejects good keys when an empty catalog hears only empty nodes | **open** |
+| [D200](bug-d200-new-router-gets-too-low-a-level.md) | after an emptied catalog, a new router rejects transactions as if an upgrade were unfinished | **open** |
+| [H121](bug-h121-one-zone-stops-all-changes.md) | the loss of the largest zone stops control from confirming any change | **open** |
+| [H122](bug-h122-retired-nodes-return.md) | an old catalog waits for nodes that were retired | **open** |
 | [H105](bug-h105-command-waits-for-a-paused-router.md) | one paused router makes commands fail, though another is up | fixed |
 | [F95](bug-f95-command-signs-the-default-port.md) | commands are told that their secret is wrong behind a proxy that serves SDKs | fixed |
 | [D160](bug-d160-backup-has-a-key-at-no-moment.md) | a backup holds a key as it never was | fixed |
 | [H108](bug-h108-busy-set-drops-healthy-tables.md) | A backup that only waits its turn counts as stalled | fixed |
 | [D173](bug-d173-key-of-no-moment.md) | A backup can hold a key in a state that it never had | fixed |
 | [D175](bug-d175-set-pairs-old-items-with-new-expiry.md) | `restore-all` deletes items that were never due | fixed |
+| [D187](bug-d187-late-batch-of-another-export.md) | a stopped import's late batch overwrites the import of another export | fixed |
+| [D188](bug-d188-expiry-in-a-set-below-level-4.md) | below level 4, a restored set still expires items that its source never would | fixed |
+| [D189](bug-d189-uuid-after-a-late-way-back.md) | a UUIDv7 applies twice after a late way back through two other names | fixed |
+| [H117](bug-h117-backup-refuses-a-keys-transactions.md) | a backup gets transactions on cold items throttled as a hot key's | fixed |
 | [S13](bug-s13-invalid-expressions.md) | invalid expressions took a router's memory and lanes | fixed |
 | [K2](bug-k2-old-catalog-undoes-a-change.md) | an old catalog can undo an acknowledged change to a table | fixed |
 | [K6](bug-k6-old-catalog-loses-an-access-key.md) | an old catalog loses later access keys, drains and unfinished backups | **partly open** |
@@ -412,8 +425,8 @@ These pages number the promises as [the independent check](../experiments/README
 | [H87](bug-h87-restore-to-first-name-refuses-new-writes.md) | a table that is restored back to its earlier name can refuse all writes for 15 to 25 minutes | **partly open** |
 | [H61](bug-h61-slow-reads-keep-the-lead.md) | a node whose disk reads slowly keeps leading, and refuses most requests | fixed |
 | [H68](bug-h68-stalled-control-keeps-the-lead.md) | a stalled disk under the elected control process can stop control for 32 s or more | fixed |
-| [H86](bug-h86-a-stall-during-a-start.md) | a node's start can hang on a stalled disk, in a few of its calls | **partly open** |
-| [K30](bug-k30-control-cant-recover-from-a-power.md) | control can't recover from a power cut while its best log is on a full disk | open |
+| [H86](bug-h86-a-stall-during-a-start.md) | a node's start can hang on a stalled disk, in a few of its calls | fixed |
+| [K30](bug-k30-control-cant-recover-from-a-power.md) | control can't recover from a power cut while its best log is on a full disk | **partly open** |
 | [H80](bug-h80-full-store-cannot-be-freed.md) | a full store of backups can't be freed while a set is under way | fixed |
 | [H63](bug-h63-restore-stuck-after-lost-catalog.md) | a restore that an old catalog has missed never resumes, and `status` shows nothing | fixed |
 | [K31](bug-k31-a-creation-that-an-old-catalog.md) | a creation that an old catalog cuts short stays stuck too | fixed |

@@ -2,9 +2,7 @@ package catalog
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -12,8 +10,6 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
-	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
@@ -41,6 +37,9 @@ func (m *Member) watchDisk(ctx context.Context) {
 			probe.Advance()
 			m.etcd.Load().awaitDatabase()
 			probe.End()
+			if e := m.etcd.Load(); e != nil {
+				room(m.cfg.Dir).keepBallast(e.dir)
+			}
 		}
 	}()
 	var yielding sync.WaitGroup
@@ -75,21 +74,6 @@ func (m *Member) yieldWhileStalled(ctx context.Context) {
 			e.handOver(ctx, uint64(others[turn%len(others)].ID))
 		}
 	}
-}
-
-// checkRoom says if a new member would not fit beside the old one. It takes a segment
-// of log and a spare, and a database, which is briefly there twice.
-func checkRoom(root string, old log) error {
-	const mib, slack = 1 << 20, 16 << 20
-	need := 2*wal.SegmentSizeBytes + slack
-	if db, err := os.Stat(datadir.ToBackendFileName(old.dir)); old.dir != "" && err == nil {
-		need += 2 * db.Size()
-	}
-	var disk syscall.Statfs_t
-	if syscall.Statfs(root, &disk) == nil && int64(disk.Bavail)*int64(disk.Bsize) < need {
-		return fmt.Errorf("the disk is full: waiting for %d MiB to be free in %s", need/mib+1, root)
-	}
-	return nil
 }
 
 // lastRites sees the errors that etcd can't live with, before they end the process.
