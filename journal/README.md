@@ -319,7 +319,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [D105](bug-d105-a-failed-listing.md) | control took a folder that it failed to list for an empty one | fixed |
 | [D106](bug-d106-a-member-that-skips-changes.md) | a damaged control process skipped every change, and later served an old catalog | fixed |
 | [D120](bug-d120-throttled-batch-is-stored.md) | a throttled batch was stored | fixed |
-| [D121](bug-d121-a-transactions-own-id.md) | the reference promised that `X-Heatsink-Request-Id` covers a transaction | fixed |
+| [D121](bug-d121-a-transactions-own-id.md) | a transaction that is repeated under one `X-Heatsink-Request-Id` applies twice | open |
 | [D123](bug-d123-replicatedz-passes-too-soon.md) | `/replicatedz` let the next zone go too soon | fixed |
 | [D125](bug-d125-set-deleted-during-restore.md) | a set can be deleted while another cluster restores it | fixed |
 | [D126](bug-d126-complete-set-lacks-a-table.md) | a complete set can lack a table that was made again during `backup-all` | fixed |
@@ -406,9 +406,9 @@ These pages number the promises as [the independent check](../experiments/README
 | [K16](bug-k16-repeated-first-attempt-throttled-but-stored.md) | a proxy's repeat of an SDK's first attempt can be throttled, though the write is stored | **partly open** |
 | [K18](bug-k18-unprocessed-item-is-written.md) | an item that a batch returned as unprocessed can be written | fixed |
 | [D96](bug-d96-rejected-after-an-effect.md) | a write that was rejected for a missing table can still apply | **partly open** |
-| [K21](bug-k21-token-on-other-items-runs-again.md) | a token that is reused on wholly other items runs a second transaction | open |
+| [K21](bug-k21-token-on-other-items-runs-again.md) | a token that is reused on wholly other items runs a second transaction | **partly open** |
 | [K32](bug-k32-a-very-late-attempt-can-apply.md) | a very late attempt can apply twice | open |
-| [K19](bug-k19-a-retry-can-apply-twice-across.md) | a retry can apply twice across the upgrade from 0.2 | open |
+| [K19](bug-k19-a-retry-can-apply-twice-across.md) | a retry can apply twice across the upgrade from 0.2 | fixed |
 | [D135](bug-d135-retry-after-restore-through-another-name.md) | a retry can apply twice after a chain of three restores within minutes | fixed |
 | [K14](bug-k14-an-old-catalog-can-briefly-show.md) | an old catalog can briefly show old tags, or a deleted table | fixed |
 | [K20](bug-k20-strong-scan-gets-an-old-page.md) | a strong `Scan` can get an old page if its client reuses an invocation ID | **partly open** |
@@ -417,7 +417,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [D122](bug-d122-the-type-of-a-deleted-index.md) | a new index can take its key's type from one that another client deletes at that instant | fixed |
 | [D131](bug-d131-repeated-delete-table-is-dated-1970.md) | a repeated `DeleteTable` describes a table of 1970, with no keys | fixed |
 | [H58](bug-h58-node-cut-from-control-keeps-leading.md) | a node that is cut off from control keeps leading | fixed |
-| [H55](bug-h55-large-transaction-voids-itself.md) | a large transaction can keep failing while others write or strongly read its items | **partly open** |
+| [H55](bug-h55-large-transaction-voids-itself.md) | a large transaction can keep failing while others write or strongly read its items | fixed |
 | [H56](bug-h56-one-cut-link-stalls-index.md) | one cut link stops a global index, and then its table's writes | fixed |
 | [H57](bug-h57-lock-outlives-router-across-one-cut-link.md) | one cut link keeps a dead router's lock | fixed |
 | [H59](bug-h59-node-cut-from-peers-is-never-replaced.md) | a node that its peers can't reach is never replaced, and stops other repairs | fixed |
@@ -438,6 +438,13 @@ These pages number the promises as [the independent check](../experiments/README
 | [K29](bug-k29-a-router-that-restarts-while-control.md) | a router that restarts while control is down can't serve | open |
 | [H81](bug-h81-keys-create-tries-one-router.md) | `heatsink keys create` tries only the first of its endpoints | fixed |
 | [H88](bug-h88-reused-token-with-a-misfit-is-unknown.md) | a transaction with a key that doesn't fit its table can get a 500 or a 503 in place of its error | fixed |
+| [D174](bug-d174-a-retry-after-going-back.md) | after going back to 0.3, a transaction's retry was rejected as a mismatch | fixed |
+| [D203](bug-d203-late-copy-of-a-shed-write.md) | a late copy of a write that a router has shed can be stored | **partly open** |
+| [D204](bug-d204-repeat-from-a-fast-clock.md) | a stored write's repeat can be throttled if its client's clock is fast | **partly open** |
+| [D205](bug-d205-held-attempt-of-an-earlier-call.md) | an earlier call's held attempt was stored after a later call was throttled | fixed |
+| [D206](bug-d206-a-misfits-token-runs-another.md) | a misfit transaction's token ran another that shared an item | fixed |
+| [H128](bug-h128-too-dear-for-a-small-budget.md) | an item in many local indexes couldn't be deleted on a small budget | fixed |
+| [F100](bug-f100-first-batches-are-busy.md) | batches far over a budget got a 503 in place of `table-budget` | fixed |
 | [K24](bug-k24-old-catalog-revives-a-revoked-key.md) | after an old catalog, a revoked key can work until control hears from the nodes | fixed |
 | [S14](bug-s14-one-create-table-fills-the-nodes.md) | one `CreateTable` with 20 global indexes can make 210,000 partitions, and stop other tables | fixed |
 | [S24](bug-s24-key-passes-its-budget.md) | a key raises its budgets past `--max-budget`, for good | fixed |

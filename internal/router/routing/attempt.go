@@ -119,7 +119,7 @@ func (a *attempt) prepare() {
 	case len(a.cold) > 0:
 		wave, a.cold = a.cold, nil
 	default:
-		a.decide()
+		a.decideIfClaimed()
 		return
 	}
 	a.awaited = len(wave)
@@ -171,6 +171,9 @@ func (a *attempt) prepared(p *part, reply *wire.Reply) {
 		if a.learn(p, result); a.stopped == nil {
 			a.stopped = p
 		}
+	}
+	if result.GetSlow() {
+		a.renewLater(p)
 	}
 	goesOn := a.stopped == nil && (a.status == wire.StepResult_OK || a.status == wire.StepResult_FAILED && !a.whole)
 	if !goesOn { // at once, since another of the wave may be waiting out a failover

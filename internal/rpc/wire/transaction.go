@@ -30,3 +30,6 @@ func (d *Descriptor) Addresses() []string {
 	}
 	return addresses
 }
+
+// IsSpareRecord reports whether a probe's record serves only to catch another use of its token, so that a leader may leave it out.
+func (r *Request) IsSpareRecord() bool { return len(r.BarResult) > 0 && !r.BarUnpaid }
