@@ -13,7 +13,10 @@ import (
 	"time"
 
 	"heatsink/internal/cli/cluster"
+	"heatsink/internal/cli/client"
 	. "heatsink/internal/lab/e2etest"
+	"heatsink/internal/lab/knownbug"
+	"heatsink/internal/lab/workload"
 )
 
 // These tests are about whose word a catalog that has gone back may rely on.
@@ -115,4 +118,24 @@ func TestAnAcknowledgedChangeThatReachedNoPartitionOutlivesTheCatalog(t *testing
 	Check(t, c.Machines.Up(holders...))
 	c.want(0, "DescribeTable", named(Table), "10001")
 	c.await("DescribeTable", named(Table), `"ACTIVE"`)
+}
+
+func TestARouterThatRestartsServesWhileControlIsDown(t *testing.T) {
+	if knownbug.Fails(t, "K29", "has not yet heard from control") {
+		return
+	}
+	c := startOldCatalog(t, 3)
+	c.put(0, Table, "pk", "item")
+	c.Machines.Down(c.control)
+	Check(t, c.Machines.Members(cluster.Router)[0].Restart())
+	var answer *client.Answer
+	Check(t, workload.Until(Patiently(t), func() error {
+		if answer = Send(c.Operator, 0, "GetItem", "", getItem("item")); len(answer.Body()) == 0 { // it isn't listening yet
+			return answer.Err()
+		}
+		return nil
+	}))
+	if answer.Err() != nil {
+		t.Errorf("it answers %s", answer.Body())
+	}
 }

@@ -367,7 +367,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [D160](bug-d160-backup-has-a-key-at-no-moment.md) | a backup holds a key as it never was | fixed |
 | [S13](bug-s13-invalid-expressions.md) | invalid expressions took a router's memory and lanes | fixed |
 | [K2](bug-k2-old-catalog-undoes-a-change.md) | an old catalog can undo an acknowledged change to a table | fixed |
-| [K6](bug-k6-old-catalog-loses-an-access-key.md) | an old catalog loses later access keys, drains and unfinished backups | **partly open** |
+| [K6](bug-k6-old-catalog-loses-an-access-key.md) | an old catalog loses later access keys, drains and unfinished backups | fixed |
 | [K17](bug-k17-late-delete-table-deletes-its-successor.md) | after an old catalog, a late `DeleteTable` can delete the next table of that name | fixed |
 | [K9](bug-k9-an-absent-control-processs-old-catalog.md) | an absent control process's old catalog can win | fixed |
 | [K4](bug-k4-lost-table-undoes-transactions-elsewhere.md) | deleting a table that has lost its disks undoes acknowledged transactions in other tables | fixed |
@@ -377,7 +377,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [K13](bug-k13-no-command-recovers-a-partition-from.md) | no command recovers a partition from its one surviving replica | fixed |
 | [K7](bug-k7-items-expire-early-if-most-machines.md) | items expire early if most machines reboot with their clocks ahead while the routers are down | fixed |
 | [K10](bug-k10-a-node-doesnt-notice-a-data.md) | a node doesn't notice a data file that was swapped for a valid one of the same size | fixed |
-| [D107](bug-d107-a-flipped-bit-in-the-log.md) | a flipped bit at the very end of a lone control process's log can pass for a torn write | **partly open** |
+| [D107](bug-d107-a-flipped-bit-in-the-log.md) | a flipped bit at the very end of a lone control process's log can pass for a torn write | fixed |
 | [D124](bug-d124-schedule-deletes-set-being-restored.md) | a backup can be deleted under another cluster's restore, until that has written its notice to the store | **partly open** |
 | [K12](bug-k12-a-schedule-can-delete-the-sets.md) | a schedule can delete the sets of a cluster whose control folders were copied | **partly open** |
 | [K11](bug-k11-an-import-that-is-begun-afresh.md) | an import that is begun afresh can be overwritten by a late batch of the stopped one | **partly open** |

@@ -10,7 +10,8 @@
 
 An independent tester of the fix found that a founder's unfinished folder then passed for damage. It now gets its name only once it is whole (`TestACrashDuringAFoundingLeavesNothingThatPassesForDamage`).
 
-**What it doesn't cover.** A flipped length in a record that the database has yet to apply, in the last 100 ms before a crash, can look just like a torn write. A lone process would then lose those changes. We only reasoned this.
+**The last records.** A flipped length in a record that the database has yet to apply, in the last 100 ms before a crash, can look just like a torn write. A lone process's log then loses those changes.
+But the log no longer reaches its mark, so the catalog is founded anew, and takes them from the [escrow](escrow.md) like any old copy (level 4). `TestALoneProcessLosesNoChangeToAFlippedBitThatPassesForATornWrite` shows that.
 
 **Tests.** `TestALogWithARecordOfTheWrongTypeOutranksNoOther`, and `TestALogThatSeemsToEndBeforeItsDatabaseIsDamaged`.
 

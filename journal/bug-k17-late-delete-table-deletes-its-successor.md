@@ -18,6 +18,8 @@ The documents had called this a limit. **Shown on real processes by** an indepen
 
 **Fix.** The [escrow](escrow.md) holds the outcomes of the 1,024 calls that were signed last, rejections included, and the latest date among the rest (level 4). An old catalog gives a copy its first outcome, or refuses it by that date.
 
-**Cost.** If an old catalog has missed over 1,024 calls from fast clocks, it refuses changes until the true time has passed their dates.
+A late *write* from a fast clock could reach the next table in the same way. So the escrow also has the date of each deleted table's last write (`TestATableRefusesItsPredecessorsWritesFromAFastClockAfterAnOldCatalog`).
+
+**Cost.** A table that takes such a name after the going back stays `CREATING` until that date. If an old catalog has missed over 1,024 calls from fast clocks, it refuses changes until the true time has passed their dates.
 
 **Tests.** `TestALateDeleteTableSparesTheNextTableThoughItsClockWasFast`, and on real processes `TestALateDeleteTableSparesItsSuccessorAfterAnOldCatalog`.

@@ -16,12 +16,8 @@ The documents had called this a limit. **Shown on real processes by** an indepen
 
 **Cause:** nodes keep tables and revocations for control (`internal/node/admin.go:118`), but no keys.
 
-**Fix.** Access keys, drains and lost nodes are kept in [escrow](escrow.md), encrypted with a key that no node has (level 4).
+**Fix.** Access keys, drains, lost nodes and unfinished backups and sets are kept in [escrow](escrow.md), encrypted with a key that no node has (level 4). A backup that is taken back starts over.
 
 **Cost.** `CreateAccessKey` and `drain` get a 503 if control reaches too few keepers.
 
-**Tests.** `TestAnOldCatalogGetsBackKeysDrainsAndLostNodes`, `TestANodeCanNeitherReadNorForgeTheEscrow`, and on real processes `TestAnOldCatalogLosesNoAccessKey`.
-
-## What is open
-
-A backup that was still being written is forgotten. It was never `AVAILABLE`.
+**Tests.** `TestAnOldCatalogGetsBackKeysDrainsAndLostNodes`, `TestAnOldCatalogCarriesOnTheBackupsThatItHasMissed`, `TestANodeCanNeitherReadNorForgeTheEscrow`, and on real processes `TestAnOldCatalogLosesNoAccessKey`.

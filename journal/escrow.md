@@ -14,7 +14,7 @@ Control leaves three encrypted *deposits* with the nodes.
 |---|---|---|
 | nodes | addresses, stores, drains, lost disks, and who the keepers are | every node |
 | keys | the access keys | the *keepers*: up to eight nodes, spread over the zones |
-| calls | the 1,024 outcomes that were signed last, the latest date among the rest, the last 256 deletions, tables that are being created, and changes that no partition has logged | the keepers |
+| calls | the 1,024 outcomes that were signed last, the latest date among the rest, the last 256 deletions with the dates of their last writes, unfinished backups, tables that are being created, and changes that no partition has logged | the keepers |
 
 1. **A change is answered only once half of the keepers have synced it**, and at least two. That includes rejections, since a late copy of a rejected call must be rejected too.
 2. **After a founding, control waits for enough keepers that one of them is in every such half**, and for 3 s for any other node. Until then it changes nothing, describes no table, and gives routers no keys. It then takes the latest version of each part. An ordinary election doesn't begin this again.
@@ -22,7 +22,8 @@ Control leaves three encrypted *deposits* with the nodes.
 4. **No replica is created before its table is in escrow.** A creation that is cut short can be finished, and its nodes are named in the roll call.
 
 A deposit is encrypted with AES-GCM, and its part and version are authenticated. The key comes from a secret in control's `cluster.json`, which rotations and `new-key` leave alone.
-A folder from before 0.4 has none, so there the first access key stands in for it: it is the only lasting secret that all control processes share. Whoever has that key's secret and a keeper's disk can then read the other keys.
+A folder from before 0.4 has none, so there it is derived from control's private key, and written down at the next rotation.
+We first derived it from the first access key. A review pointed out that clients know that one, and could use it even after its revocation.
 
 Control doesn't track which change touches which part. It builds each part from the catalog, at every call and twice a second, and issues a version if the digest differs.
 

@@ -21,6 +21,8 @@ func (r *Run) twoTablesOfOneName() {
 	if time.Sleep(5 * time.Second); !r.control {
 		join()
 	}
+	mend = sync.OnceFunc(mend)
+	defer time.AfterFunc(20*time.Second, mend).Stop() // control may hold the creation back for as long as the cut lasts
 	r.newTable("purses", false, 100, 100, "partitions", "1")
 	a, _ := r.admin("UpdateItem", addOne("purses", "ann"), nil)
 	need(a.Outcome == Done, "the first write was %s", a.Outcome)

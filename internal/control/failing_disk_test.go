@@ -45,7 +45,7 @@ func startOnFailingDisks(t *testing.T, controls int) (*rig, map[*cluster.Member]
 	}}), disks
 }
 
-// tryAddingKey makes an access key. Unlike a table, that can't come back from the nodes if the catalog loses it.
+// tryAddingKey makes an access key.
 func (r *rig) tryAddingKey(ctx context.Context) error {
 	key, err := r.control.CreateAccessKey(ctx, &wire.AccessKey{Tables: []string{"*"}, Read: true})
 	if err == nil {
@@ -67,7 +67,14 @@ func (r *rig) addKeys(n int) {
 	}
 }
 
+// wantAllKeys checks that the catalog itself has kept them.
 func (r *rig) wantAllKeys() {
+	r.t.Helper()
+	r.wantKeysListed()
+	r.wantNothingMissed()
+}
+
+func (r *rig) wantKeysListed() {
 	r.t.Helper()
 	list, err := r.control.ListAccessKeys(r.ctx, &wire.Empty{})
 	r.must(err)

@@ -75,6 +75,27 @@ func TestALogThatSeemsToEndBeforeItsDatabaseIsDamaged(t *testing.T) {
 	})
 }
 
+// D107. The database has yet to apply the last changes, so nothing on the disk tells a flipped length from a torn write.
+func TestALoneProcessLosesNoChangeToAFlippedBitThatPassesForATornWrite(t *testing.T) {
+	t.Parallel()
+	r := start(t, cluster.Config{Controls: 1})
+	m := r.controls[0]
+	r.addKeys(1)
+	earlier := &cluster.Member{Dir: r.copyDisk(m)}
+	r.addKeys(3)
+	r.cutPower(m)
+	r.rewrite(earlier, log, func(segment []byte) {
+		applied := len(stateRecords(segment))
+		r.rewrite(m, log, func(latest []byte) { copy(segment, latest) })
+		stateRecords(segment)[applied][4] ^= 1
+	})
+	r.must(m.RestoreDisk(earlier.Dir))
+	r.must(m.Start())
+	if r.wantKeysListed(); r.timesMissed() == 0 {
+		t.Error("the flipped bit has cost the log nothing")
+	}
+}
+
 // Either bit makes every later commit fail on that member alone, whose old records then match their old digest.
 func TestAProcessThatWouldSkipChangesTakesAnothersCopy(t *testing.T) {
 	t.Parallel()

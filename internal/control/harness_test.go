@@ -137,7 +137,13 @@ func (r *rig) wantAllTables() {
 		}
 		return active
 	})
-	if r.timesMissed() > r.excused { // the nodes would hide a loss
+	r.wantNothingMissed()
+}
+
+// wantNothingMissed keeps the nodes from hiding a loss.
+func (r *rig) wantNothingMissed() {
+	r.t.Helper()
+	if r.timesMissed() > r.excused {
 		r.t.Fatal("the catalog had lost something, and has had to take it from the nodes")
 	}
 }

@@ -155,7 +155,7 @@ func (b *Backups) Create(call uint64, by, table string, backup *wire.Backup) (*w
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(t.checkCurrent(), b.checkRoom(by)); err != nil {
+	if err := cmp.Or(t.checkCurrent(), b.checkRoom(by), b.lifecycle.escrow.checkRoom()); err != nil {
 		return nil, err
 	}
 	if backup.Table = b.tables.describe(t); backup.Table.Status == wire.Table_CREATING || backup.Table.Status == wire.Table_DELETING {

@@ -137,7 +137,7 @@ func newController(cfg Config) *Controller {
 		record: newEscrowRecord(), held: map[*node]*holding{}, founding: cfg.Founding, cipher: escrowCipher(cfg.EscrowKey),
 		nodes: s.nodes, roll: s.roll, levels: s.Levels, out: s.out, log: cfg.Log, advanced: s.lifecycle.retrySoon,
 	}
-	s.lifecycle.receipt = s.Escrow.receipt
+	s.lifecycle.escrow = s.Escrow
 	s.Keys.Revocations = &Revocations{
 		held: map[*node]*wire.Revocations{}, sending: map[*node]bool{},
 		keys: s.Keys, firstKey: cfg.FirstKey, date: s.date, nodes: s.nodes, escrow: s.Escrow, levels: s.Levels, out: s.out, log: cfg.Log,
@@ -156,7 +156,8 @@ func newController(cfg Config) *Controller {
 		tables: s.tables, nodes: s.nodes, lifecycle: s.lifecycle, strays: s.strays, directories: s.directories, log: cfg.Log, levels: s.Levels, limits: s.Limits, reconsider: s.reconsider,
 	}
 	s.Escrow.contents = escrowContents{
-		keys: s.Keys, firstKey: cfg.FirstKey, nodes: s.nodes, decisions: s.decisions, tables: s.tables, lifecycle: s.lifecycle, catchUp: s.catchUp, strays: s.strays, log: cfg.Log,
+		keys: s.Keys, firstKey: cfg.FirstKey, nodes: s.nodes, decisions: s.decisions, tables: s.tables, lifecycle: s.lifecycle, catchUp: s.catchUp, strays: s.strays,
+		earlier: s.earlier, backups: s.Backups, sets: s.BackupSets, log: cfg.Log,
 	}
 	s.BackupSets.strays = s.strays
 	s.lifecycle.advanced = s.indexes.consider
@@ -211,7 +212,9 @@ func (s *Controller) review(now time.Duration) (plan *Plan) {
 	s.recordOutages(now)
 	s.credit.review(now)
 	s.earlier.review(now)
-	s.BackupCuts.review()
+	if s.Escrow.caughtUp { // or it would release the cuts of backups that it has missed
+		s.BackupCuts.review()
+	}
 	if s.nodes.warm(now) {
 		plan = &Plan{s: s, at: now}
 	}

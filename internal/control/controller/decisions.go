@@ -64,15 +64,22 @@ func Once[T any](s *Controller, now time.Duration, origin *wire.Origin, change f
 	if err := s.Escrow.CheckCaughtUp(); err != nil {
 		return none, err
 	}
-	answer, err := OnceWithoutNodes(s, now, origin, change, again)
+	answer, err := once(s, now, origin, change, again)
 	if s.decisions.byName[string(origin.Id)] != nil {
 		s.Escrow.owed = s.Escrow.receipt()
 	}
 	return answer, err
 }
 
-// OnceWithoutNodes is Once for giving a node up. That is how a wait for nodes is ended, so it can't wait for them.
-func OnceWithoutNodes[T any](s *Controller, now time.Duration, origin *wire.Origin, change func() (T, error), again func(first *wire.Decision) (T, error)) (none T, _ error) {
+// OnceWithoutNodes is Once for giving a node up. That is how a wait for nodes is ended, so it does without the escrow while there is one.
+func OnceWithoutNodes[T any](s *Controller, now time.Duration, origin *wire.Origin, change func() (T, error), again func(first *wire.Decision) (T, error)) (T, error) {
+	if s.Escrow.waiting(now) != nil {
+		return once(s, now, origin, change, again)
+	}
+	return Once(s, now, origin, change, again)
+}
+
+func once[T any](s *Controller, now time.Duration, origin *wire.Origin, change func() (T, error), again func(first *wire.Decision) (T, error)) (none T, _ error) {
 	d := s.decisions
 	first := d.byName[string(origin.Id)]
 	if first == nil {

@@ -92,10 +92,21 @@ func (e *Escrow) heardEnough(now time.Duration) bool {
 	case e.trusted && waited:
 		return true
 	case len(e.record.Keepers.Present) == 0: // a new cluster, or one below level.Escrow, in which all nodes are told of revocations
-		return e.roll.allButOne && !e.roll.forgetful || waited && e.roll.half
+		return !e.lacksKey() && (e.roll.allButOne && !e.roll.forgetful || waited && e.roll.half)
 	default:
 		return len(unheard) == 0 && (waited || !short && e.nodes.warm(now))
 	}
+}
+
+// lacksKey reports whether control can't decrypt what several nodes hold. That is then its own secrets' fault, and no one node's.
+func (e *Escrow) lacksKey() bool {
+	illegible := 0
+	for _, h := range e.held {
+		if h.illegible {
+			illegible++
+		}
+	}
+	return illegible > 1
 }
 
 // catchUp takes what the catalog has missed.
@@ -120,6 +131,9 @@ func (e *Escrow) catchUp(now time.Duration) {
 func (e *Escrow) CheckCaughtUp() error {
 	if e.caughtUp {
 		return nil
+	}
+	if e.lacksKey() {
+		return status.Error(codes.Unavailable, "control can't decrypt what the nodes keep for its catalog. Restart it with its latest secrets, or if they are lost, run heatsink trust-disks")
 	}
 	whom := "half of the nodes"
 	if unheard, _ := e.unheard(); len(unheard) > 0 {

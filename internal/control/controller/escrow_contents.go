@@ -29,6 +29,9 @@ type escrowContents struct {
 	lifecycle *lifecycle
 	catchUp   *catchUp
 	strays    *strays
+	earlier *earlierWrites
+	backups *Backups
+	sets *BackupSets
 	log       *slog.Logger
 }
 
@@ -39,7 +42,7 @@ func (e *Escrow) noteOrdered(t *table) {
 	}
 }
 
-// checkRoom must pass before a table is created or updated.
+// checkRoom must pass before a table is created, updated or backed up.
 func (e *Escrow) checkRoom() error {
 	if len(e.deposits[wire.Deposit_CALLS].GetSealed()) > maxPendingBytes {
 		return status.Error(codes.Unavailable, "too many changes to tables are waiting for their partitions")
@@ -61,6 +64,10 @@ func (c escrowContents) gather(part wire.Deposit_Part, keepers *wire.Keepers) me
 	default:
 		d := &wire.CallsDeposit{Decisions: c.decisions.latest, OthersSignedMs: c.decisions.othersSignedMs, Forgotten: c.decisions.forgotten, Tables: c.pendingTables()}
 		d.Deleted = c.tables.buried[max(0, len(c.tables.buried)-escrowedDeletions):]
+		for _, gone := range d.Deleted {
+			d.WritesUntilMs = append(d.WritesUntilMs, c.earlier.until(gone.Name))
+		}
+		c.gatherBackups(d)
 		return d
 	}
 }
@@ -121,6 +128,7 @@ func (c escrowContents) take(now time.Duration, o *opened, late bool) {
 		}
 		if !late {
 			c.takeTables(now, calls)
+			c.takeBackups(calls)
 		}
 	}
 }
@@ -161,7 +169,7 @@ func (c escrowContents) takeKeys(d *wire.KeysDeposit, late bool) {
 }
 
 func (c escrowContents) takeTables(now time.Duration, d *wire.CallsDeposit) {
-	for _, gone := range d.Deleted {
+	for i, gone := range d.Deleted {
 		switch t, s := c.tables.byID[gone.Id], c.strays.byID[gone.Id]; {
 		case t != nil:
 			t.outcomesLost = gone.OutcomesLost || !gone.WritesListed
@@ -170,6 +178,9 @@ func (c escrowContents) takeTables(now time.Duration, d *wire.CallsDeposit) {
 			c.strays.bury(now, s)
 		case !c.tables.deleted(gone.Id):
 			c.tables.entomb(gone)
+		}
+		if i < len(d.WritesUntilMs) && d.WritesUntilMs[i] > c.earlier.until(gone.Name) { // the list of them is lost
+			c.earlier.barUntil(now, gone.Name, d.WritesUntilMs[i])
 		}
 	}
 	for _, pending := range d.Tables {

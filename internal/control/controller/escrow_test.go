@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -347,4 +348,77 @@ func TestAForgottenFoundingsCatalogUndoesNothing(t *testing.T) {
 			w.wantSettings("", 2)
 		}
 	}
+}
+
+func TestAnEmptyCatalogWithOtherSecretsOverwritesNothing(t *testing.T) {
+	w := newWorld(t, 3)
+	w.mustMakeKey("later")
+	right := w.cfg.EscrowKey
+	w.cfg.EscrowKey = &[32]byte{1}
+	w.goBack(map[string][]byte{})
+	w.run(time.Minute)
+	w.wantWaiting("can't decrypt")
+	w.cfg.EscrowKey = right
+	w.failOver()
+	w.run(2 * silence)
+	w.wantRoutersToGet("first", "later")
+}
+
+// K6.
+func TestAnOldCatalogCarriesOnTheBackupsThatItHasMissed(t *testing.T) {
+	oldAndEmpty(t, 3, func(w *world, missing func(func())) {
+		w.activeTable("players", 1)
+		set := &wire.BackupSet{Id: "set", Status: wire.BackupSet_CREATING}
+		var jobs map[uint64]*wire.BackupJob
+		missing(func() {
+			_, err := answer(w, w.origin(), func() (*wire.Backup, error) {
+				wantCode(w.t, "beginning a set", w.BackupSets.Begin(w.clock, set), codes.OK)
+				wantCode(w.t, "its first member", w.BackupSets.Start(w.call(), set, &wire.BackupSetMember{Table: "players", Backup: "member"}), codes.OK)
+				return w.Backups.Create(w.call(), "", "players", &wire.Backup{Id: "single"})
+			})
+			wantCode(w.t, "beginning a backup", err, codes.OK)
+			jobs = maps.Clone(w.Backups.jobs)
+		})
+		w.run(2 * silence)
+		if !maps.EqualFunc(jobs, w.Backups.jobs, (*wire.BackupJob).EqualVT) || !w.BackupSets.IsCurrent(set) {
+			w.t.Errorf("the jobs were %v, and are %v; the set is %v", jobs, w.Backups.jobs, w.BackupSets.Current())
+		}
+	})
+}
+
+// K17, for a write.
+func TestATableRefusesItsPredecessorsWritesFromAFastClockAfterAnOldCatalog(t *testing.T) {
+	oldAndEmpty(t, 3, func(w *world, missing func(func())) {
+		w.cfg.Date = func() int64 { return someDateMs + w.clock.Milliseconds() }
+		w.failOver()
+		w.run(time.Second)
+		write := &wire.Request{SignedMs: someDateMs + time.Minute.Milliseconds()}
+		w.activeTable("players", 1)
+		w.groups[0].fingerprints, w.groups[0].signedMs = []uint64{1}, write.SignedMs
+		missing(func() { w.must(w.askToDelete(w.origin())); w.run(2 * time.Second) })
+		w.run(2 * silence)
+		w.must(w.CreateTable(w.clock, w.call(), 0, spec("players", 1)))
+		w.run(2 * time.Minute)
+		w.wantStatus("players", wire.Table_ACTIVE)
+		if earlier := w.Routes("players").Earlier; !latecopy.BarsCopy(earlier, write) {
+			w.t.Errorf("the next table refuses only %v", earlier)
+		}
+	})
+}
+
+// D161. An empty catalog that heard only the first nodes would know nothing of it.
+func TestNoTableIsMadeOnNewNodesThatNoKeeperKnowsOf(t *testing.T) {
+	w := newWorld(t, 3)
+	first := w.hosts
+	setDown(true, first...)
+	w.run(2 * silence)
+	w.join(3)
+	_, err := answer(w, w.origin(), func() (*wire.Table, error) { return w.CreateTable(w.clock, w.call(), 0, spec("players", 1)) })
+	wantCode(t, "creating it", err, codes.Unavailable)
+	if w.run(time.Minute); len(w.groups) > 0 {
+		t.Error("it has replicas")
+	}
+	setDown(false, first...)
+	w.run(silence)
+	w.wantStatus("players", wire.Table_ACTIVE)
 }

@@ -60,7 +60,7 @@ type lifecycle struct {
 	earlier     *earlierWrites
 	leftovers   *leftovers
 	out         *outbox
-	receipt     func() (check func() error) // the escrow's
+	escrow *Escrow
 	advanced    func(*table)                // hears of each table that has been looked at, or is gone
 }
 
@@ -203,7 +203,7 @@ func (l *lifecycle) arrived(now time.Duration, t *table) bool {
 // planKept reports whether the escrow has a new table's partitions. None is made sooner, or an old catalog could find some, and not know the rest.
 func (l *lifecycle) planKept(t *table) bool {
 	if t.planReceipt == nil {
-		t.planReceipt = l.receipt()
+		t.planReceipt = l.escrow.receipt()
 	}
 	return t.planReceipt() == nil
 }

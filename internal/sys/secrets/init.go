@@ -73,7 +73,6 @@ func ReplaceFirstKey(dir string) error {
 	if err != nil {
 		return err
 	}
-	id.EscrowSecret = id.escrowSecret()
 	id.AccessKey, id.SecretKey = NewAccessKey()
 	// The old key may still be the only administrator's, and this its only copy.
 	old, err := os.ReadFile(filepath.Join(dir, identityFile))

@@ -1,8 +1,8 @@
 package secrets
 
 import (
-	"cmp"
 	"crypto/sha256"
+	"crypto/x509"
 	"fmt"
 	"strings"
 )
@@ -32,7 +32,27 @@ func differsInOneByte(text []byte, claim string) bool {
 	return differences == 1
 }
 
-// escrowSecret falls back, in a folder from before 0.4, on the only lasting secret that all control processes have and no node has.
-func (id identity) escrowSecret() string {
-	return cmp.Or(id.EscrowSecret, fmt.Sprintf("%x", sha256.Sum256([]byte("escrow/"+id.ClusterID+"/"+id.AccessKey+"/"+id.SecretKey))))
+// escrowSecret falls back, in a folder from before 0.4, on control's private key: all control processes have that, and no node or client has.
+func (s *Secrets) escrowSecret(id identity) (string, error) {
+	if id.EscrowSecret != "" {
+		return id.EscrowSecret, nil
+	}
+	key, err := x509.MarshalPKCS8PrivateKey(s.credentials.Current().certificate.PrivateKey)
+	return fmt.Sprintf("%x", sha256.Sum256(append([]byte("escrow/"), key...))), err
+}
+
+// pinEscrowSecret writes such a folder's secret down, before a rotation replaces the key that it comes from.
+func pinEscrowSecret(dir string) error {
+	id, err := readIdentity(dir)
+	if err != nil || id.EscrowSecret != "" {
+		return err
+	}
+	s, err := Load(dir, Control)
+	if err != nil {
+		return err
+	}
+	if id.EscrowSecret, err = s.escrowSecret(id); err != nil {
+		return err
+	}
+	return writeIdentity(dir, id)
 }

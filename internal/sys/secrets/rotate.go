@@ -36,6 +36,9 @@ func Rotate(dir string, step Step) (revision int64, _ error) {
 	if step != due {
 		return 0, fmt.Errorf("the next step for %s is %s, not %s", dir, due, step)
 	}
+	if err := pinEscrowSecret(dir); err != nil {
+		return 0, err
+	}
 	switch step {
 	case Begin:
 		if newest, err = issue(dir, s.ClusterID, newest.SerialNumber.Int64()+1, Role.nextFile); err == nil {

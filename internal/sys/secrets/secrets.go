@@ -91,7 +91,6 @@ func load(dir string, role Role) (*Secrets, error) {
 	s := &Secrets{ClusterID: id.ClusterID, dir: dir, role: role}
 	if role == Control {
 		s.AccessKey, s.SecretKey = id.AccessKey, Secret(id.SecretKey)
-		s.escrowKey = new(sha256.Sum256([]byte(id.escrowSecret())))
 	}
 	authorities, certificate := s.Files()
 	s.credentials, err = reload.Open(func(texts []string) (*credentials, error) {
@@ -100,6 +99,11 @@ func load(dir string, role Role) (*Secrets, error) {
 	if err == nil && role == Control && (id.AccessKey == "" || id.SecretKey == "") {
 		err = fmt.Errorf("%s lacks the first access key, which control needs", identityFile)
 	}
+	if err != nil || role != Control {
+		return s, err
+	}
+	secret, err := s.escrowSecret(id)
+	s.escrowKey = new(sha256.Sum256([]byte(secret)))
 	return s, err
 }
 

@@ -1,0 +1,39 @@
+package controller
+
+import (
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"heatsink/internal/rpc/wire"
+)
+
+// gatherBackups adds the work on backups that is under way, without its progress.
+func (c escrowContents) gatherBackups(d *wire.CallsDeposit) {
+	for _, id := range slices.Sorted(maps.Keys(c.backups.jobs)) {
+		if job := c.backups.jobs[id]; job.Stage != wire.BackupJob_RESTORING {
+			encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(job) // its table's tags are a map
+			if err != nil {                                                        // some text isn't UTF-8
+				encoded, _ = job.MarshalVT() // generated code, which can't fail
+			}
+			d.Jobs = append(d.Jobs, encoded)
+		}
+	}
+	d.Set = c.sets.record.CloneVT()
+	d.Set.Schedule = nil
+}
+
+// takeBackups has the jobs that the catalog has missed start over. Those that it has and shouldn't will find their work done.
+func (c escrowContents) takeBackups(d *wire.CallsDeposit) {
+	for _, encoded := range d.Jobs {
+		if job := new(wire.BackupJob); job.UnmarshalVT(encoded) == nil && !job.EqualVT(c.backups.jobs[job.Id]) {
+			c.sets.cuts.raise(job.Cut.GetNumber())
+			c.backups.save(job)
+		}
+	}
+	c.sets.cuts.raise(d.Set.GetCut())
+	c.sets.update(func(r *wire.BackupSetRecord) {
+		r.Current, r.Cut, r.LastStarted = d.Set.GetCurrent(), d.Set.GetCut(), d.Set.GetLastStarted()
+	})
+}
