@@ -375,21 +375,27 @@ These pages number the promises as [the independent check](../experiments/README
 | [K3](bug-k3-a-sealed-old-disk-can-vote.md) | a sealed old disk can vote after either command | fixed |
 | [K8](bug-k8-old-disk-with-its-mark-loses-a-write.md) | an old disk passes for the latest if it returns with its mark | **partly open** |
 | [K13](bug-k13-no-command-recovers-a-partition-from.md) | no command recovers a partition from its one surviving replica | fixed |
+| [D180](bug-d180-deleting-a-salvaged-table.md) | deleting a salvaged table undoes acknowledged transactions in others | fixed |
+| [D181](bug-d181-a-mark-copied-in-place.md) | an old disk passes for the latest if plain `cp` puts its mark back | fixed |
+| [D182](bug-d182-salvage-revives-expiry.md) | a salvaged partition deletes items though time to live is off | fixed |
+| [D183](bug-d183-a-lost-pair-serves-again.md) | two lost nodes that wake after a salvage serve as a second group | fixed |
 | [K7](bug-k7-items-expire-early-if-most-machines.md) | items expire early if most machines reboot with their clocks ahead while the routers are down | fixed |
-| [K10](bug-k10-a-node-doesnt-notice-a-data.md) | a node doesn't notice a data file that was swapped for a valid one of the same size | fixed |
+| [K10](bug-k10-a-node-doesnt-notice-a-data.md) | a node doesn't notice a data file that was swapped for a valid one of the same size | **partly open** |
+| [F97](bug-f97-expiry-is-late-after-a-power-cut.md) | items expire late after every machine has rebooted | open |
+| [H112](bug-h112-an-exact-date-is-outvoted.md) | expiry stays late though one node's machine has timed the outage | fixed |
 | [D107](bug-d107-a-flipped-bit-in-the-log.md) | a flipped bit at the very end of a lone control process's log can pass for a torn write | fixed |
 | [D124](bug-d124-schedule-deletes-set-being-restored.md) | a backup can be deleted under another cluster's restore, until that has written its notice to the store | **partly open** |
 | [K12](bug-k12-a-schedule-can-delete-the-sets.md) | a schedule can delete the sets of a cluster whose control folders were copied | **partly open** |
 | [K11](bug-k11-an-import-that-is-begun-afresh.md) | an import that is begun afresh can be overwritten by a late batch of the stopped one | **partly open** |
-| [K16](bug-k16-repeated-first-attempt-throttled-but-stored.md) | a proxy's repeat of an SDK's first attempt can be throttled, though the write is stored | open |
-| [K18](bug-k18-unprocessed-item-is-written.md) | an item that a batch returned as unprocessed can be written | open |
+| [K16](bug-k16-repeated-first-attempt-throttled-but-stored.md) | a proxy's repeat of an SDK's first attempt can be throttled, though the write is stored | **partly open** |
+| [K18](bug-k18-unprocessed-item-is-written.md) | an item that a batch returned as unprocessed can be written | fixed |
 | [D96](bug-d96-rejected-after-an-effect.md) | a write that was rejected for a missing table can still apply | **partly open** |
 | [K21](bug-k21-token-on-other-items-runs-again.md) | a token that is reused on wholly other items runs a second transaction | open |
 | [K32](bug-k32-a-very-late-attempt-can-apply.md) | a very late attempt can apply twice | open |
 | [K19](bug-k19-a-retry-can-apply-twice-across.md) | a retry can apply twice across the upgrade from 0.2 | open |
 | [D135](bug-d135-retry-after-restore-through-another-name.md) | a retry can apply twice after a chain of three restores within minutes | fixed |
 | [K14](bug-k14-an-old-catalog-can-briefly-show.md) | an old catalog can briefly show old tags, or a deleted table | fixed |
-| [K20](bug-k20-strong-scan-gets-an-old-page.md) | a strong `Scan` can get an old page if its client reuses an invocation ID | open |
+| [K20](bug-k20-strong-scan-gets-an-old-page.md) | a strong `Scan` can get an old page if its client reuses an invocation ID | **partly open** |
 | [K22](bug-k22-botos-resume-token-can-repeat-items.md) | boto's resume token can repeat items if the data changes | open |
 | [D104](bug-d104-hashed-tokens-are-rejected.md) | one token in 70,000 that is made by hashing is rejected for good | **partly open** |
 | [D122](bug-d122-the-type-of-a-deleted-index.md) | a new index can take its key's type from one that another client deletes at that instant | fixed |
@@ -405,23 +411,24 @@ These pages number the promises as [the independent check](../experiments/README
 | [H68](bug-h68-stalled-control-keeps-the-lead.md) | a stalled disk under the elected control process can stop control for 32 s or more | fixed |
 | [H86](bug-h86-a-stall-during-a-start.md) | a node's start can hang on a stalled disk, in a few of its calls | **partly open** |
 | [K30](bug-k30-control-cant-recover-from-a-power.md) | control can't recover from a power cut while its best log is on a full disk | open |
-| [H80](bug-h80-full-store-cannot-be-freed.md) | a full store of backups can't be freed while a set is under way | open |
+| [H80](bug-h80-full-store-cannot-be-freed.md) | a full store of backups can't be freed while a set is under way | fixed |
 | [H63](bug-h63-restore-stuck-after-lost-catalog.md) | a restore that an old catalog has missed never resumes, and `status` shows nothing | fixed |
 | [K31](bug-k31-a-creation-that-an-old-catalog.md) | a creation that an old catalog cuts short stays stuck too | fixed |
 | [H64](bug-h64-restore-all-hangs-on-a-limit.md) | `restore-all` retries a permanent rejection without end | fixed |
-| [H82](bug-h82-run case-undeletable.md) | a large item that has gained entries in many local indexes can't be deleted | **partly open** |
+| [H82](bug-h82-an-item-that-cannot-be-deleted.md) | a large item that has gained entries in many local indexes can't be deleted | fixed |
 | [H65](bug-h65-index-backlogs-take-memory.md) | lagging global indexes can take gigabytes of a node's memory | fixed |
 | [K28](bug-k28-a-partition-without-a-majority-keeps.md) | a partition without a majority keeps its transactions' items locked in healthy ones | open |
 | [K23](bug-k23-after-a-reboot-a-majority-with.md) | after a reboot, a majority with intact disks can wait for the others | open |
 | [K29](bug-k29-a-router-that-restarts-while-control.md) | a router that restarts while control is down can't serve | open |
 | [H81](bug-h81-keys-create-tries-one-router.md) | `heatsink keys create` tries only the first of its endpoints | fixed |
-| [H88](bug-h88-reused-token-with-a-misfit-is-unknown.md) | a transaction with a key that doesn't fit its table can get a 500 or a 503 in place of its error | open |
+| [H88](bug-h88-reused-token-with-a-misfit-is-unknown.md) | a transaction with a key that doesn't fit its table can get a 500 or a 503 in place of its error | fixed |
 | [K24](bug-k24-old-catalog-revives-a-revoked-key.md) | after an old catalog, a revoked key can work until control hears from the nodes | fixed |
 | [S14](bug-s14-one-create-table-fills-the-nodes.md) | one `CreateTable` with 20 global indexes can make 210,000 partitions, and stop other tables | fixed |
-| [K25](bug-k25-one-nodes-certificate-passes-for-any.md) | one node's certificate passes for any node's | open |
+| [S24](bug-s24-key-passes-its-budget.md) | a key raises its budgets past `--max-budget`, for good | fixed |
+| [K25](bug-k25-one-nodes-certificate-passes-for-any.md) | one node's certificate passes for any node's | **partly open** |
 | [S15](bug-s15-revoked-key-splits-partitions.md) | a revoked key can split partitions until its router hears from control | fixed |
 | [K26](bug-k26-on-plain-http-a-captured-read.md) | on plain HTTP, a captured read can be replayed for 15 minutes | open |
-| [K27](bug-k27-controls-folder-and-backups-arent-encrypted.md) | control's folder and backups aren't encrypted, and metrics need no key | open |
+| [K27](bug-k27-controls-folder-and-backups-arent-encrypted.md) | control's folder and backups aren't encrypted, and metrics need no key | **partly open** |
 | [S16](bug-s16-console-denials-not-audited.md) | denials at the console leave no audit line | fixed |
 | [F67](bug-f67-a-crowd-of-hot-index-keys.md) | hundreds of hot keys in a global index get half of all other writers refused | open |
 | [F70](bug-f70-a-table-over-both-its-budgets.md) | a table over both its budgets can keep its clients' other tables waiting for 9 s | open |

@@ -7,7 +7,7 @@
 Loss; several faults and an operator's action. Source: `journal/bug-d7-a-founder-takes-the-catalog-back.md`. Cause: the order of foundings leans on the clock.
 
 **Fix.** The forgotten founding's log still wins among the control processes, which [can't be helped](bug-d7-a-founder-takes-the-catalog-back.md). But that is now one more old catalog, which takes what it has missed from the [escrow](escrow.md) and the partitions (level 4).
-The escrow's versions don't lean on the clock: a catalog that has caught up goes on above the highest that it has seen. It also knows which lower versions are not its own.
+The escrow's versions don't lean on the clock: a catalog that has caught up goes on above the highest that it has seen. It also knows which lower versions are not its own, and then drops its own unacknowledged changes to tables, whose versions would outrank the later ones.
 
 **Cost.** None beyond the escrow's.
 

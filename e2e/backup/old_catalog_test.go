@@ -53,3 +53,22 @@ func TestARestoreOutlivesOldCatalogs(t *testing.T) {
 	s.awaitActive("restored")
 	sameItems(t, s.scan("restored"), want)
 }
+
+// K6.
+func TestABackupThatIsBeingWrittenOutlivesTheCatalog(t *testing.T) {
+	t.Parallel()
+	_, cfg := inFolder(t)
+	cfg.Controls, cfg.Flags = 1, map[cluster.Role][]string{cluster.Node: {"--backup-rate=2"}}
+	s := start(t, cfg)
+	control := s.Members(cluster.Control)[0]
+	s.createTable("players", 2)
+	want := s.fill("players", inventories())
+	arn := s.startBackup("players")
+	control.Kill()
+	check(t, errors.Join(control.Wipe(), control.Start()))
+	s.await("the backup is available", func() bool { return s.available(arn) })
+	_, err := s.restore(arn, "restored")
+	check(t, err)
+	s.awaitActive("restored")
+	sameItems(t, s.scan("restored"), want)
+}

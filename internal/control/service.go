@@ -359,14 +359,8 @@ func (s *service) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.
 		return nil, err
 	}
 	s.time.hearRouter(request)
-	var caughtUp func() error // a router must not be given an old catalog's keys
-	l.besidePlan(func(st *controller.Controller, _ time.Duration) {
-		caughtUp, err = st.Escrow.CheckCaughtUp, st.Escrow.CheckCaughtUp()
-	})
-	if err != nil {
-		if err := l.pass(ctx, caughtUp); err != nil {
-			return nil, keepCaller(ctx, err)
-		}
+	if err := l.awaitCatchUp(ctx); err != nil { // a router must not be given an old catalog's keys
+		return nil, keepCaller(ctx, err)
 	}
 	if request.Founding != 0 && request.Founding != l.term.Founding() {
 		request.Cursor = 0

@@ -111,6 +111,9 @@ func (e *Escrow) lacksKey() bool {
 
 // catchUp takes what the catalog has missed.
 func (e *Escrow) catchUp(now time.Duration) {
+	if calls := e.newest[wire.Deposit_CALLS]; calls != nil && e.missed(calls) && calls.version < e.record.FirstVersion {
+		e.contents.disown(e.record.CaughtUpFounding)
+	}
 	for _, o := range e.newest {
 		if o != nil && e.missed(o) {
 			e.take(now, o)

@@ -195,3 +195,15 @@ func (c escrowContents) takeTables(now time.Duration, d *wire.CallsDeposit) {
 		}
 	}
 }
+
+// disown is for a founding that acknowledged nothing, and was followed by one with a lower number.
+// Its records of tables would outrank that one's, so they are put below whatever the partitions have logged.
+func (c escrowContents) disown(founding uint64) {
+	for _, t := range c.tables.byID {
+		if t.Settings.Version>>versionShift >= founding && t.Table.Status != wire.Table_CREATING {
+			t.Settings = t.Settings.CloneVT()
+			t.Settings.Version, t.OrderedVersion = 0, 0
+			c.tables.save(t)
+		}
+	}
+}

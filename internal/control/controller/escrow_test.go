@@ -327,7 +327,7 @@ func TestAnEmptyCatalogThatTookNewNodesForANewClusterStillGetsItsKeysBack(t *tes
 
 // K9. A founding has a lower number than one that it has forgotten, whose catalog then returns.
 func TestAForgottenFoundingsCatalogUndoesNothing(t *testing.T) {
-	for _, lasted := range []time.Duration{0, time.Second} {
+	for _, lasted := range []time.Duration{0, 2 * silence} {
 		for _, reachedNodes := range []bool{false, true} {
 			w := newWorld(t, 3)
 			w.activeTable("players", 1)
@@ -335,6 +335,7 @@ func TestAForgottenFoundingsCatalogUndoesNothing(t *testing.T) {
 			w.cfg.Founding, w.deliver = 1000, func(Command) bool { return reachedNodes }
 			w.goBack(before)
 			w.run(lasted)
+			_, _ = w.askToUpdate(budgets(3)) // nobody is told that it was made, unless it reaches the nodes
 			forgotten := maps.Clone(w.catalog)
 			w.cfg.Founding, w.deliver = 10, nil
 			w.goBack(before)

@@ -183,6 +183,9 @@ func (l *lifecycle) advance(now time.Duration, t *table) {
 
 // arrived reports whether every partition has got to the table's state, and otherwise asks for what they lack.
 func (l *lifecycle) arrived(now time.Duration, t *table) bool {
+	if !l.escrow.caughtUp {
+		return false
+	}
 	step, arrived := l.configure, true
 	switch t.Table.Status {
 	case wire.Table_CREATING:
@@ -317,7 +320,7 @@ func (l *lifecycle) delete(now time.Duration, p *partition) bool {
 		l.askFor(now, p, &wire.AdminOp{Kind: &wire.AdminOp_ListWrites{ListWrites: limit}}, func(result *wire.AdminResult) {
 			if writes := result.GetWrites(); writes != nil && writes.First <= p.span.First && p.span.Last <= writes.Last {
 				t.take(writes)
-				p.listed = true
+				p.listed, t.outcomesLost = true, t.outcomesLost || result.OutcomesLost
 			}
 		})
 	}
