@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/cli/cluster"
 	"heatsink/internal/cli/client"
+	"heatsink/internal/cli/cluster"
 	. "heatsink/internal/lab/e2etest"
 	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/lab/workload"

@@ -18,7 +18,7 @@ The documents had called this a limit. **Shown on real processes by** an indepen
 
 **Fix.** A change that no partition has logged is kept in [escrow](escrow.md), and is answered only once the keepers have it (level 4). A table with no majority can still be changed.
 
-**Cost.** If control reaches too few keepers, the call gets a 503.
+**Cost.** If control reaches too few keepers, the call gets a 500.
 
 **Tests.** `TestAChangeThatNoPartitionHasLoggedIsKeptIfItIsAcknowledged`, `TestNoChangeIsAcknowledgedWhileTooFewNodesHaveIt`, and on real processes `TestAnOldCatalogUndoesNoChange` and `TestAnAcknowledgedChangeThatReachedNoPartitionOutlivesTheCatalog`.
 The tester's script expected "budgets of 99, or no 200", but took a missing 200 for a failure of its rig. It now repeats the call until that is answered, on whichever side of the going back, and then demands the budgets.

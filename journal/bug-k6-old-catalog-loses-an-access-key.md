@@ -18,6 +18,6 @@ The documents had called this a limit. **Shown on real processes by** an indepen
 
 **Fix.** Access keys, drains, lost nodes and unfinished backups and sets are kept in [escrow](escrow.md), encrypted with a key that no node has (level 4). A backup that is taken back starts over.
 
-**Cost.** `CreateAccessKey` and `drain` get a 503 if control reaches too few keepers.
+**Cost.** `CreateAccessKey` and `drain` get a 500 if control reaches too few keepers.
 
 **Tests.** `TestAnOldCatalogGetsBackKeysDrainsAndLostNodes`, `TestAnOldCatalogCarriesOnTheBackupsThatItHasMissed`, `TestANodeCanNeitherReadNorForgeTheEscrow`, and on real processes `TestAnOldCatalogLosesNoAccessKey`.

@@ -19,7 +19,8 @@ Control leaves three encrypted *deposits* with the nodes.
 1. **A change is answered only once half of the keepers have synced it**, and at least two. That includes rejections, since a late copy of a rejected call must be rejected too.
 2. **After a founding, control waits for enough keepers that one of them is in every such half**, and for 3 s for any other node. Until then it changes nothing, describes no table, and gives routers no keys. It then takes the latest version of each part. An ordinary election doesn't begin this again.
 3. **Keepers change through a joint configuration.** So an old list of keepers leads to the next, and any node can show an empty catalog a list.
-4. **No replica is created before its table is in escrow.** A creation that is cut short can be finished, and its nodes are named in the roll call.
+4. **No partition hears of a call before the keepers.** So a creation that is cut short can be finished, and a change is never found without its outcome. At first only creations waited, and K2's script then had its retry rejected.
+5. **The escrow with the earliest origin is the cluster's.** One that an empty catalog began beside new nodes only adds its keys.
 
 A deposit is encrypted with AES-GCM, and its part and version are authenticated. The key comes from a secret in control's `cluster.json`, which rotations and `new-key` leave alone.
 A folder from before 0.4 has none, so there it is derived from control's private key, and written down at the next rotation.
@@ -45,16 +46,16 @@ With an even number of keepers, exactly half can't serve both to write and to ca
 ## What it costs
 
 - A change waits for one more sync on the keepers, and a new table for that before its replicas are made.
-- With over half of the keepers out of reach, such as two nodes of three, a change gets a 503 though it has been made, and a new table stays `CREATING`. `declare-lost` and `remove` don't wait, since they end such waits.
+- With over half of the keepers out of reach, such as two nodes of three, a change gets a 500, and its table stays `CREATING`, `UPDATING` or `DELETING`. `declare-lost` and `remove` don't wait, since they end such waits.
 - After control's machines have rebooted with half of the keepers down, a router that starts serves nobody until one returns, or an operator runs `trust-disks`. With any node down, the catch-up takes 3 s.
 - A new cluster's routers are ready only once two nodes have reported.
 
 ## What it doesn't reach
 
-**An empty catalog that hears only new nodes takes them for a new cluster.** It has the same folders, flags and messages as a new cluster's control, which must serve with no further step. So no rule can tell the two apart.
+**An empty catalog that hears only new nodes takes them for a new cluster.** It has the same folders, flags and messages as a new cluster's control, which must serve with no further step. So no rule can tell the two apart. A router that has run before is no proof either, since it may have outlived a cluster that was wiped on purpose. It then rejects the earlier keys meanwhile.
 Once an old node reports, the earlier keys come back, and its tables are [listed](../docs/runbooks/old-catalog.md#tables-that-control-has-not-taken-back).
 
-A deposit that turns up after the catch-up adds keys and outcomes, but changes no table. Unless the catch-up was cut short, it was never acknowledged, and a deletion must not take effect after its owner has seen the table alive.
+A deposit that turns up after the catch-up adds keys and bars copies of its calls, but changes no table. Unless the catch-up was cut short, it was never acknowledged, and a deletion must not take effect after its owner has seen the table alive.
 
 Below level 4 there is no escrow. Control then gives out keys once half of the nodes have said which were revoked.
 

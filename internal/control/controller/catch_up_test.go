@@ -244,7 +244,9 @@ func TestChangesThatAnEarlierReleaseLoggedAreKept(t *testing.T) {
 func TestATableWhoseDeletionTheCatalogHasMissedStaysDeleted(t *testing.T) {
 	for name, deliver := range map[string]func(Command) bool{
 		"its nodes have dropped it": nil,
-		"it was under way":          func(c Command) bool { return c.Op.GetConfigure() != nil && c.Op.Hash == 0 },
+		"it was under way": func(c Command) bool {
+			return c.Op.GetKeepDeposits() != nil || c.Op.GetConfigure() != nil && c.Op.Hash == 0
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 3)
@@ -275,7 +277,7 @@ func TestADeletionThatWasOnItsWayIsFinished(t *testing.T) {
 		"an update":  func(w *world) (*wire.Table, error) { return w.UpdateTable(w.clock, budgets(400)) },
 		"a deletion": func(w *world) (*wire.Table, error) { return w.DeleteTable(w.clock, w.call(), "players") },
 	} {
-		w := newWorld(t, 3)
+		w := newWorldWithoutEscrow(t, 3)
 		w.activeTable("players", 500)
 		var late Command
 		w.losing(func() {
@@ -295,6 +297,7 @@ func TestADeletionEndsThoughTheNodesHaveDroppedTheTableAlready(t *testing.T) {
 	w.activeTable("players", 500)
 	w.groups = nil
 	w.must(w.DeleteTable(w.clock, w.call(), "players"))
+	w.round() // for the escrow
 	for range 10 {
 		for _, c := range w.commit() {
 			w.Answer(w.clock, c, &wire.AdminResult{Status: wire.AdminResult_MISADDRESSED, TableDropped: true})

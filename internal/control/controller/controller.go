@@ -206,7 +206,7 @@ func (s *Controller) review(now time.Duration) (plan *Plan) {
 	s.strays.review()
 	s.catchUp.review()
 	s.Keys.Revocations.review()
-	s.Escrow.review()
+	s.Escrow.review(now)
 	s.indexes.review(now)
 	s.leftovers.review(now)
 	s.Limits.review(now)

@@ -176,6 +176,25 @@ func (d *decisions) takeMissed(now time.Duration, later *wire.CallsDeposit) (new
 	return news
 }
 
+// barCopies is for another catalog's decisions whose changes this one hasn't taken. A retry that is signed anew is a new attempt.
+func (d *decisions) barCopies(now time.Duration, others []*wire.Decision) {
+	for _, theirs := range slices.Backward(others) {
+		if d.byName[string(theirs.Name)] == nil {
+			d.barUntil(now, min(theirs.SignedMs, d.date()+latecopy.MaxSkewMs))
+		}
+	}
+}
+
+// doubt is for a table whose latest changes have been dropped. A retry must not be told that one was made.
+func (d *decisions) doubt(now time.Duration, table uint64) {
+	why := status.Error(codes.Unknown, "control has gone back to an old catalog, and can't tell whether this call took effect")
+	for _, first := range slices.Clone(d.latest) {
+		if call := (&wire.Origin{Id: first.Name, By: first.By, SignedMs: first.SignedMs}); first.Table == table {
+			d.remember(now, call, decisionOf(call, nil, why))
+		}
+	}
+}
+
 // missedUntil returns the latest date at which a request may have been signed that the catalog has missed, or zero.
 func (d *decisions) missedUntil() int64 { return d.byName[missedCalls].GetSignedMs() }
 

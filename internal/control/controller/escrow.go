@@ -2,6 +2,7 @@ package controller
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/sha256"
@@ -40,6 +41,7 @@ type Escrow struct {
 	caughtUp bool
 	trusted  bool                 // an operator has said not to wait for nodes that are down
 	newest   [escrowParts]*opened // that nodes have shown, until it has caught up
+	strange  [escrowParts]*opened // likewise, of an escrow with a later origin
 
 	founding uint64
 	cipher   cipher.AEAD // nil leaves nothing with the nodes
@@ -81,7 +83,7 @@ func escrowCipher(key *[32]byte) cipher.AEAD {
 
 // labelOf is authenticated with the contents, so that no node can pass them off as another part, or a later version.
 func labelOf(d *wire.Deposit) []byte {
-	return binary.BigEndian.AppendUint64([]byte{byte(d.Part)}, d.Version)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{byte(d.Part)}, d.Origin), d.Version)
 }
 
 // inUse doesn't wait for an old catalog to learn the cluster's level.
@@ -91,7 +93,8 @@ func (e *Escrow) inUse() bool {
 
 func (e *Escrow) save() { e.out.put(escrowKey, e.record) }
 
-func (e *Escrow) review() {
+func (e *Escrow) review(now time.Duration) {
+	e.nodes.finishRemovals(now)
 	e.outdated, e.unsent = true, true
 	maps.DeleteFunc(e.held, func(n *node, _ *holding) bool { return e.nodes.byAddress[n.identity().Address] != n })
 }
@@ -141,10 +144,11 @@ func (e *Escrow) renew(part wire.Deposit_Part) {
 	plain, _ := e.contents.gather(part, e.record.Keepers).MarshalVT() // generated code, which can't fail
 	if digest := sha256.Sum256(plain); !bytes.Equal(digest[:], p.Digest) || p.Version < e.record.FirstVersion {
 		p.Version, p.Digest = max(p.Version+1, e.record.FirstVersion), digest[:]
+		e.record.Origin = cmp.Or(e.record.Origin, p.Version)
 		e.save()
 	}
 	if e.deposits[part].GetVersion() != p.Version {
-		d := &wire.Deposit{Part: part, Version: p.Version}
+		d := &wire.Deposit{Part: part, Version: p.Version, Origin: e.record.Origin}
 		d.Sealed = e.cipher.Seal(nil, nil, plain, labelOf(d))
 		e.deposits[part], e.unsent = d, true
 	}

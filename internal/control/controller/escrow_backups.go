@@ -4,8 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"heatsink/internal/rpc/wire"
 )
 
@@ -13,11 +11,7 @@ import (
 func (c escrowContents) gatherBackups(d *wire.CallsDeposit) {
 	for _, id := range slices.Sorted(maps.Keys(c.backups.jobs)) {
 		if job := c.backups.jobs[id]; job.Stage != wire.BackupJob_RESTORING {
-			encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(job) // its table's tags are a map
-			if err != nil {                                                        // some text isn't UTF-8
-				encoded, _ = job.MarshalVT() // generated code, which can't fail
-			}
-			d.Jobs = append(d.Jobs, encoded)
+			d.Jobs = append(d.Jobs, encodeAlike(job))
 		}
 	}
 	d.Set = c.sets.record.CloneVT()

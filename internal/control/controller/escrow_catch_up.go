@@ -31,13 +31,30 @@ func (e *Escrow) hear(now time.Duration, n *node, theirs *wire.Deposits) {
 			continue
 		}
 		h.versions[d.Part] = d.Version
-		switch o, newest := (&opened{d.Part, d.Version, plain}), e.newest[d.Part]; {
-		case e.caughtUp && e.missed(o):
+		if o := (&opened{d.Part, d.Version, plain}); !e.caughtUp {
+			e.collect(now, o, d.Origin)
+		} else if e.missed(o) {
 			e.take(now, o)
-		case !e.caughtUp && (newest == nil || o.version > newest.version):
-			e.newest[d.Part] = o
-			e.followKeepers(now, o)
 		}
+	}
+}
+
+// collect keeps the latest version of each part for the catch-up. The escrow with the earliest origin is the cluster's.
+// Any other knew nothing of that one, so it must not replace it, whatever its versions.
+func (e *Escrow) collect(now time.Duration, o *opened, origin uint64) {
+	if e.record.Origin == 0 || origin < e.record.Origin {
+		e.record, e.strange, e.newest = newEscrowRecord(), e.newest, [escrowParts]*opened{}
+		e.record.Origin = origin
+	}
+	latest := &e.newest[o.part]
+	if origin != e.record.Origin {
+		latest = &e.strange[o.part]
+	}
+	if *latest != nil && o.version <= (*latest).version {
+		return
+	}
+	if *latest = o; origin == e.record.Origin {
+		e.followKeepers(now, o)
 	}
 }
 
@@ -94,7 +111,7 @@ func (e *Escrow) heardEnough(now time.Duration) bool {
 	case len(e.record.Keepers.Present) == 0: // a new cluster, or one below level.Escrow, in which all nodes are told of revocations
 		return !e.lacksKey() && (e.roll.allButOne && !e.roll.forgetful || waited && e.roll.half)
 	default:
-		return len(unheard) == 0 && (waited || !short && e.nodes.warm(now))
+		return len(unheard) == 0 && (waited || !short && !e.roll.forgetful && e.nodes.warm(now))
 	}
 }
 
@@ -112,10 +129,16 @@ func (e *Escrow) lacksKey() bool {
 // catchUp takes what the catalog has missed.
 func (e *Escrow) catchUp(now time.Duration) {
 	if calls := e.newest[wire.Deposit_CALLS]; calls != nil && e.missed(calls) && calls.version < e.record.FirstVersion {
-		e.contents.disown(e.record.CaughtUpFounding)
+		e.contents.disown(now, e.record.CaughtUpFounding)
 	}
 	for _, o := range e.newest {
 		if o != nil && e.missed(o) {
+			e.take(now, o)
+		}
+	}
+	e.caughtUp = true
+	for _, o := range e.strange {
+		if o != nil {
 			e.take(now, o)
 		}
 	}
@@ -125,7 +148,9 @@ func (e *Escrow) catchUp(now time.Duration) {
 		p.Inherited, epoch = p.Version, max(epoch, p.Version>>versionShift+1)
 	}
 	e.record.CaughtUpFounding, e.record.FirstVersion = e.founding, epoch<<versionShift
-	e.caughtUp, e.outdated, e.newest = true, true, [escrowParts]*opened{}
+	e.outdated = true
+	clear(e.newest[:])
+	clear(e.strange[:])
 	e.contents.catchUp.review()
 	e.contents.keys.Revocations.keepAnAdministrator()
 }

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"heatsink/internal/rpc/wire"
 )
@@ -29,17 +30,45 @@ type escrowContents struct {
 	lifecycle *lifecycle
 	catchUp   *catchUp
 	strays    *strays
-	earlier *earlierWrites
-	backups *Backups
-	sets *BackupSets
+	earlier   *earlierWrites
+	backups   *Backups
+	sets      *BackupSets
 	log       *slog.Logger
 }
 
 // noteOrdered follows a client's change, which the escrow holds until a partition has logged it.
 func (e *Escrow) noteOrdered(t *table) {
 	if e.inUse() {
-		t.OrderedVersion = t.Settings.Version
+		t.markOrdered()
 	}
+}
+
+func (t *table) markOrdered() {
+	t.OrderedVersion, t.planReceipt = t.Settings.Version, nil
+	if !t.described() { // only its next settings will have the change
+		t.OrderedVersion++
+	}
+}
+
+// amend takes the changes that were made to the table while it was being created, if any.
+func (t *table) amend(encoded []byte) {
+	if meta := describedIn(&wire.Settings{Description: encoded}); meta != nil {
+		meta.Status, meta.TtlStopping = t.Table.Status, t.Table.TtlStopping
+		t.Table = meta
+	}
+	t.markOrdered()
+}
+
+// encodeAlike gives equal messages the same bytes, though a table's tags are a map.
+func encodeAlike(m interface {
+	proto.Message
+	message
+}) []byte {
+	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(m)
+	if err != nil { // some text isn't UTF-8
+		encoded, _ = m.MarshalVT() // generated code, which can't fail
+	}
+	return encoded
 }
 
 // checkRoom must pass before a table is created, updated or backed up.
@@ -55,8 +84,9 @@ func (c escrowContents) gather(part wire.Deposit_Part, keepers *wire.Keepers) me
 	case wire.Deposit_NODES:
 		d := &wire.NodesDeposit{Keepers: keepers, Lost: c.nodes.lost}
 		for _, address := range slices.Sorted(maps.Keys(c.nodes.byAddress)) {
-			n := c.nodes.byAddress[address]
-			d.Nodes = append(d.Nodes, &wire.NodeRecord{Node: n.store(), Draining: n.record.Draining})
+			if n := c.nodes.byAddress[address]; !n.removed {
+				d.Nodes = append(d.Nodes, &wire.NodeRecord{Node: n.store(), Draining: n.record.Draining})
+			}
 		}
 		return d
 	case wire.Deposit_KEYS:
@@ -99,12 +129,15 @@ func (c escrowContents) pendingTables() (all []*wire.PendingTable) {
 			}
 		}
 		if !logged || pending.Partitions != nil {
+			if t.OrderedVersion > t.Settings.Version {
+				pending.Amended = encodeAlike(t.Table)
+			}
 			all = append(all, pending)
 		}
 	}
 	for _, s := range slices.SortedFunc(maps.Values(c.strays.byID), compareStrays) {
 		if s.Ordered {
-			all = append(all, &wire.PendingTable{Settings: s.Settings, Directory: s.Directory, Partitions: s.Planned})
+			all = append(all, &wire.PendingTable{Settings: s.Settings, Directory: s.Directory, Partitions: s.Planned, Amended: s.Amended})
 		}
 	}
 	return all
@@ -122,14 +155,15 @@ func (c escrowContents) take(now time.Duration, o *opened, late bool) {
 	case o.part == wire.Deposit_KEYS && keys.UnmarshalVT(o.plain) == nil:
 		c.log.Warn("the catalog had missed changes to access keys, and has taken them from the nodes")
 		c.takeKeys(keys, late)
-	case o.part == wire.Deposit_CALLS && calls.UnmarshalVT(o.plain) == nil:
+	case o.part != wire.Deposit_CALLS || calls.UnmarshalVT(o.plain) != nil:
+	case late:
+		c.decisions.barCopies(now, calls.Decisions)
+	default:
 		if c.decisions.takeMissed(now, calls) {
 			c.log.Warn("the catalog had missed calls, and has taken their outcomes from the nodes")
 		}
-		if !late {
-			c.takeTables(now, calls)
-			c.takeBackups(calls)
-		}
+		c.takeTables(now, calls)
+		c.takeBackups(calls)
 	}
 }
 
@@ -145,6 +179,13 @@ func (c escrowContents) introduce(now time.Duration, store *wire.Identity) *node
 }
 
 func (c escrowContents) takeNodes(now time.Duration, d *wire.NodesDeposit) {
+	for address, n := range c.nodes.byAddress {
+		named := slices.ContainsFunc(d.Nodes, func(theirs *wire.NodeRecord) bool { return theirs.Node.Address == address })
+		if !named && n.heard == 0 && !n.synced {
+			n.removed = true
+			c.strays.roll.answered(n)
+		}
+	}
 	for _, theirs := range d.Nodes {
 		n := c.introduce(now, theirs.Node)
 		if store := n.identity().Store; slices.Contains(d.Lost, store) && n.heard == 0 && !n.synced && !c.nodes.isLost(n) {
@@ -153,6 +194,16 @@ func (c escrowContents) takeNodes(now time.Duration, d *wire.NodesDeposit) {
 		n.record.Draining = theirs.Draining
 		c.nodes.save(n)
 		c.nodes.assess(now, n)
+	}
+}
+
+// finishRemovals forgets the nodes whose removal the catalog had missed, once no map names them.
+func (ns *nodeSet) finishRemovals(now time.Duration) {
+	for _, address := range slices.Sorted(maps.Keys(ns.byAddress)) {
+		n := ns.byAddress[address]
+		if n.removed = n.removed && !n.synced; n.removed && !n.up(now) {
+			_, _ = ns.change(now, &wire.NodeChange{Address: address, Action: wire.NodeChange_REMOVE}) // the next review tries again
+		}
 	}
 }
 
@@ -191,18 +242,22 @@ func (c escrowContents) takeTables(now time.Duration, d *wire.CallsDeposit) {
 			c.strays.hearOfPending(meta, pending)
 		case pending.Settings.Version > t.Settings.Version:
 			c.catchUp.take(now, t, pending.Settings)
-			t.OrderedVersion = t.Settings.Version
+			t.amend(pending.Amended)
+		case pending.Settings.Version == t.Settings.Version:
+			t.amend(pending.Amended)
+			c.tables.save(t)
 		}
 	}
 }
 
 // disown is for a founding that acknowledged nothing, and was followed by one with a lower number.
 // Its records of tables would outrank that one's, so they are put below whatever the partitions have logged.
-func (c escrowContents) disown(founding uint64) {
-	for _, t := range c.tables.byID {
+func (c escrowContents) disown(now time.Duration, founding uint64) {
+	for _, t := range inOrder(maps.Values(c.tables.byID)) {
 		if t.Settings.Version>>versionShift >= founding && t.Table.Status != wire.Table_CREATING {
 			t.Settings = t.Settings.CloneVT()
 			t.Settings.Version, t.OrderedVersion = 0, 0
+			c.decisions.doubt(now, t.Table.Id)
 			c.tables.save(t)
 		}
 	}

@@ -423,3 +423,108 @@ func TestNoTableIsMadeOnNewNodesThatNoKeeperKnowsOf(t *testing.T) {
 	w.run(silence)
 	w.wantStatus("players", wire.Table_ACTIVE)
 }
+
+// D194.
+func TestARetryMakesAChangeThatOnlyALateKeeperKnewOf(t *testing.T) {
+	w := newWorld(t, 3)
+	w.activeTable("players", 1)
+	deletion := w.origin()
+	w.losing(func() {
+		setDown(true, w.hosts[1:]...)
+		_, err := w.askToDelete(deletion)
+		wantCode(t, "with one keeper", err, codes.Unavailable)
+		setDown(true, w.hosts[0])
+		setDown(false, w.hosts[1:]...)
+	})
+	setDown(false, w.hosts[0])
+	w.run(silence)
+	w.wantStatus("players", wire.Table_ACTIVE)
+	w.must(w.askToDelete(deletion))
+	w.run(silence)
+	_, err := w.DescribeTable("players")
+	wantCode(t, "after the retry", err, codes.NotFound)
+}
+
+// An old catalog would find the change and not its outcome, and reject a retry for changing nothing.
+func TestNoPartitionHearsOfAChangeBeforeTheKeepers(t *testing.T) {
+	w := newWorld(t, 3)
+	w.activeTable("players", 1)
+	w.deliver = func(c Command) bool { return c.Op.GetKeepDeposits() == nil }
+	if _, _ = w.askToUpdate(budgets(2)); w.groups[0].settings.WriteBudget != 1 {
+		t.Error("the partition has it")
+	}
+	w.deliver = nil
+	w.run(silence)
+	w.wantSettings("", 2)
+}
+
+// D195.
+func TestAChangeToATableThatIsBeingCreatedIsKept(t *testing.T) {
+	oldAndEmpty(t, 3, func(w *world, missing func(func())) {
+		w.deliver = func(c Command) bool { return c.Op.GetCreate() == nil }
+		w.must(w.CreateTable(w.clock, w.call(), 0, spec("players", 1)))
+		w.run(time.Second)
+		missing(func() { w.must(w.askToUpdate(&wire.TableUpdate{DeletionProtection: new(true)})) })
+		w.deliver = nil
+		w.run(4 * silence)
+		if !w.wantStatus("players", wire.Table_ACTIVE).DeletionProtection {
+			w.t.Error("it isn't protected")
+		}
+		w.wantDescribed("players")
+	})
+}
+
+// H121.
+func TestChangesOutlastTheLargestOfUnevenZones(t *testing.T) {
+	for _, zones := range []string{"aaabc", "aaaaaaaabbc"} {
+		w := newWorld(t, len(zones))
+		for i, h := range w.hosts {
+			h.zone = zones[i : i+1]
+		}
+		w.run(2 * silence)
+		for _, h := range w.hosts {
+			h.down = h.zone == "a"
+		}
+		w.mustMakeKey("later")
+	}
+}
+
+// H122.
+func TestNodesThatWereRemovedStayRemoved(t *testing.T) {
+	w := newWorld(t, 6)
+	w.activeTable("players", 500)
+	change := func(action wire.NodeChange_Action) {
+		for _, h := range w.hosts[4:] {
+			_, err := w.ChangeNode(w.clock, &wire.NodeChange{Address: h.id.Address, Action: action})
+			wantCode(t, action.String(), err, codes.OK)
+		}
+		w.run(time.Minute)
+	}
+	w.losing(func() {
+		change(wire.NodeChange_DRAIN)
+		setDown(true, w.hosts[4:]...)
+		w.run(2 * silence)
+		change(wire.NodeChange_REMOVE)
+	})
+	if w.activeTable("other", 1); len(w.nodes.byAddress) != 4 {
+		t.Errorf("the nodes are %v", w.DescribeCluster(w.clock).Nodes)
+	}
+}
+
+func TestAFalseStartOnAnEmptyFolderReplacesNoKey(t *testing.T) {
+	oldAndEmpty(t, 3, func(w *world, missing func(func())) {
+		w.mustMakeKey("earlier")
+		missing(func() {
+			setDown(true, w.hosts...)
+			w.goBack(map[string][]byte{})
+			w.join(2)
+			w.mustMakeKey("later")
+			slices.Reverse(w.hosts) // so that those two report first
+			setDown(false, w.hosts...)
+		})
+		w.run(2 * silence)
+		if w.Keys.index("earlier") < 0 || w.Keys.index("later") < 0 {
+			w.t.Errorf("the keys are %v", w.Keys.List())
+		}
+	})
+}

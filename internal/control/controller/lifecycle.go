@@ -60,8 +60,8 @@ type lifecycle struct {
 	earlier     *earlierWrites
 	leftovers   *leftovers
 	out         *outbox
-	escrow *Escrow
-	advanced    func(*table)                // hears of each table that has been looked at, or is gone
+	escrow      *Escrow
+	advanced    func(*table) // hears of each table that has been looked at, or is gone
 }
 
 // newTable returns a table that has yet to be placed.
@@ -183,13 +183,13 @@ func (l *lifecycle) advance(now time.Duration, t *table) {
 
 // arrived reports whether every partition has got to the table's state, and otherwise asks for what they lack.
 func (l *lifecycle) arrived(now time.Duration, t *table) bool {
-	if !l.escrow.caughtUp {
+	if !l.escrow.caughtUp || !l.planKept(t) {
 		return false
 	}
 	step, arrived := l.configure, true
 	switch t.Table.Status {
 	case wire.Table_CREATING:
-		if step = l.create; l.tables.contested(t) || !l.planKept(t) {
+		if step = l.create; l.tables.contested(t) {
 			return false
 		}
 	case wire.Table_DELETING:
@@ -203,8 +203,12 @@ func (l *lifecycle) arrived(now time.Duration, t *table) bool {
 	return arrived
 }
 
-// planKept reports whether the escrow has a new table's partitions. None is made sooner, or an old catalog could find some, and not know the rest.
+// planKept reports whether the escrow has the call that a table's partitions are to hear of. If they heard sooner, an old catalog
+// could find some of a new table's and not know the rest, or find a change and reject its retry.
 func (l *lifecycle) planKept(t *table) bool {
+	if t.Table.Status != wire.Table_CREATING && t.OrderedVersion < t.Settings.Version {
+		return true
+	}
 	if t.planReceipt == nil {
 		t.planReceipt = l.escrow.receipt()
 	}

@@ -268,6 +268,7 @@ func TestALowerBudgetIsActiveOnlyOnceTheOldTokensHaveExpired(t *testing.T) {
 		w := newWorld(t, 3)
 		w.activeTable("players", 10)
 		w.must(w.UpdateTable(w.clock, &wire.TableUpdate{Name: "players", Billing: &wire.Billing{ReadUnits: 100, WriteUnits: 100}}))
+		w.round() // for the escrow
 		w.run(2 * RetryEvery)
 		w.wantStatus("players", wire.Table_ACTIVE)
 

@@ -32,6 +32,7 @@ type node struct {
 	// It has missed something, which its next full report will show.
 	behind      bool
 	unreachable bool // by a command, since its last report
+	removed     bool // by a catalog that this one has missed
 	stopping    bool
 	slow        bool
 	diskFull    bool

@@ -124,7 +124,7 @@ func (ss *strays) hearOfPending(meta *wire.Table, pending *wire.PendingTable) {
 		s = ss.add(&wire.StrayTable{Id: meta.Id})
 	}
 	if pending.Settings.Version >= s.Settings.GetVersion() {
-		s.Settings, s.Planned, s.Ordered = pending.Settings, pending.Partitions, true
+		s.Settings, s.Planned, s.Amended, s.Ordered = pending.Settings, pending.Partitions, pending.Amended, true
 		ss.name(s, meta)
 	}
 	if pending.Directory.GetVersion() > s.Directory.GetVersion() {
@@ -249,7 +249,7 @@ func (ss *strays) learn(s *stray, address string, result *wire.AdminResult) {
 	switch meta := describedIn(result.Settings); {
 	case result.Settings.GetVersion() <= s.Settings.GetVersion():
 	case wellFormed(result.Settings, meta, s.Id) && (s.meta == nil || s.meta.Name == meta.Name):
-		s.Settings, s.Planned = result.Settings, nil // a table has no second record until it has been created
+		s.Settings, s.Planned, s.Amended = result.Settings, nil, nil // a table has no second record until it has been created
 		ss.name(s, meta)
 	case s.meta == nil:
 		ss.log.Warn("a node holds a table that the catalog has never heard of, and that has no record of its name; leaving it alone", "node", address, "id", keyspace.Format(s.Id))
@@ -399,7 +399,7 @@ func (ss *strays) waiting() (lines []string) {
 func (ss *strays) adopt(now time.Duration, found *stray) {
 	t := &table{TableRecord: &wire.TableRecord{Table: found.meta, Settings: found.Settings, Directory: found.Directory}}
 	if found.Ordered {
-		t.OrderedVersion = t.Settings.Version
+		t.amend(found.Amended)
 	}
 	replicas := found.replicas()
 	for _, status := range newest(replicas).Overlapping(keyspace.All) {

@@ -31,7 +31,7 @@ type table struct {
 	reservedAt   map[uint64]time.Duration // for each of ReservedSplits that this controller has granted
 	recent       *wire.RecentWrites       // while it is being deleted: what its partitions have told this controller
 	answered     traffic.Outcomes         // as routers have reported to this controller
-	planReceipt  func() error             // while it is being created: see planKept
+	planReceipt  func() error             // see planKept
 	tallied      share                    // what keys' tallies hold of it
 }
 

@@ -710,6 +710,7 @@ type StrayTable struct {
 	Directory     *Directory             `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
 	Believed      bool                   `protobuf:"varint,4,opt,name=believed,proto3" json:"believed,omitempty"` // it needs no operator's word to be adopted
 	Ordered       bool                   `protobuf:"varint,40,opt,name=ordered,proto3" json:"ordered,omitempty"`  // its settings came from the escrow, and must stay there
+	Amended       []byte                 `protobuf:"bytes,42,opt,name=amended,proto3" json:"amended,omitempty"`   // as in PendingTable
 	Planned       []*Descriptor          `protobuf:"bytes,41,rep,name=planned,proto3" json:"planned,omitempty"`   // its first partitions, if the escrow shows it as being created
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -778,6 +779,13 @@ func (x *StrayTable) GetOrdered() bool {
 		return x.Ordered
 	}
 	return false
+}
+
+func (x *StrayTable) GetAmended() []byte {
+	if x != nil {
+		return x.Amended
+	}
+	return nil
 }
 
 func (x *StrayTable) GetPlanned() []*Descriptor {
@@ -1523,14 +1531,15 @@ const file_catalog_proto_rawDesc = "" +
 	"\x0freserved_splits\x18Q \x03(\x06R\x0ereservedSplits\x12'\n" +
 	"\x0fordered_version\x18( \x01(\x04R\x0eorderedVersion\x12)\n" +
 	"\x10current_founding\x18d \x01(\x04R\x0fcurrentFounding\x122\n" +
-	"\x15expiry_changed_at_cut\x18\xe4\x04 \x01(\x04R\x12expiryChangedAtCut\"\xee\x01\n" +
+	"\x15expiry_changed_at_cut\x18\xe4\x04 \x01(\x04R\x12expiryChangedAtCut\"\x88\x02\n" +
 	"\n" +
 	"StrayTable\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x124\n" +
 	"\tdirectory\x18\x03 \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\x12\x1a\n" +
 	"\bbelieved\x18\x04 \x01(\bR\bbelieved\x12\x18\n" +
-	"\aordered\x18( \x01(\bR\aordered\x121\n" +
+	"\aordered\x18( \x01(\bR\aordered\x12\x18\n" +
+	"\aamended\x18* \x01(\fR\aamended\x121\n" +
 	"\aplanned\x18) \x03(\v2\x17.heatsink.v1.DescriptorR\aplanned\"\xb7\x01\n" +
 	"\x0eTableTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +

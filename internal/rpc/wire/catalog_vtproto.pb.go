@@ -204,6 +204,11 @@ func (m *StrayTable) CloneVT() *StrayTable {
 	r.Directory = m.Directory.CloneVT()
 	r.Believed = m.Believed
 	r.Ordered = m.Ordered
+	if rhs := m.Amended; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Amended = tmpBytes
+	}
 	if rhs := m.Planned; rhs != nil {
 		tmpContainer := make([]*Descriptor, len(rhs))
 		for k, v := range rhs {
@@ -754,6 +759,9 @@ func (this *StrayTable) EqualVT(that *StrayTable) bool {
 				return false
 			}
 		}
+	}
+	if string(this.Amended) != string(that.Amended) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1659,6 +1667,15 @@ func (m *StrayTable) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Amended) > 0 {
+		i -= len(m.Amended)
+		copy(dAtA[i:], m.Amended)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Amended)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd2
 	}
 	if len(m.Planned) > 0 {
 		for iNdEx := len(m.Planned) - 1; iNdEx >= 0; iNdEx-- {
@@ -2606,6 +2623,10 @@ func (m *StrayTable) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.Amended)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4313,6 +4334,40 @@ func (m *StrayTable) UnmarshalVT(dAtA []byte) error {
 			m.Planned = append(m.Planned, &Descriptor{})
 			if err := m.Planned[len(m.Planned)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 42:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Amended", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Amended = append(m.Amended[:0], dAtA[iNdEx:postIndex]...)
+			if m.Amended == nil {
+				m.Amended = []byte{}
 			}
 			iNdEx = postIndex
 		default:

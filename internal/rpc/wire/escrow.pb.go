@@ -32,6 +32,7 @@ type EscrowRecord struct {
 	FirstVersion     uint64                 `protobuf:"varint,3,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`               // that has been issued since the catalog caught up
 	Parts            []*EscrowPart          `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"`                                                  // by Deposit.Part
 	Keepers          *Keepers               `protobuf:"bytes,5,opt,name=keepers,proto3" json:"keepers,omitempty"`
+	Origin           uint64                 `protobuf:"varint,6,opt,name=origin,proto3" json:"origin,omitempty"` // the escrow's very first version. An empty catalog that is taken for a new cluster's begins another
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -99,6 +100,13 @@ func (x *EscrowRecord) GetKeepers() *Keepers {
 		return x.Keepers
 	}
 	return nil
+}
+
+func (x *EscrowRecord) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
 }
 
 type EscrowPart struct {
@@ -333,6 +341,9 @@ type CallsDeposit struct {
 	Tables         []*PendingTable        `protobuf:"bytes,3,rep,name=tables,proto3" json:"tables,omitempty"`
 	Deleted        []*TableTombstone      `protobuf:"bytes,4,rep,name=deleted,proto3" json:"deleted,omitempty"` // the latest
 	Forgotten      *ForgottenDates        `protobuf:"bytes,5,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	WritesUntilMs  []int64                `protobuf:"varint,6,rep,packed,name=writes_until_ms,json=writesUntilMs,proto3" json:"writes_until_ms,omitempty"` // for each of deleted: the latest date of a write that the next table must refuse
+	Jobs           [][]byte               `protobuf:"bytes,7,rep,name=jobs,proto3" json:"jobs,omitempty"`                                                  // BackupJobs, but for restores, which follow from their tables
+	Set            *BackupSetRecord       `protobuf:"bytes,8,opt,name=set,proto3" json:"set,omitempty"`                                                    // without its schedule
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -402,12 +413,34 @@ func (x *CallsDeposit) GetForgotten() *ForgottenDates {
 	return nil
 }
 
+func (x *CallsDeposit) GetWritesUntilMs() []int64 {
+	if x != nil {
+		return x.WritesUntilMs
+	}
+	return nil
+}
+
+func (x *CallsDeposit) GetJobs() [][]byte {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+func (x *CallsDeposit) GetSet() *BackupSetRecord {
+	if x != nil {
+		return x.Set
+	}
+	return nil
+}
+
 // A PendingTable is being created, or has a change that none of its partitions has logged.
 type PendingTable struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Settings      *Settings              `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
 	Directory     *Directory             `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
 	Partitions    []*Descriptor          `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"` // if it is being created
+	Amended       []byte                 `protobuf:"bytes,4,opt,name=amended,proto3" json:"amended,omitempty"`       // a Table with later changes, which get no settings until it has been created
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -463,18 +496,26 @@ func (x *PendingTable) GetPartitions() []*Descriptor {
 	return nil
 }
 
+func (x *PendingTable) GetAmended() []byte {
+	if x != nil {
+		return x.Amended
+	}
+	return nil
+}
+
 var File_escrow_proto protoreflect.FileDescriptor
 
 const file_escrow_proto_rawDesc = "" +
 	"\n" +
-	"\fescrow.proto\x12\vheatsink.v1\x1a\rcatalog.proto\x1a\rcontrol.proto\x1a\n" +
-	"node.proto\x1a\x0fpartition.proto\"\xe9\x01\n" +
+	"\fescrow.proto\x12\vheatsink.v1\x1a\x10backup_set.proto\x1a\rcatalog.proto\x1a\rcontrol.proto\x1a\n" +
+	"node.proto\x1a\x0fpartition.proto\"\x81\x02\n" +
 	"\fEscrowRecord\x12,\n" +
 	"\x12caught_up_founding\x18\x01 \x01(\x04R\x10caughtUpFounding\x12'\n" +
 	"\x0fmissed_founding\x18\x02 \x01(\x04R\x0emissedFounding\x12#\n" +
 	"\rfirst_version\x18\x03 \x01(\x04R\ffirstVersion\x12-\n" +
 	"\x05parts\x18\x04 \x03(\v2\x17.heatsink.v1.EscrowPartR\x05parts\x12.\n" +
-	"\akeepers\x18\x05 \x01(\v2\x14.heatsink.v1.KeepersR\akeepers\"\\\n" +
+	"\akeepers\x18\x05 \x01(\v2\x14.heatsink.v1.KeepersR\akeepers\x12\x16\n" +
+	"\x06origin\x18\x06 \x01(\x04R\x06origin\"\\\n" +
 	"\n" +
 	"EscrowPart\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
@@ -489,19 +530,23 @@ const file_escrow_proto_rawDesc = "" +
 	"\x04lost\x18\x03 \x03(\x06R\x04lost\"V\n" +
 	"\vKeysDeposit\x12*\n" +
 	"\x04keys\x18\x01 \x03(\v2\x16.heatsink.v1.AccessKeyR\x04keys\x12\x1b\n" +
-	"\tfirst_key\x18\x02 \x01(\x06R\bfirstKey\"\x92\x02\n" +
+	"\tfirst_key\x18\x02 \x01(\x06R\bfirstKey\"\xfe\x02\n" +
 	"\fCallsDeposit\x123\n" +
 	"\tdecisions\x18\x01 \x03(\v2\x15.heatsink.v1.DecisionR\tdecisions\x12(\n" +
 	"\x10others_signed_ms\x18\x02 \x01(\x03R\x0eothersSignedMs\x121\n" +
 	"\x06tables\x18\x03 \x03(\v2\x19.heatsink.v1.PendingTableR\x06tables\x125\n" +
 	"\adeleted\x18\x04 \x03(\v2\x1b.heatsink.v1.TableTombstoneR\adeleted\x129\n" +
-	"\tforgotten\x18\x05 \x01(\v2\x1b.heatsink.v1.ForgottenDatesR\tforgotten\"\xb0\x01\n" +
+	"\tforgotten\x18\x05 \x01(\v2\x1b.heatsink.v1.ForgottenDatesR\tforgotten\x12&\n" +
+	"\x0fwrites_until_ms\x18\x06 \x03(\x03R\rwritesUntilMs\x12\x12\n" +
+	"\x04jobs\x18\a \x03(\fR\x04jobs\x12.\n" +
+	"\x03set\x18\b \x01(\v2\x1c.heatsink.v1.BackupSetRecordR\x03set\"\xca\x01\n" +
 	"\fPendingTable\x121\n" +
 	"\bsettings\x18\x01 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x124\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\x127\n" +
 	"\n" +
 	"partitions\x18\x03 \x03(\v2\x17.heatsink.v1.DescriptorR\n" +
-	"partitionsB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
+	"partitions\x12\x18\n" +
+	"\aamended\x18\x04 \x01(\fR\aamendedB\x1cZ\x1aheatsink/internal/rpc/wireb\x06proto3"
 
 var (
 	file_escrow_proto_rawDescOnce sync.Once
@@ -517,22 +562,23 @@ func file_escrow_proto_rawDescGZIP() []byte {
 
 var file_escrow_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_escrow_proto_goTypes = []any{
-	(*EscrowRecord)(nil),   // 0: heatsink.v1.EscrowRecord
-	(*EscrowPart)(nil),     // 1: heatsink.v1.EscrowPart
-	(*Keepers)(nil),        // 2: heatsink.v1.Keepers
-	(*NodesDeposit)(nil),   // 3: heatsink.v1.NodesDeposit
-	(*KeysDeposit)(nil),    // 4: heatsink.v1.KeysDeposit
-	(*CallsDeposit)(nil),   // 5: heatsink.v1.CallsDeposit
-	(*PendingTable)(nil),   // 6: heatsink.v1.PendingTable
-	(*Identity)(nil),       // 7: heatsink.v1.Identity
-	(*NodeRecord)(nil),     // 8: heatsink.v1.NodeRecord
-	(*AccessKey)(nil),      // 9: heatsink.v1.AccessKey
-	(*Decision)(nil),       // 10: heatsink.v1.Decision
-	(*TableTombstone)(nil), // 11: heatsink.v1.TableTombstone
-	(*ForgottenDates)(nil), // 12: heatsink.v1.ForgottenDates
-	(*Settings)(nil),       // 13: heatsink.v1.Settings
-	(*Directory)(nil),      // 14: heatsink.v1.Directory
-	(*Descriptor)(nil),     // 15: heatsink.v1.Descriptor
+	(*EscrowRecord)(nil),    // 0: heatsink.v1.EscrowRecord
+	(*EscrowPart)(nil),      // 1: heatsink.v1.EscrowPart
+	(*Keepers)(nil),         // 2: heatsink.v1.Keepers
+	(*NodesDeposit)(nil),    // 3: heatsink.v1.NodesDeposit
+	(*KeysDeposit)(nil),     // 4: heatsink.v1.KeysDeposit
+	(*CallsDeposit)(nil),    // 5: heatsink.v1.CallsDeposit
+	(*PendingTable)(nil),    // 6: heatsink.v1.PendingTable
+	(*Identity)(nil),        // 7: heatsink.v1.Identity
+	(*NodeRecord)(nil),      // 8: heatsink.v1.NodeRecord
+	(*AccessKey)(nil),       // 9: heatsink.v1.AccessKey
+	(*Decision)(nil),        // 10: heatsink.v1.Decision
+	(*TableTombstone)(nil),  // 11: heatsink.v1.TableTombstone
+	(*ForgottenDates)(nil),  // 12: heatsink.v1.ForgottenDates
+	(*BackupSetRecord)(nil), // 13: heatsink.v1.BackupSetRecord
+	(*Settings)(nil),        // 14: heatsink.v1.Settings
+	(*Directory)(nil),       // 15: heatsink.v1.Directory
+	(*Descriptor)(nil),      // 16: heatsink.v1.Descriptor
 }
 var file_escrow_proto_depIdxs = []int32{
 	1,  // 0: heatsink.v1.EscrowRecord.parts:type_name -> heatsink.v1.EscrowPart
@@ -546,14 +592,15 @@ var file_escrow_proto_depIdxs = []int32{
 	6,  // 8: heatsink.v1.CallsDeposit.tables:type_name -> heatsink.v1.PendingTable
 	11, // 9: heatsink.v1.CallsDeposit.deleted:type_name -> heatsink.v1.TableTombstone
 	12, // 10: heatsink.v1.CallsDeposit.forgotten:type_name -> heatsink.v1.ForgottenDates
-	13, // 11: heatsink.v1.PendingTable.settings:type_name -> heatsink.v1.Settings
-	14, // 12: heatsink.v1.PendingTable.directory:type_name -> heatsink.v1.Directory
-	15, // 13: heatsink.v1.PendingTable.partitions:type_name -> heatsink.v1.Descriptor
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	13, // 11: heatsink.v1.CallsDeposit.set:type_name -> heatsink.v1.BackupSetRecord
+	14, // 12: heatsink.v1.PendingTable.settings:type_name -> heatsink.v1.Settings
+	15, // 13: heatsink.v1.PendingTable.directory:type_name -> heatsink.v1.Directory
+	16, // 14: heatsink.v1.PendingTable.partitions:type_name -> heatsink.v1.Descriptor
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_escrow_proto_init() }
@@ -561,6 +608,7 @@ func file_escrow_proto_init() {
 	if File_escrow_proto != nil {
 		return
 	}
+	file_backup_set_proto_init()
 	file_catalog_proto_init()
 	file_control_proto_init()
 	file_node_proto_init()

@@ -3606,6 +3606,7 @@ type Deposit struct {
 	Part          Deposit_Part           `protobuf:"varint,1,opt,name=part,proto3,enum=heatsink.v1.Deposit_Part" json:"part,omitempty"`
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Sealed        []byte                 `protobuf:"bytes,3,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	Origin        uint64                 `protobuf:"varint,4,opt,name=origin,proto3" json:"origin,omitempty"` // as in EscrowRecord
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3659,6 +3660,13 @@ func (x *Deposit) GetSealed() []byte {
 		return x.Sealed
 	}
 	return nil
+}
+
+func (x *Deposit) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
 }
 
 type Deposits struct {
@@ -4076,11 +4084,12 @@ const file_node_proto_rawDesc = "" +
 	"revoked_ms\x18\x01 \x03(\v2'.heatsink.v1.Revocations.RevokedMsEntryR\trevokedMs\x1a<\n" +
 	"\x0eRevokedMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x92\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xaa\x01\n" +
 	"\aDeposit\x12-\n" +
 	"\x04part\x18\x01 \x01(\x0e2\x19.heatsink.v1.Deposit.PartR\x04part\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06sealed\x18\x03 \x01(\fR\x06sealed\"&\n" +
+	"\x06sealed\x18\x03 \x01(\fR\x06sealed\x12\x16\n" +
+	"\x06origin\x18\x04 \x01(\x04R\x06origin\"&\n" +
 	"\x04Part\x12\t\n" +
 	"\x05NODES\x10\x00\x12\b\n" +
 	"\x04KEYS\x10\x01\x12\t\n" +

@@ -125,7 +125,7 @@ var introduced = map[Level][]string{
 		"EscrowRecord.caught_up_founding", "EscrowRecord.missed_founding", "EscrowRecord.first_version", "EscrowRecord.parts", "EscrowRecord.keepers",
 		"NodesDeposit.keepers", "NodesDeposit.nodes", "NodesDeposit.lost", "KeysDeposit.keys", "KeysDeposit.first_key",
 		"CallsDeposit.decisions", "CallsDeposit.others_signed_ms", "CallsDeposit.tables", "CallsDeposit.deleted", "CallsDeposit.forgotten",
-		"CallsDeposit.writes_until_ms", "CallsDeposit.jobs", "CallsDeposit.set",
+		"CallsDeposit.writes_until_ms", "CallsDeposit.jobs", "CallsDeposit.set", "EscrowRecord.origin", "StrayTable.amended",
 
 		// Ways around cut links.
 		"Ping.in_touch", "PeerMessage.detour", "FeedBatch.via", "FeedReceipt.via", "Settlement.via", "RelayedCall.node", "RelayedCall.via",

@@ -44,7 +44,7 @@ func TestTheEscrowsKeyLastsAndNoClientCanWorkItOut(t *testing.T) {
 		}
 		exported := func(role Role) *Secrets {
 			to := t.TempDir()
-			check(Export(dir, role, to))
+			check(Export(dir, role, "", to))
 			s, err := Load(to, role)
 			check(err)
 			return s
