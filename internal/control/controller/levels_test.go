@@ -74,6 +74,9 @@ func TestAClusterWithNoLevelTakesTheNewestThatAllSupport(t *testing.T) {
 func TestANewClusterHasItsLevelByItsFirstTable(t *testing.T) {
 	w := newWorld(t, 3)
 	w.cfg.Level, w.catalog = level.NewGate(0), map[string][]byte{}
+	for _, h := range w.hosts {
+		h.nodes, h.deposits = nil, nil
+	}
 	w.failOver()
 	w.run(silence)
 	for _, h := range w.hosts { // between two of the controller's reviews
