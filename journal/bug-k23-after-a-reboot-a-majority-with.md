@@ -21,4 +21,6 @@ The first holds for control's processes too. So whatever ends one of these waits
 
 The proof assumes that A and C may commit without B, as they must if any majority is to serve. It leaves one gain open: where C has long been dead, A could promise B beforehand to commit nothing with C ([fencing](old-disks.md#the-price)). That was not tried, and wouldn't help after a power cut.
 
+An independent tester of old catalogs, who read this, judges that the twins prove the four waits in the table, but not that of `CreateTable` and `ListTables`, which a catalog could skip once the [escrow](escrow.md) has shown that it missed nothing.
+
 **It stays open.** `TestARebootedNodeCountsBesideADeadOne` is marked for it, and `TestOldDiskWaitsForTheOnlyWitness` is its twin.

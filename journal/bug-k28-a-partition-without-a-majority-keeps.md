@@ -15,4 +15,6 @@ Logging the decision in more places only moves the wait. Whatever is last to dec
 
 The proof covers only calls that touch the locked item. A strong query or scan now waits for every lock under its key or in the rest of its partition, even one that its page would not reach. Narrowing that was not tried.
 
+An independent tester of old catalogs, who read this, judges that it proves the wait only where no running replica knows the outcome: a surviving follower that has applied the commitment could give it, and only leaders do (`asked.answer`).
+
 **It stays open.** `TestAnItemIsReadThoughItsTransactionsAnchorIsDown` is marked for it. If the anchor never returns, [an operator decides](bug-k4-lost-table-undoes-transactions-elsewhere.md).
