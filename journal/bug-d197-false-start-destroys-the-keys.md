@@ -10,3 +10,9 @@ Every access key but the first was gone, though the catalog and four keepers had
 **Cause.** The false start took itself for a new cluster, and left its one key with the two nodes, under a higher version. `Escrow.catchUp` takes the highest version of any lineage, and `takeKeys` drops the keys that it lacks, though none was revoked. The keepers' copies are then overwritten.
 
 **Script.** `experiments/escrow/false-start-destroys-the-keys`. With `--control` there is no false start, and it passes.
+
+**Fix.** Each deposit names its escrow's origin, and the earliest is the cluster's. A later one only adds its keys.
+
+**Cost.** An emptied catalog gives the nodes 3 s to report, even if it has heard all the keepers that it knows of.
+
+**Test.** `TestAFalseStartOnAnEmptyFolderReplacesNoKey`.

@@ -9,3 +9,10 @@
 **Cause.** `Escrow.heardEnough` takes two nodes that know of no others for a new cluster. The router's `Watch` names an earlier founding, which shows that it isn't one, but control doesn't use that.
 
 **Script.** `experiments/escrow/running-router-believes-a-new-cluster`. With `--control` the zone's nodes keep their disks, and it passes.
+
+**Fix.** A router's call shows that it has known another catalog, with other nodes. While such a router calls, an empty catalog doesn't take empty nodes for a new cluster.
+If two empty nodes report before any such router has called, control has heard [just what a new cluster's hears](escrow.md#what-it-doesnt-reach).
+
+**Cost.** If you wipe a whole cluster and give its nodes new addresses, restart its routers too.
+
+**Test.** `TestARunningRouterShowsThatAClusterIsNotNew`.

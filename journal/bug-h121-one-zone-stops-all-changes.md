@@ -9,3 +9,9 @@
 **Cause.** `chooseKeepers` fills its eight places even if that puts over half in one zone. `changeKeepers` can't replace the dead ones without a quorum of them. By reading, zones of six, one and one fare the same.
 
 **Script.** `experiments/escrow/one-zone-stops-all-changes`. With `--control` a small zone dies instead, and it passes.
+
+**Fix.** With three zones or more, none gets over half of the keepers.
+
+**Cost.** A cluster with uneven zones has fewer keepers. A zone that has exactly half is still needed for a catch-up.
+
+**Test.** `TestChangesOutlastTheLargestOfUnevenZones`.

@@ -359,11 +359,15 @@ func (s *service) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.
 		return nil, err
 	}
 	s.time.hearRouter(request)
-	if err := l.awaitCatchUp(ctx); err != nil { // a router must not be given an old catalog's keys
-		return nil, keepCaller(ctx, err)
-	}
 	if request.Founding != 0 && request.Founding != l.term.Founding() {
 		request.Cursor = 0
+		l.with(func(st *controller.Controller, now time.Duration) {
+			_, digest := st.NodeAddresses(request.NodesDigest)
+			st.Escrow.HearOfEarlierCatalog(now, request.NodesDigest != 0 && request.NodesDigest != digest)
+		})
+	}
+	if err := l.awaitCatchUp(ctx); err != nil { // a router must not be given an old catalog's keys
+		return nil, keepCaller(ctx, err)
 	}
 	if request.Cursor != 0 {
 		l.await(ctx, nil, watchGap)

@@ -38,10 +38,12 @@ type Escrow struct {
 	unsent   bool                       // some node may lack them
 	unaware  int                        // nodes that are being told for the first time that there are keepers
 
-	caughtUp bool
-	trusted  bool                 // an operator has said not to wait for nodes that are down
-	newest   [escrowParts]*opened // that nodes have shown, until it has caught up
-	strange  [escrowParts]*opened // likewise, of an escrow with a later origin
+	caughtUp   bool
+	trusted    bool // an operator has said not to wait for nodes that are down
+	beganEmpty bool // the catalog knew no node
+	witness    routerWitness
+	newest     [escrowParts]*opened // that nodes have shown, until it has caught up
+	strange    [escrowParts]*opened // likewise, of an escrow with a later origin
 
 	founding uint64
 	cipher   cipher.AEAD // nil leaves nothing with the nodes

@@ -109,10 +109,26 @@ func (e *Escrow) heardEnough(now time.Duration) bool {
 	case e.trusted && waited:
 		return true
 	case len(e.record.Keepers.Present) == 0: // a new cluster, or one below level.Escrow, in which all nodes are told of revocations
-		return !e.lacksKey() && (e.roll.allButOne && !e.roll.forgetful || waited && e.roll.half)
+		return !e.lacksKey() && !e.routerKnowsBetter(now) && (e.roll.allButOne && !e.roll.forgetful || waited && e.roll.half)
 	default:
 		return len(unheard) == 0 && (waited || !short && !e.roll.forgetful && e.nodes.warm(now))
 	}
+}
+
+// A routerWitness is what a router that has known an earlier catalog last showed of that.
+type routerWitness struct {
+	otherNodes bool
+	at         time.Duration
+}
+
+// HearOfEarlierCatalog takes the call of a router that has known one, and whether its list of nodes differs from this catalog's.
+func (e *Escrow) HearOfEarlierCatalog(now time.Duration, otherNodes bool) {
+	e.witness = routerWitness{otherNodes, now}
+}
+
+// routerKnowsBetter reports whether the cluster looks new by its catalog and nodes, and a router that is still calling shows that it isn't.
+func (e *Escrow) routerKnowsBetter(now time.Duration) bool {
+	return e.beganEmpty && !e.roll.forgetful && e.witness.otherNodes && now-e.witness.at < 3*silence
 }
 
 // lacksKey reports whether control can't decrypt what several nodes hold. That is then its own secrets' fault, and no one node's.
@@ -164,6 +180,9 @@ func (e *Escrow) CheckCaughtUp() error {
 		return status.Error(codes.Unavailable, "control can't decrypt what the nodes keep for its catalog. Restart it with its latest secrets, or if they are lost, run heatsink trust-disks")
 	}
 	whom := "half of the nodes"
+	if e.beganEmpty && e.witness.otherNodes {
+		whom = "the nodes that a running router knows"
+	}
 	if unheard, _ := e.unheard(); len(unheard) > 0 {
 		whom = "more of the nodes " + someOf(unheard)
 	}

@@ -528,3 +528,21 @@ func TestAFalseStartOnAnEmptyFolderReplacesNoKey(t *testing.T) {
 		}
 	})
 }
+
+// D199.
+func TestARunningRouterShowsThatAClusterIsNotNew(t *testing.T) {
+	w := newWorld(t, 3)
+	w.activeTable("players", 1)
+	setDown(true, w.hosts...)
+	w.goBack(map[string][]byte{})
+	w.Escrow.HearOfEarlierCatalog(w.clock, true)
+	w.join(2)
+	for range 20 {
+		w.Escrow.HearOfEarlierCatalog(w.clock, true)
+		w.run(silence)
+		w.wantNoWordOn("players")
+		wantCode(t, "giving out keys", w.Escrow.CheckCaughtUp(), codes.Unavailable)
+	}
+	w.run(3 * silence) // the router has been restarted
+	w.wantRoutersToGet("first")
+}

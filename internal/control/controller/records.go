@@ -69,6 +69,7 @@ func Open(cfg Config, records map[string][]byte) (*Controller, error) {
 	s.tables.loaded()
 	s.changes.loaded(s.Keys.record.Changed)
 	s.Escrow.caughtUp = s.Escrow.record.CaughtUpFounding == cfg.Founding
+	s.Escrow.beganEmpty = len(s.nodes.byAddress) == 0
 	s.Escrow.callRoll(0)
 	s.roll.over = s.roll.sure // one that an earlier controller has finished doesn't begin again
 	s.Keys.Revocations.keepAnAdministrator()
