@@ -22,3 +22,6 @@ The documents had called this a limit. **Shown on real processes by** an indepen
 
 **Tests.** `TestAChangeThatNoPartitionHasLoggedIsKeptIfItIsAcknowledged`, `TestNoChangeIsAcknowledgedWhileTooFewNodesHaveIt`, and on real processes `TestAnOldCatalogUndoesNoChange` and `TestAnAcknowledgedChangeThatReachedNoPartitionOutlivesTheCatalog`.
 The tester's script expected "budgets of 99, or no 200", but took a missing 200 for a failure of its rig. It now repeats the call until that is answered, on whichever side of the going back, and then demands the budgets.
+
+**A second fault.** That script then had its retry rejected, since the budgets "will not change". We guessed that the change had reached a partition before the keepers, and closed that gap, but it wasn't the cause.
+The router had read the table with the first attempt's change, and brought its rejection to the old catalog, which made it final. A rejection now names the founding that described the table, and any other answers with a 500 (`TestARetryIsNotRejectedForWhatALostCatalogDescribed`).

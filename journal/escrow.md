@@ -19,7 +19,7 @@ Control leaves three encrypted *deposits* with the nodes.
 1. **A change is answered only once half of the keepers have synced it**, and at least two. That includes rejections, since a late copy of a rejected call must be rejected too.
 2. **After a founding, control waits for enough keepers that one of them is in every such half**, and for 3 s for any other node. Until then it changes nothing, describes no table, and gives routers no keys. It then takes the latest version of each part. An ordinary election doesn't begin this again.
 3. **Keepers change through a joint configuration.** So an old list of keepers leads to the next, and any node can show an empty catalog a list.
-4. **No partition hears of a call before the keepers.** So a creation that is cut short can be finished, and a change is never found without its outcome. At first only creations waited, and K2's script then had its retry rejected.
+4. **No partition hears of a call before the keepers.** So a creation that is cut short can be finished, and a change is never found without its outcome.
 5. **The escrow with the earliest origin is the cluster's.** One that an empty catalog began beside new nodes only adds its keys.
 
 A deposit is encrypted with AES-GCM, and its part and version are authenticated. The key comes from a secret in control's `cluster.json`, which rotations and `new-key` leave alone.

@@ -296,6 +296,9 @@ func (s *service) DescribeTable(ctx context.Context, table *wire.TableName) (*wi
 	}
 	return call(ctx, s, func(st *controller.Controller, _ time.Duration) (*wire.Table, error) {
 		found, err := st.DescribeTable(table.Name)
+		if err == nil {
+			found.Founding = l.term.FoundingNumber()
+		}
 		if found.Restoring() {
 			found.Restore.Problem = cmp.Or(l.backups.Problem(found.Id), found.Restore.Problem)
 		}

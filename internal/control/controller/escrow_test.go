@@ -546,3 +546,18 @@ func TestARunningRouterShowsThatAClusterIsNotNew(t *testing.T) {
 	w.run(3 * silence) // the router has been restarted
 	w.wantRoutersToGet("first")
 }
+
+// Its router had read the table with the first attempt's change, which was never acknowledged.
+func TestARetryIsNotRejectedForWhatALostCatalogDescribed(t *testing.T) {
+	w := newWorld(t, 3)
+	w.activeTable("players", 1)
+	rejection := &wire.TableUpdate{Rejection: &wire.Rejection{Code: uint32(codes.InvalidArgument)}, FoundingWas: w.cfg.Founding}
+	w.losing(func() {})
+	origin := w.origin()
+	rejection.Name = "players"
+	_, err := answer(w, origin, func() (*wire.Table, error) { return w.UpdateTable(w.clock, rejection) })
+	wantCode(t, "the rejection", err, codes.Unknown)
+	w.must(answer(w, origin, func() (*wire.Table, error) { return w.UpdateTable(w.clock, budgets(2)) }))
+	w.run(silence)
+	w.wantSettings("", 2)
+}

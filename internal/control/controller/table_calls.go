@@ -146,6 +146,9 @@ func (s *Controller) mayCreate(now time.Duration, meta *wire.Table) error {
 
 // UpdateTable changes a table. An update may overtake another that is still on its way to the partitions.
 func (s *Controller) UpdateTable(now time.Duration, update *wire.TableUpdate) (*wire.Table, error) {
+	if update.Rejection != nil && update.FoundingWas != 0 && update.FoundingWas != s.cfg.Founding { // it may rest on a first attempt that has been lost
+		return nil, status.Error(codes.Unknown, "control has restarted its catalog since the table was read; try again")
+	}
 	if update.Rejection != nil && update.TtlAttributeWas == nil {
 		return nil, rejectionErr(update.Rejection)
 	}

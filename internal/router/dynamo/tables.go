@@ -93,7 +93,7 @@ func (t tableCalls) change(ctx context.Context, scope Scope, in change) (*wire.T
 	default:
 		return nil, err
 	}
-	update.By = scope.Caller.Id
+	update.By, update.FoundingWas = scope.Caller.Id, table.GetFounding()
 	return t.Control().UpdateTable(ctx, update)
 }
 

@@ -469,6 +469,7 @@ type Table struct {
 	Unsure               bool          `protobuf:"varint,24,opt,name=unsure,proto3" json:"unsure,omitempty"`                                                              // the catalog may be an old copy, and a partition that control has yet to hear from may know of later changes
 	EarlierWritesUntilMs int64         `protobuf:"varint,100,opt,name=earlier_writes_until_ms,json=earlierWritesUntilMs,proto3" json:"earlier_writes_until_ms,omitempty"` // the latest date of a write to an earlier table of this name, if a late copy could come when this one was created
 	Restore              *Restore      `protobuf:"bytes,70,opt,name=restore,proto3" json:"restore,omitempty"`                                                             // if it was made from a backup
+	Founding             uint64        `protobuf:"fixed64,40,opt,name=founding,proto3" json:"founding,omitempty"`                                                         // only from DescribeTable: the number of the catalog's latest
 	Spread               *Spread       `protobuf:"bytes,141,opt,name=spread,proto3" json:"spread,omitempty"`                                                              // only from DescribeTable: how far the keys that its preparation lists have been spread
 	MapVersion           uint64        `protobuf:"varint,17,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`                                    // raised by RebuildMap: routes of an earlier version may be false, whatever their generation
 	IndexOf              *IndexOf      `protobuf:"bytes,251,opt,name=index_of,json=indexOf,proto3" json:"index_of,omitempty"`                                             // if this is the hidden table of a global index
@@ -689,6 +690,13 @@ func (x *Table) GetRestore() *Restore {
 		return x.Restore
 	}
 	return nil
+}
+
+func (x *Table) GetFounding() uint64 {
+	if x != nil {
+		return x.Founding
+	}
+	return 0
 }
 
 func (x *Table) GetSpread() *Spread {
@@ -1474,6 +1482,7 @@ type TableUpdate struct {
 	// The router has found that the change doesn't fit the table as it is. Control makes that final, unless another attempt came first.
 	Rejection *Rejection `protobuf:"bytes,7,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	// What the router saw of the settings that it changes, and made their new values from. If they are others by now, control rejects the update.
+	FoundingWas     uint64       `protobuf:"fixed64,40,opt,name=founding_was,json=foundingWas,proto3" json:"founding_was,omitempty"` // of the catalog that described the table
 	BillingWas      *Billing     `protobuf:"bytes,8,opt,name=billing_was,json=billingWas,proto3" json:"billing_was,omitempty"`
 	TtlAttributeWas *string      `protobuf:"bytes,9,opt,name=ttl_attribute_was,json=ttlAttributeWas,proto3,oneof" json:"ttl_attribute_was,omitempty"`
 	Preparation     *Preparation `protobuf:"bytes,140,opt,name=preparation,proto3" json:"preparation,omitempty"` // one with no until_ms cancels the last
@@ -1561,6 +1570,13 @@ func (x *TableUpdate) GetRejection() *Rejection {
 		return x.Rejection
 	}
 	return nil
+}
+
+func (x *TableUpdate) GetFoundingWas() uint64 {
+	if x != nil {
+		return x.FoundingWas
+	}
+	return 0
 }
 
 func (x *TableUpdate) GetBillingWas() *Billing {
@@ -4114,8 +4130,7 @@ const file_control_proto_rawDesc = "" +
 	"\x04call\x18\x06 \x01(\x06R\x04call\"9\n" +
 	"\tRejection\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xf1\n" +
-	"\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\x8d\v\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12>\n" +
 	"\rpartition_key\x18\x02 \x01(\v2\x19.heatsink.v1.KeyAttributeR\fpartitionKey\x124\n" +
@@ -4148,7 +4163,8 @@ const file_control_proto_rawDesc = "" +
 	"\fttl_stopping\x18\x12 \x01(\bR\vttlStopping\x12\x16\n" +
 	"\x06unsure\x18\x18 \x01(\bR\x06unsure\x125\n" +
 	"\x17earlier_writes_until_ms\x18d \x01(\x03R\x14earlierWritesUntilMs\x12.\n" +
-	"\arestore\x18F \x01(\v2\x14.heatsink.v1.RestoreR\arestore\x12,\n" +
+	"\arestore\x18F \x01(\v2\x14.heatsink.v1.RestoreR\arestore\x12\x1a\n" +
+	"\bfounding\x18( \x01(\x06R\bfounding\x12,\n" +
 	"\x06spread\x18\x8d\x01 \x01(\v2\x13.heatsink.v1.SpreadR\x06spread\x12\x1f\n" +
 	"\vmap_version\x18\x11 \x01(\x04R\n" +
 	"mapVersion\x120\n" +
@@ -4238,7 +4254,7 @@ const file_control_proto_rawDesc = "" +
 	"\vwrite_units\x18\x03 \x01(\x04R\n" +
 	"writeUnits\"\x1f\n" +
 	"\tTableName\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xe5\x05\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x88\x06\n" +
 	"\vTableUpdate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\abilling\x18\x02 \x01(\v2\x14.heatsink.v1.BillingR\abilling\x12@\n" +
@@ -4247,7 +4263,8 @@ const file_control_proto_rawDesc = "" +
 	"removeTags\x12(\n" +
 	"\rttl_attribute\x18\x05 \x01(\tH\x00R\fttlAttribute\x88\x01\x01\x124\n" +
 	"\x13deletion_protection\x18\x06 \x01(\bH\x01R\x12deletionProtection\x88\x01\x01\x124\n" +
-	"\trejection\x18\a \x01(\v2\x16.heatsink.v1.RejectionR\trejection\x125\n" +
+	"\trejection\x18\a \x01(\v2\x16.heatsink.v1.RejectionR\trejection\x12!\n" +
+	"\ffounding_was\x18( \x01(\x06R\vfoundingWas\x125\n" +
 	"\vbilling_was\x18\b \x01(\v2\x14.heatsink.v1.BillingR\n" +
 	"billingWas\x12/\n" +
 	"\x11ttl_attribute_was\x18\t \x01(\tH\x02R\x0fttlAttributeWas\x88\x01\x01\x12;\n" +

@@ -96,6 +96,7 @@ func (m *Table) CloneVT() *Table {
 	r.Unsure = m.Unsure
 	r.EarlierWritesUntilMs = m.EarlierWritesUntilMs
 	r.Restore = m.Restore.CloneVT()
+	r.Founding = m.Founding
 	r.Spread = m.Spread.CloneVT()
 	r.MapVersion = m.MapVersion
 	r.IndexOf = m.IndexOf.CloneVT()
@@ -385,6 +386,7 @@ func (m *TableUpdate) CloneVT() *TableUpdate {
 	r.Name = m.Name
 	r.Billing = m.Billing.CloneVT()
 	r.Rejection = m.Rejection.CloneVT()
+	r.FoundingWas = m.FoundingWas
 	r.BillingWas = m.BillingWas.CloneVT()
 	r.Preparation = m.Preparation.CloneVT()
 	r.GlobalIndexes = m.GlobalIndexes.CloneVT()
@@ -1379,6 +1381,9 @@ func (this *Table) EqualVT(that *Table) bool {
 	if this.Load != that.Load {
 		return false
 	}
+	if this.Founding != that.Founding {
+		return false
+	}
 	if !this.Restore.EqualVT(that.Restore) {
 		return false
 	}
@@ -1862,6 +1867,9 @@ func (this *TableUpdate) EqualVT(that *TableUpdate) bool {
 		return false
 	}
 	if p, q := this.TtlAttributeWas, that.TtlAttributeWas; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.FoundingWas != that.FoundingWas {
 		return false
 	}
 	if this.By != that.By {
@@ -3454,6 +3462,14 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if m.Founding != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Founding))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc1
+	}
 	if m.Load != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Load))))
@@ -4364,6 +4380,14 @@ func (m *TableUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x82
+	}
+	if m.FoundingWas != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FoundingWas))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.TtlAttributeWas != nil {
 		i -= len(*m.TtlAttributeWas)
@@ -6973,6 +6997,9 @@ func (m *Table) SizeVT() (n int) {
 	if m.Load != 0 {
 		n += 6
 	}
+	if m.Founding != 0 {
+		n += 10
+	}
 	if m.Restore != nil {
 		l = m.Restore.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -7336,6 +7363,9 @@ func (m *TableUpdate) SizeVT() (n int) {
 	if m.TtlAttributeWas != nil {
 		l = len(*m.TtlAttributeWas)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FoundingWas != 0 {
+		n += 10
 	}
 	l = len(m.By)
 	if l > 0 {
@@ -9233,6 +9263,16 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.Load = float32(math.Float32frombits(v))
+		case 40:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Founding", wireType)
+			}
+			m.Founding = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Founding = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Restore", wireType)
@@ -11702,6 +11742,16 @@ func (m *TableUpdate) UnmarshalVT(dAtA []byte) error {
 			s := string(dAtA[iNdEx:postIndex])
 			m.TtlAttributeWas = &s
 			iNdEx = postIndex
+		case 40:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FoundingWas", wireType)
+			}
+			m.FoundingWas = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FoundingWas = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field By", wireType)
