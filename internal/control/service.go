@@ -296,6 +296,9 @@ func (s *service) DescribeTable(ctx context.Context, table *wire.TableName) (*wi
 	}
 	return call(ctx, s, func(st *controller.Controller, _ time.Duration) (*wire.Table, error) {
 		found, err := st.DescribeTable(table.Name)
+		if err == nil {
+			found.Founding = l.term.FoundingNumber()
+		}
 		if found.Restoring() {
 			found.Restore.Problem = cmp.Or(l.backups.Problem(found.Id), found.Restore.Problem)
 		}
@@ -359,17 +362,15 @@ func (s *service) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.
 		return nil, err
 	}
 	s.time.hearRouter(request)
-	var caughtUp func() error // a router must not be given an old catalog's keys
-	l.besidePlan(func(st *controller.Controller, _ time.Duration) {
-		caughtUp, err = st.Escrow.CheckCaughtUp, st.Escrow.CheckCaughtUp()
-	})
-	if err != nil {
-		if err := l.pass(ctx, caughtUp); err != nil {
-			return nil, keepCaller(ctx, err)
-		}
-	}
 	if request.Founding != 0 && request.Founding != l.term.Founding() {
 		request.Cursor = 0
+		l.with(func(st *controller.Controller, now time.Duration) {
+			_, digest := st.NodeAddresses(request.NodesDigest)
+			st.Escrow.HearOfEarlierCatalog(now, request.NodesDigest != 0 && request.NodesDigest != digest)
+		})
+	}
+	if err := l.awaitCatchUp(ctx); err != nil { // a router must not be given an old catalog's keys
+		return nil, keepCaller(ctx, err)
 	}
 	if request.Cursor != 0 {
 		l.await(ctx, nil, watchGap)

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -326,7 +327,7 @@ func TestAnEmptyCatalogThatTookNewNodesForANewClusterStillGetsItsKeysBack(t *tes
 
 // K9. A founding has a lower number than one that it has forgotten, whose catalog then returns.
 func TestAForgottenFoundingsCatalogUndoesNothing(t *testing.T) {
-	for _, lasted := range []time.Duration{0, time.Second} {
+	for _, lasted := range []time.Duration{0, 2 * silence} {
 		for _, reachedNodes := range []bool{false, true} {
 			w := newWorld(t, 3)
 			w.activeTable("players", 1)
@@ -334,6 +335,7 @@ func TestAForgottenFoundingsCatalogUndoesNothing(t *testing.T) {
 			w.cfg.Founding, w.deliver = 1000, func(Command) bool { return reachedNodes }
 			w.goBack(before)
 			w.run(lasted)
+			_, _ = w.askToUpdate(budgets(3)) // nobody is told that it was made, unless it reaches the nodes
 			forgotten := maps.Clone(w.catalog)
 			w.cfg.Founding, w.deliver = 10, nil
 			w.goBack(before)
@@ -347,4 +349,215 @@ func TestAForgottenFoundingsCatalogUndoesNothing(t *testing.T) {
 			w.wantSettings("", 2)
 		}
 	}
+}
+
+func TestAnEmptyCatalogWithOtherSecretsOverwritesNothing(t *testing.T) {
+	w := newWorld(t, 3)
+	w.mustMakeKey("later")
+	right := w.cfg.EscrowKey
+	w.cfg.EscrowKey = &[32]byte{1}
+	w.goBack(map[string][]byte{})
+	w.run(time.Minute)
+	w.wantWaiting("can't decrypt")
+	w.cfg.EscrowKey = right
+	w.failOver()
+	w.run(2 * silence)
+	w.wantRoutersToGet("first", "later")
+}
+
+// K6.
+func TestAnOldCatalogCarriesOnTheBackupsThatItHasMissed(t *testing.T) {
+	oldAndEmpty(t, 3, func(w *world, missing func(func())) {
+		w.activeTable("players", 1)
+		set := &wire.BackupSet{Id: "set", Status: wire.BackupSet_CREATING}
+		var jobs map[uint64]*wire.BackupJob
+		missing(func() {
+			_, err := answer(w, w.origin(), func() (*wire.Backup, error) {
+				wantCode(w.t, "beginning a set", w.BackupSets.Begin(w.clock, set), codes.OK)
+				wantCode(w.t, "its first member", w.BackupSets.Start(w.call(), set, &wire.BackupSetMember{Table: "players", Backup: "member"}), codes.OK)
+				return w.Backups.Create(w.call(), "", "players", &wire.Backup{Id: "single"})
+			})
+			wantCode(w.t, "beginning a backup", err, codes.OK)
+			jobs = maps.Clone(w.Backups.jobs)
+		})
+		w.run(2 * silence)
+		if !maps.EqualFunc(jobs, w.Backups.jobs, (*wire.BackupJob).EqualVT) || !w.BackupSets.IsCurrent(set) {
+			w.t.Errorf("the jobs were %v, and are %v; the set is %v", jobs, w.Backups.jobs, w.BackupSets.Current())
+		}
+	})
+}
+
+// K17, for a write.
+func TestATableRefusesItsPredecessorsWritesFromAFastClockAfterAnOldCatalog(t *testing.T) {
+	oldAndEmpty(t, 3, func(w *world, missing func(func())) {
+		w.cfg.Date = func() int64 { return someDateMs + w.clock.Milliseconds() }
+		w.failOver()
+		w.run(time.Second)
+		write := &wire.Request{SignedMs: someDateMs + time.Minute.Milliseconds()}
+		w.activeTable("players", 1)
+		w.groups[0].fingerprints, w.groups[0].signedMs = []uint64{1}, write.SignedMs
+		missing(func() { w.must(w.askToDelete(w.origin())); w.run(2 * time.Second) })
+		w.run(2 * silence)
+		w.must(w.CreateTable(w.clock, w.call(), 0, spec("players", 1)))
+		w.run(2 * time.Minute)
+		w.wantStatus("players", wire.Table_ACTIVE)
+		if earlier := w.Routes("players").Earlier; !latecopy.BarsCopy(earlier, write) {
+			w.t.Errorf("the next table refuses only %v", earlier)
+		}
+	})
+}
+
+// D161. An empty catalog that heard only the first nodes would know nothing of it.
+func TestNoTableIsMadeOnNewNodesThatNoKeeperKnowsOf(t *testing.T) {
+	w := newWorld(t, 3)
+	first := w.hosts
+	setDown(true, first...)
+	w.run(2 * silence)
+	w.join(3)
+	_, err := answer(w, w.origin(), func() (*wire.Table, error) { return w.CreateTable(w.clock, w.call(), 0, spec("players", 1)) })
+	wantCode(t, "creating it", err, codes.Unavailable)
+	if w.run(time.Minute); len(w.groups) > 0 {
+		t.Error("it has replicas")
+	}
+	setDown(false, first...)
+	w.run(silence)
+	w.wantStatus("players", wire.Table_ACTIVE)
+}
+
+// D194.
+func TestARetryMakesAChangeThatOnlyALateKeeperKnewOf(t *testing.T) {
+	w := newWorld(t, 3)
+	w.activeTable("players", 1)
+	deletion := w.origin()
+	w.losing(func() {
+		setDown(true, w.hosts[1:]...)
+		_, err := w.askToDelete(deletion)
+		wantCode(t, "with one keeper", err, codes.Unavailable)
+		setDown(true, w.hosts[0])
+		setDown(false, w.hosts[1:]...)
+	})
+	setDown(false, w.hosts[0])
+	w.run(silence)
+	w.wantStatus("players", wire.Table_ACTIVE)
+	w.must(w.askToDelete(deletion))
+	w.run(silence)
+	_, err := w.DescribeTable("players")
+	wantCode(t, "after the retry", err, codes.NotFound)
+}
+
+// An old catalog would find the change and not its outcome, and reject a retry for changing nothing.
+func TestNoPartitionHearsOfAChangeBeforeTheKeepers(t *testing.T) {
+	w := newWorld(t, 3)
+	w.activeTable("players", 1)
+	w.deliver = func(c Command) bool { return c.Op.GetKeepDeposits() == nil }
+	if _, _ = w.askToUpdate(budgets(2)); w.groups[0].settings.WriteBudget != 1 {
+		t.Error("the partition has it")
+	}
+	w.deliver = nil
+	w.run(silence)
+	w.wantSettings("", 2)
+}
+
+// D195.
+func TestAChangeToATableThatIsBeingCreatedIsKept(t *testing.T) {
+	oldAndEmpty(t, 3, func(w *world, missing func(func())) {
+		w.deliver = func(c Command) bool { return c.Op.GetCreate() == nil }
+		w.must(w.CreateTable(w.clock, w.call(), 0, spec("players", 1)))
+		w.run(time.Second)
+		missing(func() { w.must(w.askToUpdate(&wire.TableUpdate{DeletionProtection: new(true)})) })
+		w.deliver = nil
+		w.run(4 * silence)
+		if !w.wantStatus("players", wire.Table_ACTIVE).DeletionProtection {
+			w.t.Error("it isn't protected")
+		}
+		w.wantDescribed("players")
+	})
+}
+
+// H121.
+func TestChangesOutlastTheLargestOfUnevenZones(t *testing.T) {
+	for _, zones := range []string{"aaabc", "aaaaaaaabbc"} {
+		w := newWorld(t, len(zones))
+		for i, h := range w.hosts {
+			h.zone = zones[i : i+1]
+		}
+		w.run(2 * silence)
+		for _, h := range w.hosts {
+			h.down = h.zone == "a"
+		}
+		w.mustMakeKey("later")
+	}
+}
+
+// H122.
+func TestNodesThatWereRemovedStayRemoved(t *testing.T) {
+	w := newWorld(t, 6)
+	w.activeTable("players", 500)
+	change := func(action wire.NodeChange_Action) {
+		for _, h := range w.hosts[4:] {
+			_, err := w.ChangeNode(w.clock, &wire.NodeChange{Address: h.id.Address, Action: action})
+			wantCode(t, action.String(), err, codes.OK)
+		}
+		w.run(time.Minute)
+	}
+	w.losing(func() {
+		change(wire.NodeChange_DRAIN)
+		setDown(true, w.hosts[4:]...)
+		w.run(2 * silence)
+		change(wire.NodeChange_REMOVE)
+	})
+	if w.activeTable("other", 1); len(w.nodes.byAddress) != 4 {
+		t.Errorf("the nodes are %v", w.DescribeCluster(w.clock).Nodes)
+	}
+}
+
+func TestAFalseStartOnAnEmptyFolderReplacesNoKey(t *testing.T) {
+	oldAndEmpty(t, 3, func(w *world, missing func(func())) {
+		w.mustMakeKey("earlier")
+		missing(func() {
+			setDown(true, w.hosts...)
+			w.goBack(map[string][]byte{})
+			w.join(2)
+			w.mustMakeKey("later")
+			slices.Reverse(w.hosts) // so that those two report first
+			setDown(false, w.hosts...)
+		})
+		w.run(2 * silence)
+		if w.Keys.index("earlier") < 0 || w.Keys.index("later") < 0 {
+			w.t.Errorf("the keys are %v", w.Keys.List())
+		}
+	})
+}
+
+// D199.
+func TestARunningRouterShowsThatAClusterIsNotNew(t *testing.T) {
+	w := newWorld(t, 3)
+	w.activeTable("players", 1)
+	setDown(true, w.hosts...)
+	w.goBack(map[string][]byte{})
+	w.Escrow.HearOfEarlierCatalog(w.clock, true)
+	w.join(2)
+	for range 20 {
+		w.Escrow.HearOfEarlierCatalog(w.clock, true)
+		w.run(silence)
+		w.wantNoWordOn("players")
+		wantCode(t, "giving out keys", w.Escrow.CheckCaughtUp(), codes.Unavailable)
+	}
+	w.run(3 * silence) // the router has been restarted
+	w.wantRoutersToGet("first")
+}
+
+// Its router had read the table with the first attempt's change, which was never acknowledged.
+func TestARetryIsNotRejectedForWhatALostCatalogDescribed(t *testing.T) {
+	w := newWorld(t, 3)
+	w.activeTable("players", 1)
+	rejection := &wire.TableUpdate{Rejection: &wire.Rejection{Code: uint32(codes.InvalidArgument)}, FoundingWas: w.cfg.Founding}
+	w.losing(func() {})
+	origin := w.origin()
+	rejection.Name = "players"
+	_, err := answer(w, origin, func() (*wire.Table, error) { return w.UpdateTable(w.clock, rejection) })
+	wantCode(t, "the rejection", err, codes.Unknown)
+	w.must(answer(w, origin, func() (*wire.Table, error) { return w.UpdateTable(w.clock, budgets(2)) }))
+	w.run(silence)
+	w.wantSettings("", 2)
 }
