@@ -8,3 +8,9 @@
 **Cause**, from reading. An index's room can shrink to `leastRoomBytes` (`internal/node/feed/room.go`), a third of the largest item. One change on its way is then over twice the room, and `limits.review` refuses every write until the next review.
 
 **Script.** `experiments/restores/lagging_indexes_refuse_a_bystander.py`. It passes with `--control`.
+
+**The fix.** The shrunken room now binds only an index's partitions that are late. Otherwise a table's indexes share 8 MiB, whatever others hold. Raising every index's least room instead would have let a few tables of 20 indexes reach the node's limit.
+
+**What it costs.** A lagging table takes more in its first half second. About fifteen of the tester's lagging tables, by calculation, reach the node's limit of 512 MiB, at which every indexed write there is still refused.
+
+**The test.** `TestIndexesThatLagShareANodesRoomAndSpareOneThatKeepsUp` now has large items too.

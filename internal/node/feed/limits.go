@@ -107,18 +107,19 @@ func (ls *limits) cause(now time.Duration, o *outlet) wire.Refusal {
 	return wire.Refusal_BUSY
 }
 
-func (ls *limits) review(now time.Duration, index uint64, b *backlog) {
+func (ls *limits) review(now time.Duration, index uint64, b *backlog, tablesIndexes int) {
 	if now < ls.reviewAt {
 		return
 	}
 	// A review looks at every lane, and must stay a small part of the shard's time.
 	ls.reviewAt = now + max(reviewEvery, time.Duration(len(b.lanes))*5*time.Microsecond)
 	late, room := survey(now, b), b.roomBytes()
+	promptRoom := max(room, promptBytes/tablesIndexes)
 	r := &refusals{index: index, seed: b.seed, keys: map[string]wire.Refusal{}, rations: map[string]*atomic.Int64{}}
 	longestAllowed := 2 * shortQueue * (1 - ls.fullness(now, b, late.weight)) // from half full on, that is ever shorter
 	for _, l := range b.lanes {
 		switch o := b.outlets.at(l.hash); {
-		case l.bytes > max((room-b.bytes)/2, leastKeyBytes):
+		case l.bytes > max((promptRoom-b.bytes)/2, leastKeyBytes):
 			r.keys[l.key] = wire.Refusal_HOT_KEY
 		case !l.isLate(now):
 		case l.weight > shortQueue && late.room(now, o, l) < 0:
@@ -140,7 +141,7 @@ func (ls *limits) review(now time.Duration, index uint64, b *backlog) {
 	// A key that has nothing waiting is refused only once keys like it have taken all the room.
 	if ls.fullness(now, b, late.coldWeight) >= 1 {
 		for hashes, o := range b.outlets.byHash.Overlapping(keyspace.All) {
-			if _, isLate := late.longQueues[o]; isLate || b.bytes >= 2*room {
+			if _, isLate := late.longQueues[o]; isLate || b.bytes >= 2*promptRoom {
 				r.partitions.Set(hashes, ls.cause(now, o))
 			}
 		}

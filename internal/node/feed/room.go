@@ -6,8 +6,10 @@ const (
 	// Whatever holds an index up, it may fall behind by its room. Beyond that, only its partitions that keep up are fed, and beyond twice that, none.
 	// Its room is roomBytes, or a quarter of what the node's other indexes have left of sharedBytes, if that is less.
 	roomBytes, sharedBytes = 32 << 20, 192 << 20
-	// An index that keeps up needs no more than leastRoomBytes, and always has that. So those that lag cost only their own writers.
-	leastRoomBytes = 128 << 10
+	leastRoomBytes         = 128 << 10
+	// Until their changes are late, a table's indexes have promptBytes of room between them, whatever others hold. So those
+	// that lag cost only their own writers. Even a twentieth of it holds the largest item.
+	promptBytes = 8 << 20
 	// Enough indexes can add up to any amount even so. At nodeBytes, no write may add to any of them.
 	nodeBytes = 512 << 20
 )

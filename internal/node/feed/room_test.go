@@ -32,7 +32,11 @@ func TestIndexesThatLagShareANodesRoomAndSpareOneThatKeepsUp(t *testing.T) {
 	}
 	sound := rigIn(room)
 	for i := range 1000 {
-		if cause := sound.join(i, i, 1000); cause != 0 {
+		guild, size := i, 1000
+		if i%21 < 2 {
+			guild, size = 0, 390_000
+		}
+		if cause := sound.join(i, guild, size); cause != 0 {
 			t.Fatalf("write %d to a sound index was refused as %v", i, cause)
 		}
 		sound.wait(Period)

@@ -71,7 +71,7 @@ func (x *sender) turn(now time.Duration) {
 		}
 	}
 	x.outlets.seekLeaders(now, x.f.host.Hosts(x.feed.Table), x.askForRoutes)
-	x.limits.review(now, x.feed.Table, &x.backlog)
+	x.limits.review(now, x.feed.Table, &x.backlog, len(x.f.senders))
 }
 
 func (x *sender) askForRoutes(via, address string, hashes keyspace.Range) {
