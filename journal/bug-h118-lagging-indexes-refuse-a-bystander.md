@@ -11,6 +11,6 @@
 
 **The fix.** The shrunken room now binds only an index's partitions that are late. Otherwise a table's indexes share 8 MiB, whatever others hold. Raising every index's least room instead would have let a few tables of 20 indexes reach the node's limit.
 
-**What it costs.** A lagging table takes more in its first half second. About fifteen of the tester's lagging tables, by calculation, reach the node's limit of 512 MiB, at which every indexed write there is still refused.
+**What it costs.** A lagging table takes more in its first half second. H65's twelve tables now take 58 to 63 puts, or about 450 MiB, so two more would reach the node's limit of 512 MiB, at which every indexed write there is still refused.
 
 **The test.** `TestIndexesThatLagShareANodesRoomAndSpareOneThatKeepsUp` now has large items too.

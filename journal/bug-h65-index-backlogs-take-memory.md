@@ -17,7 +17,7 @@
 **Not tried:** by the code, a new leader reads the whole backlog back into memory (`source.go:77`), so a node that is killed passes the load on. Many ordinary tables could fill their rooms in the same way while an index's nodes can't be reached.
 
 **The fix** ([`room.go`](../internal/node/feed/room.go)). A node counts all that waits. Each index's room is a quarter of what the others have left of 192 MiB, but at most 32 MiB and at least 128 KiB.
-A single limit for the node would have let one tenant's indexes refuse everybody's writes. That happens only at 512 MiB, which takes [about fifteen](bug-h118-lagging-indexes-refuse-a-bystander.md) of the tester's tables.
+A single limit for the node would have let one tenant's indexes refuse everybody's writes. That happens only at 512 MiB, which takes [about fourteen](bug-h118-lagging-indexes-refuse-a-bystander.md) of the tester's tables.
 
 Sharing one copy of a row among indexes was considered. It helps only indexes with the same projection, and not a new leader, which reads each record from the disk.
 

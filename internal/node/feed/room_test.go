@@ -31,6 +31,7 @@ func TestIndexesThatLagShareANodesRoomAndSpareOneThatKeepsUp(t *testing.T) {
 		t.Errorf("they hold %d MiB", taken>>20)
 	}
 	sound := rigIn(room)
+	room.taken.Add(sharedBytes) // so that none of it is left
 	for i := range 1000 {
 		guild, size := i, 1000
 		if i%21 < 2 {
@@ -42,6 +43,7 @@ func TestIndexesThatLagShareANodesRoomAndSpareOneThatKeepsUp(t *testing.T) {
 		sound.wait(Period)
 	}
 	sound.wait(time.Second)
+	room.taken.Add(-sharedBytes)
 	for _, r := range lagging {
 		r.source.Close()
 	}
