@@ -31,13 +31,19 @@ func TestIndexesThatLagShareANodesRoomAndSpareOneThatKeepsUp(t *testing.T) {
 		t.Errorf("they hold %d MiB", taken>>20)
 	}
 	sound := rigIn(room)
+	room.taken.Add(sharedBytes) // so that none of it is left
 	for i := range 1000 {
-		if cause := sound.join(i, i, 1000); cause != 0 {
+		guild, size := i, 1000
+		if i%21 < 2 {
+			guild, size = 0, 390_000
+		}
+		if cause := sound.join(i, guild, size); cause != 0 {
 			t.Fatalf("write %d to a sound index was refused as %v", i, cause)
 		}
 		sound.wait(Period)
 	}
 	sound.wait(time.Second)
+	room.taken.Add(-sharedBytes)
 	for _, r := range lagging {
 		r.source.Close()
 	}
