@@ -362,24 +362,16 @@ These pages number the promises as [the independent check](../experiments/README
 | [D166](bug-d166-indexes-disagree-on-a-type.md) | a slow `UpdateTable` gives an attribute two types, and sound writes are rejected | fixed |
 | [D167](bug-d167-import-limits-an-index.md) | `import --from` gives an on-demand index a write limit that the source lacks | fixed |
 | [D168](bug-d168-last-key-of-a-query.md) | a `Query` has a `LastEvaluatedKey` where no key can follow | fixed |
-| [D194](bug-d194-retry-gets-200-for-nothing.md) | after an old catalog, a retry gets a 200 for a change that is never made | **open** |
-| [D195](bug-d195-change-to-a-creating-table-is-lost.md) | a lost catalog drops the protection and tags that a table got while it was CREATING | **open** |
-| [D196](bug-d196-deleted-backup-returns.md) | a deleted backup returns with a lost catalog, and the same call no longer deletes it | **open** |
-| [D197](bug-d197-false-start-destroys-the-keys.md) | one start on an empty folder destroys the access keys of the true catalog | **open** |
-| [D198](bug-d198-late-write-reaches-the-successor.md) | after an old catalog, a late write from a fast clock reaches the next table of its name | **open** |
-| [D199](bug-d199-running-router-believes-a-new-cluster.md) | a running router rejects good keys when an empty catalog hears only empty nodes | **open** |
-| [D200](bug-d200-new-router-gets-too-low-a-level.md) | after an emptied catalog, a new router rejects transactions as if an upgrade were unfinished | **open** |
-| [H121](bug-h121-one-zone-stops-all-changes.md) | the loss of the largest zone stops control from confirming any change | **open** |
-| [H122](bug-h122-retired-nodes-return.md) | an old catalog waits for nodes that were retired | **open** |
-| [D161](bug-d161-two-tables-under-one-name.md) | an emptied catalog gave a live table's name to another | fixed |
 | [D194](bug-d194-retry-gets-200-for-nothing.md) | after an old catalog, a retry gets a 200 for a change that is never made | fixed |
 | [D195](bug-d195-change-to-a-creating-table-is-lost.md) | a lost catalog drops the protection and tags that a table got while it was CREATING | fixed |
 | [D196](bug-d196-deleted-backup-returns.md) | a deleted backup returns with a lost catalog, and the same call no longer deletes it | fixed |
 | [D197](bug-d197-false-start-destroys-the-keys.md) | one start on an empty folder destroys the access keys of the true catalog | fixed |
 | [D198](bug-d198-late-write-reaches-the-successor.md) | after an old catalog, a late write from a fast clock reaches the next table of its name | fixed |
-| [D199](bug-d199-running-router-believes-a-new-cluster.md) | a running router rejects good keys when an empty catalog hears only empty nodes | fixed |
+| [D199](bug-d199-running-router-believes-a-new-cluster.md) | a running router rejects good keys when an empty catalog hears only empty nodes | **partly open** |
+| [D200](bug-d200-new-router-gets-too-low-a-level.md) | after an emptied catalog, a new router rejects transactions as if an upgrade were unfinished | fixed |
 | [H121](bug-h121-one-zone-stops-all-changes.md) | the loss of the largest zone stops control from confirming any change | fixed |
 | [H122](bug-h122-retired-nodes-return.md) | an old catalog waits for nodes that were retired | fixed |
+| [D161](bug-d161-two-tables-under-one-name.md) | an emptied catalog gave a live table's name to another | fixed |
 | [H105](bug-h105-command-waits-for-a-paused-router.md) | one paused router makes commands fail, though another is up | fixed |
 | [F95](bug-f95-command-signs-the-default-port.md) | commands are told that their secret is wrong behind a proxy that serves SDKs | fixed |
 | [D160](bug-d160-backup-has-a-key-at-no-moment.md) | a backup holds a key as it never was | fixed |

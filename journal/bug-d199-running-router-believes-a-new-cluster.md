@@ -27,3 +27,5 @@ If two empty nodes report before any such router has called, control has heard [
 **Cost.** If you wipe a whole cluster and give its nodes new addresses, restart its routers too.
 
 **Test.** `TestARunningRouterShowsThatAClusterIsNotNew`.
+
+**What is open.** If the two nodes report first, or no router is running, the cluster still passes for a new one: `TestARouterThatCallsAfterTwoEmptyNodesStillShowsThatAClusterIsNotNew`. A step that a new cluster must take, such as a flag, would close that, and was not tried.

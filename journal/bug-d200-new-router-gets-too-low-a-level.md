@@ -9,3 +9,9 @@
 **Cause,** by reading. `Watch` gives out keys as soon as the escrow has caught up. The catalog takes its level from the nodes only at the next `Levels.review`, so the router is told too low a level with them.
 
 **Script.** `experiments/escrow/new-router-gets-too-low-a-level`. With `--control` control keeps its folder, and it passes.
+
+**Fix.** The catch-up ends by taking the level from the nodes, and `Watch` reads the level after its commit.
+
+**Cost.** None.
+
+**Test.** `TestAnEmptyCatalogHasItsLevelBeforeRoutersGetKeys`.

@@ -386,13 +386,17 @@ func (s *service) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.
 	} else if changed != nil {
 		l.await(ctx, changed, client.WatchHold-watchGap)
 	}
-	return decideIn(ctx, l, l.besidePlan, func(st *controller.Controller, _ time.Duration) (*wire.Changes, error) {
+	changes, err := decideIn(ctx, l, l.besidePlan, func(st *controller.Controller, _ time.Duration) (*wire.Changes, error) {
 		changes := st.Changes(request.Cursor)
-		changes.Founding, changes.Level = l.term.Founding(), uint32(s.level.Level())
+		changes.Founding = l.term.Founding()
 		changes.Nodes, changes.NodesDigest = st.NodeAddresses(request.NodesDigest)
 		s.time.tellRouter(changes)
 		return changes, nil
 	})
+	if err == nil {
+		changes.Level = uint32(s.level.Level()) // which that commit may have raised
+	}
+	return changes, err
 }
 
 func (s *service) CreateAccessKey(ctx context.Context, key *wire.AccessKey) (*wire.AccessKey, error) {

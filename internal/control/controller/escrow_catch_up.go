@@ -167,6 +167,9 @@ func (e *Escrow) catchUp(now time.Duration) {
 	e.outdated = true
 	clear(e.newest[:])
 	clear(e.strange[:])
+	if e.roll.forgetful || len(e.record.Keepers.Present) > 0 { // routers are told the level with the keys
+		e.levels.review(now)
+	}
 	e.contents.catchUp.review()
 	e.contents.keys.Revocations.keepAnAdministrator()
 }

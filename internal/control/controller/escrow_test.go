@@ -9,8 +9,10 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // answer makes a client's change as package control does, and returns what the client is told.
@@ -560,4 +562,31 @@ func TestARetryIsNotRejectedForWhatALostCatalogDescribed(t *testing.T) {
 	w.must(answer(w, origin, func() (*wire.Table, error) { return w.UpdateTable(w.clock, budgets(2)) }))
 	w.run(silence)
 	w.wantSettings("", 2)
+}
+
+// D200.
+func TestAnEmptyCatalogHasItsLevelBeforeRoutersGetKeys(t *testing.T) {
+	w := newWorld(t, 3)
+	w.cfg.Level = level.NewGate(0)
+	w.goBack(map[string][]byte{})
+	for _, h := range w.hosts { // between two of the controller's reviews
+		w.Report(silence, &wire.NodeReport{Node: h.id, Full: true, Nodes: h.nodes, Deposits: h.deposits, Levels: levels(level.Newest, level.Newest)})
+	}
+	if w.wantRoutersToGet("first"); w.Levels.current != level.Newest {
+		t.Errorf("it is at level %d", w.Levels.current)
+	}
+}
+
+func TestARouterThatCallsAfterTwoEmptyNodesStillShowsThatAClusterIsNotNew(t *testing.T) {
+	if knownbug.Fails(t, "D199", "describing it") {
+		return
+	}
+	w := newWorld(t, 3)
+	w.activeTable("players", 1)
+	setDown(true, w.hosts...)
+	w.goBack(map[string][]byte{})
+	w.join(2)
+	w.Escrow.HearOfEarlierCatalog(w.clock, true)
+	_, err := w.DescribeTable("players")
+	wantCode(t, "describing it", err, codes.Unavailable)
 }
