@@ -143,3 +143,5 @@ Two cases remain, and in both no hang-up reaches the router. Any store could esc
 Neither is a proof that no fix is possible, as an independent tester has pointed out. A store could stop serving an ID once it was throttled, or refuse the slow clocks of a key whose denials it has dropped. Both cost service, and neither is built.
 
 Until `heatsink upgrade --finish` reaches level 3, denials are not logged, and bind only the leader that gave them.
+
+An independent tester of refusals judged the limit proven only for an application's own ID in case 1: an SDK's count could decide at any date, and in case 2 a 503 for attempts dated no later than the newest dropped denial would cost only availability.

@@ -47,3 +47,5 @@ These need a proxy that sets none of those headers. An independent tester found 
 - A batch's first attempt is throttled undecoded, and so unchecked, while its table is very far over its budget.
 
 Checking every first attempt would close them, at the cost that the table gives.
+
+An independent tester of refusals judged that this shows no fix to be impossible: checking every first attempt, if only at routers behind a proxy, would close it and cost nothing but speed.
