@@ -438,13 +438,13 @@ These pages number the promises as [the independent check](../experiments/README
 | [K29](bug-k29-a-router-that-restarts-while-control.md) | a router that restarts while control is down can't serve | open |
 | [H81](bug-h81-keys-create-tries-one-router.md) | `heatsink keys create` tries only the first of its endpoints | fixed |
 | [H88](bug-h88-reused-token-with-a-misfit-is-unknown.md) | a transaction with a key that doesn't fit its table can get a 500 or a 503 in place of its error | fixed |
-| [D174](bug-d174-a-retry-after-going-back.md) | after going back to 0.3, a transaction's retry was rejected as a mismatch | fixed |
-| [D203](bug-d203-late-copy-of-a-shed-write.md) | a late copy of a write that a router has shed can be stored | **partly open** |
-| [D204](bug-d204-repeat-from-a-fast-clock.md) | a stored write's repeat can be throttled if its client's clock is fast | **partly open** |
-| [D205](bug-d205-held-attempt-of-an-earlier-call.md) | an earlier call's held attempt was stored after a later call was throttled | fixed |
+| [D174](bug-d174-retry-after-going-back.md) | after going back to 0.3, a transaction's retry was rejected as a mismatch | fixed |
+| [D203](bug-d203-a-late-copy-of-a-shed-write.md) | a late copy of a write that a router has shed can be stored | **partly open** |
+| [D204](bug-d204-a-repeat-from-a-fast-clock.md) | a stored write's repeat can be throttled if its client's clock is fast | **partly open** |
+| [D205](bug-d205-a-held-attempt-of-an-earlier-call.md) | an earlier call's held attempt was stored after a later call was throttled | fixed |
 | [D206](bug-d206-a-misfits-token-runs-another.md) | a misfit transaction's token ran another that shared an item | fixed |
-| [H128](bug-h128-too-dear-for-a-small-budget.md) | an item in many local indexes couldn't be deleted on a small budget | fixed |
-| [F100](bug-f100-first-batches-are-busy.md) | batches far over a budget got a 503 in place of `table-budget` | fixed |
+| [H128](bug-h128-an-item-too-dear-for-its-budget-to-delete.md) | an item in many local indexes couldn't be deleted on a small budget | fixed |
+| [F100](bug-f100-batches-over-budget-are-busy.md) | batches far over a budget got a 503 in place of `table-budget` | fixed |
 | [K24](bug-k24-old-catalog-revives-a-revoked-key.md) | after an old catalog, a revoked key can work until control hears from the nodes | fixed |
 | [S14](bug-s14-one-create-table-fills-the-nodes.md) | one `CreateTable` with 20 global indexes can make 210,000 partitions, and stop other tables | fixed |
 | [S24](bug-s24-key-passes-its-budget.md) | a key raises its budgets past `--max-budget`, for good | fixed |

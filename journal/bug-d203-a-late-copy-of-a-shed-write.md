@@ -1,9 +1,11 @@
-# D203: a late copy of a shed first attempt is stored
+# D203: a late copy of a write that a router has shed can be stored
 
-**Found by** an independent tester of refusals, at `c780d16c`. The fix of K16 left it.
+**Found by** an independent tester of [the fix of K16](bug-k16-repeated-first-attempt-throttled-but-stored.md).
 
-**How it showed.** A first attempt got `hot-key`. Its other copy, as a proxy might hold one, reached the same router 3 s after the surge, and 9 to 15 of about 32 were stored (P8, P60). It takes one router, and no wrong clock.
+**How it showed.** A proxy held one copy of a first attempt until the other had been throttled, and the key had cooled.
 
-**Cause**, from reading. `shedWrite` skips the inquiry if the lot has lost so far, so no denial is logged. The same lot wins once the key cools.
+**Cause.** A write that is shed unasked leaves no denial.
 
-**Script.** `experiments/refusals/late_copy_of_a_shed_write.py`. It showed in 3 runs of 3, and not in its control.
+**Fix.** One that a proxy has marked is now always checked. The rest is open, as a part of K16.
+
+**Test.** `TestAProxysRepeatOfAFirstAttemptIsNotThrottledIfStored`.

@@ -1,9 +1,11 @@
-# D204: a stored write's repeat is throttled if its client's clock is fast
+# D204: a stored write's repeat can be throttled if its client's clock is fast
 
-**Found by** an independent tester of refusals, at `c780d16c`. The fix of K16 left it.
+**Found by** an independent tester of [the fix of K16](bug-k16-repeated-first-attempt-throttled-but-stored.md).
 
-**How it showed.** A client was 10 s fast. Its writes were stored, a surge began, and they were repeated at the same router 4 s later, as by a proxy. Of 25, 4 to 18 were throttled (P10, P60).
+**How it showed.** A clock was 10 s fast. Its writes were stored, a surge began, and their repeats were throttled.
 
-**Cause**, from reading. `shedWrite` takes an attempt's age from its signature. One that is dated ahead counts as a second old, so only that second's hints are looked at.
+**Cause.** The router took a write's age from its date, and so looked only at the last second's hints.
 
-**Script.** `experiments/refusals/repeat_from_a_fast_clock.py`. It showed in 3 runs of 3, and not in its control.
+**Fix.** A write that is dated ahead is always checked, which costs a fast clock about 8 ms for each refusal. A repeat that comes just as its date does is open, as a part of K16.
+
+**Test.** `TestAProxysRepeatOfAFirstAttemptIsNotThrottledIfStored`.

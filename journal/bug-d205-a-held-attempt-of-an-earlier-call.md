@@ -1,9 +1,11 @@
-# D205: an earlier call's held attempt is stored after a later call was throttled
+# D205: an earlier call's held attempt was stored after a later call was throttled
 
-**Found by** an independent tester of refusals, at `c780d16c`. The fix of D52 left it.
+**Found by** an independent tester of [the fix of D52](bug-d51-an-attempt-that-was-given-up.md).
 
-**How it showed.** In one second, under an application's own ID or token, a call was throttled, its second attempt was held back, and a new call was throttled. The held attempt then arrived, and 40 to 61 of over 300 were stored (P60). No clock was wrong.
+**How it showed.** Two SDK calls under one ID were throttled in one second, and the first one's second attempt then arrived.
 
-**Cause**, from reading. `unseenIDs.note` keeps the `SDKTry` of the call that was throttled first. The held attempt follows that one, so it is served, though another call has been throttled since.
+**Cause.** The leader remembered only the first call, and that attempt followed it.
 
-**Script.** `experiments/refusals/held_attempt_of_an_earlier_call.py`. It showed in 3 runs of 3, one with `--token`, and not in its control.
+**Fix.** Once two calls have been throttled in a second, no attempt of that second is served.
+
+**Test.** `TestNoAttemptFollowsTwoCallsThatWereThrottledInItsSecond`.

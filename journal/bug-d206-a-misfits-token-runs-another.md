@@ -7,12 +7,3 @@
 **Fix.** All of them record it again. Beyond the four, a leader leaves out what passes its ceiling in a second, and refuses nothing for that.
 
 **Test.** `TestAWideTransactionIsRuledOutByAFewOfItsItems`.
-# D206: a cancelled transaction's token runs another on one of its items
-
-**Found by** an independent tester of refusals, at `c780d16c`. The fix of H88 brought it back: `27c4f313` passes, and 0.3 fails.
-
-**How it showed.** A transaction was cancelled for a key that didn't fit. Another with its token and its fifth item was committed, though the documents promise a mismatch (P82).
-
-**Cause**, from reading. Only the first `sampledItems` of each table record that cancellation. H88's page counts that as a cost, but K21 covers only transactions that share no item.
-
-**Script.** `experiments/refusals/misfits_token_runs_another.py`. It showed in 2 runs of 2, and not in its control.

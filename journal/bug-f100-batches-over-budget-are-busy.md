@@ -1,9 +1,11 @@
-# F100: an SDK's batches get a 503 when their table is far over its budget
+# F100: batches far over a budget got a 503 in place of `table-budget`
 
-**Found by** an independent tester of refusals, at `c780d16c`. The fix of K16 caused it.
+**Found by** an independent tester of [the fix of K16](bug-k16-repeated-first-attempt-throttled-but-stored.md), which caused it.
 
-**How it showed.** With no fault, 32 clients sent first attempts at batches of 100 KB to a budget of 100. Most refusals were `busy`, and not `table-budget` (P14). At `27c4f313` none was.
+**How it showed.** 1,344 of 1,424 refusals of first attempts were `busy`.
 
-**Cause**, from reading. `mayRepeat` now holds for first attempts, so `weighMany` turns their throttles into 503s, as it already did for retries.
+**Cause.** A router that won't decode a batch can't check it, and every first attempt had come to need a check.
 
-**Script.** `experiments/refusals/batches_over_budget.py`. It showed in 3 runs of 3, and not in its control.
+**Fix.** Such a batch needs one only if it may be a retry, or a proxy has marked it.
+
+**Test.** `TestOnlyARetryOrAProxiedBatchIsTooDearToThrottle`.

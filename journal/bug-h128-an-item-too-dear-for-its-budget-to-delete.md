@@ -1,9 +1,9 @@
-# H128: a large item in many local indexes can't be deleted on a small budget
+# H128: an item in many local indexes couldn't be deleted on a small budget
 
-**Found by** an independent tester of refusals, at `c780d16c`. The fix of H82 left it.
+**Found by** an independent tester of [the fix of H82](bug-h82-an-item-that-cannot-be-deleted.md).
 
-**How it showed.** On a write budget of 50, an item of 150 KB gained five indexes' keys one by one. Its deletion was then too large ever to serve, short of a budget of 73.
+**Cause.** The delete's price was capped at the ceiling's limit of 725, which a write budget of 50 can never hold.
 
-**Cause**, from reading. `indexUnits` keeps the price within the ceiling, but not within 10 s of the budget.
+**Fix.** The removed entries are free if either limit would be passed.
 
-**Script.** `experiments/refusals/item_too_dear_to_delete.py`. It showed in 2 runs of 2, and not in its control.
+**Test.** `TestAnItemCanLoseAllItsEntriesAtOnce`.

@@ -8,7 +8,7 @@
 
 We kept the fix, since a cancelled transaction that commits is worse.
 
-**Fix.** The doubt had a reason: below level 4 a digest covers the encoded keys, so without the table a retry's own record looks like another's. A record now says whether it has [the digest that needs no schema](bug-d174-a-retry-after-going-back.md) (level 4), and then a mismatch is a mismatch.
+**Fix.** The doubt had a reason: below level 4 a digest covers the encoded keys, so without the table a retry's own record looks like another's. A record now says whether it has [the digest that needs no schema](bug-d174-retry-after-going-back.md) (level 4), and then a mismatch is a mismatch.
 
 A transaction commits on all its items or on none, so one bar rules it out. The router now asks four items of each table, and the rest only if one of those has an outcome.
 
