@@ -371,6 +371,15 @@ These pages number the promises as [the independent check](../experiments/README
 | [D200](bug-d200-new-router-gets-too-low-a-level.md) | after an emptied catalog, a new router rejects transactions as if an upgrade were unfinished | **open** |
 | [H121](bug-h121-one-zone-stops-all-changes.md) | the loss of the largest zone stops control from confirming any change | **open** |
 | [H122](bug-h122-retired-nodes-return.md) | an old catalog waits for nodes that were retired | **open** |
+| [D161](bug-d161-two-tables-under-one-name.md) | an emptied catalog gave a live table's name to another | fixed |
+| [D194](bug-d194-retry-gets-200-for-nothing.md) | after an old catalog, a retry gets a 200 for a change that is never made | fixed |
+| [D195](bug-d195-change-to-a-creating-table-is-lost.md) | a lost catalog drops the protection and tags that a table got while it was CREATING | fixed |
+| [D196](bug-d196-deleted-backup-returns.md) | a deleted backup returns with a lost catalog, and the same call no longer deletes it | fixed |
+| [D197](bug-d197-false-start-destroys-the-keys.md) | one start on an empty folder destroys the access keys of the true catalog | fixed |
+| [D198](bug-d198-late-write-reaches-the-successor.md) | after an old catalog, a late write from a fast clock reaches the next table of its name | fixed |
+| [D199](bug-d199-running-router-believes-a-new-cluster.md) | a running router rejects good keys when an empty catalog hears only empty nodes | fixed |
+| [H121](bug-h121-one-zone-stops-all-changes.md) | the loss of the largest zone stops control from confirming any change | fixed |
+| [H122](bug-h122-retired-nodes-return.md) | an old catalog waits for nodes that were retired | fixed |
 | [H105](bug-h105-command-waits-for-a-paused-router.md) | one paused router makes commands fail, though another is up | fixed |
 | [F95](bug-f95-command-signs-the-default-port.md) | commands are told that their secret is wrong behind a proxy that serves SDKs | fixed |
 | [D160](bug-d160-backup-has-a-key-at-no-moment.md) | a backup holds a key as it never was | fixed |
@@ -383,7 +392,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [H117](bug-h117-backup-refuses-a-keys-transactions.md) | a backup gets transactions on cold items throttled as a hot key's | fixed |
 | [S13](bug-s13-invalid-expressions.md) | invalid expressions took a router's memory and lanes | fixed |
 | [K2](bug-k2-old-catalog-undoes-a-change.md) | an old catalog can undo an acknowledged change to a table | fixed |
-| [K6](bug-k6-old-catalog-loses-an-access-key.md) | an old catalog loses later access keys, drains and unfinished backups | **partly open** |
+| [K6](bug-k6-old-catalog-loses-an-access-key.md) | an old catalog loses later access keys, drains and unfinished backups | fixed |
 | [K17](bug-k17-late-delete-table-deletes-its-successor.md) | after an old catalog, a late `DeleteTable` can delete the next table of that name | fixed |
 | [K9](bug-k9-an-absent-control-processs-old-catalog.md) | an absent control process's old catalog can win | fixed |
 | [K4](bug-k4-lost-table-undoes-transactions-elsewhere.md) | deleting a table that has lost its disks undoes acknowledged transactions in other tables | fixed |
@@ -399,7 +408,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [K10](bug-k10-a-node-doesnt-notice-a-data.md) | a node doesn't notice a data file that was swapped for a valid one of the same size | **partly open** |
 | [F97](bug-f97-expiry-is-late-after-a-power-cut.md) | items expire late after every machine has rebooted | open |
 | [H112](bug-h112-an-exact-date-is-outvoted.md) | expiry stays late though one node's machine has timed the outage | fixed |
-| [D107](bug-d107-a-flipped-bit-in-the-log.md) | a flipped bit at the very end of a lone control process's log can pass for a torn write | **partly open** |
+| [D107](bug-d107-a-flipped-bit-in-the-log.md) | a flipped bit at the very end of a lone control process's log can pass for a torn write | fixed |
 | [D124](bug-d124-schedule-deletes-set-being-restored.md) | a backup can be deleted under another cluster's restore, until that has written its notice to the store | **partly open** |
 | [K12](bug-k12-a-schedule-can-delete-the-sets.md) | a schedule can delete the sets of a cluster whose control folders were copied | **partly open** |
 | [K11](bug-k11-an-import-that-is-begun-afresh.md) | an import that is begun afresh can be overwritten by a late batch of the stopped one | **partly open** |
@@ -433,6 +442,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [H64](bug-h64-restore-all-hangs-on-a-limit.md) | `restore-all` retries a permanent rejection without end | fixed |
 | [H82](bug-h82-an-item-that-cannot-be-deleted.md) | a large item that has gained entries in many local indexes can't be deleted | fixed |
 | [H65](bug-h65-index-backlogs-take-memory.md) | lagging global indexes can take gigabytes of a node's memory | fixed |
+| [H118](bug-h118-lagging-indexes-refuse-a-bystander.md) | other tables' lagging indexes get a healthy table's writes refused | fixed |
 | [K28](bug-k28-a-partition-without-a-majority-keeps.md) | a partition without a majority keeps its transactions' items locked in healthy ones | open |
 | [K23](bug-k23-after-a-reboot-a-majority-with.md) | after a reboot, a majority with intact disks can wait for the others | open |
 | [K29](bug-k29-a-router-that-restarts-while-control.md) | a router that restarts while control is down can't serve | open |

@@ -41,11 +41,11 @@ A table that is over its budget has one for each refused write. A client whose c
 
 These need a proxy that sets none of those headers. An independent tester found the last three by reading the fix.
 
+
+An independent tester of refusals judged that this shows no fix to be impossible: checking every first attempt, if only at routers behind a proxy, would close it and cost nothing but speed.
 - Two routers have different hints, since one has just connected. The first copy passes that one, and the other sheds the second. `TestNoRouterIsSureOfALotThatAnotherLetsThrough` shows it.
 - A write that is shed unasked leaves no denial. So a copy that was held up can be stored later, once its key has cooled.
 - A client's clock is fast by about as long as the proxy waits, so that the repeat looks new.
 - A batch's first attempt is throttled undecoded, and so unchecked, while its table is very far over its budget.
 
 Checking every first attempt would close them, at the cost that the table gives.
-
-An independent tester of refusals judged that this shows no fix to be impossible: checking every first attempt, if only at routers behind a proxy, would close it and cost nothing but speed.

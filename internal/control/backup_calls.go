@@ -14,6 +14,9 @@ func manage[T any](ctx context.Context, s *service, f func(*backups.Manager) (T,
 	if err != nil {
 		return none, err
 	}
+	if err := l.awaitCatchUp(ctx); err != nil {
+		return none, keepCaller(ctx, err)
+	}
 	answer, err := f(l.backups)
 	return answer, keepCaller(ctx, err)
 }
@@ -47,6 +50,9 @@ func manageSets[T any](ctx context.Context, s *service, f func(*backups.Sets) (T
 	l, err := s.elected(ctx)
 	if err != nil {
 		return none, err
+	}
+	if err := l.awaitCatchUp(ctx); err != nil {
+		return none, keepCaller(ctx, err)
 	}
 	answer, err := f(l.sets)
 	return answer, keepCaller(ctx, err)

@@ -129,6 +129,15 @@ func (l *leader) pass(ctx context.Context, check func() error) (err error) {
 	return err
 }
 
+// awaitCatchUp fails if the catalog may be an old copy for more than a moment longer. It waits for no plan unless it may be one.
+func (l *leader) awaitCatchUp(ctx context.Context) (err error) {
+	l.besidePlan(func(s *controller.Controller, _ time.Duration) { err = s.Escrow.CheckCaughtUp() })
+	if err == nil {
+		return nil
+	}
+	return l.pass(ctx, l.controller.Escrow.CheckCaughtUp)
+}
+
 // decideIn waits only for the commit, and takes the way to get at the controller.
 func decideIn[T any](ctx context.Context, l *leader, turn func(func(*controller.Controller, time.Duration)), f func(*controller.Controller, time.Duration) (T, error)) (answer T, err error) {
 	var committed chan struct{}

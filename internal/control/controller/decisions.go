@@ -64,15 +64,22 @@ func Once[T any](s *Controller, now time.Duration, origin *wire.Origin, change f
 	if err := s.Escrow.CheckCaughtUp(); err != nil {
 		return none, err
 	}
-	answer, err := OnceWithoutNodes(s, now, origin, change, again)
+	answer, err := once(s, now, origin, change, again)
 	if s.decisions.byName[string(origin.Id)] != nil {
 		s.Escrow.owed = s.Escrow.receipt()
 	}
 	return answer, err
 }
 
-// OnceWithoutNodes is Once for giving a node up. That is how a wait for nodes is ended, so it can't wait for them.
-func OnceWithoutNodes[T any](s *Controller, now time.Duration, origin *wire.Origin, change func() (T, error), again func(first *wire.Decision) (T, error)) (none T, _ error) {
+// OnceWithoutNodes is Once for giving a node up. That is how a wait for nodes is ended, so it does without the escrow while there is one.
+func OnceWithoutNodes[T any](s *Controller, now time.Duration, origin *wire.Origin, change func() (T, error), again func(first *wire.Decision) (T, error)) (T, error) {
+	if s.Escrow.waiting(now) != nil {
+		return once(s, now, origin, change, again)
+	}
+	return Once(s, now, origin, change, again)
+}
+
+func once[T any](s *Controller, now time.Duration, origin *wire.Origin, change func() (T, error), again func(first *wire.Decision) (T, error)) (none T, _ error) {
 	d := s.decisions
 	first := d.byName[string(origin.Id)]
 	if first == nil {
@@ -167,6 +174,25 @@ func (d *decisions) takeMissed(now time.Duration, later *wire.CallsDeposit) (new
 		d.out.put(forgottenKey, d.forgotten)
 	}
 	return news
+}
+
+// barCopies is for another catalog's decisions whose changes this one hasn't taken. A retry that is signed anew is a new attempt.
+func (d *decisions) barCopies(now time.Duration, others []*wire.Decision) {
+	for _, theirs := range slices.Backward(others) {
+		if d.byName[string(theirs.Name)] == nil {
+			d.barUntil(now, min(theirs.SignedMs, d.date()+latecopy.MaxSkewMs))
+		}
+	}
+}
+
+// doubt is for a table whose latest changes have been dropped. A retry must not be told that one was made.
+func (d *decisions) doubt(now time.Duration, table uint64) {
+	why := status.Error(codes.Unknown, "control has gone back to an old catalog, and can't tell whether this call took effect")
+	for _, first := range slices.Clone(d.latest) {
+		if call := (&wire.Origin{Id: first.Name, By: first.By, SignedMs: first.SignedMs}); first.Table == table {
+			d.remember(now, call, decisionOf(call, nil, why))
+		}
+	}
 }
 
 // missedUntil returns the latest date at which a request may have been signed that the catalog has missed, or zero.
