@@ -61,7 +61,7 @@ func (r *Run) sealedCopy() {
 		absent.deafen([]*Member{{IP: "10.77.0.1"}}) // the operator's machine
 		r.loads.Go(up)
 		if time.Sleep(4 * time.Second); !r.control {
-			out, err := r.cli(20*time.Second, "trust-disks", "--secrets", r.secrets(), sealed.Address)
+			out, err := r.cli(20*time.Second, "trust-disks", "--yes", "--secrets", r.secrets(), sealed.Address)
 			r.say("trust-disks: %v %s", err, out)
 		}
 		written := r.await(4*time.Second, func() bool {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -88,7 +89,11 @@ func (r *Run) damageStore() {
 	must(os.Rename(kept[0], data))
 	r.loads.Go(upDamaged)
 	time.Sleep(3 * time.Second) // a store that was put back waits for the dead node, or for an operator's word
-	r.cli(20*time.Second, "trust-disks", "--secrets", r.secrets(), damaged.Address)
+	out, _ := r.cli(20*time.Second, "trust-disks", "--yes", "--secrets", r.secrets(), damaged.Address)
+	if r.say("trust-disks: %s", out); strings.Contains(out, "--accept-old "+damaged.Address) {
+		out, _ = r.cli(20*time.Second, "trust-disks", "--yes", "--accept-old", damaged.Address, "--secrets", r.secrets(), damaged.Address)
+		r.say("with --accept-old: %s", out)
+	}
 	got := r.contents("stock", "")
 	r.judge(101, maps.Equal(got, want), "with its mended store back, a table differs, and %d items of %d can be read", len(got), len(want))
 	upWitness()
