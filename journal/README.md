@@ -434,7 +434,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [H64](bug-h64-restore-all-hangs-on-a-limit.md) | `restore-all` retries a permanent rejection without end | fixed |
 | [H82](bug-h82-an-item-that-cannot-be-deleted.md) | a large item that has gained entries in many local indexes can't be deleted | fixed |
 | [H65](bug-h65-index-backlogs-take-memory.md) | lagging global indexes can take gigabytes of a node's memory | fixed |
-| [H118](bug-h118-lagging-indexes-refuse-a-bystander.md) | other tables' lagging indexes get a healthy table's writes refused | fixed |
+| [H118](bug-h118-lagging-indexes-refuse-a-bystander.md) | other tables' lagging indexes get a healthy table's writes refused | **partly open** |
 | [K28](bug-k28-a-partition-without-a-majority-keeps.md) | a partition without a majority keeps its transactions' items locked in healthy ones | open |
 | [K23](bug-k23-after-a-reboot-a-majority-with.md) | after a reboot, a majority with intact disks can wait for the others | open |
 | [K29](bug-k29-a-router-that-restarts-while-control.md) | a router that restarts while control is down can't serve | open |

@@ -3,6 +3,8 @@ package feed
 import (
 	"testing"
 	"time"
+
+	"heatsink/internal/lab/knownbug"
 )
 
 func rigIn(room *Room) *rig {
@@ -62,5 +64,18 @@ func TestNoIndexIsFedWhileANodesRoomIsExhausted(t *testing.T) {
 	room.taken.Add(-1)
 	if cause := r.join(1, 1, 0); cause != 0 {
 		t.Errorf("with room again, a write was refused as %v", cause)
+	}
+}
+
+func TestNoNumberOfLaggingIndexesGetsASoundOneRefused(t *testing.T) {
+	if knownbug.FailsSlowly(t, "H118", "was refused as BUSY") {
+		return
+	}
+	room := new(Room)
+	for range 2000 {
+		laggingIn(room)
+	}
+	if cause := rigIn(room).join(1, 1, 1000); cause != 0 {
+		t.Errorf("a write to a sound index was refused as %v", cause)
 	}
 }
