@@ -369,6 +369,9 @@ These pages number the promises as [the independent check](../experiments/README
 | [D198](bug-d198-late-write-reaches-the-successor.md) | after an old catalog, a late write from a fast clock reaches the next table of its name | **open** |
 | [D199](bug-d199-running-router-believes-a-new-cluster.md) | a running router rejects good keys when an empty catalog hears only empty nodes | **open** |
 | [D200](bug-d200-new-router-gets-too-low-a-level.md) | after an emptied catalog, a new router rejects transactions as if an upgrade were unfinished | **open** |
+| [D210](bug-d210-second-leader-forgets-the-router.md) | D199 returns if control restarts during its wait | **open** |
+| [D211](bug-d211-moved-control-drops-a-set.md) | a backup set vanishes if control moves meanwhile | **open** |
+| [D212](bug-d212-restart-follows-a-stale-escrow.md) | after a false start, the next reboot of control follows a stale escrow | **open** |
 | [H121](bug-h121-one-zone-stops-all-changes.md) | the loss of the largest zone stops control from confirming any change | **open** |
 | [H122](bug-h122-retired-nodes-return.md) | an old catalog waits for nodes that were retired | **open** |
 | [D161](bug-d161-two-tables-under-one-name.md) | an emptied catalog gave a live table's name to another | fixed |
