@@ -15,3 +15,9 @@ func TestABusyTableThatReturnsToAnEarlierNameServesNewWrites(t *testing.T) {
 		play(t, "operator/restore_to_first_name_refuses_new_writes.py")
 	}
 }
+
+func TestASetOutlastsControlsMoveToANewAddress(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "D211", shown) {
+		play(t, "second-look/moved-control-drops-a-set")
+	}
+}
