@@ -8,3 +8,5 @@ The router rejected a valid key's writes with `UnrecognizedClientException`, in 
 **Cause**, from reading. `Open` (`internal/control/controller/records.go`) sets `beganEmpty` only if the catalog knows no node, and the first controller has saved the two new ones.
 
 **Script.** `experiments/second-look/second-leader-forgets-the-router`. It passes with `--control`, which leaves the restart out.
+
+**It is open.** Treating a catalog that has never caught up as empty won't do: one of level 3 looks the same, and `Open` concludes before any router has called.
