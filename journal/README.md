@@ -362,6 +362,9 @@ These pages number the promises as [the independent check](../experiments/README
 | [D166](bug-d166-indexes-disagree-on-a-type.md) | a slow `UpdateTable` gives an attribute two types, and sound writes are rejected | fixed |
 | [D167](bug-d167-import-limits-an-index.md) | `import --from` gives an on-demand index a write limit that the source lacks | fixed |
 | [D168](bug-d168-last-key-of-a-query.md) | a `Query` has a `LastEvaluatedKey` where no key can follow | fixed |
+| [D210](bug-d210-second-leader-forgets-the-router.md) | D199 returns if control restarts during its wait | open |
+| [D211](bug-d211-moved-control-drops-a-set.md) | a backup set vanishes if control moves meanwhile | open |
+| [D212](bug-d212-restart-follows-a-stale-escrow.md) | after a false start, the next reboot of control follows a stale escrow | open |
 | [D194](bug-d194-retry-gets-200-for-nothing.md) | after an old catalog, a retry gets a 200 for a change that is never made | fixed |
 | [D195](bug-d195-change-to-a-creating-table-is-lost.md) | a lost catalog drops the protection and tags that a table got while it was CREATING | fixed |
 | [D196](bug-d196-deleted-backup-returns.md) | a deleted backup returns with a lost catalog, and the same call no longer deletes it | fixed |
@@ -434,7 +437,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [H64](bug-h64-restore-all-hangs-on-a-limit.md) | `restore-all` retries a permanent rejection without end | fixed |
 | [H82](bug-h82-an-item-that-cannot-be-deleted.md) | a large item that has gained entries in many local indexes can't be deleted | fixed |
 | [H65](bug-h65-index-backlogs-take-memory.md) | lagging global indexes can take gigabytes of a node's memory | fixed |
-| [H118](bug-h118-lagging-indexes-refuse-a-bystander.md) | other tables' lagging indexes get a healthy table's writes refused | fixed |
+| [H118](bug-h118-lagging-indexes-refuse-a-bystander.md) | other tables' lagging indexes get a healthy table's writes refused | **partly open** |
 | [K28](bug-k28-a-partition-without-a-majority-keeps.md) | a partition without a majority keeps its transactions' items locked in healthy ones | open |
 | [K23](bug-k23-after-a-reboot-a-majority-with.md) | after a reboot, a majority with intact disks can wait for the others | open |
 | [K29](bug-k29-a-router-that-restarts-while-control.md) | a router that restarts while control is down can't serve | open |
