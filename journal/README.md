@@ -84,6 +84,7 @@ wrong answers don't suffer from that. Latencies do.
 - [api-model](api-model.md): what the API model, OpenTofu and other stores' habits showed that our own clients never had
 - [protocol](protocol.md), [routing](routing.md)
 - [catching-up](catching-up.md): an old catalog takes from the nodes what it has missed, where it used to overrule them
+- [escrow](escrow.md): a few nodes keep what no partition logs, so that an old catalog gets it back
 - [revoked-keys](revoked-keys.md): nodes remember revocations for an old catalog
 - [a-blocked-log](a-blocked-log.md): no process waits for standard error
 - [cluster-levels](cluster-levels.md): two releases side by side, and a process that stops on what it doesn't know
@@ -251,7 +252,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [H31](bug-h31-results-fill-the-disk.md) | disks stayed full though what had filled them was gone: results of writes, small replicas, logs | **partly open** |
 | [H32](bug-h32-the-way-back-during-a-refill.md) | the way back from two stores that were set aside left a partition waiting for an operator | **partly open** |
 | [H44](bug-h44-a-move-beside-a-dead-voter.md) | a planned reboot just after another node's death waited for that node | fixed |
-| [H90](bug-h90-a-broken-join-costs-the-proof.md) | four control processes of five waited if one rebooted during a second founding | fixed |
+| [H90](bug-h90-a-broken-join-costs-the-proof.md) | four control processes of five waited if one rebooted during a second founding | fixed, though the wait was not reproduced |
 | [H33](bug-h33-a-node-at-a-new-ip-address.md) | control couldn't command a node for up to 30 s after it came back at another IP address | fixed |
 | [a rebuilt map](bug-a-rebuilt-map-and-no-control.md) | a router that has dropped a map refuses its table if control then goes down | deliberate |
 | [H34](bug-h34-a-late-copy-made-a-router-forget.md) | a late copy of a call made a router forget a live table, which it couldn't serve with control down | fixed |
@@ -334,7 +335,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [D92](bug-d92-a-failed-read-is-an-absent-item.md) | one failed read made an item absent, and the next write destroyed it | fixed |
 | [D93](bug-d93-a-write-past-a-hole.md) | after one failed write, a node wrote past the hole and then gave up its store | fixed |
 | [D94](bug-d94-an-unsynced-manifest.md) | a restart deleted files that the manifest on the disk still needed | fixed |
-| [D95](bug-d95-cancellation-recorded-in-part.md) | a cancellation was recorded only at the items that failed | fixed |
+| [D95](bug-d95-cancellation-recorded-in-part.md) | a cancellation was recorded only at the items that failed | fixed, but **open** below level 4 |
 | [D97](bug-d97-rejected-transaction-commits-later.md) | a transaction that was rejected as too large committed later | fixed |
 | [D98](bug-d98-unprojected-attributes.md) | a global index took attributes that it lacks for missing ones | fixed |
 | [D99](bug-d99-import-drops-protection-and-tags.md) | `import --from` drops deletion protection and tags if the target table exists | fixed |
@@ -412,7 +413,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [D96](bug-d96-rejected-after-an-effect.md) | a write that was rejected for a missing table can still apply | **partly open** |
 | [K21](bug-k21-token-on-other-items-runs-again.md) | a token that is reused on wholly other items runs a second transaction | **partly open** |
 | [K32](bug-k32-a-very-late-attempt-can-apply.md) | a very late attempt can apply twice | open |
-| [K19](bug-k19-a-retry-can-apply-twice-across.md) | a retry can apply twice across the upgrade from 0.2 | fixed |
+| [K19](bug-k19-a-retry-can-apply-twice-across.md) | a retry can apply twice across the upgrade from 0.2 | **partly open** |
 | [D135](bug-d135-retry-after-restore-through-another-name.md) | a retry can apply twice after a chain of three restores within minutes | fixed |
 | [K14](bug-k14-an-old-catalog-can-briefly-show.md) | an old catalog can briefly show old tags, or a deleted table | fixed |
 | [K20](bug-k20-strong-scan-gets-an-old-page.md) | a strong `Scan` can get an old page if its client reuses an invocation ID | **partly open** |
@@ -420,9 +421,9 @@ These pages number the promises as [the independent check](../experiments/README
 | [D104](bug-d104-hashed-tokens-are-rejected.md) | one token in 70,000 that is made by hashing is rejected for good | **partly open** |
 | [D122](bug-d122-the-type-of-a-deleted-index.md) | a new index can take its key's type from one that another client deletes at that instant | fixed |
 | [D131](bug-d131-repeated-delete-table-is-dated-1970.md) | a repeated `DeleteTable` describes a table of 1970, with no keys | fixed |
-| [H58](bug-h58-node-cut-from-control-keeps-leading.md) | a node that is cut off from control keeps leading | fixed |
+| [H58](bug-h58-node-cut-from-control-keeps-leading.md) | a node that is cut off from control keeps leading | **partly open** |
 | [H55](bug-h55-large-transaction-voids-itself.md) | a large transaction can keep failing while others write or strongly read its items | fixed |
-| [H56](bug-h56-one-cut-link-stalls-index.md) | one cut link stops a global index, and then its table's writes | fixed |
+| [H56](bug-h56-one-cut-link-stalls-index.md) | one cut link stops a global index, and then its table's writes | **partly open** |
 | [H57](bug-h57-lock-outlives-router-across-one-cut-link.md) | one cut link keeps a dead router's lock | fixed |
 | [H59](bug-h59-node-cut-from-peers-is-never-replaced.md) | a node that its peers can't reach is never replaced, and stops other repairs | fixed |
 | [H60](bug-h60-one-control-process-empties-a-healthy-zone.md) | a control process that can't reach a healthy zone empties it | fixed |
@@ -442,14 +443,16 @@ These pages number the promises as [the independent check](../experiments/README
 | [K23](bug-k23-after-a-reboot-a-majority-with.md) | after a reboot, a majority with intact disks can wait for the others | open |
 | [K29](bug-k29-a-router-that-restarts-while-control.md) | a router that restarts while control is down can't serve | open |
 | [H81](bug-h81-keys-create-tries-one-router.md) | `heatsink keys create` tries only the first of its endpoints | fixed |
-| [H88](bug-h88-reused-token-with-a-misfit-is-unknown.md) | a transaction with a key that doesn't fit its table can get a 500 or a 503 in place of its error | fixed |
+| [H88](bug-h88-reused-token-with-a-misfit-is-unknown.md) | a transaction with a key that doesn't fit its table can get a 500 or a 503 in place of its error | fixed, but **open** below level 4 |
 | [D174](bug-d174-retry-after-going-back.md) | after going back to 0.3, a transaction's retry was rejected as a mismatch | fixed |
 | [D203](bug-d203-a-late-copy-of-a-shed-write.md) | a late copy of a write that a router has shed can be stored | **partly open** |
 | [D204](bug-d204-a-repeat-from-a-fast-clock.md) | a stored write's repeat can be throttled if its client's clock is fast | **partly open** |
 | [D205](bug-d205-a-held-attempt-of-an-earlier-call.md) | an earlier call's held attempt was stored after a later call was throttled | fixed |
-| [D206](bug-d206-a-misfits-token-runs-another.md) | a misfit transaction's token ran another that shared an item | fixed |
+| [D206](bug-d206-a-misfits-token-runs-another.md) | a misfit transaction's token ran another that shared an item | **partly open** |
 | [H128](bug-h128-an-item-too-dear-for-its-budget-to-delete.md) | an item in many local indexes couldn't be deleted on a small budget | fixed |
-| [F100](bug-f100-batches-over-budget-are-busy.md) | batches far over a budget got a 503 in place of `table-budget` | fixed |
+| [H129](bug-h129-a-full-bucket-cannot-be-freed.md) | a full S3 bucket couldn't be freed while a set was under way | fixed |
+| [H130](bug-h130-a-node-takes-up-anothers-certificate.md) | a running node took up another's certificate | fixed |
+| [F100](bug-f100-batches-over-budget-are-busy.md) | batches far over a budget got a 503 in place of `table-budget` | fixed, but seen once since |
 | [K24](bug-k24-old-catalog-revives-a-revoked-key.md) | after an old catalog, a revoked key can work until control hears from the nodes | fixed |
 | [S14](bug-s14-one-create-table-fills-the-nodes.md) | one `CreateTable` with 20 global indexes can make 210,000 partitions, and stop other tables | fixed |
 | [S24](bug-s24-key-passes-its-budget.md) | a key raises its budgets past `--max-budget`, for good | fixed |

@@ -9,17 +9,6 @@
 **Cause.** `Escrow.heardEnough` takes two nodes that know of no others for a new cluster. The router's `Watch` names an earlier founding, which shows that it isn't one, but control doesn't use that.
 
 **Script.** `experiments/escrow/running-router-believes-a-new-cluster`. With `--control` the zone's nodes keep their disks, and it passes.
-# D199: a running router rejects good keys when an empty catalog hears only empty nodes
-
-**Found by** an independent tester of old catalogs, at `c780d16c`.
-
-**Promises:** P104 and P13. [The escrow](escrow.md#what-it-doesnt-reach) calls this a limit.
-
-**How it showed.** One zone, with two of six nodes and the only control process, came back with new disks. The other nodes reached control 6 s later. Meanwhile a router that had never stopped answered a good key with `UnrecognizedClientException`, and said that a live table didn't exist. Without the cut it didn't show, in one run.
-
-**Cause.** `Escrow.heardEnough` takes two nodes that know of no others for a new cluster. The router's `Watch` names an earlier founding, which shows that it isn't one, but control doesn't use that.
-
-**Script.** `experiments/escrow/running-router-believes-a-new-cluster`. With `--control` the zone's nodes keep their disks, and it passes.
 
 **Fix.** A router's call shows that it has known another catalog, with other nodes. While such a router calls, an empty catalog doesn't take empty nodes for a new cluster.
 If two empty nodes report before any such router has called, control has heard [just what a new cluster's hears](escrow.md#what-it-doesnt-reach).

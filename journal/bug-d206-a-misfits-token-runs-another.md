@@ -7,11 +7,6 @@
 **Cause**, from reading. Only the first `sampledItems` of each table record that cancellation. H88's page counts that as a cost, but K21 covers only transactions that share no item.
 
 **Script.** `experiments/refusals/misfits_token_runs_another.py`. It showed in 2 runs of 2, and not in its control.
-# D206: a misfit transaction's token ran another that shared an item
-
-**Found by** an independent tester of [the fix of H88](bug-h88-reused-token-with-a-misfit-is-unknown.md), which caused it.
-
-**Cause.** Only four items of each table recorded the cancellation, and the second transaction had the fifth.
 
 **Fix.** All of them record it again. Beyond the four, a leader leaves out what passes its ceiling in a second, and refuses nothing for that.
 

@@ -9,3 +9,5 @@
 **Fix.** Such a batch needs one only if it may be a retry, or a proxy has marked it.
 
 **Test.** `TestOnlyARetryOrAProxiedBatchIsTooDearToThrottle`.
+
+**A doubt.** `experiments/refusals/batches_over_budget.py` passed once after the fix. It then failed in an independent tester's one run at `9ceb035f`, on overloaded cores: 107 of 236 refusals were `busy`. That was neither repeated nor traced.

@@ -8,4 +8,6 @@
 
 **Script.** `experiments/refusals/full_bucket_cannot_be_freed.py`. It showed in 2 runs of 2, and not in its control.
 
-It no longer showed in one run at `1ddea6fe`.
+**Fix.** An object store's 507 or `QuotaExceeded` now counts as a lack of room.
+
+**Test.** `TestAFullStoreSaysSoAsAFullDiskDoes`. The bug no longer showed in one run at `1ddea6fe`.

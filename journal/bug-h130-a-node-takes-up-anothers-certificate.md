@@ -8,4 +8,6 @@
 
 **Script.** `experiments/refusals/own_certificates.py --mixed-up`. It showed in 2 runs of 2, and not without that flag.
 
-It no longer showed in one run at `1ddea6fe`.
+**Fix.** A running node takes up no certificate that names another address.
+
+**Test.** `TestARunningNodeDoesNotTakeUpAnothersCertificate`. The bug no longer showed in one run at `1ddea6fe`.

@@ -50,3 +50,14 @@ A seed holds only for its own commit, so replaying those proves little. Their no
 - **`TestAFullDiskDropsOldVersionsUnasked` passed 4 starved runs of 10 with its feature off,** because Pebble sometimes compacts by itself. The test now turns that off. With the feature off it passed 0 of 20, and with it on 120 of 120. We looked for no other such test.
 - **No script ran `TestALateCopyOfAWriteNeverApplies`.** `.ci/explore` does.
 - **No script upgraded from a real release.** `.ci/run` builds 0.3 from the repository's history, and rolls from it and back.
+
+## The tests that changed after 27c4f313
+
+An independent tester of the promises read every change to an existing test, up to `9ceb035f`. These are less strict than before:
+
+- Ten of the controller's tests now run only without the escrow (`newWorldWithoutEscrow`). They no longer cover a cluster at level 4.
+- The scripts of H65 and S14 are no longer run, and unit tests stand in for them. Each passed once at `9ceb035f`.
+- The scripts of K2 and D161 now let the call be answered after the cut, so only their unit or end-to-end twins test a change that was acknowledged during one.
+- The test of clocks that all started behind now needs `trust-clocks`. Its old form is marked for F97.
+
+`TestTimeToLiveStaysOffThoughOnlyFollowersOfAMovedPartitionAreHeard` and `TestTimeToLiveIsNotCalledDisabledWhileItsLeaderIsUnheard` are as strict. Their assertions and waits are the same, and their new set-up only keeps the unheard leader from handing over, which another test covers.

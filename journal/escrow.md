@@ -61,8 +61,6 @@ Below level 4 there is no escrow. Control then gives out keys once half of the n
 
 An independent tester of old catalogs judges that the first argument holds only if no router is running and a new cluster may take no further step, such as a flag: a router's `Watch` tells the two apart ([D199](bug-d199-running-router-believes-a-new-cluster.md)), nothing forces the mistake to outlast the true catalog's return ([D197](bug-d197-false-start-destroys-the-keys.md)), and a late deposit need not give outcomes without their changes ([D194](bug-d194-retry-gets-200-for-nothing.md)).
 
-An independent tester of old catalogs judges that the first argument holds only if no router is running and a new cluster may take no further step, such as a flag: a router's `Watch` tells the two apart ([D199](bug-d199-running-router-believes-a-new-cluster.md)), nothing forces the mistake to outlast the true catalog's return ([D197](bug-d197-false-start-destroys-the-keys.md)), and a late deposit need not give outcomes without their changes ([D194](bug-d194-retry-gets-200-for-nothing.md)).
-
 ## Tests
 
 The controller's are in `escrow_test.go`. The simulation has the escrow in the runs whose catalog goes back, and in no others.
