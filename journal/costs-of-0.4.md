@@ -15,3 +15,12 @@
 Transactions and CPU show no cost. **The peak and the p99 are unsettled.** Both look worse, but the host starved the machine in three of the runs, and the load itself was sent over 1 ms late in those and a fourth. They need measuring again.
 
 Each run of `peak` followed one opening of `tournament --preset quick`, and one each with `packed`, `retries` and `warm`. No bystander was refused in any of the 24.
+
+## The later fixes
+
+`27c4f313` and `f34440c4` ran in turn on such a machine, three times each. **Every run reached its time limit before the parts that measure latency and the peak, so those fixes are untimed.**
+
+| bystanders refused in `tournament` | `27c4f313` | `f34440c4` |
+|---|---|---|
+| `quick`, of 201,624 | 0, 0, 0 | 0, 0, 0 |
+| `quick,packed`, of about 30,000 | 2 (the host starved this run), 0, 0 | 0, 0, 0 |
