@@ -26,4 +26,6 @@ This reproduces lead 3 of the review.
 **The other calls.** An object is absent only on the code `NoSuchKey`, and a date must be present. A body that is cut short fails against its length. A file of items whose upload was acknowledged and not stored is missed by the listing before the backup is sealed.
 An empty 200 to a `GetObject` is believed only with an `ETag`, or if a listing shows an empty object. That was left out at first, and a tester showed that it passed for a tombstone, which with D101's fix dropped a backup (`TestAnEmptyAnswerIsAnEmptyObjectOnlyIfThatIsListed`).
 
+**Cost.** An empty answer without an `ETag` takes one more listing.
+
 **Test.** `TestAListIsWholeOrAnError` (`internal/backup/bucket`).

@@ -20,4 +20,6 @@
 
 **Fix.** A job looks for its backup's tombstone before it writes and before it publishes, and ends if there is one. A set's members take the same path. `ListBackups` and `DescribeBackup` look too, so the backup doesn't show in the moment before that, unless the store fails or takes over 250 ms to answer.
 
+**Cost.** Jobs, `ListBackups` and `DescribeBackup` ask the store for tombstones, for which those calls can wait 250 ms.
+
 **Test.** `TestAnOldCatalogBringsBackNoDeletedBackup` (`internal/control/backups`).

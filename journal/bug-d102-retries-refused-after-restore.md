@@ -20,4 +20,6 @@
 
 Testing only for 0.2 would have been wrong. A table can be restored under a second name, backed up, and restored under the first again, and then has the effects without the IDs. A backup of that table lacks them too, so a table that is restored from it inherits the longer bar. A first try kept that bar at the deletion, and a test showed that an empty successor then refused retries too.
 
+**Cost.** None that we know of.
+
 **Test.** `TestOnlyATableThatWasRestoredWithoutRequestIDsRefusesRetries` (`internal/control/controller`).

@@ -13,6 +13,8 @@ An independent tester of the fix found that a founder's unfinished folder then p
 **The last records.** A flipped length in a record that the database has yet to apply, in the last 100 ms before a crash, can look just like a torn write. A lone process's log then loses those changes.
 But the log no longer reaches its mark, so the catalog is founded anew, and takes them from the [escrow](escrow.md) like any old copy (level 4). `TestALoneProcessLosesNoChangeToAFlippedBitThatPassesForATornWrite` shows that.
 
+**Cost.** A process with such a log must be refilled before it serves.
+
 **Tests.** `TestALogWithARecordOfTheWrongTypeOutranksNoOther`, and `TestALogThatSeemsToEndBeforeItsDatabaseIsDamaged`.
 
 The mode `--lone` of the tester's script waited for control to serve from its damaged only copy. It now wants control to wait and say why, and then to serve every key once the bit is mended. An independent tester judged this and D105's as strict as before, and both fail on 0.3.

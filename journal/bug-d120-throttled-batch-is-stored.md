@@ -8,4 +8,6 @@
 
 **Fix.** An entry that has a reply is not sent again.
 
+**Cost.** None that we know of.
+
 **Test.** `TestAnItemThatWasWrittenAheadOfItsBatchIsNotCalledThrottled`, in `internal/router/dynamo`.

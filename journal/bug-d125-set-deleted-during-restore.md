@@ -12,4 +12,6 @@ A tester found that the first fix held a restore up for minutes if the store lef
 
 **What is left.** The store has no locks. A deletion that comes in the instant before a restore is announced, or between two tables of a `restore-all` while none is loading, is accepted. The age is judged by the store's clock against control's.
 
+**Cost.** A restore writes a file each minute, and one that dies blocks deletion for ten minutes.
+
 **Test.** `TestNothingIsDeletedWhileAnotherClusterRestoresIt` (`internal/control/backups`).

@@ -8,4 +8,6 @@
 
 **Fix.** A set goes by names. A table that has taken a listed one's name is backed up in its place. If it comes only after that turn, the set ends as `INCOMPLETE` and names it. A member counts as gone only if control is sure that no table has the name.
 
+**Cost.** A set can end as `INCOMPLETE` where it used to be called complete.
+
 **Test.** `TestASetTakesATableThatHasReplacedAListedOne` (`internal/control/controller`).

@@ -8,4 +8,6 @@
 
 **Fix.** A call begins again for each deleted table that it meets. It came with [D96's](bug-d96-rejected-after-an-effect.md).
 
+**Cost.** Such a call begins again once for each deleted table.
+
 **Test.** `TestATransactionFindsTheSuccessorsOfAllItsTables`.

@@ -8,4 +8,6 @@
 
 **Fix.** Every error of fitting items to a table takes the same path. It came with [D96's](bug-d96-rejected-after-an-effect.md).
 
+**Cost.** A call that doesn't fit its table's keys is checked against the current table before it is rejected.
+
 **Test.** `TestTwoItemsAreNotTakenForOneByADeletedTablesKeys`.

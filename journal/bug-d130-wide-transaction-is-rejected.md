@@ -8,4 +8,6 @@
 
 **Fix.** Each action has that allowance. Decoding still stops at the first invalid action, and a valid one uses every placeholder in expressions of at most 4 KB.
 
+**Cost.** A valid transaction can take more work to decode, within the bound on its body.
+
 **Test.** `TestEachActionMayHaveAsManyPlaceholdersAsALoneWrite`.

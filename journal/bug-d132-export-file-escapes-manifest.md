@@ -8,4 +8,6 @@
 
 **Fix.** An export with a manifest is refused if two of its files have the same name.
 
+**Cost.** Such an export must be tidied before it is imported.
+
 **Test.** The case "the name of another file" in `internal/cli/importer/importer_test.go`.

@@ -8,4 +8,6 @@
 
 **Fix.** A set also lists the tables that only the nodes know of. It waits ten minutes for one, as for any table that is down, and then ends as `INCOMPLETE`. Such a set takes no older one's place, so the table's backups stay until it has been taken back or deleted.
 
+**Cost.** A set can take ten minutes longer, and older sets stay meanwhile.
+
 **Test.** `TestASetWantsATableThatOnlyTheNodesKnowOf` (`internal/control/controller`).

@@ -10,4 +10,6 @@
 
 Another tester then found that a new table of the lost one's name defeated this. Tables are now compared by their IDs.
 
+**Cost.** Such sets stay in the store until someone deletes them.
+
 **Test.** `TestAScheduleKeepsTheBackupsOfATableThatNobodyDeleted` (`internal/control/backups`).

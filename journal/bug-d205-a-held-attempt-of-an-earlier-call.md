@@ -8,4 +8,6 @@
 
 **Fix.** Once two calls have been throttled in a second, no attempt of that second is served.
 
+**Cost.** A sound attempt that was signed in that second is refused too.
+
 **Test.** `TestNoAttemptFollowsTwoCallsThatWereThrottledInItsSecond`.

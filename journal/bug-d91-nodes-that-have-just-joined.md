@@ -1,5 +1,7 @@
 # D91: an empty catalog can deny a table of nodes that have just joined
 
+**Found by** the simulation.
+
 **How it showed.** At `66448c86`, seed 21000820150 of the simulation emptied the catalog 0.86 s after five nodes had joined. Twice, `DescribeTable` then said that an active table didn't exist. No item was lost, and the table came back.
 
 **Cause.** Control calls a name free once all nodes but one have said which tables they hold. An empty catalog learns which nodes there are from the list that each was last given, in the answer to a report.

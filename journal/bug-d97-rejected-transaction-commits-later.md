@@ -8,4 +8,6 @@
 
 **Fix.** The item that passes the bound fails like one with a false condition, so the outcome [goes on record](cancellations.md). The router still words it as a `ValidationException`.
 
+**Cost.** Such a rejection is logged, like a cancellation.
+
 **Test.** `TestATransactionThatRewritesTooMuchStaysRejected`, in `internal/node/partition`.

@@ -20,4 +20,6 @@
 
 A tester found that the first fix failed for good on a tag that the target rejects: `heatsink:partitions`, or the 51st. Such a tag is now named, and the copy goes on (`TestACopyNamesATagThatItsTargetCannotTake`).
 
+**Cost.** A few more calls at the end of a copy.
+
 **Test.** `TestACopyIntoAnEmptyTableAddsTagsAndProtection` (`e2e/backup`).

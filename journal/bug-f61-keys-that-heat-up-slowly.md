@@ -11,4 +11,6 @@ They hardly outgrow those baselines, because requests under 30 ms apart are one 
 
 **A wrong guess.** At first only keys that kept strictly to their baselines could be blamed beside a crowd. In a ramp of 20 s, the four keys that had turned hot then passed for a crowd, and shielded three more at 45 requests a second. Players waited up to 1 s. The new test found that on its first run.
 
+**Cost.** As for [F66](bug-f66-steady-keys-whose-items-grow.md).
+
 **Tests.** `TestKeysThatHeatUpSlowlyDoNotGoAheadOfPlayers`, and the scorecard's shapes `heating` and `heating100`.

@@ -11,4 +11,6 @@ The tester found this by reading. The simulation showed the same share of refusa
 
 In three runs of each of the tester's two cases, on real processes, no player was refused. Their p99 was 12 to 17 ms, and their longest wait 410 ms. The matches are now refused as `hot-key`, where the cause was `table-budget`.
 
+**Cost.** A steady key that has outgrown an equal share is now refused while a limit is short.
+
 **Tests.** `TestSteadyKeysWhoseItemsGrowDoNotGoAheadOfPlayers`, `TestSteadyKeysDoNotGoAheadOfPlayersOnceTheBudgetHasFallen` and `TestWhenASteadyKeyIsOverdrawn`, and the scorecard's shape `growing`.

@@ -6,4 +6,6 @@
 
 **Fix.** The removed entries are free if either limit would be passed.
 
+**Cost.** Such a delete pays less than the work that it causes.
+
 **Test.** `TestAnItemCanLoseAllItsEntriesAtOnce`.

@@ -10,4 +10,6 @@
 
 **Fix.** An object store's 507 or `QuotaExceeded` now counts as a lack of room.
 
+**Cost.** None that we know of.
+
 **Test.** `TestAFullStoreSaysSoAsAFullDiskDoes`. The bug no longer showed in one run at `1ddea6fe`.

@@ -10,4 +10,6 @@
 
 **Fix.** A running node takes up no certificate that names another address.
 
+**Cost.** None that we know of.
+
 **Test.** `TestARunningNodeDoesNotTakeUpAnothersCertificate`. The bug no longer showed in one run at `1ddea6fe`.

@@ -12,4 +12,6 @@ Raising the fence as settings apply would be the cleaner rule. But replicas of 0
 
 **Elsewhere.** We read every other command for state that it assumes. A write's dates of expiry come from the state that the fence guards, and not from the settings. Sweeps are guarded by the fence and the generation, and a prepared write gets its entries anew as it commits.
 
+**Cost.** None that we know of.
+
 **Tests.** `TestAFirstWriteAppliesThoughItsIndexWasDeletedMeanwhile`, and `TestEachChangeOfSettingsRacesATablesFirstWrites`. Without the fix, the second panics in all 6 of its 24 runs that begin with the deletion. It has no transactions. The seeded simulation had missed the bug because it never deletes a table's first index.

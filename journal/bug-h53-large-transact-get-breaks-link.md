@@ -11,4 +11,6 @@ So does a retry that finds over 16 MiB of records in one partition, as it can af
 
 **What remains.** A read's items could grow from under 16 MiB to over 64 between its rounds. That was only reasoned, and the next attempt would see their size.
 
+**Cost.** A read of over 16 MiB takes a round for each item.
+
 **Tests.** `TestACancellationsEntryIsBounded` and `TestItemsThatFitNoReplyTogetherAreReadOneByOne`.

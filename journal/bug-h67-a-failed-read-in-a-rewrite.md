@@ -8,4 +8,6 @@ An independent tester of disks found it.
 
 **Fix.** A failed read of a blob file ends the process before Pebble sees it, and the log names the file and the error.
 
+**Cost.** The node restarts, as it did before.
+
 **Test.** `TestAFailedReadInARewriteEndsTheProcess` fails each such read in turn.

@@ -8,4 +8,6 @@
 
 **Fix.** A backup that is found damaged before it is published is written again, once in a term of control. A set's member keeps the set's [cut](backup-cuts.md), and is left out if a partition has released that by then, or if it is damaged again.
 
+**Cost.** Such a backup is written twice.
+
 **Test.** `TestAMemberThatLosesAFileOnceSealedIsCopiedAgainAtItsSetsCut` (`internal/control/backups`).

@@ -13,6 +13,8 @@
 - The first version proposed the cut as soon as a step turned out to need it. That is in the middle of proposing writes, so proposals were recorded out of order, and a node panicked in both runs on real processes. The backups were whole all the same. The cut is now proposed after the group's turn.
 - The first checker took a `ConditionCheck` for a write that the backup lacked.
 
+**Cost.** While a backup runs, partitions keep the old rows of the items that later transactions change.
+
 **Tests.**
 
 - `TestSeedsWithBackupsOfTransactions` (`internal/lab/sim`) backs up two tables, alone and as a set, under every fault. It checks transactions, gold, request IDs, and that no old row is left.
