@@ -9,6 +9,9 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"heatsink/internal/cli/client"
 	"heatsink/internal/router/inspect"
 	"heatsink/internal/rpc/wire"
@@ -96,8 +99,15 @@ func (c *Prepare) keys() ([]string, error) {
 		return c.Key, nil
 	}
 	defer c.KeysFile.Close()
-	lines, err := io.ReadAll(c.KeysFile)
-	return append(c.Key, strings.FieldsFunc(string(lines), func(r rune) bool { return r == '\n' || r == '\r' })...), err
+	text, err := io.ReadAll(transform.NewReader(c.KeysFile, unicode.BOMOverride(unicode.UTF8.NewDecoder())))
+	keys := strings.FieldsFunc(string(text), func(r rune) bool { return r == '\n' || r == '\r' })
+	for _, key := range keys {
+		// A misread key would be announced like any other, and nothing would show the mistake before the event.
+		if strings.ContainsAny(key, "\ufffd\ufeff\x00") {
+			return nil, fmt.Errorf("%s isn't plain UTF-8 at the key %.40q: save it as that", c.KeysFile.Name(), key)
+		}
+	}
+	return append(c.Key, keys...), err
 }
 
 func inSeconds(t time.Time) float64 { return float64(t.UnixMilli()) / 1000 }

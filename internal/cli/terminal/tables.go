@@ -153,11 +153,17 @@ func (c *OnTable) typed(ctx context.Context, keys []string) ([]object, error) {
 	if err := c.call(ctx, client.Dynamo+"DescribeTable", object{"TableName": table}, &described); err != nil {
 		return nil, err
 	}
-	schema := described.Table.KeySchema
+	var schema []attribute
+	if index == "" {
+		schema = described.Table.KeySchema
+	}
 	for _, g := range described.Table.GlobalSecondaryIndexes {
 		if g.IndexName == index {
 			schema = g.KeySchema
 		}
+	}
+	if len(schema) == 0 {
+		return nil, fmt.Errorf("%s has no global index called %q", table, index)
 	}
 	var typed []object
 	for _, a := range described.Table.AttributeDefinitions {
