@@ -2,10 +2,12 @@
 
 Each thread owns its partition keys, so every answer has one right value. A proxy loses one answer in 25.
 --combine turns on shared reads and combined writes. --plant has the client repeat a write now and then, which must be caught.
+--cut also closes a node's port for a while, and needs nft.
 """
-import collections, decimal, operator, os, random, sys, time
+import collections, decimal, operator, os, random, subprocess, sys, time
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
+from cut import heal
 from rig import Cluster, Proxy, attempt, index, main, make_table
 from wire import Faults
 
@@ -294,6 +296,19 @@ class Player:
             return True
 
 
+class FaultsAndCuts(Faults):
+    def signal(self, fault):
+        if "--cut" not in sys.argv or chance(0.5):
+            return super().signal(fault)
+        port = pick(self.cluster.members("node"))["address"].split(":")[1]
+        rule = "table inet clients { chain in { type filter hook input priority 0; tcp dport %s drop; tcp sport %s drop; }; }" % (port, port)
+        subprocess.run(["nft", "-f", "-"], input=rule, text=True, check=True)
+        time.sleep(random.uniform(1, 4))
+        heal()
+        self.made["cut"] = self.made.get("cut", 0) + 1
+        time.sleep(2)
+
+
 def case(_):
     with Cluster("--nodes", "4", "--controls", "1", "--ceiling", "5000") as cluster:
         counts, tags = collections.Counter(), {"share-reads": "on", "combine-writes": "on"} if "--combine" in sys.argv else None
@@ -304,7 +319,7 @@ def case(_):
         players = [Player(cluster.client(address=proxy.address), n, shapes[n % 3], counts) for n in range(9)]
         reshaped = [{"TableName": "model-" + kinds, **more} for kinds in shapes for more in ({}, {"IndexName": "global"})]
         until = time.time() + float(os.environ.get("SECONDS_TO_RUN", 60))
-        with Faults(cluster, reshaped, 1), ThreadPoolExecutor(len(players)) as pool:
+        with FaultsAndCuts(cluster, reshaped, 1), ThreadPoolExecutor(len(players)) as pool:
             wrong = list(pool.map(lambda p: p.play(until), players))
         print(dict(counts))
         return any(wrong)
