@@ -40,10 +40,9 @@ type Escrow struct {
 
 	caughtUp   bool
 	trusted    bool // an operator has said not to wait for nodes that are down
-	beganEmpty bool // the catalog knew no node
+	beganEmpty bool // and no node has shown since that the cluster has a past
 	witness    routerWitness
-	newest     [escrowParts]*opened // that nodes have shown, until it has caught up
-	strange    [escrowParts]*opened // likewise, of an escrow with a later origin
+	shown      map[uint64][escrowParts]*opened // by origin: the latest that nodes hold, until it has caught up
 
 	founding uint64
 	cipher   cipher.AEAD // nil leaves nothing with the nodes
@@ -106,6 +105,7 @@ func (e *Escrow) flush(now time.Duration) {
 		return
 	}
 	if e.outdated || e.next != nil {
+		e.takeOver()
 		e.changeKeepers()
 		for part := range wire.Deposit_Part(escrowParts) {
 			e.renew(part)

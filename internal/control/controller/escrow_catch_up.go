@@ -3,6 +3,7 @@ package controller
 import (
 	"bytes"
 	"crypto/sha256"
+	"maps"
 	"slices"
 	"time"
 
@@ -14,15 +15,17 @@ import (
 
 // opened is a deposit that control has decrypted, and so knows to be its own.
 type opened struct {
-	part    wire.Deposit_Part
-	version uint64
-	plain   []byte
+	part            wire.Deposit_Part
+	origin, version uint64
+	plain           []byte
+	leftOver        bool // another escrow has since written to its node, and so has seen it
 }
 
 // hear takes the deposits in a full report.
 func (e *Escrow) hear(now time.Duration, n *node, theirs *wire.Deposits) {
 	h := new(holding)
 	e.held[n], e.unsent = h, true
+	var parts [escrowParts]*opened
 	for _, d := range theirs.GetParts() {
 		plain, err := e.cipher.Open(nil, nil, d.Sealed, labelOf(d))
 		if err != nil || uint(d.Part) >= uint(escrowParts) {
@@ -30,32 +33,54 @@ func (e *Escrow) hear(now time.Duration, n *node, theirs *wire.Deposits) {
 			e.log.Error("can't decrypt what a node keeps for the catalog; do all control processes have the same cluster.json?", "node", n.identity().Address)
 			continue
 		}
-		h.versions[d.Part] = d.Version
-		if o := (&opened{d.Part, d.Version, plain}); !e.caughtUp {
-			e.collect(now, o, d.Origin)
-		} else if e.missed(o) {
+		h.versions[d.Part], parts[d.Part] = d.Version, &opened{part: d.Part, origin: d.Origin, version: d.Version, plain: plain}
+	}
+	for _, o := range parts {
+		if o == nil {
+			continue
+		}
+		nodes := parts[wire.Deposit_NODES]
+		o.leftOver = nodes != nil && nodes.origin != o.origin
+		if !e.caughtUp {
+			e.collect(now, o)
+		} else if e.missed(o) || e.standingOf(o) != unacknowledged {
 			e.take(now, o)
 		}
 	}
 }
 
 // collect keeps the latest version of each part for the catch-up. The escrow with the earliest origin is the cluster's.
-// Any other knew nothing of that one, so it must not replace it, whatever its versions.
-func (e *Escrow) collect(now time.Duration, o *opened, origin uint64) {
-	if e.record.Origin == 0 || origin < e.record.Origin {
-		e.record, e.strange, e.newest = newEscrowRecord(), e.newest, [escrowParts]*opened{}
-		e.record.Origin = origin
+// Any other knew too little of that one to take it over, so it must not replace it, whatever its versions.
+func (e *Escrow) collect(now time.Duration, o *opened) {
+	if e.record.Origin == 0 || o.origin < e.record.Origin && !o.leftOver {
+		e.record = newEscrowRecord()
+		e.record.Origin = o.origin
+		e.knowsOfPast()
 	}
-	latest := &e.newest[o.part]
-	if origin != e.record.Origin {
-		latest = &e.strange[o.part]
+	if e.shown == nil {
+		e.shown = map[uint64][escrowParts]*opened{}
 	}
-	if *latest != nil && o.version <= (*latest).version {
+	parts := e.shown[o.origin]
+	if latest := parts[o.part]; latest != nil && o.version <= latest.version {
 		return
 	}
-	if *latest = o; origin == e.record.Origin {
+	parts[o.part] = o
+	e.shown[o.origin] = parts
+	if o.origin == e.record.Origin {
 		e.followKeepers(now, o)
 	}
+}
+
+func (e *Escrow) standingOf(o *opened) standing {
+	switch {
+	case !e.caughtUp:
+		return authoritative
+	case o.origin == e.record.Origin || o.leftOver:
+		return unacknowledged
+	case o.origin < e.record.Origin:
+		return ofEarlierEscrow
+	}
+	return ofLaterEscrow
 }
 
 // missed reports whether another copy of the catalog issued the deposit.
@@ -82,19 +107,24 @@ func (e *Escrow) followKeepers(now time.Duration, o *opened) {
 func (e *Escrow) take(now time.Duration, o *opened) {
 	p := e.record.Parts[o.part]
 	if digest := sha256.Sum256(o.plain); !bytes.Equal(digest[:], p.Digest) {
-		e.contents.take(now, o, e.caughtUp)
+		e.contents.take(now, o, e.standingOf(o))
 		if o.part == wire.Deposit_CALLS {
 			e.record.MissedFounding = e.founding
 		}
 	}
-	p.Version, p.Inherited, p.Digest, e.outdated = max(p.Version, o.version), o.version, nil, true
+	if o.part == wire.Deposit_NODES && e.standingOf(o) == ofEarlierEscrow {
+		e.meet(o)
+	}
+	p.Version, p.Inherited, p.Digest, e.outdated = max(p.Version, o.version), max(p.Inherited, o.version), nil, true
 	e.save()
 }
+
+func (e *Escrow) hasShown(n *node) bool { return e.held[n] != nil && !e.held[n].illegible }
 
 // unheard returns the keepers that may hold a change of which no other has told, and whether it has had to do without some whose disks are gone.
 func (e *Escrow) unheard() (addresses []string, short bool) {
 	for _, keepers := range [][]*wire.Identity{e.record.Keepers.Present, e.record.Keepers.Former} {
-		c := e.nodes.countKeepers(keepers, func(n *node) bool { return e.held[n] != nil && !e.held[n].illegible })
+		c := e.nodes.countKeepers(keepers, e.hasShown)
 		if len(keepers) > 0 && c.yes < readQuorum(len(keepers)) {
 			addresses, short = append(addresses, c.no...), true
 		}
@@ -115,22 +145,6 @@ func (e *Escrow) heardEnough(now time.Duration) bool {
 	}
 }
 
-// A routerWitness is what a router that has known an earlier catalog last showed of that.
-type routerWitness struct {
-	otherNodes bool
-	at         time.Duration
-}
-
-// HearOfEarlierCatalog takes the call of a router that has known one, and whether its list of nodes differs from this catalog's.
-func (e *Escrow) HearOfEarlierCatalog(now time.Duration, otherNodes bool) {
-	e.witness = routerWitness{otherNodes, now}
-}
-
-// routerKnowsBetter reports whether the cluster looks new by its catalog and nodes, and a router that is still calling shows that it isn't.
-func (e *Escrow) routerKnowsBetter(now time.Duration) bool {
-	return e.beganEmpty && !e.roll.forgetful && e.witness.otherNodes && now-e.witness.at < 3*silence
-}
-
 // lacksKey reports whether control can't decrypt what several nodes hold. That is then its own secrets' fault, and no one node's.
 func (e *Escrow) lacksKey() bool {
 	illegible := 0
@@ -144,19 +158,26 @@ func (e *Escrow) lacksKey() bool {
 
 // catchUp takes what the catalog has missed.
 func (e *Escrow) catchUp(now time.Duration) {
-	if calls := e.newest[wire.Deposit_CALLS]; calls != nil && e.missed(calls) && calls.version < e.record.FirstVersion {
+	newest := e.shown[e.record.Origin]
+	delete(e.shown, e.record.Origin)
+	if calls := newest[wire.Deposit_CALLS]; calls != nil && e.missed(calls) && calls.version < e.record.FirstVersion {
 		e.contents.disown(now, e.record.CaughtUpFounding)
 	}
-	for _, o := range e.newest {
+	for _, o := range newest {
 		if o != nil && e.missed(o) {
 			e.take(now, o)
 		}
 	}
 	e.caughtUp = true
-	for _, o := range e.strange {
-		if o != nil {
-			e.take(now, o)
+	for _, origin := range slices.Sorted(maps.Keys(e.shown)) {
+		for _, o := range e.shown[origin] {
+			if o != nil {
+				e.take(now, o)
+			}
 		}
+	}
+	if e.beganEmpty {
+		e.presumeNew()
 	}
 	// A founding's number leans on a clock, so it alone might not outrank what the nodes hold.
 	epoch := e.founding
@@ -164,9 +185,7 @@ func (e *Escrow) catchUp(now time.Duration) {
 		p.Inherited, epoch = p.Version, max(epoch, p.Version>>versionShift+1)
 	}
 	e.record.CaughtUpFounding, e.record.FirstVersion = e.founding, epoch<<versionShift
-	e.outdated = true
-	clear(e.newest[:])
-	clear(e.strange[:])
+	e.outdated, e.shown = true, nil
 	if e.roll.forgetful || len(e.record.Keepers.Present) > 0 { // routers are told the level with the keys
 		e.levels.review(now)
 	}
@@ -197,6 +216,9 @@ func (e *Escrow) Trust() { e.trusted = true }
 
 // callRoll follows whatever nodes have said of themselves.
 func (e *Escrow) callRoll(now time.Duration) {
+	if e.roll.forgetful {
+		e.knowsOfPast()
+	}
 	e.roll.count(now, e.caughtUp)
 	if !e.caughtUp && e.heardEnough(now) {
 		e.catchUp(now)

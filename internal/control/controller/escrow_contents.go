@@ -143,27 +143,42 @@ func (c escrowContents) pendingTables() (all []*wire.PendingTable) {
 	return all
 }
 
+// A standing says how much of a deposit the catalog may take.
+type standing int
+
+const (
+	// authoritative is the latest at a catch-up, and replaces what the catalog has.
+	authoritative standing = iota
+	// unacknowledged has turned up once the catalog has gone on, so nobody was told of it, unless the catch-up was cut short.
+	// It only adds keys and bars copies of calls. To delete a table that its owner has seen alive since would lose data.
+	unacknowledged
+	// ofLaterEscrow was acknowledged after a false start. It also adds the backups that were being made.
+	ofLaterEscrow
+	// ofEarlierEscrow was acknowledged before this catalog's false start. It adds those, and its nodes.
+	ofEarlierEscrow
+)
+
 // take puts back a part that the catalog has missed.
-//
-// One that turns up late, once the catalog has gone on, was never acknowledged, unless the catch-up was cut short.
-// It then only adds keys and bars copies of calls. To delete a table that its owner has seen alive since would lose data.
-func (c escrowContents) take(now time.Duration, o *opened, late bool) {
+func (c escrowContents) take(now time.Duration, o *opened, s standing) {
 	nodes, keys, calls := new(wire.NodesDeposit), new(wire.KeysDeposit), new(wire.CallsDeposit)
 	switch {
-	case o.part == wire.Deposit_NODES && !late && nodes.UnmarshalVT(o.plain) == nil:
-		c.takeNodes(now, nodes)
+	case o.part == wire.Deposit_NODES && (s == authoritative || s == ofEarlierEscrow) && nodes.UnmarshalVT(o.plain) == nil:
+		c.takeNodes(now, nodes, s != authoritative)
 	case o.part == wire.Deposit_KEYS && keys.UnmarshalVT(o.plain) == nil:
 		c.log.Warn("the catalog had missed changes to access keys, and has taken them from the nodes")
-		c.takeKeys(keys, late)
+		c.takeKeys(keys, s != authoritative)
 	case o.part != wire.Deposit_CALLS || calls.UnmarshalVT(o.plain) != nil:
-	case late:
-		c.decisions.barCopies(now, calls.Decisions)
-	default:
+	case s == authoritative:
 		if c.decisions.takeMissed(now, calls) {
 			c.log.Warn("the catalog had missed calls, and has taken their outcomes from the nodes")
 		}
 		c.takeTables(now, calls)
 		c.takeBackups(calls)
+	default:
+		c.decisions.barCopies(now, calls.Decisions)
+		if s != unacknowledged {
+			c.addBackups(calls)
+		}
 	}
 }
 
@@ -178,10 +193,10 @@ func (c escrowContents) introduce(now time.Duration, store *wire.Identity) *node
 	return n
 }
 
-func (c escrowContents) takeNodes(now time.Duration, d *wire.NodesDeposit) {
+func (c escrowContents) takeNodes(now time.Duration, d *wire.NodesDeposit, late bool) {
 	for address, n := range c.nodes.byAddress {
 		named := slices.ContainsFunc(d.Nodes, func(theirs *wire.NodeRecord) bool { return theirs.Node.Address == address })
-		if !named && n.heard == 0 && !n.synced {
+		if !late && !named && n.heard == 0 && !n.synced {
 			n.removed = true
 			c.strays.roll.answered(n)
 		}
@@ -191,7 +206,7 @@ func (c escrowContents) takeNodes(now time.Duration, d *wire.NodesDeposit) {
 		if store := n.identity().Store; slices.Contains(d.Lost, store) && n.heard == 0 && !n.synced && !c.nodes.isLost(n) {
 			c.nodes.setLost(append(slices.Clone(c.nodes.lost), store))
 		}
-		n.record.Draining = theirs.Draining
+		n.record.Draining = theirs.Draining || late && n.record.Draining
 		c.nodes.save(n)
 		c.nodes.assess(now, n)
 	}

@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/level"
@@ -578,9 +577,6 @@ func TestAnEmptyCatalogHasItsLevelBeforeRoutersGetKeys(t *testing.T) {
 }
 
 func TestARouterThatCallsAfterTwoEmptyNodesStillShowsThatAClusterIsNotNew(t *testing.T) {
-	if knownbug.Fails(t, "D199", "describing it") {
-		return
-	}
 	w := newWorld(t, 3)
 	w.activeTable("players", 1)
 	setDown(true, w.hosts...)

@@ -60,16 +60,16 @@ func Open(cfg Config, records map[string][]byte) (*Controller, error) {
 			}
 		}
 	}
-	if s.Keys.record == nil {
+	presumedNew := s.Escrow.record.PresumedNewFounding
+	s.Escrow.beganEmpty = s.Keys.record == nil || presumedNew != 0 && presumedNew == cfg.Founding
+	if s.Keys.record == nil { // the escrow saves it
 		s.Keys.record = &wire.Keyring{Keys: []*wire.AccessKey{cfg.FirstKey}, Changed: 1}
-		s.out.put(keyringKey, s.Keys.record)
 	}
 	s.history.unsaved = false // a node that the records show to be dead is no news
 	s.tickHistory(0)
 	s.tables.loaded()
 	s.changes.loaded(s.Keys.record.Changed)
 	s.Escrow.caughtUp = s.Escrow.record.CaughtUpFounding == cfg.Founding
-	s.Escrow.beganEmpty = len(s.nodes.byAddress) == 0
 	s.Escrow.callRoll(0)
 	s.roll.over = s.roll.sure // one that an earlier controller has finished doesn't begin again
 	s.Keys.Revocations.keepAnAdministrator()

@@ -50,6 +50,7 @@ func (r *rollCall) answered(n *node) {
 
 // hearOfOthers takes the list of all nodes that an earlier control gave to this one.
 func (r *rollCall) hearOfOthers(now time.Duration, from *node, addresses []string) {
+	r.forgetful = r.forgetful || r.over && slices.ContainsFunc(addresses, func(address string) bool { return r.nodes.byAddress[address] == nil })
 	if !r.over && r.awaits(from) {
 		r.forgetful = r.forgetful || len(addresses) > 0 && from.record.AnsweredFounding == 0
 		for _, address := range addresses {

@@ -126,6 +126,7 @@ var introduced = map[Level][]string{
 		"NodesDeposit.keepers", "NodesDeposit.nodes", "NodesDeposit.lost", "KeysDeposit.keys", "KeysDeposit.first_key",
 		"CallsDeposit.decisions", "CallsDeposit.others_signed_ms", "CallsDeposit.tables", "CallsDeposit.deleted", "CallsDeposit.forgotten",
 		"CallsDeposit.writes_until_ms", "CallsDeposit.jobs", "CallsDeposit.set", "EscrowRecord.origin", "StrayTable.amended",
+		"EscrowRecord.presumed_new_founding", "EscrowRecord.earlier",
 
 		// Ways around cut links.
 		"Ping.in_touch", "PeerMessage.detour", "FeedBatch.via", "FeedReceipt.via", "Settlement.via", "RelayedCall.node", "RelayedCall.via",

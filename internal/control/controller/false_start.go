@@ -1,0 +1,90 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"heatsink/internal/rpc/wire"
+)
+
+// An empty catalog that hears only new nodes takes them for a new cluster, and begins a second escrow. That is a false start.
+// A running router prevents or undoes it. Without one, the catalog goes on, and merges the earlier escrow into its own as it meets it.
+
+// A routerWitness is what a router that has known an earlier catalog last showed of that.
+type routerWitness struct {
+	otherNodes bool
+	at         time.Duration
+}
+
+// HearOfEarlierCatalog takes the call of a router that has known one, and whether its list of nodes differs from this catalog's.
+func (e *Escrow) HearOfEarlierCatalog(now time.Duration, otherNodes bool) {
+	e.witness = routerWitness{otherNodes, now}
+	if e.caughtUp && !e.trusted && e.routerKnowsBetter(now) {
+		e.catchUpAgain(now)
+	}
+}
+
+// routerKnowsBetter reports whether the cluster looks new by its catalog and nodes, and a router that is still calling shows that it isn't.
+func (e *Escrow) routerKnowsBetter(now time.Duration) bool {
+	return e.beganEmpty && e.witness.otherNodes && now-e.witness.at < 3*silence
+}
+
+// presumeNew ends the catch-up of an empty catalog that has met no sign of a past.
+// A catalog is empty, to its next controller too, until its keyring has been saved. No other record can say so below level.Escrow.
+func (e *Escrow) presumeNew() {
+	e.out.put(keyringKey, e.contents.keys.record)
+	e.record.PresumedNewFounding = e.founding
+}
+
+// knowsOfPast follows a node's sign that the cluster isn't new. The nodes then say whom to wait for, and routers no longer do.
+func (e *Escrow) knowsOfPast() {
+	if e.beganEmpty {
+		e.out.put(keyringKey, e.contents.keys.record)
+		e.beganEmpty, e.record.PresumedNewFounding = false, 0
+	}
+}
+
+// catchUpAgain has the nodes show their deposits again, so that what has been acknowledged since the false start is kept.
+func (e *Escrow) catchUpAgain(now time.Duration) {
+	e.log.Warn("this is not a new cluster: a running router knows other nodes, and control waits for those")
+	e.caughtUp, e.record.CaughtUpFounding = false, 0
+	if e.inUse() {
+		e.save()
+	}
+	for n := range e.held {
+		n.behind = true
+	}
+	clear(e.held)
+	e.roll.over = false
+	e.roll.count(now, false)
+}
+
+// meet takes the list of keepers of an earlier escrow that has turned up after the catch-up.
+func (e *Escrow) meet(o *opened) {
+	nodes := new(wire.NodesDeposit)
+	if o.version > e.record.Earlier.GetVersion() && nodes.UnmarshalVT(o.plain) == nil {
+		e.record.Earlier = &wire.EarlierEscrow{Origin: o.origin, Version: o.version, Keepers: nodes.Keepers}
+		e.knowsOfPast()
+		e.save()
+	}
+}
+
+// takeOver makes this escrow the continuation of the earlier one, once enough of that one's keepers have shown what they hold.
+// Sooner, its versions would replace keys that it has never seen. If it never did, any stale copy of the earlier one would outrank it.
+func (e *Escrow) takeOver() {
+	earlier := e.record.Earlier
+	if earlier == nil || !e.hasMet(earlier.Keepers.GetPresent()) || !e.hasMet(earlier.Keepers.GetFormer()) {
+		return
+	}
+	e.record.Origin, e.record.Earlier = earlier.Origin, nil
+	for _, p := range e.record.Parts {
+		p.Digest = nil // so that it is issued again
+	}
+}
+
+// hasMet differs from countKeepers in that a keeper which the catalog doesn't know may yet return.
+func (e *Escrow) hasMet(keepers []*wire.Identity) bool {
+	c := e.nodes.countKeepers(keepers, e.hasShown)
+	unknown := slices.ContainsFunc(keepers, func(k *wire.Identity) bool { return e.nodes.byAddress[k.Address].identity().GetStore() == 0 })
+	return c.yes >= readQuorum(len(keepers)) || len(c.no) == 0 && !unknown
+}

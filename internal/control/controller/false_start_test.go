@@ -1,0 +1,156 @@
+package controller
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"heatsink/internal/lab/knownbug"
+	"heatsink/internal/rpc/wire"
+)
+
+// startFalsely has an empty catalog hear two new nodes and no others, and returns those others.
+func (w *world) startFalsely() (veterans []*host) {
+	veterans = slices.Clone(w.hosts)
+	setDown(true, veterans...)
+	w.goBack(map[string][]byte{})
+	w.join(2)
+	w.run(silence)
+	return veterans
+}
+
+func (w *world) beginSet(id string) *wire.BackupSet {
+	w.t.Helper()
+	set := &wire.BackupSet{Id: id}
+	_, err := answer(w, w.origin(), func() (*wire.BackupSet, error) { return set, w.BackupSets.Begin(w.clock, set) })
+	wantCode(w.t, "beginning a set", err, codes.OK)
+	return set
+}
+
+func (w *world) wantKept(set *wire.BackupSet, keys ...string) {
+	w.t.Helper()
+	wantCode(w.t, "giving out keys", w.Escrow.CheckCaughtUp(), codes.OK)
+	if !w.BackupSets.IsCurrent(set) || slices.ContainsFunc(keys, func(id string) bool { return w.Keys.index(id) < 0 }) {
+		w.t.Errorf("the set is %v, and the keys are %v", w.BackupSets.Current(), w.Keys.List())
+	}
+}
+
+// D212. One of the earlier keepers may also sleep through it all, and be the first to report.
+func TestNoFoundingFollowsTheEscrowThatAFalseStartHasTakenOver(t *testing.T) {
+	for _, sleepers := range []int{0, 1} {
+		oldAndEmpty(t, 9, func(w *world, missing func(func())) {
+			w.mustMakeKey("earlier")
+			setDown(false, w.startFalsely()[sleepers:]...)
+			w.run(2 * silence)
+			var set *wire.BackupSet
+			missing(func() {
+				w.mustMakeKey("later")
+				set = w.beginSet("set")
+				setDown(false, w.hosts...)
+			})
+			w.run(2 * silence)
+			w.wantKept(set, "earlier", "later")
+			w.losing(func() {})
+			w.wantKept(set, "earlier", "later")
+		})
+	}
+}
+
+func TestAChangeOutlastsItsCatalogAfterAFalseStart(t *testing.T) {
+	w := newWorld(t, 9)
+	setDown(false, w.startFalsely()[1:]...)
+	w.run(2 * silence)
+	w.activeTable("players", 1)
+	w.losing(func() {
+		w.deliver = func(c Command) bool { return c.Op.GetConfigure() == nil }
+		w.must(w.askToUpdate(budgets(2)))
+		w.deliver = nil
+		setDown(false, w.hosts...)
+	})
+	w.wantSettings("", 2)
+}
+
+func TestEitherFolderKeepsEitherSetHoweverManyNodesAFalseStartHasMet(t *testing.T) {
+	for met := range 10 {
+		for _, trueFolder := range []bool{false, true} {
+			for _, earlierSet := range []bool{false, true} {
+				w := newWorld(t, 9)
+				w.mustMakeKey("earlier")
+				var set *wire.BackupSet
+				if earlierSet {
+					set = w.beginSet("set")
+				}
+				folder := maps.Clone(w.catalog)
+				setDown(false, w.startFalsely()[9-met:]...)
+				w.run(2 * silence)
+				w.mustMakeKey("later")
+				if !earlierSet {
+					set = w.beginSet("set")
+				}
+				if !trueFolder {
+					folder = w.catalog
+				}
+				setDown(false, w.hosts...)
+				w.goBack(folder)
+				w.run(2 * silence)
+				if w.wantKept(set, "earlier", "later"); t.Failed() {
+					t.Fatalf("nodes met: %d; on the true folder: %t; the set is the earlier catalog's: %t", met, trueFolder, earlierSet)
+				}
+			}
+		}
+	}
+}
+
+// D210 and D199.
+func TestARunningRouterIsBelievedByALaterControllerAndAfterAFalseStart(t *testing.T) {
+	for name, c := range map[string]struct {
+		callsFirst bool
+		then       func(*world)
+	}{
+		"election":                 {true, (*world).failOver},
+		"founding":                 {true, func(w *world) { w.goBack(w.catalog) }},
+		"false start":              {false, func(w *world) { w.mustMakeKey("later") }},
+		"false start and election": {false, func(w *world) { w.mustMakeKey("later"); w.failOver() }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 3)
+			was, veterans := w.activeTable("players", 1), w.hosts
+			w.mustMakeKey("earlier")
+			set := w.beginSet("set")
+			setDown(true, veterans...)
+			w.goBack(map[string][]byte{})
+			w.Escrow.HearOfEarlierCatalog(w.clock, c.callsFirst)
+			w.join(2)
+			c.then(w)
+			w.run(2 * silence)
+			for range 5 {
+				w.Escrow.HearOfEarlierCatalog(w.clock, true)
+				wantCode(t, "giving out keys", w.Escrow.CheckCaughtUp(), codes.Unavailable)
+				w.wantNoWordOn("players")
+				w.run(silence)
+			}
+			setDown(false, veterans...)
+			w.run(time.Second)
+			w.Escrow.HearOfEarlierCatalog(w.clock, true)
+			w.run(2 * silence)
+			w.wantSameTable(was)
+			if w.wantKept(set, "earlier"); !c.callsFirst {
+				w.wantKept(set, "later")
+			}
+		})
+	}
+}
+
+func TestTwoEmptyNodesDoNotPassForANewClusterThoughNoRouterIsRunning(t *testing.T) {
+	if knownbug.Fails(t, "D199", "describing it") {
+		return
+	}
+	w := newWorld(t, 3)
+	w.activeTable("players", 1)
+	w.startFalsely()
+	_, err := w.DescribeTable("players")
+	wantCode(t, "describing it", err, codes.Unavailable)
+}
