@@ -12,7 +12,6 @@ import (
 	"heatsink/internal/lab/clustertest"
 	. "heatsink/internal/lab/e2etest"
 	"heatsink/internal/lab/history"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/lab/torture"
 	"heatsink/internal/lab/workload"
 	"heatsink/internal/sys/wait"
@@ -32,9 +31,6 @@ func TestTorture(t *testing.T) {
 	}
 	for name, faults := range runs {
 		t.Run(name, func(t *testing.T) {
-			if name == "a member stays down" && knownbug.FailsSometimes(t, "F108", `BROKEN, \d\d? times: a bystander is not refused`) {
-				return
-			}
 			t.Parallel()
 			Check(t, torture.Run(t.Context(), torture.Config{
 				Binary: clustertest.Binary(t), Dir: Evidence(t), Seed: Seed(),

@@ -363,9 +363,10 @@ These pages number the promises as [the independent check](../experiments/README
 | [D166](bug-d166-indexes-disagree-on-a-type.md) | a slow `UpdateTable` gives an attribute two types, and sound writes are rejected | fixed |
 | [D167](bug-d167-import-limits-an-index.md) | `import --from` gives an on-demand index a write limit that the source lacks | fixed |
 | [D168](bug-d168-last-key-of-a-query.md) | a `Query` has a `LastEvaluatedKey` where no key can follow | fixed |
-| [D210](bug-d210-second-leader-forgets-the-router.md) | D199 returns if control restarts during its wait | open |
-| [D211](bug-d211-moved-control-drops-a-set.md) | a backup set vanishes if control moves meanwhile | open |
-| [D212](bug-d212-restart-follows-a-stale-escrow.md) | after a false start, the next reboot of control follows a stale escrow | open |
+| [D210](bug-d210-second-leader-forgets-the-router.md) | D199 returns if control restarts during its wait | fixed |
+| [D211](bug-d211-moved-control-drops-a-set.md) | a backup set vanishes if control moves meanwhile | fixed |
+| [D212](bug-d212-restart-follows-a-stale-escrow.md) | after a false start, the next reboot of control follows a stale escrow | fixed |
+| [D221](bug-d221-a-copy-takes-the-originals-set.md) | a copy of a cluster's nodes takes over the set that the original is making | fixed |
 | [D194](bug-d194-retry-gets-200-for-nothing.md) | after an old catalog, a retry gets a 200 for a change that is never made | fixed |
 | [D195](bug-d195-change-to-a-creating-table-is-lost.md) | a lost catalog drops the protection and tags that a table got while it was CREATING | fixed |
 | [D196](bug-d196-deleted-backup-returns.md) | a deleted backup returns with a lost catalog, and the same call no longer deletes it | fixed |
@@ -386,7 +387,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [D188](bug-d188-expiry-in-a-set-below-level-4.md) | below level 4, a restored set still expires items that its source never would | fixed |
 | [D189](bug-d189-uuid-after-a-late-way-back.md) | a UUIDv7 applies twice after a late way back through two other names | fixed |
 | [H117](bug-h117-backup-refuses-a-keys-transactions.md) | a backup gets transactions on cold items throttled as a hot key's | fixed |
-| [F108](bug-f108-refusals-after-trust-disks.md) | a few bystanders are throttled as a cluster recovers from a power cut without one node | open |
+| [F108](bug-f108-refusals-after-trust-disks.md) | a few bystanders are throttled as a cluster recovers from a power cut without one node | fixed |
 | [S13](bug-s13-invalid-expressions.md) | invalid expressions took a router's memory and lanes | fixed |
 | [K2](bug-k2-old-catalog-undoes-a-change.md) | an old catalog can undo an acknowledged change to a table | fixed |
 | [K6](bug-k6-old-catalog-loses-an-access-key.md) | an old catalog loses later access keys, drains and unfinished backups | fixed |

@@ -9,4 +9,10 @@ The router rejected a valid key's writes with `UnrecognizedClientException`, in 
 
 **Script.** `experiments/second-look/second-leader-forgets-the-router`. It passes with `--control`, which leaves the restart out.
 
-**It is open.** Treating a catalog that has never caught up as empty won't do: one of level 3 looks the same, and `Open` concludes before any router has called.
+**Fix.** A catalog is empty until its keyring has been saved, and that now happens only once it has caught up, or a node has shown that the cluster has a past. One of level 3 always has a keyring, and no new record is needed that 0.3 couldn't read.
+
+`Open` may still conclude before any router has called. The router's call then [undoes that](bug-d199-running-router-believes-a-new-cluster.md), before the router is given any keys.
+
+**Cost.** None beyond D199's.
+
+**Tests.** `TestASecondLeaderStillBelievesARunningRouter` plays the script. `TestARunningRouterIsBelievedByALaterControllerAndAfterAFalseStart` tries an election and a founding.

@@ -8,4 +8,10 @@ The only control process moves to a new address, with its folder, while an ackno
 
 **Script.** `experiments/second-look/moved-control-drops-a-set`. It passes with `--control`, which keeps the address, and on a build without `177b673a`.
 
-**It is open.** We kept the change that causes it, since a copy that deletes finished backups is worse. The set could go on, and be abandoned only where it would give a table up.
+**Fix.** Control can't tell a move from a copy, so it finishes the set in a way that can't harm a cluster which is still making it (`moved_sets.go`). It keeps the backups that were published, and makes the rest again under new IDs, at the same cut. It writes the set's summary only if there is none, and the cluster that began the set replaces such a summary with its own.
+
+**What we rejected.** Going on under the same IDs, and stopping only where a table would be given up. Publishing a backup deletes the files of every other attempt, so a copy would have destroyed the original's, and put its own items in their place.
+
+**Cost.** The unfinished tables are copied again, and the files of their first attempt stay in the store.
+
+**Tests.** `TestASetOutlastsControlsMoveToANewAddress` plays the script. `TestASetIsFinishedAtNewAddressesAndByItsOriginalToo` has both clusters finish one set.

@@ -8,4 +8,14 @@ An empty catalog meets two new nodes before nine old ones, and the cluster recov
 
 **Script.** `experiments/second-look/restart-follows-a-stale-escrow`. It passes with `--control`, which leaves the false start out.
 
-**It is open.** It comes from the fix of D197, which destroyed keys and so was worse. Lowering the origin before the earlier keys are merged would bring that back.
+**Fix.** It came from the fix of D197, which let the earliest origin win for good. Three rules now apply (`false_start.go`).
+
+- After a false start, the catalog records the earlier escrow's keepers as it meets them. Once it has heard as many as a catch-up would, it has every acknowledged key. It then takes the earlier origin for its own, and versions decide again.
+- Until then neither escrow replaces the other's keys or unfinished backups. Each only adds to the other.
+- A part that is left over on a node to which another escrow has since written can't make its own escrow win.
+
+**What we rejected.** Lowering the origin at the first meeting would bring D197 back. So would letting any escrow outrank those that it has met, since it may have met only a node that keeps no keys.
+
+**Cost.** Two more fields in the catalog's record of the escrow. If both catalogs were making a set, only one of the two is finished. Between the first meeting and the takeover, a founding that hears the earlier keepers still follows those, and a change to a table that neither a partition nor that catalog has is lost.
+
+**Tests.** `TestARebootFollowsNoStaleEscrow` plays the script. The first three in `false_start_test.go` try old, empty and intact folders, after a false start that has met any number of the nine nodes.

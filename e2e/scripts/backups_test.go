@@ -17,7 +17,5 @@ func TestABusyTableThatReturnsToAnEarlierNameServesNewWrites(t *testing.T) {
 }
 
 func TestASetOutlastsControlsMoveToANewAddress(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "D211", shown) {
-		play(t, "second-look/moved-control-drops-a-set")
-	}
+	play(t, "second-look/moved-control-drops-a-set")
 }

@@ -27,6 +27,7 @@ var (
 // keys are the valid access keys, as control last listed them.
 type keys struct {
 	current    atomic.Pointer[keyring]
+	started    time.Time
 	explain    func(error) error // why there are none yet
 	outOfTouch atomic.Bool       // the last call to control failed
 	doubted    chan struct{}     // a request waits for news
@@ -42,7 +43,7 @@ type keyring struct {
 }
 
 func newKeys() *keys {
-	k := &keys{explain: func(err error) error { return err }, doubted: make(chan struct{}, 1)}
+	k := &keys{started: time.Now(), explain: func(err error) error { return err }, doubted: make(chan struct{}, 1)}
 	k.current.Store(&keyring{replaced: make(chan struct{})})
 	return k
 }
@@ -88,7 +89,12 @@ func (k *keys) AccessKey(id string) (*wire.AccessKey, error) {
 	}
 	patience := keyPatience
 	defer k.waiters.Add(-1)
-	if k.waiters.Add(1) > maxKeyWaiters && ring.ready() == nil { // at a start, honest clients wait too
+	switch crowded := k.waiters.Add(1) > maxKeyWaiters; {
+	case ring.ready() != nil:
+		// Every client waits, which bridges an ordinary start. Through a longer one, 2 s of all traffic
+		// would pile up, and reach the tables' budgets at once, with half of its time spent.
+		patience = max(keyPatience-came.Sub(k.started), crowdPatience)
+	case crowded:
 		patience = crowdPatience
 	}
 	timeout := time.After(patience)

@@ -171,3 +171,26 @@ func TestARouterDoesNotTakeBackAKeyThatItKnowsWasRevoked(t *testing.T) {
 		t.Errorf("it has %v", k.current.Load().byID)
 	}
 }
+
+// F108.
+func TestARouterThatWaitsLongForItsKeysPilesUpFewRequests(t *testing.T) {
+	const gap = 10 * time.Millisecond
+	for wait, piled := range map[time.Duration]time.Duration{time.Second: time.Second, 10 * time.Second: crowdPatience} {
+		synctest.Test(t, func(t *testing.T) {
+			k, released := newKeys(), make(chan struct{}, wait/gap)
+			for range wait / gap {
+				time.Sleep(gap)
+				go func() {
+					if key, _ := k.AccessKey("valid"); key != nil {
+						released <- struct{}{}
+					}
+				}()
+			}
+			synctest.Wait()
+			k.hear(time.Now(), &wire.AccessKeyList{Keys: []*wire.AccessKey{{Id: "valid"}}})
+			if synctest.Wait(); len(released) != int(piled/gap) {
+				t.Errorf("after %v it let %d requests go at once, want %d", wait, len(released), piled/gap)
+			}
+		})
+	}
+}

@@ -105,6 +105,12 @@ func (m *Manager) Run(ctx context.Context) {
 				r.cancel()
 			}
 		}
+		for id, r := range m.running {
+			// A restore notices by itself, and then withdraws its notice.
+			if r.job.Stage != wire.BackupJob_RESTORING && !slices.ContainsFunc(jobs, func(job *wire.BackupJob) bool { return job.Id == id }) {
+				r.cancel()
+			}
+		}
 		m.mu.Unlock()
 		select {
 		case <-m.wake:

@@ -145,8 +145,8 @@ func (s *scheduler) step(ctx context.Context) error {
 
 // checkHome must come before any work on a set.
 func (s *scheduler) checkHome(c *controller.Controller) {
+	c.BackupSets.NoteControls(s.controls)
 	if c.BackupSets.MoveSchedule(s.controls) {
-		c.BackupSets.Abandon()
 		s.disown(c, "every control process has a new address")
 	}
 }

@@ -42,6 +42,8 @@ type Sets struct {
 type setInHand struct {
 	id      string
 	status  wire.BackupSet_Status
+	list    *wire.BackupFile
+	started uint32 // if the catalog has fewer, the set has started over
 	members []*wire.BackupSetMember
 
 	refusedSince *time.Duration           // when a member was first refused its job. All share one wait, so that many can't add up
@@ -93,7 +95,7 @@ func (s *Sets) step(ctx context.Context) error {
 		s.inHand = nil
 		return s.scheduler.step(ctx)
 	}
-	if h := s.inHand; h == nil || h.id != set.Id || h.status != set.Status {
+	if h := s.inHand; h == nil || h.id != set.Id || h.status != set.Status || !h.list.EqualVT(set.List) || h.started > set.Started {
 		if ended, err := s.endedBefore(ctx, set); err != nil {
 			return err
 		} else if ended {
@@ -103,16 +105,17 @@ func (s *Sets) step(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		s.inHand = &setInHand{id: set.Id, status: set.Status, members: members}
+		s.inHand = &setInHand{id: set.Id, status: set.Status, list: set.List, started: set.Started, members: members}
 	}
 	var done bool
 	err = s.m.change(ctx, func(c *controller.Controller, now time.Duration) error {
-		if !c.BackupSets.IsCurrent(set) {
+		if !c.BackupSets.Current().EqualVT(set) {
 			return nil
 		}
 		s.giveUpHeldUp(c.BackupSets, now)
 		err := s.startJobs(c.BackupSets, now, set)
 		c.BackupSets.Save(set)
+		s.inHand.started = set.Started
 		done = int(set.Started) >= len(s.inHand.members) && len(c.BackupSets.Jobs()) == 0
 		return err
 	})
@@ -154,19 +157,30 @@ func (s *Sets) endedBefore(ctx context.Context, set *wire.BackupSet) (bool, erro
 	if err := s.m.checkMounted(ctx); err != nil {
 		return false, err
 	}
-	if _, err := s.m.store.Set(ctx, set.Id); !errors.Is(err, fs.ErrNotExist) {
-		return set.Status == wire.BackupSet_CREATING, err
+	switch stored, err := s.m.store.Set(ctx, set.Id); {
+	case errors.Is(err, fs.ErrNotExist):
+		return s.m.store.Deleted(ctx, set.Id)
+	case err != nil || set.Status != wire.BackupSet_CREATING:
+		return false, err
+	default:
+		replaces, err := s.outranks(ctx, stored)
+		return !replaces, err
 	}
-	return s.m.store.Deleted(ctx, set.Id)
 }
 
 // takeUp returns the members that are to be worked through. A new set gets its list here.
 func (s *Sets) takeUp(ctx context.Context, set *wire.BackupSet) ([]*wire.BackupSetMember, error) {
-	switch creating := set.Status == wire.BackupSet_CREATING; {
-	case creating && set.List == nil:
-		return s.listTables(ctx, set)
-	case creating:
-		return s.m.store.Members(ctx, set)
+	switch {
+	case set.Status == wire.BackupSet_CREATING:
+		list := s.m.store.Members
+		if set.List == nil {
+			list = s.listTables
+		}
+		members, err := list(ctx, set)
+		if err != nil {
+			return nil, err
+		}
+		return members, s.renameIfMoved(ctx, set, members)
 	case set.List == nil:
 		return nil, nil
 	}
@@ -274,6 +288,11 @@ func (s *Sets) publish(ctx context.Context, set *wire.BackupSet) (err error) {
 	})
 	if err != nil {
 		return err
+	}
+	if before, err := s.endedBefore(ctx, set); err != nil { // again, since a copy of this cluster may be making it too
+		return err
+	} else if before {
+		return s.save(ctx, set, nil)
 	}
 	if ended.List, err = s.m.store.PutMembers(ctx, set.Id, members); err != nil {
 		return err

@@ -62,6 +62,40 @@ func TestACopyThatWasTakenDuringASetLeavesThatToTheOriginal(t *testing.T) {
 	})
 }
 
+// D211. The original, if there still is one, has the last word.
+func TestASetIsFinishedAtNewAddressesAndByItsOriginalToo(t *testing.T) {
+	for _, schedule := range []Schedule{{}, {Every: day}} {
+		withSets(t, schedule, func(c *setCluster) {
+			c.controls = []string{"a"}
+			c.catalog["level"], _ = (&wire.ClusterLevel{Level: uint32(level.ScheduleHomes)}).MarshalVT()
+			var id string
+			c.elect(func(s *Sets) {
+				c.after(s, 0)
+				c.quick.broken.Store(c.addTables(s, 1).Id)
+				id = c.create(s)
+				c.after(s, 0)
+			})
+			c.quick.broken.Store(0)
+			backups := map[string]bool{}
+			for _, maker := range []*setCluster{c.twin("x"), c} {
+				maker.elect(func(s *Sets) {
+					maker.after(s, 0)
+					page, err := s.Describe(c.Context(), id, 0)
+					if err != nil || page.Set.Status != wire.BackupSet_AVAILABLE || len(s.HeldUp()) > 0 {
+						c.Fatalf("at %v the set is %v: %v, %v", maker.controls, page, err, s.HeldUp())
+					}
+					for _, member := range page.Members {
+						backups[member.Backup] = true
+					}
+				})
+			}
+			if len(backups) != 3 {
+				c.Errorf("the two should share only the backup that was finished, but made %v", backups)
+			}
+		})
+	}
+}
+
 func TestACopyOfACatalogAtTheSameAddressesDeletesNoSetOnceItHasSeenItsTwin(t *testing.T) {
 	withSets(t, Schedule{Every: day}, func(c *setCluster) {
 		c.elect(func(s *Sets) { c.after(s, 0) })

@@ -18,7 +18,8 @@ const setsKey = "backup sets"
 // BackupSets holds the backup set that is being made or deleted. There is one at a time. Its list of tables is in the
 // archive, and the catalog has only a place in that list, which moves in the same commit as starts the members' jobs.
 type BackupSets struct {
-	record *wire.BackupSetRecord // replaced, never altered
+	record   *wire.BackupSetRecord // replaced, never altered
+	controls []string              // this cluster's, once NoteControls has said
 
 	cuts    *cutNumbers
 	backups *Backups
@@ -68,6 +69,9 @@ func (b *BackupSets) Begin(now time.Duration, set *wire.BackupSet) error {
 func (b *BackupSets) begin(set *wire.BackupSet) {
 	b.update(func(r *wire.BackupSetRecord) {
 		r.Current, r.Cut, r.LastStarted = set, 0, ""
+		if r.Controls, r.Moved = nil, false; b.levels.allows(level.ScheduleHomes) {
+			r.Controls = b.controls
+		}
 		if set.Status == wire.BackupSet_CREATING && b.levels.allows(level.BackupCuts) {
 			r.Cut = b.cuts.next()
 		}
@@ -180,16 +184,35 @@ func (b *BackupSets) MoveSchedule(controls []string) (elsewhere bool) {
 		return false
 	}
 	b.update(func(r *wire.BackupSetRecord) { r.Schedule.Controls = controls })
+	return allNew(before, controls)
+}
+
+func allNew(before, controls []string) bool {
 	return len(before) > 0 && !slices.ContainsFunc(controls, func(address string) bool { return slices.Contains(before, address) })
 }
 
-// Abandon ends the work on the current set, and leaves the store as it is. Another cluster may be doing the same work.
-func (b *BackupSets) Abandon() {
-	for _, job := range b.Jobs() {
-		b.backups.end(job)
+// NoteControls takes the control processes' addresses. If none of them has worked on the set that is being made, control has moved,
+// or this is a copy of a cluster that is still making it. Its jobs then end, with their files left alone, and it goes through its list again.
+func (b *BackupSets) NoteControls(controls []string) {
+	was := b.record
+	b.controls = controls
+	if was.Current == nil || len(controls) == 0 || slices.Equal(was.Controls, controls) || len(was.Controls) == 0 && !b.levels.allows(level.ScheduleHomes) {
+		return
 	}
-	b.Save(nil)
+	b.update(func(r *wire.BackupSetRecord) { r.Controls = controls })
+	if was.Current.Status == wire.BackupSet_CREATING && allNew(was.Controls, controls) {
+		for _, job := range b.Jobs() {
+			if job.Stage != wire.BackupJob_DELETING {
+				b.backups.end(job)
+			}
+		}
+		b.out.jobsChanged = true
+		b.update(func(r *wire.BackupSetRecord) { r.Moved, r.Current.Started, r.LastStarted = true, 0, "" })
+	}
 }
+
+// Moved reports whether that has happened to the current set.
+func (b *BackupSets) Moved() bool { return b.record.Moved }
 
 // DisownSets gives the schedule a new ID, so that it deletes none of the sets that were made under its old one.
 func (b *BackupSets) DisownSets(id uint64) {

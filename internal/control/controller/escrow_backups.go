@@ -29,7 +29,9 @@ func (c escrowContents) takeBackups(d *wire.CallsDeposit) {
 	c.sets.cuts.raise(d.Set.GetCut())
 	c.sets.update(func(r *wire.BackupSetRecord) {
 		r.Current, r.Cut, r.LastStarted = d.Set.GetCurrent(), d.Set.GetCut(), d.Set.GetLastStarted()
+		r.Controls, r.Moved = d.Set.GetControls(), d.Set.GetMoved()
 	})
+	c.sets.NoteControls(c.sets.controls)
 }
 
 // addBackups carries on what another escrow's catalog was making. It deletes nothing, and replaces none of this catalog's work.

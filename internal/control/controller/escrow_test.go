@@ -586,3 +586,22 @@ func TestARouterThatCallsAfterTwoEmptyNodesStillShowsThatAClusterIsNotNew(t *tes
 	_, err := w.DescribeTable("players")
 	wantCode(t, "describing it", err, codes.Unavailable)
 }
+
+// D221.
+func TestACopyOfTheNodesDoesNotTakeOverTheOriginalsJobsOnASet(t *testing.T) {
+	oldAndEmpty(t, 3, func(w *world, missing func(func())) {
+		w.activeTable("players", 1)
+		w.BackupSets.NoteControls([]string{"original"})
+		var set *wire.BackupSet
+		missing(func() {
+			set = w.beginSet("set")
+			wantCode(w.t, "its first member", w.BackupSets.Start(w.call(), set, &wire.BackupSetMember{Table: "players", Backup: "member"}), codes.OK)
+			w.run(time.Second)
+		})
+		w.BackupSets.NoteControls([]string{"copy"})
+		w.run(2 * silence)
+		if jobs := w.BackupSets.Jobs(); len(jobs) > 0 || !w.BackupSets.IsCurrent(set) || !w.BackupSets.Moved() {
+			w.t.Errorf("the jobs are %v, and the set is %v", jobs, w.BackupSets.record)
+		}
+	})
+}

@@ -384,6 +384,8 @@ type BackupSetRecord struct {
 	Cut            uint64                 `protobuf:"varint,610,opt,name=cut,proto3" json:"cut,omitempty"`                                           // the number of that at which the current set is being made; zero if it began below level 4
 	LastStarted    string                 `protobuf:"bytes,611,opt,name=last_started,json=lastStarted,proto3" json:"last_started,omitempty"`         // with a cut: the name of the last table that has been given its job
 	OwedTombstones []string               `protobuf:"bytes,80,rep,name=owed_tombstones,json=owedTombstones,proto3" json:"owed_tombstones,omitempty"` // backups and sets that were deleted from a store with no room to say so
+	Controls       []string               `protobuf:"bytes,612,rep,name=controls,proto3" json:"controls,omitempty"`                                  // the addresses of the control processes that last worked on the current set
+	Moved          bool                   `protobuf:"varint,613,opt,name=moved,proto3" json:"moved,omitempty"`                                       // all of them have changed since it began, so another cluster may be making it too
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -451,6 +453,20 @@ func (x *BackupSetRecord) GetOwedTombstones() []string {
 		return x.OwedTombstones
 	}
 	return nil
+}
+
+func (x *BackupSetRecord) GetControls() []string {
+	if x != nil {
+		return x.Controls
+	}
+	return nil
+}
+
+func (x *BackupSetRecord) GetMoved() bool {
+	if x != nil {
+		return x.Moved
+	}
+	return false
 }
 
 type BackupSchedule struct {
@@ -724,13 +740,15 @@ const file_backup_set_proto_rawDesc = "" +
 	"\n" +
 	"\x06MISSED\x10\x03\"J\n" +
 	"\x10BackupSetMembers\x126\n" +
-	"\amembers\x18\x01 \x03(\v2\x1c.heatsink.v1.BackupSetMemberR\amembers\"\xdc\x01\n" +
+	"\amembers\x18\x01 \x03(\v2\x1c.heatsink.v1.BackupSetMemberR\amembers\"\x90\x02\n" +
 	"\x0fBackupSetRecord\x120\n" +
 	"\acurrent\x18\x01 \x01(\v2\x16.heatsink.v1.BackupSetR\acurrent\x127\n" +
 	"\bschedule\x18\x02 \x01(\v2\x1b.heatsink.v1.BackupScheduleR\bschedule\x12\x11\n" +
 	"\x03cut\x18\xe2\x04 \x01(\x04R\x03cut\x12\"\n" +
 	"\flast_started\x18\xe3\x04 \x01(\tR\vlastStarted\x12'\n" +
-	"\x0fowed_tombstones\x18P \x03(\tR\x0eowedTombstones\"p\n" +
+	"\x0fowed_tombstones\x18P \x03(\tR\x0eowedTombstones\x12\x1b\n" +
+	"\bcontrols\x18\xe4\x04 \x03(\tR\bcontrols\x12\x15\n" +
+	"\x05moved\x18\xe5\x04 \x01(\bR\x05moved\"p\n" +
 	"\x0eBackupSchedule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
 	"\bbegun_ms\x18\x02 \x01(\x03R\abegunMs\x12\x17\n" +

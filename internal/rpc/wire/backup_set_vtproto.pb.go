@@ -100,10 +100,16 @@ func (m *BackupSetRecord) CloneVT() *BackupSetRecord {
 	r.Schedule = m.Schedule.CloneVT()
 	r.Cut = m.Cut
 	r.LastStarted = m.LastStarted
+	r.Moved = m.Moved
 	if rhs := m.OwedTombstones; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.OwedTombstones = tmpContainer
+	}
+	if rhs := m.Controls; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Controls = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -345,6 +351,18 @@ func (this *BackupSetRecord) EqualVT(that *BackupSetRecord) bool {
 		return false
 	}
 	if this.LastStarted != that.LastStarted {
+		return false
+	}
+	if len(this.Controls) != len(that.Controls) {
+		return false
+	}
+	for i, vx := range this.Controls {
+		vy := that.Controls[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.Moved != that.Moved {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -725,6 +743,29 @@ func (m *BackupSetRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Moved {
+		i--
+		if m.Moved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xa8
+	}
+	if len(m.Controls) > 0 {
+		for iNdEx := len(m.Controls) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Controls[iNdEx])
+			copy(dAtA[i:], m.Controls[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Controls[iNdEx])))
+			i--
+			dAtA[i] = 0x26
+			i--
+			dAtA[i] = 0xa2
+		}
 	}
 	if len(m.LastStarted) > 0 {
 		i -= len(m.LastStarted)
@@ -1107,6 +1148,15 @@ func (m *BackupSetRecord) SizeVT() (n int) {
 	l = len(m.LastStarted)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Controls) > 0 {
+		for _, s := range m.Controls {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.Moved {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1936,6 +1986,58 @@ func (m *BackupSetRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LastStarted = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 612:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Controls", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Controls = append(m.Controls, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 613:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Moved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Moved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
