@@ -367,6 +367,8 @@ These pages number the promises as [the independent check](../experiments/README
 | [D211](bug-d211-moved-control-drops-a-set.md) | a backup set vanishes if control moves meanwhile | fixed |
 | [D212](bug-d212-restart-follows-a-stale-escrow.md) | after a false start, the next reboot of control follows a stale escrow | fixed |
 | [D221](bug-d221-a-copy-takes-the-originals-set.md) | a copy of a cluster's nodes takes over the set that the original is making | fixed |
+| [D222](bug-d222-change-pending-at-the-upgrade.md) | a change that is pending as the upgrade is finished never reaches the escrow | fixed |
+| [H141](bug-h141-a-zone-holds-half-of-the-keepers.md) | with uneven zones, a catch-up needs the largest | fixed |
 | [D194](bug-d194-retry-gets-200-for-nothing.md) | after an old catalog, a retry gets a 200 for a change that is never made | fixed |
 | [D195](bug-d195-change-to-a-creating-table-is-lost.md) | a lost catalog drops the protection and tags that a table got while it was CREATING | fixed |
 | [D196](bug-d196-deleted-backup-returns.md) | a deleted backup returns with a lost catalog, and the same call no longer deletes it | fixed |

@@ -9,3 +9,5 @@
 **Fix.** A mark counts only once it is stored. Until then it is tried every second, and for ten minutes after the restore has ended. The restore still goes on without it, since a read-only or full store must be restorable. So the set is unprotected for as long as the store takes no writes from that cluster.
 
 **Test.** `TestAMarkThatCouldNotBeWrittenIsTriedAgain` (`internal/control/backups`).
+
+**What is open.** `TestNothingIsDeletedUnderARestoreThatCannotAnnounceItself`. The two clusters share only the store. If the restoring one can't write to it, the deleting one sees just what it would with no restore, and must then delete. The only cure is to refuse such a restore, which would save no backup, and would make a read-only or full store unrestorable. The restore never opens a table that lacks items.

@@ -12,6 +12,6 @@
 
 **Fix.** With three zones or more, none gets over half of the keepers.
 
-**Cost.** A cluster with uneven zones has fewer keepers. A zone that has exactly half is still needed for a catch-up.
+**Cost.** A cluster with uneven zones has fewer keepers. A zone that has exactly half was still needed for a catch-up, until [H141](bug-h141-a-zone-holds-half-of-the-keepers.md).
 
 **Test.** `TestChangesOutlastTheLargestOfUnevenZones`.

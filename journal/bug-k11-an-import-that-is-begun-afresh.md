@@ -16,6 +16,8 @@ We weighed two other ways. IDs that are derived from the table and the export wo
 
 **Cost.** Three more calls to control. An import that follows one whose checkpoint is lost writes everything twice.
 
-**What is left.** A key without `admin` can't set the tag, nor can any key on a table with 50 tags. Such an import runs as before.
+**Without a tag.** A key without `admin` can't set the tag, nor can any key on a table with 50 tags. Such an import keeps the same record in a hidden file beside its checkpoint, which it removes at its end. So deleting the checkpoint, as the manual says to, no longer loses the IDs.
 
-**Tests.** `TestALateBatchOfAStoppedImportOverwritesNothing` and `TestAnImportThatIsBegunAfreshLeavesNoStoppedOnesBatchAbleToLand`. `TestAnImportIsSafelyBegunAfreshByAKeyThatMayNotTag` shows what is left.
+**What is left.** Such an import that is begun afresh in another folder knows nothing of the stopped one. We weighed three cures, and built none. Refusing to import without a tag would break 0.3's documented use. Waiting 15 minutes would slow every import by such a key, since none can tell that it is the first. Letting any writer set that tag would let it make changes to the catalog.
+
+**Tests.** `TestALateBatchOfAStoppedImportOverwritesNothing`, `TestAnImportThatIsBegunAfreshLeavesNoStoppedOnesBatchAbleToLand` and `TestAnImportIsSafelyBegunAfreshByAKeyThatMayNotTag`. `TestAnImportIsSafelyBegunAfreshInAnotherFolderByAKeyThatMayNotTag` shows what is left.

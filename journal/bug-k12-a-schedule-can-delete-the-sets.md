@@ -16,7 +16,9 @@ An independent tester of this fix saw that a copy taken during a set would give 
 
 **Cost.** After control has moved to new addresses all at once, the operator must delete the earlier sets.
 
-**What is left.** A copy at the same addresses, in another network, looks just like a restart until the other cluster makes a set. And a schedule checks the sizes of the newest set's files, but not their checksums, before it deletes an older set.
+**What is left.** A copy at the same addresses, in another network, looks just like a restart until the other cluster makes a set. Its folders, flags and messages are those of a cluster whose operator has lowered `--backup-keep`, and that one must delete the sets. So no fix can serve both.
+
+**Checksums.** A schedule checked only the sizes of the newest set's files, so it could delete the last sound set. Before it leaves one complete set alone, control now reads that set (`TestAScheduleLeavesNoSetAloneWhoseChecksumsAreWrong`). That holds other work on sets up for at most 30 s, and if it takes longer, two sets are kept. We don't read before every deletion, since one process can't keep up with what hundreds of nodes write, and the store would fill. So several sets that are all damaged in place still let an older one go.
 
 That a deleted table's backups expire is what `--backup-keep` asks for, and stays.
 

@@ -14,4 +14,4 @@ Wrong answer; operator's action. Source: `docs/upgrading.md`, `docs/backups.md`.
 
 The end of a backup of 0.2 is still taken from its file's date, since nothing else has it. A copy makes that later, which only prolongs the bars. A store whose clock was slow shortens them by as much.
 
-**Tests.** `TestARestoreThatRelease02FinishedBarsRetriesIfItIsRecent` and `TestATableThatRelease02RestoredRejectsEarlierUUIDs`.
+**Tests.** `TestARestoreThatRelease02FinishedBarsRetriesIfItIsRecent` and `TestATableThatRelease02RestoredRejectsEarlierUUIDs`. `TestABackupsEndIsKnownThoughTheStoresClockWasSlow` is marked, and shows the date that a slow store gives.

@@ -285,6 +285,22 @@ func (a *Archive) Manifest(ctx context.Context, backup *wire.Backup) (*wire.Back
 	return manifest, a.checkWhole(ctx, backup.Id, manifest)
 }
 
+// Verify reads every file of a sealed backup, and checks it against its checksum.
+func (a *Archive) Verify(ctx context.Context, backup *wire.Backup) error {
+	manifest, err := a.Manifest(ctx, backup)
+	if err != nil {
+		return err
+	}
+	for _, segment := range manifest.Segments {
+		for _, file := range slices.Concat(segment.Files, segment.RecordFiles) {
+			if _, err := a.get(ctx, backup.Id, file); err != nil || ctx.Err() != nil {
+				return cmp.Or(err, ctx.Err())
+			}
+		}
+	}
+	return nil
+}
+
 func (a *Archive) checkWhole(ctx context.Context, id string, manifest *wire.BackupManifest) error {
 	sizes, err := a.bucket.List(ctx, dataFolder(id))
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"heatsink/internal/cli/client"
@@ -47,18 +48,26 @@ func TestAnImportThatIsBegunAfreshLeavesNoStoppedOnesBatchAbleToLand(t *testing.
 }
 
 func TestAnImportIsSafelyBegunAfreshByAKeyThatMayNotTag(t *testing.T) {
+	importAfterLostCheckpoints(t, true)
+}
+
+func TestAnImportIsSafelyBegunAfreshInAnotherFolderByAKeyThatMayNotTag(t *testing.T) {
 	if !knownbug.Fails(t, "K11", "can still land") {
-		importAfterLostCheckpoints(t, true)
+		importInFolders(t, true, t.TempDir)
 	}
 }
 
 func importAfterLostCheckpoints(t *testing.T, untaggable bool) {
+	importInFolders(t, untaggable, sync.OnceValue(t.TempDir))
+}
+
+func importInFolders(t *testing.T, untaggable bool, folder func() string) {
 	dir, _ := writeExport(t, windowItems+1000)
 	export, err := Open(dir)
 	check(t, err)
 	table := &watchedTable{flakyTable{id: "a", items: map[string]bool{}, untaggable: untaggable}, map[string]map[string]bool{}}
-	checkpoint := filepath.Join(t.TempDir(), "checkpoint")
 	run := func(room int) error {
+		checkpoint := filepath.Join(folder(), "checkpoint")
 		defer os.Remove(checkpoint)
 		table.room = room
 		return (&Import{Export: export, Client: table, Table: "players", Checkpoint: checkpoint}).Run(t.Context())

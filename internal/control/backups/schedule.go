@@ -23,6 +23,8 @@ const (
 	// A restore changes its set's mark every markEvery, and the set is kept until that has stood for restoreGrace.
 	// The grace also covers the time until someone resumes an interrupted restore of all tables.
 	markEvery, restoreGrace = time.Minute, 24 * time.Hour
+	// verifyFor bounds the reading of a set, during which no other work on sets is done. Of larger ones, two are kept.
+	verifyFor = 30 * time.Second
 )
 
 // A Schedule holds control's flags for backups that it makes by itself. It bounds what losing the cluster costs. It is off by default
@@ -89,6 +91,7 @@ type scheduler struct {
 
 	reviewed bool // since a set was last begun
 	reviewAt time.Time
+	tooLarge string              // the ID of the set that verifyFor last proved too short for
 	marks    map[string]seenMark // of expired sets, by ID
 }
 
@@ -192,7 +195,7 @@ func (s *scheduler) review(ctx context.Context, own []*wire.BackupSet) error {
 			return err
 		}
 		if lost == "" {
-			return s.retire(ctx, set, newest)
+			return s.retire(ctx, set, newest, own)
 		}
 		slog.Warn("an expired backup set is kept, since it has a table that is gone and is not known to have been deleted", "set", set.Id, "table", lost)
 	}
@@ -229,14 +232,21 @@ func (s *scheduler) lostTable(ctx context.Context, set, newest *wire.BackupSet) 
 	return lost, err
 }
 
-func (s *scheduler) retire(ctx context.Context, set, newest *wire.BackupSet) error {
-	if err := s.checkWhole(ctx, newest); err != nil {
+func (s *scheduler) retire(ctx context.Context, set, newest *wire.BackupSet, own []*wire.BackupSet) error {
+	err := s.checkWhole(ctx, newest)
+	spare := func(other *wire.BackupSet) bool {
+		return other != set && other != newest && other.Status == wire.BackupSet_AVAILABLE
+	}
+	if err == nil && restorable(set) && !slices.ContainsFunc(own, spare) {
+		err = s.verify(ctx, newest)
+	}
+	if err != nil {
 		return fmt.Errorf("the newest set, %s: %w", newest.Id, err)
 	}
 	if used, err := s.inUse(ctx, set); used || err != nil { // again, since that check can take minutes
 		return err
 	}
-	err := s.m.decide(ctx, func(c *controller.Controller, now time.Duration) error { return c.BackupSets.Delete(now, set) })
+	err = s.m.decide(ctx, func(c *controller.Controller, now time.Duration) error { return c.BackupSets.Delete(now, set) })
 	if err == nil {
 		s.reviewAt = time.Time{} // there may be more
 		delete(s.marks, set.Id)
@@ -280,4 +290,34 @@ func (s *scheduler) checkWhole(ctx context.Context, set *wire.BackupSet) error {
 		}
 		return nil
 	})
+}
+
+// verify reads a set that is about to be the only complete one. It holds one file at a time.
+func (s *scheduler) verify(ctx context.Context, set *wire.BackupSet) error {
+	errTooLarge := fmt.Errorf("control can't read it in %v, so it is not left as the only one", verifyFor)
+	if s.tooLarge == set.Id {
+		return errTooLarge
+	}
+	members, err := s.m.store.Members(ctx, set)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, verifyFor)
+	defer cancel()
+	for _, member := range members {
+		if member.Outcome != wire.BackupSetMember_SAVED {
+			continue
+		}
+		backup, err := s.m.store.Summary(ctx, backupOf(member))
+		if err == nil {
+			err = s.m.store.Verify(ctx, backup)
+		}
+		if ctx.Err() != nil {
+			s.tooLarge = set.Id
+			return errTooLarge
+		} else if err != nil {
+			return fmt.Errorf("table %s: %w", member.Table, err)
+		}
+	}
+	return nil
 }

@@ -105,6 +105,9 @@ func (e *Escrow) flush(now time.Duration) {
 		return
 	}
 	if e.outdated || e.next != nil {
+		if e.record.Origin == 0 {
+			e.contents.orderPending()
+		}
 		e.takeOver()
 		e.changeKeepers()
 		for part := range wire.Deposit_Part(escrowParts) {

@@ -43,6 +43,16 @@ func (e *Escrow) noteOrdered(t *table) {
 	}
 }
 
+// orderPending takes into a new escrow the changes that were acknowledged below level.Escrow, and are still under way.
+func (c escrowContents) orderPending() {
+	for _, t := range inOrder(maps.Keys(c.lifecycle.unsettled)) {
+		if t.Table.Status != wire.Table_ACTIVE && !t.Table.Hidden() {
+			t.markOrdered()
+			c.tables.save(t)
+		}
+	}
+}
+
 func (t *table) markOrdered() {
 	t.OrderedVersion, t.planReceipt = t.Settings.Version, nil
 	if !t.described() { // only its next settings will have the change

@@ -605,3 +605,50 @@ func TestACopyOfTheNodesDoesNotTakeOverTheOriginalsJobsOnASet(t *testing.T) {
 		}
 	})
 }
+
+// H141.
+func TestAnOldCatalogCatchesUpWithoutTheLargestOfUnevenZones(t *testing.T) {
+	for _, zones := range []string{"aabc", "aaaaaaaabc", "aaaaaaaabbc", "aaaabbcc"} {
+		w := newWorld(t, len(zones))
+		for i, h := range w.hosts {
+			h.zone = zones[i : i+1]
+		}
+		w.run(2 * silence)
+		w.losing(func() {
+			w.mustMakeKey("later")
+			for _, h := range w.hosts {
+				h.down = h.zone == "a"
+			}
+		})
+		wantCode(t, zones, w.Escrow.CheckCaughtUp(), codes.OK)
+		w.wantRoutersToGet("first", "later")
+	}
+}
+
+// D222.
+func TestAChangeThatIsPendingAsTheUpgradeIsFinishedIsKept(t *testing.T) {
+	for _, deletes := range []bool{false, true} {
+		w := newWorld(t, 0)
+		w.cfg.Level = level.NewGate(level.Escrow - 1)
+		w.goBack(map[string][]byte{})
+		w.join(3)
+		w.activeTable("players", 1)
+		w.losing(func() {
+			w.deliver = func(c Command) bool { return c.Op.GetConfigure() == nil }
+			if w.must(w.askToUpdate(budgets(2))); deletes {
+				w.must(w.askToDelete(w.origin()))
+			}
+			if w.Escrow.inUse() {
+				t.Fatal("the upgrade is finished already")
+			}
+			_, err := answer(w, w.origin(), func() (any, error) { w.Levels.raise(level.Escrow); return nil, nil })
+			wantCode(t, "finishing the upgrade", err, codes.OK)
+			w.deliver = nil
+		})
+		if _, err := w.DescribeTable("players"); deletes {
+			wantCode(t, "after its deletion", err, codes.NotFound)
+		} else {
+			w.wantSettings("", 2)
+		}
+	}
+}

@@ -67,8 +67,8 @@ func (ns *nodeSet) chooseKeepers(present []*wire.Identity) (chosen []*wire.Ident
 		chosen = append(chosen, next.store())
 		inZone[next.record.Zone]++
 	}
-	// The last to be chosen are of the largest zone. If partitions can do without that, so must a writeQuorum.
-	for largest := slices.Max(slices.Collect(maps.Values(inZone))); len(inZone) >= zonesForSafety && 2*largest > len(chosen); largest-- {
+	// The last to be chosen are of the largest zone. If partitions can do without that, so must a writeQuorum and a readQuorum.
+	for largest := slices.Max(slices.Collect(maps.Values(inZone))); len(inZone) >= zonesForSafety && 2*largest >= len(chosen); largest-- {
 		chosen = chosen[:len(chosen)-1]
 	}
 	slices.SortFunc(chosen, func(a, b *wire.Identity) int { return cmp.Compare(a.Address, b.Address) })
