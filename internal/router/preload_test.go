@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -114,6 +115,20 @@ func TestARouterIsReadyInTheEndThoughMapsOnlyTrickle(t *testing.T) {
 		defer slowDown(c, 900*time.Millisecond)()
 		if took := timePreload(t, b, c, 2000); took.Round(time.Second) != 30*time.Second {
 			t.Errorf("it took %v", took)
+		}
+	})
+}
+
+// Control is as slow as when hundreds of routers start together.
+func TestARouterHasEveryMapOnceItIsReadyThoughManyStartTogether(t *testing.T) {
+	if knownbug.Fails(t, "F60", `it was ready with \d+ maps`) {
+		return
+	}
+	withBackend(t, func(t *testing.T, b *backend, c *fakeControl) {
+		const tables = 2000
+		defer slowDown(c, 900*time.Millisecond)()
+		if timePreload(t, b, c, tables); b.count() < tables {
+			t.Errorf("it was ready with %d maps of %d", b.count(), tables)
 		}
 	})
 }

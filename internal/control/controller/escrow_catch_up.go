@@ -138,8 +138,10 @@ func (e *Escrow) heardEnough(now time.Duration) bool {
 	switch unheard, short := e.unheard(); {
 	case e.trusted && waited:
 		return true
+	case e.routerKnowsBetter(now):
+		return false
 	case len(e.record.Keepers.Present) == 0: // a new cluster, or one below level.Escrow, in which all nodes are told of revocations
-		return !e.lacksKey() && !e.routerKnowsBetter(now) && (e.roll.allButOne && !e.roll.forgetful || waited && e.roll.half)
+		return !e.lacksKey() && (e.roll.allButOne && !e.roll.forgetful || waited && e.roll.half)
 	default:
 		return len(unheard) == 0 && (waited || !short && !e.roll.forgetful && e.nodes.warm(now))
 	}

@@ -114,6 +114,12 @@ func TestARunningRouterIsBelievedByALaterControllerAndAfterAFalseStart(t *testin
 		"founding":                 {true, func(w *world) { w.goBack(w.catalog) }},
 		"false start":              {false, func(w *world) { w.mustMakeKey("later") }},
 		"false start and election": {false, func(w *world) { w.mustMakeKey("later"); w.failOver() }},
+		"false start, call and founding": {false, func(w *world) {
+			w.mustMakeKey("later")
+			w.Escrow.HearOfEarlierCatalog(w.clock, true)
+			w.run(time.Second)
+			w.goBack(w.catalog)
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 3)
@@ -128,9 +134,11 @@ func TestARunningRouterIsBelievedByALaterControllerAndAfterAFalseStart(t *testin
 			w.run(2 * silence)
 			for range 5 {
 				w.Escrow.HearOfEarlierCatalog(w.clock, true)
-				wantCode(t, "giving out keys", w.Escrow.CheckCaughtUp(), codes.Unavailable)
-				w.wantNoWordOn("players")
-				w.run(silence)
+				for range 2 {
+					wantCode(t, "giving out keys", w.Escrow.CheckCaughtUp(), codes.Unavailable)
+					w.wantNoWordOn("players")
+					w.run(silence)
+				}
 			}
 			setDown(false, veterans...)
 			w.run(time.Second)

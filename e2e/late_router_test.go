@@ -1,0 +1,32 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"heatsink/internal/cli/cluster"
+	. "heatsink/internal/lab/e2etest"
+	"heatsink/internal/lab/history"
+	"heatsink/internal/lab/knownbug"
+)
+
+// A router that is behind reads a request late, as one that is paused does. Its nodes are then late too.
+func TestARequestThatARouterReadsLateIsAnsweredInTime(t *testing.T) {
+	if knownbug.FailsSometimes(t, "F14", "the answer took") {
+		return
+	}
+	rig := Start(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
+	put := fmt.Sprintf(`{"TableName":%q,"Item":{"pk":{"S":"item"}}}`, Table)
+	Check(t, Send(rig.Operator, 0, "PutItem", "first", put).Err())
+	router := rig.Machines.Members(cluster.Router)[0]
+	for _, m := range append(rig.Machines.Members(cluster.Router), rig.Machines.Members(cluster.Node)...) {
+		m.Pause()
+		defer m.Resume()
+	}
+	time.AfterFunc(3*time.Second, router.Resume)
+	sent := time.Now()
+	if Send(rig.Operator, 0, "PutItem", "second", put); time.Since(sent) > history.AnswerLimit {
+		t.Errorf("the answer took %v", time.Since(sent))
+	}
+}
