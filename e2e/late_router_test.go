@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 	. "heatsink/internal/lab/e2etest"
 	"heatsink/internal/lab/history"
@@ -19,14 +20,17 @@ func TestARequestThatARouterReadsLateIsAnsweredInTime(t *testing.T) {
 	rig := Start(t, cluster.Config{Ceiling: RoomyCeiling}, Roomy)
 	put := fmt.Sprintf(`{"TableName":%q,"Item":{"pk":{"S":"item"}}}`, Table)
 	Check(t, Send(rig.Operator, 0, "PutItem", "first", put).Err())
-	router := rig.Machines.Members(cluster.Router)[0]
-	for _, m := range append(rig.Machines.Members(cluster.Router), rig.Machines.Members(cluster.Node)...) {
-		m.Pause()
-		defer m.Resume()
+	for _, node := range rig.Machines.Members(cluster.Node) {
+		node.Pause()
+		defer node.Resume()
 	}
-	time.AfterFunc(3*time.Second, router.Resume)
+	for _, router := range rig.Machines.Members(cluster.Router) {
+		router.Pause()
+		time.AfterFunc(3*time.Second, router.Resume)
+	}
 	sent := time.Now()
-	if Send(rig.Operator, 0, "PutItem", "second", put); time.Since(sent) > history.AnswerLimit {
+	rig.Operator.Send(client.Request{Target: client.Dynamo + "PutItem", ID: []byte("second"), Body: []byte(put)}, new(client.Answer))
+	if time.Since(sent) > history.AnswerLimit {
 		t.Errorf("the answer took %v", time.Since(sent))
 	}
 }
