@@ -369,6 +369,10 @@ These pages number the promises as [the independent check](../experiments/README
 | [D221](bug-d221-a-copy-takes-the-originals-set.md) | a copy of a cluster's nodes takes over the set that the original is making | fixed |
 | [D222](bug-d222-change-pending-at-the-upgrade.md) | a change that is pending as the upgrade is finished never reaches the escrow | fixed |
 | [H141](bug-h141-a-zone-holds-half-of-the-keepers.md) | with uneven zones, a catch-up needs the largest | fixed |
+| [D250](bug-d250-resumed-copy-goes-by-old-settings.md) | a resumed copy leaves out an index, and undoes a change of budget | fixed |
+| [D252](bug-d252-import-keeps-an-earlier-line.md) | an import keeps a random one of a key's lines | fixed |
+| [H161](bug-h161-import-repeats-an-old-rejection.md) | an import goes on being rejected for an index that has been deleted | fixed |
+| [H162](bug-h162-mended-export-is-refused.md) | a blank line stops an import, and the mended file is refused | fixed |
 | [D194](bug-d194-retry-gets-200-for-nothing.md) | after an old catalog, a retry gets a 200 for a change that is never made | fixed |
 | [D195](bug-d195-change-to-a-creating-table-is-lost.md) | a lost catalog drops the protection and tags that a table got while it was CREATING | fixed |
 | [D196](bug-d196-deleted-backup-returns.md) | a deleted backup returns with a lost catalog, and the same call no longer deletes it | fixed |

@@ -19,12 +19,13 @@ type checkpoint struct{ Tables []*progress }
 
 // progress is what has been imported into one table.
 type progress struct {
-	TableID string
-	Export  string           // its digest: another export may have some of the same files, and must write them again
-	Ended   map[string]int64 // by digest, the items of each export that is wholly in the table, and must not be written again
-	Prefix  string           // of the request IDs: every run gives a batch the same one
-	Covered []string         // the prefixes of other imports of this export, under which each batch is sent too
-	Written map[string]int64 // by a file's checksum, how many of its first items are in the table
+	TableID    string
+	Export     string           // its digest: another export may have some of the same files, and must write them again
+	Ended      map[string]int64 // by digest, the items of each export that is wholly in the table, and must not be written again
+	Prefix     string           // of the request IDs: every run gives a batch the same one
+	Covered    []string         // the prefixes of other imports of this export, under which each batch is sent too
+	Written    map[string]int64 // by a file's checksum, how many of its first items are in the table
+	Rejections int              // how many runs the next window has stopped. Each gives it new IDs
 }
 
 // readCheckpoint returns an empty one if there is no such file.

@@ -138,12 +138,14 @@ type copyProgress struct {
 	Source, Target string // their TableIds
 	// RequestID serves all the table's items, in every run: on another item an ID is another write.
 	// So an attempt that a router serves late can't bring back an item that the application has since deleted.
-	RequestID string
-	Billing   billing // the target's own, which it gets back once it is full
-	InForce   billing // the same, with the cluster's default where it has no limit
-	Budget    int64   // what a small table needs until then
-	Cursors   []cursor
-	// OwnIndexes are the global ones that the target had before the copy. They keep their budgets.
+	RequestID  string
+	Rejections int       // how many runs an item has stopped. Each gives rejected items a further ID
+	Asked      []billing // the last two that the copy has asked for, since the latest may not have been set. Any other is the operator's
+	Billing    billing   // the target's own, which it gets back once it is full
+	InForce    billing   // the same, with the cluster's default where it has no limit
+	Budget     int64     // what a small table needs until then
+	Cursors    []cursor
+	// OwnIndexes are the global ones that the target has and the copy didn't add. They keep their budgets.
 	OwnIndexes []string
 
 	Items, Expiring    int64
@@ -206,14 +208,12 @@ func (t *tableCopy) begin(ctx context.Context, found description, made bool) err
 		}
 	}
 	t.saved = copyProgress{Source: t.description.TableID, Target: found.TableID, RequestID: rand.Text(), Billing: found.billing(), InForce: found.inForce()}
-	for _, g := range found.GlobalSecondaryIndexes {
-		t.saved.OwnIndexes = append(t.saved.OwnIndexes, g.IndexName)
-	}
+	t.saved.Asked = []billing{t.saved.Billing}
 	return t.save()
 }
 
 func (t *tableCopy) run(ctx context.Context) error {
-	steps := []func(context.Context) error{t.measure, t.raiseBudgets, t.fill, t.verify, t.finish}
+	steps := []func(context.Context) error{t.measure, t.raiseBudgets, t.fill, t.noteOwnIndexes, t.verify, t.finish}
 	if t.saved.Verified { // but either end may have been written since
 		steps = []func(context.Context) error{t.raiseBudgets, t.verify, t.finish}
 	}
@@ -247,8 +247,28 @@ func (t *tableCopy) measure(ctx context.Context) error {
 
 // raiseBudgets also allows for verifying, whose reads cost a quarter of the writes or less.
 func (t *tableCopy) raiseBudgets(ctx context.Context) error {
+	if err := t.noteOwnBilling(ctx); err != nil {
+		return err
+	}
+	return t.setBilling(ctx, t.raised())
+}
+
+func (t *tableCopy) raised() billing {
 	own, write := t.saved.InForce, t.fillBudget()
-	return t.setBilling(ctx, billing{own.OnDemand, max(own.Read, write/2), max(own.Write, write)})
+	return billing{own.OnDemand, max(own.Read, write/2), max(own.Write, write)}
+}
+
+// noteOwnBilling takes budgets that somebody else has set since the copy began for the target's own.
+func (t *tableCopy) noteOwnBilling(ctx context.Context) error {
+	if t.saved.Asked == nil { // release 0.3 didn't record them
+		t.saved.Asked = []billing{t.saved.InForce, t.raised()}
+	}
+	found, err := t.stillThere(ctx)
+	if err != nil || found.billing() == t.saved.Billing || slices.Contains(t.saved.Asked, found.billing()) {
+		return err
+	}
+	t.saved.Billing, t.saved.InForce = found.billing(), found.inForce()
+	return t.save()
 }
 
 func (t *tableCopy) fillBudget() int64 {
@@ -261,6 +281,10 @@ func (t *tableCopy) fillBudget() int64 {
 func (t *tableCopy) setBilling(ctx context.Context, b billing) error {
 	found, err := t.stillThere(ctx)
 	if err != nil || found.billing() == b || found.inForce() == b {
+		return err
+	}
+	t.saved.Asked = []billing{found.billing(), b}
+	if err := t.save(); err != nil {
 		return err
 	}
 	if err := call(ctx, t.target(), "UpdateTable", b.request(t.Name), nil); err != nil {
@@ -300,6 +324,10 @@ func (t *tableCopy) fill(ctx context.Context) error {
 	if client.IsType(err, "IdempotentParameterMismatchException") {
 		return fmt.Errorf("an item has changed since it was first copied: %w", errChanged)
 	}
+	if isInvalid(err) {
+		t.saved.Rejections++
+		return errors.Join(err, t.save())
+	}
 	return err
 }
 
@@ -311,6 +339,9 @@ func (t *tableCopy) add(ctx context.Context, text json.RawMessage) error {
 		"ConditionExpression": "attribute_not_exists(#key)", "ExpressionAttributeNames": object{"#key": t.description.KeySchema[0].AttributeName},
 	}
 	err := t.target().CallAs(ctx, t.saved.RequestID, client.Dynamo+"PutItem", in, nil)
+	for round := 1; isInvalid(err) && round <= t.saved.Rejections; round++ {
+		err = t.target().CallAs(ctx, inRound(t.saved.RequestID, round), client.Dynamo+"PutItem", in, nil)
+	}
 	if err != nil && !client.IsType(err, "ConditionalCheckFailedException") {
 		return err
 	}
@@ -385,6 +416,9 @@ func (t *tableCopy) addTags(ctx context.Context, arn string) error {
 
 // finish turns expiry on last, so that nothing was deleted here before it had been verified.
 func (t *tableCopy) finish(ctx context.Context) error {
+	if err := t.noteOwnBilling(ctx); err != nil {
+		return err
+	}
 	for _, b := range []billing{t.saved.InForce, t.saved.Billing} { // merely removing a limit would lower no budget
 		if err := t.setBilling(ctx, b); err != nil {
 			return err

@@ -3,25 +3,17 @@
 package importer
 
 import (
-	"bufio"
-	"cmp"
-	"compress/gzip"
 	"context"
 	cryptorand "crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"sync/atomic"
+
+	"heatsink/internal/cli/client"
 )
 
-const (
-	// A window is the items between two checkpoints: what is held in memory, and written again after a crash.
-	windowItems, windowBytes = 5000, 16 << 20
-	// maxLine has room for an item of 400 KB, however much larger its JSON is.
-	maxLine = 16 << 20
-)
+// maxLostRounds bounds the search for the IDs that an import whose checkpoint is lost took after its rejections.
+const maxLostRounds = 8
 
 // An Import is one export on its way into one table.
 type Import struct {
@@ -41,7 +33,7 @@ func (im *Import) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	done, err := im.resume(table)
+	done, err := im.resume(ctx, table)
 	if err != nil {
 		return err
 	}
@@ -53,7 +45,7 @@ func (im *Import) Run(ctx context.Context) error {
 		return err
 	}
 	for _, f := range im.Export.files {
-		if err := im.load(ctx, f, done); err != nil {
+		if err := im.load(ctx, f, table, done); err != nil {
 			return fmt.Errorf("%s: %w", f.path, err)
 		}
 	}
@@ -72,7 +64,7 @@ func (im *Import) Run(ctx context.Context) error {
 
 func (im *Import) insistent() Caller { return insistent{im.Client, &im.Refusals} }
 
-func (im *Import) resume(table description) (*progress, error) {
+func (im *Import) resume(ctx context.Context, table description) (*progress, error) {
 	saved, err := readCheckpoint(im.Checkpoint)
 	if err != nil {
 		return nil, err
@@ -96,80 +88,106 @@ func (im *Import) resume(table description) (*progress, error) {
 		return nil, fmt.Errorf("%s is of an unfinished import of another export, or of an earlier release. A router may still hold one of its batches, "+
 			"which would overwrite these items: delete that file once the import has been stopped for 15 minutes", im.Checkpoint)
 	}
-	done.Prefix = cmp.Or(done.Prefix, cryptorand.Text())
+	if done.Prefix == "" {
+		if err := im.Export.checkLines(ctx, &im.Read); err != nil {
+			return nil, err
+		}
+		done.Prefix = cryptorand.Text()
+	}
 	return done, done.save(im.Checkpoint)
 }
 
-type countingReader struct {
-	io.Reader
-	count *atomic.Int64
-}
-
-func (r countingReader) Read(p []byte) (int, error) {
-	n, err := r.Reader.Read(p)
-	r.count.Add(int64(n))
-	return n, err
-}
-
-func (im *Import) load(ctx context.Context, f file, done *progress) error {
-	stored, err := os.Open(f.path)
-	if err != nil {
-		return err
-	}
-	defer stored.Close()
-	text, err := gzip.NewReader(countingReader{stored, &im.Read})
-	if err != nil {
-		return err
-	}
-	lines := bufio.NewScanner(text)
-	lines.Buffer(nil, maxLine)
-	for range done.Written[f.md5] {
-		lines.Scan()
-	}
+func (im *Import) load(ctx context.Context, f file, table description, done *progress) error {
 	im.Skipped.Add(done.Written[f.md5])
-	for {
-		items, err := readWindow(lines)
-		first := done.Written[f.md5] + 1
-		if err != nil {
-			return fmt.Errorf("line %d: %w", first+int64(len(items)), err)
-		} else if len(items) == 0 {
-			return nil
+	return f.windows(done.Written[f.md5], &im.Read, func(w *window) error {
+		w.findReplaced(table.KeySchema)
+		if err := im.coverEarlierRuns(ctx, f, w, done); err != nil {
+			return err
 		}
-		for _, prefix := range done.Covered {
-			if err := im.write(ctx, new(Counts), items, prefix+"/"+f.md5, first); err != nil {
+		// Those may have been repeats, with no effect on an item that has changed since.
+		err := w.send(ctx, f.ids(done.Prefix, done.Rejections), func(ctx context.Context, id string, batch []writeRequest) error {
+			return im.writeBatch(ctx, im.Client, im.Table, id, batch)
+		})
+		if isInvalid(err) {
+			done.Rejections++
+			return errors.Join(err, done.save(im.Checkpoint))
+		} else if err != nil {
+			return err
+		}
+		for _, replaced := range w.replaced {
+			if replaced { // it counts, as one does that a later window replaces
+				im.Written.Add(1)
+			}
+		}
+		done.Written[f.md5] += int64(len(w.items))
+		done.Rejections = 0
+		return done.save(im.Checkpoint)
+	})
+}
+
+// isInvalid reports whether an item was rejected. A table may repeat that under the same ID, even once its cause is gone.
+func isInvalid(err error) bool {
+	return client.IsType(err, "ValidationException") || client.IsType(err, "ItemCollectionSizeLimitExceededException")
+}
+
+// inRound gives an ID a successor for each rejection.
+func inRound(id string, rejections int) string {
+	if rejections == 0 {
+		return id
+	}
+	return fmt.Sprint(id, "+", rejections)
+}
+
+func (f file) ids(prefix string, rejections int) string {
+	return inRound(prefix, rejections) + "/" + f.md5
+}
+
+// coverEarlierRuns sends a window under all the IDs with which a router may still hold its batches, so that those become repeats.
+func (im *Import) coverEarlierRuns(ctx context.Context, f file, w *window, done *progress) (err error) {
+	for _, prefix := range done.Covered {
+		for round, rejected := 0, true; rejected && round < maxLostRounds; round++ {
+			if rejected, err = im.cover(ctx, w, f.ids(prefix, round)); err != nil {
 				return err
 			}
 		}
-		// Those may have been repeats, with no effect on an item that has changed since.
-		if err := im.write(ctx, &im.Counts, items, done.Prefix+"/"+f.md5, first); err != nil {
-			return err
-		}
-		done.Written[f.md5] += int64(len(items))
-		if err := done.save(im.Checkpoint); err != nil {
-			return err
-		}
 	}
+	if done.Rejections > 0 { // that run had covered the one before it
+		_, err = im.cover(ctx, w, f.ids(done.Prefix, done.Rejections-1))
+	}
+	return err
 }
 
-func readWindow(lines *bufio.Scanner) (items []writeRequest, _ error) {
-	for size := 0; len(items) < windowItems && size < windowBytes && lines.Scan(); size += len(lines.Bytes()) {
-		var p put
-		if err := json.Unmarshal(lines.Bytes(), &p); err != nil {
-			return items, cmp.Or(lines.Err(), err) // a file that is cut short ends in half a line
-		} else if p.Item == nil {
-			return items, errors.New("it has no Item: only a full export can be imported, not an incremental one")
+func (im *Import) cover(ctx context.Context, w *window, ids string) (anyRejected bool, _ error) {
+	var rejected atomic.Bool
+	err := w.send(ctx, ids, func(ctx context.Context, id string, batch []writeRequest) error {
+		if err := new(Counts).writeBatch(ctx, im.Client, im.Table, id, batch); !isInvalid(err) {
+			return err
 		}
-		items = append(items, writeRequest{p})
-	}
-	return items, lines.Err()
+		rejected.Store(true)
+		for i := range batch { // a rejection says nothing of the batch's other items
+			if err := new(Counts).writeBatch(ctx, im.Client, im.Table, id, batch[i:i+1]); err != nil && !isInvalid(err) {
+				return err
+			}
+		}
+		return nil
+	})
+	return rejected.Load(), err
 }
 
-// write cuts a window into the same batches in every run, and names each by its file and its first line.
-func (im *Import) write(ctx context.Context, counts *Counts, items []writeRequest, fileID string, line int64) error {
-	return inBatches(ctx, items, func(ctx context.Context, at int, batch []writeRequest) error {
-		first := line + int64(at)
-		if err := counts.writeBatch(ctx, im.Client, im.Table, fmt.Sprint(fileID, "/", first), batch); err != nil {
-			return fmt.Errorf("lines %d to %d: %w", first, first+int64(len(batch))-1, err)
+// send cuts a window into the same batches in every run, and names each by its first item's number.
+func (w *window) send(ctx context.Context, ids string, write func(ctx context.Context, id string, batch []writeRequest) error) error {
+	return inBatches(ctx, w.items, func(ctx context.Context, at int, all []writeRequest) error {
+		var batch []writeRequest
+		for i, it := range all {
+			if !w.replaced[at+i] {
+				batch = append(batch, it)
+			}
+		}
+		if len(batch) == 0 {
+			return nil
+		}
+		if err := write(ctx, fmt.Sprint(ids, "/", w.first+int64(at)), batch); err != nil {
+			return fmt.Errorf("lines %d to %d: %w", w.lines[at], w.lines[at+len(all)-1], err)
 		}
 		return nil
 	})

@@ -35,11 +35,21 @@ func (d description) contradicts(other description) bool {
 	})
 }
 
+// noteOwnIndexes must come before the copy adds any.
+func (t *tableCopy) noteOwnIndexes(ctx context.Context) error {
+	found, err := t.stillThere(ctx)
+	t.saved.OwnIndexes = nil
+	for _, g := range found.GlobalSecondaryIndexes {
+		t.saved.OwnIndexes = append(t.saved.OwnIndexes, g.IndexName)
+	}
+	return err
+}
+
 // addIndexes gives the full table the source's global indexes, one at a time. They can't come first: the source may
 // have items from before an index was added whose keys don't fit it, and the index would reject those.
 func (t *tableCopy) addIndexes(ctx context.Context) error {
 	for _, g := range t.description.GlobalSecondaryIndexes {
-		if g.IndexStatus == "DELETING" || slices.Contains(t.saved.OwnIndexes, g.IndexName) {
+		if g.IndexStatus == "DELETING" {
 			continue
 		}
 		if err := t.addIndex(ctx, g); err != nil {
@@ -60,7 +70,14 @@ func (t *tableCopy) addIndex(ctx context.Context, g globalIndex) error {
 		raised.Write = write
 	}
 	found, err := t.awaitIndex(ctx, g.IndexName)
-	if err == nil && found == nil {
+	if err != nil || found != nil && slices.Contains(t.saved.OwnIndexes, g.IndexName) {
+		return err
+	}
+	if found == nil {
+		t.saved.OwnIndexes = slices.DeleteFunc(t.saved.OwnIndexes, func(name string) bool { return name == g.IndexName })
+		if err := t.save(); err != nil {
+			return err
+		}
 		create := raised.throughput(object{"IndexName": g.IndexName, "KeySchema": g.KeySchema, "Projection": g.Projection})
 		found, err = t.changeIndex(ctx, g, "Create", create)
 	}

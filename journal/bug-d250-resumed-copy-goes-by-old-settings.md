@@ -1,0 +1,13 @@
+# D250: a resumed copy leaves out an index, and undoes a change of budget
+
+**Found by** an independent tester of clients and connectors, at `82ef80ec`. It breaks P97.
+
+**How it showed.** An operator stopped `import --from`, deleted the target's own global index, and ran it again. It said "Copied and verified", and the table lacked the source's index. A budget that was raised from 5 to 800 meanwhile was put back to 5.
+
+**Cause.** The checkpoint recorded the target's indexes and budgets once, as the copy began.
+
+**Fix.** The copy lists the target's indexes once the table is full, and adds any of the source's that is missing when its turn comes. It records each budget before it asks for it, and takes any other that it finds for the operator's.
+
+**Cost.** Three more `DescribeTable` calls for each table. An operator who sets the very budgets that the copy had set isn't noticed. One who changes only the write budget keeps the raised read budget too.
+
+**Test.** `TestAResumedCopyGoesByTheTargetAsItNowIs` plays `experiments/connectors/resumed_copy_goes_by_old_settings.py`.
