@@ -10,4 +10,4 @@
 
 **Cost.** Three more `DescribeTable` calls for each table. An operator who sets the very budgets that the copy had set isn't noticed. One who changes only the write budget keeps the raised read budget too.
 
-**Test.** `TestAResumedCopyGoesByTheTargetAsItNowIs` plays `experiments/connectors/resumed_copy_goes_by_old_settings.py`.
+**Tests.** `TestAResumedCopyAddsAnIndexThatItsTargetHasLost` and `TestAResumedCopyKeepsABudgetThatWasRaisedMeanwhile` play `experiments/connectors/resumed_copy_goes_by_old_settings.py`.

@@ -20,16 +20,14 @@ func TestASetOutlastsControlsMoveToANewAddress(t *testing.T) {
 	play(t, "second-look/moved-control-drops-a-set")
 }
 
-// D250 and H161.
-func TestAResumedCopyGoesByTheTargetAsItNowIs(t *testing.T) {
-	for name, args := range map[string][]string{
-		"index":     {"resumed_copy_goes_by_old_settings.py"},
-		"budget":    {"resumed_copy_goes_by_old_settings.py", "--budget"},
-		"rejection": {"import_repeats_an_old_rejection.py", "--from"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			play(t, "connectors/run", args...)
-		})
-	}
+func TestAResumedCopyAddsAnIndexThatItsTargetHasLost(t *testing.T) {
+	play(t, "connectors/run", "resumed_copy_goes_by_old_settings.py")
+}
+
+func TestAResumedCopyKeepsABudgetThatWasRaisedMeanwhile(t *testing.T) {
+	play(t, "connectors/run", "resumed_copy_goes_by_old_settings.py", "--budget")
+}
+
+func TestAResumedCopyRepeatsNoOldRejection(t *testing.T) {
+	play(t, "connectors/run", "import_repeats_an_old_rejection.py", "--from")
 }
