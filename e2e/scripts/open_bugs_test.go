@@ -121,9 +121,7 @@ func TestExpirySparesAnIndexsBudget(t *testing.T) {
 }
 
 func TestAConflictWaitsAfterARoutersPause(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "F63", shown) {
-		play(t, "bugs/promises/conflict-comes-early-after-a-routers-pause/run")
-	}
+	play(t, "bugs/promises/conflict-comes-early-after-a-routers-pause/run")
 }
 
 func TestTheDearestPageIsServedOnATinyBudget(t *testing.T) {

@@ -30,3 +30,7 @@ func TestATransactionWithAMisfitKeyGetsItsError(t *testing.T) {
 	play(t, "operator/reused_token_with_a_misfit_is_unknown.py")
 	play(t, "operator/wide_misfit_is_refused.py")
 }
+
+func TestATransactionUnderAnOwnIDAppliesOnce(t *testing.T) {
+	play(t, "clients/own_id_on_transaction.py")
+}

@@ -33,7 +33,7 @@ func (l *leadership) bar(c *call) {
 	if c.req.IsSpareRecord() {
 		ceiling := int(l.g.replica.State().Settings.Ceiling)
 		if !r.HasRoom(wire.Fullness_FULL) || b.underWay >= maxBars/2 || !b.spare.take(l.s.now, ceiling) {
-			l.s.reply(c, &wire.Reply{Status: wire.Reply_DONE}, 0)
+			l.s.reply(c, &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY, RetryAfterMs: uint32(busyRetry.Milliseconds())}, 0) // uncounted, since a claim's transaction goes on
 			return
 		}
 	}

@@ -146,3 +146,16 @@ func TestALeaderLogsOnlySoManyUnpaidBarsASecond(t *testing.T) {
 		t.Errorf("the bar of a batch that has paid got %v", r)
 	}
 }
+
+// A router that is told of a record tells its client that the token is used up.
+func TestARecordThatALeaderCannotSpareTheWorkForIsRefused(t *testing.T) {
+	st := newStage(t, "a", "b", "c")
+	st.do(st.increment(1))
+	record := barFor(st.increment(1))
+	record.BarResult = []byte{8, byte(wire.WriteResult_BLAMELESS)}
+	leader := st.leader(1)
+	st.holder(leader, 1).lead.bars.underWay = maxBars / 2
+	if r := st.ask(leader, record); r.GetRefusal() != wire.Refusal_BUSY {
+		t.Errorf("got %v", r)
+	}
+}

@@ -18,14 +18,17 @@ type tableHash struct{ table, hash uint64 }
 // fellows is a write's place among the unanswered.
 type fellows struct {
 	newer, older *call
-	name         [16]byte // zero until it is needed
+	names        [][16]byte // nil until they are needed
 }
 
-func (c *call) writeName() [16]byte {
-	if c.fellows.name == [16]byte{} {
-		c.fellows.name = wire.WriteName(c.req.Key, c.req.RequestId)
+// writeNames returns a wire.WriteName for each of a write's IDs.
+func (c *call) writeNames() [][16]byte {
+	if c.fellows.names == nil {
+		for id := range c.req.IDs().All {
+			c.fellows.names = append(c.fellows.names, wire.WriteName(c.req.Key, id))
+		}
 	}
-	return c.fellows.name
+	return c.fellows.names
 }
 
 func (u *unanswered) add(c *call) {
@@ -86,7 +89,7 @@ func redirectStrays(s *server, table uint64) {
 // has takes a wire.WriteName.
 func (u unanswered) has(table, hash uint64, name [16]byte) bool {
 	for c := u[tableHash{table, hash}]; c != nil; c = c.fellows.older {
-		if c.writeName() == name {
+		if slices.Contains(c.writeNames(), name) {
 			return true
 		}
 	}

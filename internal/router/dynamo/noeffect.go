@@ -25,7 +25,7 @@ import (
 const insistencePause = 100 * time.Millisecond
 
 // A transaction commits on all its items or on none, so a bar on one rules it out. Only so many of each table's are asked, since no budget pays for that.
-// The others record a cancellation only if their leaders can spare the work: see wire.Request.IsSpareRecord.
+// The others record a cancellation too, as fast as their leaders can spare the work: see wire.Request.IsSpareRecord.
 const sampledItems = 4
 
 // mayRepeat reports whether a write may have been sent before, if only by a proxy.
@@ -200,7 +200,7 @@ func (c *multiCall) ruleOut() error {
 func (c *multiCall) bar(e *entry, spare bool) *wire.Request {
 	write := e.compiled
 	return &wire.Request{
-		Kind: wire.Request_PROBE, Hash: write.Hash, Key: write.Key, RequestId: write.RequestId, SignedMs: write.SignedMs, RandomId: write.RandomId,
+		Kind: wire.Request_PROBE, Hash: write.Hash, Key: write.Key, RequestId: write.RequestId, SecondId: write.SecondId, SignedMs: write.SignedMs, RandomId: write.RandomId,
 		Bar: barFor(e.reply.GetRefusal()), BarAnyDate: c.attempt() != anyAttempt, BarUnpaid: e.reply == nil && !spare, BatchItems: c.barsBatchesOf,
 		Digest: cmp.Or(c.digest, wire.WriteDigest(write.Body)), BarResult: c.record,
 	}

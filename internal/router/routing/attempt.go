@@ -77,7 +77,7 @@ func stalled(now time.Duration, p *part) bool {
 
 // tryAgain follows an attempt that a part has stopped.
 func (t *transaction) tryAgain(obstacle *part) {
-	inTime := t.r.now < t.deadline-lastAttempt && (!obstacle.contended || t.attempts <= 1 || t.r.now < t.arrived+conflictLimit)
+	inTime := t.r.now < t.deadline-lastAttempt && (!obstacle.contended || t.attempts <= 1 || t.r.now < t.began+conflictLimit)
 	// With no pause, its prepares would arrive with its aborts, and take its locks again ahead of those who wait for them.
 	switch pause := time.Duration(max(0, t.attempts-1)) * time.Millisecond; {
 	case inTime && pause == 0:

@@ -31,5 +31,5 @@ func (d *Descriptor) Addresses() []string {
 	return addresses
 }
 
-// IsSpareRecord reports whether a probe's record serves only to catch another use of its token, so that a leader may leave it out.
+// IsSpareRecord reports whether a probe's record serves only to catch another use of its token, so that it is the first that a busy leader refuses.
 func (r *Request) IsSpareRecord() bool { return len(r.BarResult) > 0 && !r.BarUnpaid }
