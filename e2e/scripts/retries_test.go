@@ -34,3 +34,7 @@ func TestATransactionWithAMisfitKeyGetsItsError(t *testing.T) {
 func TestATransactionUnderAnOwnIDAppliesOnce(t *testing.T) {
 	play(t, "clients/own_id_on_transaction.py")
 }
+
+func TestNoWriteThatWasRejectedForItsTableIsStored(t *testing.T) {
+	play(t, "refusals/rejected_before_its_table.py")
+}

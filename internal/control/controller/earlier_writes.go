@@ -33,6 +33,7 @@ type earlierWrites struct {
 	forgotten  map[string]*wire.ForgottenDates // by shelfOf; likewise
 	listed     int
 	nextForget time.Duration
+	rejected   rejectedWrites
 
 	uptime *uptime
 	date   func() int64
@@ -150,12 +151,13 @@ func (e *earlierWrites) drop(name string) {
 func (e *earlierWrites) barredIn(meta *wire.Table) *wire.EarlierWrites {
 	writes := e.byName[meta.Name]
 	forgotten := e.forgotten[shelfOf(meta.Name)]
-	if writes == nil && forgotten == nil {
+	rejected := e.rejected.of(meta.Name).CloneVT()
+	if writes == nil && forgotten == nil && rejected == nil {
 		return nil
 	}
 	barred := &wire.EarlierWrites{
 		AllUntilMs: writes.GetAllUntilMs(), ListedUntilMs: writes.GetListedUntilMs(), Fingerprints: writes.GetFingerprints(),
-		Signed: writes.GetSigned(), Forgotten: forgotten.GetSigned(),
+		Signed: writes.GetSigned(), Forgotten: forgotten.GetSigned(), Rejected: rejected,
 	}
 	if writes != nil && lacksRecords(meta) {
 		barred.ListedUntilMs += latecopy.RetrySpanMs
@@ -194,6 +196,7 @@ func (e *earlierWrites) review(now time.Duration) {
 		return
 	}
 	e.nextForget = now + forgetNamesEvery
+	e.rejected.forget(now)
 	for name, writes := range e.byName {
 		if e.uptime.since(now, writes.StampMs) >= latecopy.Life {
 			e.keepDates(name, writes.Signed)

@@ -108,6 +108,9 @@ func (s *Controller) RestoreTable(now time.Duration, call uint64, wallMs int64, 
 	names := formerNamesOf(backup, request.Table, found, s.date())
 	former := names.find(request.Table)
 	restored := restoredTable(request, backup, former, s.date())
+	if r := restored.Restore; r.UnrecordedMs == wallMs && wallMs != 0 { // by which routers know a restore that release 0.2 began: see adoptRestore
+		r.UnrecordedMs++
+	}
 	if s.Levels.allows(level.FormerNames) {
 		restored.Restore.FormerNames = names
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"heatsink/internal/data/item"
+	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/clock"
 )
@@ -105,6 +106,24 @@ func isObstacle(err error) bool {
 	}
 	_, misfit := err.(item.Invalid)
 	return misfit
+}
+
+// asRejected returns what a later table must refuse, if the call is told that there is none. It is nil if no other attempt could write.
+func (c *call) asRejected(right Right) *wire.RejectedWrites {
+	if right != Write || !mayRepeat(c) {
+		return nil
+	}
+	var ids wire.IDs
+	if c.tokenIDs != nil {
+		ids = c.tokenIDs()
+	} else {
+		ids[0], _ = c.requestID() // without one, no attempt is valid
+	}
+	until := c.signedMs
+	if c.attempt() == laterAttempt { // an SDK sets its clock by the answers to its earlier ones
+		until += wire.SDKClockSteps * dateStep.Milliseconds()
+	}
+	return latecopy.Rejection(ids, until)
 }
 
 // obstruct sets a part aside. No attempt can have written to whatever table has its name now, so none is asked about it.

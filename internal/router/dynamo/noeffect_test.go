@@ -231,3 +231,14 @@ func TestAnUnprocessedItemIsWrittenOnlyByASmallerBatch(t *testing.T) {
 	d.skew += time.Second
 	d.call("BatchWriteItem", `{'RequestItems':`+bob+`}`, ownIDHeader, "mine").is(`{'UnprocessedItems':{}}`)
 }
+
+func TestNoDelayedAttemptAppliesOnceItsMissingTableIsCreated(t *testing.T) {
+	d := openDoor(t)
+	const put = `{'TableName':'cups','Item':{'pk':{'S':'final'}}}`
+	d.call("PutItem", put, ownIDHeader, "mine").fails(400, "ResourceNotFoundException", "")
+	d.with(func() { d.addTable(3, "cups", nil) })
+	d.skew = -time.Minute
+	if d.call("PutItem", put, ownIDHeader, "mine").status == http.StatusOK {
+		t.Error("the rejected write is stored")
+	}
+}

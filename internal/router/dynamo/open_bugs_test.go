@@ -1,7 +1,6 @@
 package dynamo
 
 import (
-	"net/http"
 	"testing"
 	"time"
 
@@ -11,20 +10,6 @@ import (
 func TestAHashThatLooksLikeAUUIDv7OfNextMonthIsAnOrdinaryID(t *testing.T) {
 	if !knownbug.Fails(t, "D104", "UUIDv7") {
 		openDoor(t).call("PutItem", putAnn, ownIDHeader, uuidDated(time.Now().AddDate(0, 1, 0))).is(`{}`)
-	}
-}
-
-func TestNoDelayedAttemptAppliesOnceItsMissingTableIsCreated(t *testing.T) {
-	if knownbug.Fails(t, "D96", "the rejected write is stored") {
-		return
-	}
-	d := openDoor(t)
-	const put = `{'TableName':'cups','Item':{'pk':{'S':'final'}}}`
-	d.call("PutItem", put, ownIDHeader, "mine").fails(400, "ResourceNotFoundException", "")
-	d.with(func() { d.addTable(3, "cups", nil) })
-	d.skew = -time.Minute
-	if d.call("PutItem", put, ownIDHeader, "mine").status == http.StatusOK {
-		t.Error("the rejected write is stored")
 	}
 }
 

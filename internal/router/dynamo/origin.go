@@ -48,13 +48,18 @@ var errEarlierTable = &refusal{
 		"If it is a new write, sign it anew under a new request ID, and check the client's clock",
 }
 
+var errOnceRejected = &refusal{
+	reason: wire.Refusal_UNREACHABLE, retryAfterMs: uint32(dateStep.Milliseconds()),
+	detail: "The write may be a late copy of one that was rejected before this table existed. If it isn't, sign it anew, and check the client's clock",
+}
+
 // identifyWrite gives a write all that its attempts are told apart by. It fails for what may be a late copy.
 func identifyWrite(c *call, t *table, write *wire.Request, id []byte) error {
 	write.RequestId, write.SignedMs, write.RandomId, write.MayRepeat = id, c.signedMs, isRandomID(c, id), mayRepeat(c)
 	return cmp.Or(checkEarlier(c, t.EarlierWrites(), write), checkRestoredBy02(t.Meta(), write))
 }
 
-// checkEarlier refuses a write that an earlier table of the same name may have taken.
+// checkEarlier refuses a write that an earlier table of the same name may have taken, or that was rejected for want of a table.
 func checkEarlier(c *call, earlier *wire.EarlierWrites, write *wire.Request) error {
 	if earlier.GetRetriesUntilMs() != 0 {
 		// The signature's date gives away a retry that was held up, and the present date one from a fast clock.
@@ -65,6 +70,9 @@ func checkEarlier(c *call, earlier *wire.EarlierWrites, write *wire.Request) err
 	}
 	if latecopy.BarsCopy(earlier, write) {
 		return errEarlierTable
+	}
+	if latecopy.BarsRejected(earlier.GetRejected(), write) {
+		return errOnceRejected
 	}
 	return nil
 }

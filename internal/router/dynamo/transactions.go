@@ -53,6 +53,9 @@ func (t *transaction) begin() (err error) {
 	if err != nil {
 		return err
 	}
+	if t.Token != nil {
+		t.tokenIDs = t.ids
+	}
 	for _, step := range [...]func(*transaction) error{(*transaction).openTables, (*transaction).compile, (*transaction).identify} {
 		if err := step(t); err != nil {
 			return err
@@ -199,7 +202,7 @@ func (t *transaction) identify() (err error) {
 	if t.right == Read {
 		return nil
 	}
-	t.digest = t.Digest()
+	t.digestOnce()
 	id := t.Token
 	if id == nil {
 		if id, err = t.requestID(); err != nil {
@@ -229,6 +232,15 @@ func (t *transaction) identify() (err error) {
 	return nil
 }
 
+func (t *transaction) ids() wire.IDs { return wire.IDs{t.Token, t.secondID()} }
+
+func (t *transaction) digestOnce() uint64 {
+	if t.digest == 0 {
+		t.digest = t.Digest()
+	}
+	return t.digest
+}
+
 // secondID returns nil unless the application has set an ID of its own beside the token: see wire.IDs.
 // It covers the digest, so different transactions may share the header if each has its own token.
 func (t *transaction) secondID() []byte {
@@ -239,7 +251,7 @@ func (t *transaction) secondID() []byte {
 	if id, _ := t.requestID(); !bytes.Equal(id, own) { // no other write would go by it, as if it is unsigned where that matters
 		return nil
 	}
-	return latecopy.DatedLike(digest(own, binary.BigEndian.AppendUint64(nil, t.digest)), own, isRandomID(t.call, own))
+	return latecopy.DatedLike(digest(own, binary.BigEndian.AppendUint64(nil, t.digestOnce())), own, isRandomID(t.call, own))
 }
 
 // recall answers a transaction that an obstacle keeps from being sent: with an earlier attempt's outcome, if any of its items has one.

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"heatsink/internal/fairness/queue"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/router/lane"
 )
 
@@ -191,11 +190,8 @@ func TestOneAddressCannotKeepAnothersNewConnectionsWaiting(t *testing.T) {
 	t.Run("the flood wants every slot", func(t *testing.T) { floodBesideAnotherAddress(t, 16) })
 }
 
-// A router that may open few files has fewer slots than places for strangers, so nobody ever waits in its lobby.
+// A router that may open few files has fewer slots than places for strangers, and must still have a lobby.
 func TestOneAddressCannotKeepAnotherWaitingThoughFilesAreFew(t *testing.T) {
-	if knownbug.FailsSlowly(t, "S10", `it was given no place|of another address's connections`) {
-		return
-	}
 	floodBesideAnotherAddress(t, 8)
 }
 

@@ -10,8 +10,8 @@ import (
 // which it was signed, and its SDK's count. Either is zero if it is unknown.
 type Attempt uint64
 
-// sdkClockSteps is by how many seconds an SDK's dates can go back. It sets its clock by the dates of answers, which are to the second.
-const sdkClockSteps = 2
+// SDKClockSteps is by how many seconds an SDK's dates can go back. It sets its clock by the dates of answers, which are to the second.
+const SDKClockSteps = 2
 
 // CountMayRestart is added to a count, which is less, under an ID that may be either the SDK's or the application's own, as a transaction's token is.
 // The attempt then precedes both those with a higher count and those with a later date.
@@ -39,7 +39,7 @@ func (a Attempt) EarliestRetry() int64 {
 	if a.Count() == 0 {
 		return max(a.Signed(), 1)
 	}
-	return max(a.Signed()-sdkClockSteps, 0)
+	return max(a.Signed()-SDKClockSteps, 0)
 }
 
 // Precedes reports whether a shows that it was made before b. A lower count with a much later date doesn't: its client has begun again.

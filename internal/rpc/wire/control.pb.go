@@ -186,7 +186,7 @@ func (x Backup_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Backup_Status.Descriptor instead.
 func (Backup_Status) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28, 0}
+	return file_control_proto_rawDescGZIP(), []int{29, 0}
 }
 
 type Restore_Stage int32
@@ -235,7 +235,7 @@ func (x Restore_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Restore_Stage.Descriptor instead.
 func (Restore_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32, 0}
+	return file_control_proto_rawDescGZIP(), []int{33, 0}
 }
 
 type NodeChange_Action int32
@@ -290,7 +290,7 @@ func (x NodeChange_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeChange_Action.Descriptor instead.
 func (NodeChange_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40, 0}
+	return file_control_proto_rawDescGZIP(), []int{41, 0}
 }
 
 // An Origin goes in the metadata of a call that a router makes for a client. By it control makes each change at most once.
@@ -1758,8 +1758,9 @@ func (x *TableList) GetMore() bool {
 }
 
 type TableNames struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	state         protoimpl.MessageState     `protogen:"open.v1"`
+	Names         []string                   `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	Rejected      map[string]*RejectedWrites `protobuf:"bytes,720,rep,name=rejected,proto3" json:"rejected,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by name: the writes that will be rejected if no such table takes requests
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1801,6 +1802,66 @@ func (x *TableNames) GetNames() []string {
 	return nil
 }
 
+func (x *TableNames) GetRejected() map[string]*RejectedWrites {
+	if x != nil {
+		return x.Rejected
+	}
+	return nil
+}
+
+// RejectedWrites were told that their table doesn't exist, so no attempt of theirs may write to it once it does.
+type RejectedWrites struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UntilMs       map[uint64]int64       `protobuf:"bytes,1,rep,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by an ID's fingerprint: the latest date of its attempts
+	AllUntilMs    int64                  `protobuf:"varint,2,opt,name=all_until_ms,json=allUntilMs,proto3" json:"all_until_ms,omitempty"`                                                                  // any write that was signed by then may be one for which the list had no room
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RejectedWrites) Reset() {
+	*x = RejectedWrites{}
+	mi := &file_control_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RejectedWrites) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RejectedWrites) ProtoMessage() {}
+
+func (x *RejectedWrites) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RejectedWrites.ProtoReflect.Descriptor instead.
+func (*RejectedWrites) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RejectedWrites) GetUntilMs() map[uint64]int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return nil
+}
+
+func (x *RejectedWrites) GetAllUntilMs() int64 {
+	if x != nil {
+		return x.AllUntilMs
+	}
+	return 0
+}
+
 type RoutesList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the order asked. If the maps are large it stops early, though never before the first.
@@ -1811,7 +1872,7 @@ type RoutesList struct {
 
 func (x *RoutesList) Reset() {
 	*x = RoutesList{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1884,7 @@ func (x *RoutesList) String() string {
 func (*RoutesList) ProtoMessage() {}
 
 func (x *RoutesList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1897,7 @@ func (x *RoutesList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesList.ProtoReflect.Descriptor instead.
 func (*RoutesList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RoutesList) GetTables() []*TableRoutes {
@@ -1861,7 +1922,7 @@ type TableRoutes struct {
 
 func (x *TableRoutes) Reset() {
 	*x = TableRoutes{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +1934,7 @@ func (x *TableRoutes) String() string {
 func (*TableRoutes) ProtoMessage() {}
 
 func (x *TableRoutes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +1947,7 @@ func (x *TableRoutes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableRoutes.ProtoReflect.Descriptor instead.
 func (*TableRoutes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TableRoutes) GetTable() *Table {
@@ -1929,13 +1990,14 @@ type EarlierWrites struct {
 	RetriesUntilMs int64                  `protobuf:"varint,7,opt,name=retries_until_ms,json=retriesUntilMs,proto3" json:"retries_until_ms,omitempty"` // until then any retry may be of a write whose effect was restored without its request ID
 	CopiesUntilMs  int64                  `protobuf:"varint,8,opt,name=copies_until_ms,json=copiesUntilMs,proto3" json:"copies_until_ms,omitempty"`    // and a first attempt that is signed by then may be a copy of one, from a fast clock
 	NewestUuidMs   uint64                 `protobuf:"varint,9,opt,name=newest_uuid_ms,json=newestUuidMs,proto3" json:"newest_uuid_ms,omitempty"`       // the latest date of a UUIDv7 among their last writes
+	Rejected       *RejectedWrites        `protobuf:"bytes,720,opt,name=rejected,proto3" json:"rejected,omitempty"`                                    // before this table took requests. It is only sent to routers, and never stored
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *EarlierWrites) Reset() {
 	*x = EarlierWrites{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2009,7 @@ func (x *EarlierWrites) String() string {
 func (*EarlierWrites) ProtoMessage() {}
 
 func (x *EarlierWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2022,7 @@ func (x *EarlierWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierWrites.ProtoReflect.Descriptor instead.
 func (*EarlierWrites) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *EarlierWrites) GetAllUntilMs() int64 {
@@ -2026,6 +2088,13 @@ func (x *EarlierWrites) GetNewestUuidMs() uint64 {
 	return 0
 }
 
+func (x *EarlierWrites) GetRejected() *RejectedWrites {
+	if x != nil {
+		return x.Rejected
+	}
+	return nil
+}
+
 type PartitionList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Partitions    []*PartitionStatus     `protobuf:"bytes,1,rep,name=partitions,proto3" json:"partitions,omitempty"` // in hash order, without gaps or overlaps
@@ -2035,7 +2104,7 @@ type PartitionList struct {
 
 func (x *PartitionList) Reset() {
 	*x = PartitionList{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2116,7 @@ func (x *PartitionList) String() string {
 func (*PartitionList) ProtoMessage() {}
 
 func (x *PartitionList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2129,7 @@ func (x *PartitionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionList.ProtoReflect.Descriptor instead.
 func (*PartitionList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PartitionList) GetPartitions() []*PartitionStatus {
@@ -2079,7 +2148,7 @@ type TrustedDate struct {
 
 func (x *TrustedDate) Reset() {
 	*x = TrustedDate{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2160,7 @@ func (x *TrustedDate) String() string {
 func (*TrustedDate) ProtoMessage() {}
 
 func (x *TrustedDate) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2173,7 @@ func (x *TrustedDate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustedDate.ProtoReflect.Descriptor instead.
 func (*TrustedDate) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TrustedDate) GetUnixSeconds() int64 {
@@ -2129,7 +2198,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2210,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2223,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WatchRequest) GetCursor() uint64 {
@@ -2229,7 +2298,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2241,7 +2310,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2254,7 +2323,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Changes) GetCursor() uint64 {
@@ -2348,7 +2417,7 @@ type TableChange struct {
 
 func (x *TableChange) Reset() {
 	*x = TableChange{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2429,7 @@ func (x *TableChange) String() string {
 func (*TableChange) ProtoMessage() {}
 
 func (x *TableChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2442,7 @@ func (x *TableChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableChange.ProtoReflect.Descriptor instead.
 func (*TableChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TableChange) GetName() string {
@@ -2429,7 +2498,7 @@ type NewBackup struct {
 
 func (x *NewBackup) Reset() {
 	*x = NewBackup{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2441,7 +2510,7 @@ func (x *NewBackup) String() string {
 func (*NewBackup) ProtoMessage() {}
 
 func (x *NewBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2454,7 +2523,7 @@ func (x *NewBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewBackup.ProtoReflect.Descriptor instead.
 func (*NewBackup) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NewBackup) GetTable() string {
@@ -2488,7 +2557,7 @@ type BackupName struct {
 
 func (x *BackupName) Reset() {
 	*x = BackupName{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2500,7 +2569,7 @@ func (x *BackupName) String() string {
 func (*BackupName) ProtoMessage() {}
 
 func (x *BackupName) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2513,7 +2582,7 @@ func (x *BackupName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupName.ProtoReflect.Descriptor instead.
 func (*BackupName) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BackupName) GetTable() string {
@@ -2542,7 +2611,7 @@ type BackupDeletion struct {
 
 func (x *BackupDeletion) Reset() {
 	*x = BackupDeletion{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2623,7 @@ func (x *BackupDeletion) String() string {
 func (*BackupDeletion) ProtoMessage() {}
 
 func (x *BackupDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2636,7 @@ func (x *BackupDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupDeletion.ProtoReflect.Descriptor instead.
 func (*BackupDeletion) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BackupDeletion) GetTable() string {
@@ -2610,7 +2679,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2691,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2704,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Backup) GetId() string {
@@ -2722,7 +2791,7 @@ type ListBackupsRequest struct {
 
 func (x *ListBackupsRequest) Reset() {
 	*x = ListBackupsRequest{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2734,7 +2803,7 @@ func (x *ListBackupsRequest) String() string {
 func (*ListBackupsRequest) ProtoMessage() {}
 
 func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2747,7 +2816,7 @@ func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBackupsRequest.ProtoReflect.Descriptor instead.
 func (*ListBackupsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListBackupsRequest) GetTable() string {
@@ -2802,7 +2871,7 @@ type BackupList struct {
 
 func (x *BackupList) Reset() {
 	*x = BackupList{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2814,7 +2883,7 @@ func (x *BackupList) String() string {
 func (*BackupList) ProtoMessage() {}
 
 func (x *BackupList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2827,7 +2896,7 @@ func (x *BackupList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupList.ProtoReflect.Descriptor instead.
 func (*BackupList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BackupList) GetBackups() []*Backup {
@@ -2860,7 +2929,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2872,7 +2941,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2885,7 +2954,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RestoreRequest) GetBackup() *BackupName {
@@ -2961,7 +3030,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2973,7 +3042,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2986,7 +3055,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Restore) GetStage() Restore_Stage {
@@ -3065,7 +3134,7 @@ type FormerName struct {
 
 func (x *FormerName) Reset() {
 	*x = FormerName{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3077,7 +3146,7 @@ func (x *FormerName) String() string {
 func (*FormerName) ProtoMessage() {}
 
 func (x *FormerName) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3090,7 +3159,7 @@ func (x *FormerName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerName.ProtoReflect.Descriptor instead.
 func (*FormerName) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FormerName) GetName() string {
@@ -3138,7 +3207,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3150,7 +3219,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3163,7 +3232,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AccessKey) GetId() string {
@@ -3241,7 +3310,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3253,7 +3322,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3266,7 +3335,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Usage) GetTables() uint64 {
@@ -3299,7 +3368,7 @@ type AccessKeyId struct {
 
 func (x *AccessKeyId) Reset() {
 	*x = AccessKeyId{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3311,7 +3380,7 @@ func (x *AccessKeyId) String() string {
 func (*AccessKeyId) ProtoMessage() {}
 
 func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3324,7 +3393,7 @@ func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyId.ProtoReflect.Descriptor instead.
 func (*AccessKeyId) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AccessKeyId) GetId() string {
@@ -3344,7 +3413,7 @@ type AccessKeyList struct {
 
 func (x *AccessKeyList) Reset() {
 	*x = AccessKeyList{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3356,7 +3425,7 @@ func (x *AccessKeyList) String() string {
 func (*AccessKeyList) ProtoMessage() {}
 
 func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3369,7 +3438,7 @@ func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyList.ProtoReflect.Descriptor instead.
 func (*AccessKeyList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AccessKeyList) GetKeys() []*AccessKey {
@@ -3417,7 +3486,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3429,7 +3498,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3442,7 +3511,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ClusterStatus) GetPartitionsAstray() uint32 {
@@ -3631,7 +3700,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3643,7 +3712,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3656,7 +3725,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *NodeStatus) GetNode() *Identity {
@@ -3788,7 +3857,7 @@ type NodeChange struct {
 
 func (x *NodeChange) Reset() {
 	*x = NodeChange{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3800,7 +3869,7 @@ func (x *NodeChange) String() string {
 func (*NodeChange) ProtoMessage() {}
 
 func (x *NodeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3813,7 +3882,7 @@ func (x *NodeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeChange.ProtoReflect.Descriptor instead.
 func (*NodeChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *NodeChange) GetAddress() string {
@@ -3842,7 +3911,7 @@ type PartitionMove struct {
 
 func (x *PartitionMove) Reset() {
 	*x = PartitionMove{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3854,7 +3923,7 @@ func (x *PartitionMove) String() string {
 func (*PartitionMove) ProtoMessage() {}
 
 func (x *PartitionMove) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3867,7 +3936,7 @@ func (x *PartitionMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionMove.ProtoReflect.Descriptor instead.
 func (*PartitionMove) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PartitionMove) GetTable() string {
@@ -3909,7 +3978,7 @@ type PartitionBoundary struct {
 
 func (x *PartitionBoundary) Reset() {
 	*x = PartitionBoundary{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3921,7 +3990,7 @@ func (x *PartitionBoundary) String() string {
 func (*PartitionBoundary) ProtoMessage() {}
 
 func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3934,7 +4003,7 @@ func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionBoundary.ProtoReflect.Descriptor instead.
 func (*PartitionBoundary) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PartitionBoundary) GetTable() string {
@@ -3968,7 +4037,7 @@ type SplitCall struct {
 
 func (x *SplitCall) Reset() {
 	*x = SplitCall{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3980,7 +4049,7 @@ func (x *SplitCall) String() string {
 func (*SplitCall) ProtoMessage() {}
 
 func (x *SplitCall) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3993,7 +4062,7 @@ func (x *SplitCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCall.ProtoReflect.Descriptor instead.
 func (*SplitCall) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SplitCall) GetTable() string {
@@ -4022,7 +4091,7 @@ type RelayedCall struct {
 
 func (x *RelayedCall) Reset() {
 	*x = RelayedCall{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4034,7 +4103,7 @@ func (x *RelayedCall) String() string {
 func (*RelayedCall) ProtoMessage() {}
 
 func (x *RelayedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4047,7 +4116,7 @@ func (x *RelayedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedCall.ProtoReflect.Descriptor instead.
 func (*RelayedCall) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RelayedCall) GetMethod() string {
@@ -4087,7 +4156,7 @@ type RelayedAnswer struct {
 
 func (x *RelayedAnswer) Reset() {
 	*x = RelayedAnswer{}
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4099,7 +4168,7 @@ func (x *RelayedAnswer) String() string {
 func (*RelayedAnswer) ProtoMessage() {}
 
 func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4112,7 +4181,7 @@ func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedAnswer.ProtoReflect.Descriptor instead.
 func (*RelayedAnswer) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45}
+	return file_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RelayedAnswer) GetResponse() []byte {
@@ -4298,10 +4367,21 @@ const file_control_proto_rawDesc = "" +
 	"withHealth\"K\n" +
 	"\tTableList\x12*\n" +
 	"\x06tables\x18\x01 \x03(\v2\x12.heatsink.v1.TableR\x06tables\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\"\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\xc0\x01\n" +
 	"\n" +
 	"TableNames\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\">\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12B\n" +
+	"\brejected\x18\xd0\x05 \x03(\v2%.heatsink.v1.TableNames.RejectedEntryR\brejected\x1aX\n" +
+	"\rRejectedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.heatsink.v1.RejectedWritesR\x05value:\x028\x01\"\xb3\x01\n" +
+	"\x0eRejectedWrites\x12C\n" +
+	"\buntil_ms\x18\x01 \x03(\v2(.heatsink.v1.RejectedWrites.UntilMsEntryR\auntilMs\x12 \n" +
+	"\fall_until_ms\x18\x02 \x01(\x03R\n" +
+	"allUntilMs\x1a:\n" +
+	"\fUntilMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\">\n" +
 	"\n" +
 	"RoutesList\x120\n" +
 	"\x06tables\x18\x01 \x03(\v2\x18.heatsink.v1.TableRoutesR\x06tables\"\xb1\x01\n" +
@@ -4309,7 +4389,7 @@ const file_control_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\v2\x12.heatsink.v1.TableR\x05table\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.heatsink.v1.RouteR\x06routes\x124\n" +
 	"\aearlier\x18\x03 \x01(\v2\x1a.heatsink.v1.EarlierWritesR\aearlier\x12\x16\n" +
-	"\x06unsure\x18d \x01(\tR\x06unsure\"\xf6\x02\n" +
+	"\x06unsure\x18d \x01(\tR\x06unsure\"\xb0\x03\n" +
 	"\rEarlierWrites\x12 \n" +
 	"\fall_until_ms\x18\x01 \x01(\x03R\n" +
 	"allUntilMs\x12&\n" +
@@ -4320,7 +4400,8 @@ const file_control_proto_rawDesc = "" +
 	"\tforgotten\x18\x06 \x03(\v2\x16.heatsink.v1.DateRangeR\tforgotten\x12(\n" +
 	"\x10retries_until_ms\x18\a \x01(\x03R\x0eretriesUntilMs\x12&\n" +
 	"\x0fcopies_until_ms\x18\b \x01(\x03R\rcopiesUntilMs\x12$\n" +
-	"\x0enewest_uuid_ms\x18\t \x01(\x04R\fnewestUuidMs\"M\n" +
+	"\x0enewest_uuid_ms\x18\t \x01(\x04R\fnewestUuidMs\x128\n" +
+	"\brejected\x18\xd0\x05 \x01(\v2\x1b.heatsink.v1.RejectedWritesR\brejected\"M\n" +
 	"\rPartitionList\x12<\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1c.heatsink.v1.PartitionStatusR\n" +
@@ -4580,7 +4661,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_control_proto_goTypes = []any{
 	(Table_Status)(0),          // 0: heatsink.v1.Table.Status
 	(GlobalIndex_Stage)(0),     // 1: heatsink.v1.GlobalIndex.Stage
@@ -4604,88 +4685,91 @@ var file_control_proto_goTypes = []any{
 	(*ListTablesRequest)(nil),  // 19: heatsink.v1.ListTablesRequest
 	(*TableList)(nil),          // 20: heatsink.v1.TableList
 	(*TableNames)(nil),         // 21: heatsink.v1.TableNames
-	(*RoutesList)(nil),         // 22: heatsink.v1.RoutesList
-	(*TableRoutes)(nil),        // 23: heatsink.v1.TableRoutes
-	(*EarlierWrites)(nil),      // 24: heatsink.v1.EarlierWrites
-	(*PartitionList)(nil),      // 25: heatsink.v1.PartitionList
-	(*TrustedDate)(nil),        // 26: heatsink.v1.TrustedDate
-	(*WatchRequest)(nil),       // 27: heatsink.v1.WatchRequest
-	(*Changes)(nil),            // 28: heatsink.v1.Changes
-	(*TableChange)(nil),        // 29: heatsink.v1.TableChange
-	(*NewBackup)(nil),          // 30: heatsink.v1.NewBackup
-	(*BackupName)(nil),         // 31: heatsink.v1.BackupName
-	(*BackupDeletion)(nil),     // 32: heatsink.v1.BackupDeletion
-	(*Backup)(nil),             // 33: heatsink.v1.Backup
-	(*ListBackupsRequest)(nil), // 34: heatsink.v1.ListBackupsRequest
-	(*BackupList)(nil),         // 35: heatsink.v1.BackupList
-	(*RestoreRequest)(nil),     // 36: heatsink.v1.RestoreRequest
-	(*Restore)(nil),            // 37: heatsink.v1.Restore
-	(*FormerName)(nil),         // 38: heatsink.v1.FormerName
-	(*AccessKey)(nil),          // 39: heatsink.v1.AccessKey
-	(*Usage)(nil),              // 40: heatsink.v1.Usage
-	(*AccessKeyId)(nil),        // 41: heatsink.v1.AccessKeyId
-	(*AccessKeyList)(nil),      // 42: heatsink.v1.AccessKeyList
-	(*ClusterStatus)(nil),      // 43: heatsink.v1.ClusterStatus
-	(*NodeStatus)(nil),         // 44: heatsink.v1.NodeStatus
-	(*NodeChange)(nil),         // 45: heatsink.v1.NodeChange
-	(*PartitionMove)(nil),      // 46: heatsink.v1.PartitionMove
-	(*PartitionBoundary)(nil),  // 47: heatsink.v1.PartitionBoundary
-	(*SplitCall)(nil),          // 48: heatsink.v1.SplitCall
-	(*RelayedCall)(nil),        // 49: heatsink.v1.RelayedCall
-	(*RelayedAnswer)(nil),      // 50: heatsink.v1.RelayedAnswer
-	nil,                        // 51: heatsink.v1.Table.TagsEntry
-	nil,                        // 52: heatsink.v1.TableUpdate.SetTagsEntry
-	(*KeyAttribute)(nil),       // 53: heatsink.v1.KeyAttribute
-	(*Index)(nil),              // 54: heatsink.v1.Index
-	(*Preparation)(nil),        // 55: heatsink.v1.Preparation
-	(*IndexCount)(nil),         // 56: heatsink.v1.IndexCount
-	(*TableTraffic)(nil),       // 57: heatsink.v1.TableTraffic
-	(*Route)(nil),              // 58: heatsink.v1.Route
-	(*DateRange)(nil),          // 59: heatsink.v1.DateRange
-	(*PartitionStatus)(nil),    // 60: heatsink.v1.PartitionStatus
-	(*BackupFile)(nil),         // 61: heatsink.v1.BackupFile
-	(*IndexChoice)(nil),        // 62: heatsink.v1.IndexChoice
-	(*Revocations)(nil),        // 63: heatsink.v1.Revocations
-	(*Process)(nil),            // 64: heatsink.v1.Process
-	(*Traffic)(nil),            // 65: heatsink.v1.Traffic
-	(*Identity)(nil),           // 66: heatsink.v1.Identity
-	(*NodeReport)(nil),         // 67: heatsink.v1.NodeReport
-	(*MemberReport)(nil),       // 68: heatsink.v1.MemberReport
-	(*Empty)(nil),              // 69: heatsink.v1.Empty
-	(*BackupSetRequest)(nil),   // 70: heatsink.v1.BackupSetRequest
-	(*HistoryRequest)(nil),     // 71: heatsink.v1.HistoryRequest
-	(*UpgradeRequest)(nil),     // 72: heatsink.v1.UpgradeRequest
-	(*NodeReportAck)(nil),      // 73: heatsink.v1.NodeReportAck
-	(*ClusterLevel)(nil),       // 74: heatsink.v1.ClusterLevel
-	(*BackupSet)(nil),          // 75: heatsink.v1.BackupSet
-	(*BackupSetPage)(nil),      // 76: heatsink.v1.BackupSetPage
-	(*BackupSetList)(nil),      // 77: heatsink.v1.BackupSetList
-	(*History)(nil),            // 78: heatsink.v1.History
-	(*UpgradeStatus)(nil),      // 79: heatsink.v1.UpgradeStatus
+	(*RejectedWrites)(nil),     // 22: heatsink.v1.RejectedWrites
+	(*RoutesList)(nil),         // 23: heatsink.v1.RoutesList
+	(*TableRoutes)(nil),        // 24: heatsink.v1.TableRoutes
+	(*EarlierWrites)(nil),      // 25: heatsink.v1.EarlierWrites
+	(*PartitionList)(nil),      // 26: heatsink.v1.PartitionList
+	(*TrustedDate)(nil),        // 27: heatsink.v1.TrustedDate
+	(*WatchRequest)(nil),       // 28: heatsink.v1.WatchRequest
+	(*Changes)(nil),            // 29: heatsink.v1.Changes
+	(*TableChange)(nil),        // 30: heatsink.v1.TableChange
+	(*NewBackup)(nil),          // 31: heatsink.v1.NewBackup
+	(*BackupName)(nil),         // 32: heatsink.v1.BackupName
+	(*BackupDeletion)(nil),     // 33: heatsink.v1.BackupDeletion
+	(*Backup)(nil),             // 34: heatsink.v1.Backup
+	(*ListBackupsRequest)(nil), // 35: heatsink.v1.ListBackupsRequest
+	(*BackupList)(nil),         // 36: heatsink.v1.BackupList
+	(*RestoreRequest)(nil),     // 37: heatsink.v1.RestoreRequest
+	(*Restore)(nil),            // 38: heatsink.v1.Restore
+	(*FormerName)(nil),         // 39: heatsink.v1.FormerName
+	(*AccessKey)(nil),          // 40: heatsink.v1.AccessKey
+	(*Usage)(nil),              // 41: heatsink.v1.Usage
+	(*AccessKeyId)(nil),        // 42: heatsink.v1.AccessKeyId
+	(*AccessKeyList)(nil),      // 43: heatsink.v1.AccessKeyList
+	(*ClusterStatus)(nil),      // 44: heatsink.v1.ClusterStatus
+	(*NodeStatus)(nil),         // 45: heatsink.v1.NodeStatus
+	(*NodeChange)(nil),         // 46: heatsink.v1.NodeChange
+	(*PartitionMove)(nil),      // 47: heatsink.v1.PartitionMove
+	(*PartitionBoundary)(nil),  // 48: heatsink.v1.PartitionBoundary
+	(*SplitCall)(nil),          // 49: heatsink.v1.SplitCall
+	(*RelayedCall)(nil),        // 50: heatsink.v1.RelayedCall
+	(*RelayedAnswer)(nil),      // 51: heatsink.v1.RelayedAnswer
+	nil,                        // 52: heatsink.v1.Table.TagsEntry
+	nil,                        // 53: heatsink.v1.TableUpdate.SetTagsEntry
+	nil,                        // 54: heatsink.v1.TableNames.RejectedEntry
+	nil,                        // 55: heatsink.v1.RejectedWrites.UntilMsEntry
+	(*KeyAttribute)(nil),       // 56: heatsink.v1.KeyAttribute
+	(*Index)(nil),              // 57: heatsink.v1.Index
+	(*Preparation)(nil),        // 58: heatsink.v1.Preparation
+	(*IndexCount)(nil),         // 59: heatsink.v1.IndexCount
+	(*TableTraffic)(nil),       // 60: heatsink.v1.TableTraffic
+	(*Route)(nil),              // 61: heatsink.v1.Route
+	(*DateRange)(nil),          // 62: heatsink.v1.DateRange
+	(*PartitionStatus)(nil),    // 63: heatsink.v1.PartitionStatus
+	(*BackupFile)(nil),         // 64: heatsink.v1.BackupFile
+	(*IndexChoice)(nil),        // 65: heatsink.v1.IndexChoice
+	(*Revocations)(nil),        // 66: heatsink.v1.Revocations
+	(*Process)(nil),            // 67: heatsink.v1.Process
+	(*Traffic)(nil),            // 68: heatsink.v1.Traffic
+	(*Identity)(nil),           // 69: heatsink.v1.Identity
+	(*NodeReport)(nil),         // 70: heatsink.v1.NodeReport
+	(*MemberReport)(nil),       // 71: heatsink.v1.MemberReport
+	(*Empty)(nil),              // 72: heatsink.v1.Empty
+	(*BackupSetRequest)(nil),   // 73: heatsink.v1.BackupSetRequest
+	(*HistoryRequest)(nil),     // 74: heatsink.v1.HistoryRequest
+	(*UpgradeRequest)(nil),     // 75: heatsink.v1.UpgradeRequest
+	(*NodeReportAck)(nil),      // 76: heatsink.v1.NodeReportAck
+	(*ClusterLevel)(nil),       // 77: heatsink.v1.ClusterLevel
+	(*BackupSet)(nil),          // 78: heatsink.v1.BackupSet
+	(*BackupSetPage)(nil),      // 79: heatsink.v1.BackupSetPage
+	(*BackupSetList)(nil),      // 80: heatsink.v1.BackupSetList
+	(*History)(nil),            // 81: heatsink.v1.History
+	(*UpgradeStatus)(nil),      // 82: heatsink.v1.UpgradeStatus
 }
 var file_control_proto_depIdxs = []int32{
-	53,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
-	53,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
+	56,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
+	56,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
 	16,  // 2: heatsink.v1.Table.billing:type_name -> heatsink.v1.Billing
-	51,  // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
-	54,  // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
+	52,  // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
+	57,  // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
 	8,   // 5: heatsink.v1.Table.global_indexes:type_name -> heatsink.v1.GlobalIndex
-	55,  // 6: heatsink.v1.Table.preparation:type_name -> heatsink.v1.Preparation
+	58,  // 6: heatsink.v1.Table.preparation:type_name -> heatsink.v1.Preparation
 	0,   // 7: heatsink.v1.Table.status:type_name -> heatsink.v1.Table.Status
-	56,  // 8: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
-	37,  // 9: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
+	59,  // 8: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
+	38,  // 9: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
 	14,  // 10: heatsink.v1.Table.spread:type_name -> heatsink.v1.Spread
 	11,  // 11: heatsink.v1.Table.index_of:type_name -> heatsink.v1.IndexOf
-	57,  // 12: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
-	54,  // 13: heatsink.v1.GlobalIndex.definition:type_name -> heatsink.v1.Index
+	60,  // 12: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
+	57,  // 13: heatsink.v1.GlobalIndex.definition:type_name -> heatsink.v1.Index
 	16,  // 14: heatsink.v1.GlobalIndex.billing:type_name -> heatsink.v1.Billing
 	1,   // 15: heatsink.v1.GlobalIndex.stage:type_name -> heatsink.v1.GlobalIndex.Stage
 	9,   // 16: heatsink.v1.GlobalIndex.state:type_name -> heatsink.v1.IndexState
 	0,   // 17: heatsink.v1.IndexState.status:type_name -> heatsink.v1.Table.Status
 	10,  // 18: heatsink.v1.IndexState.lag:type_name -> heatsink.v1.IndexLag
-	53,  // 19: heatsink.v1.IndexOf.partition_key:type_name -> heatsink.v1.KeyAttribute
-	53,  // 20: heatsink.v1.IndexOf.sort_key:type_name -> heatsink.v1.KeyAttribute
-	54,  // 21: heatsink.v1.IndexOf.definition:type_name -> heatsink.v1.Index
+	56,  // 19: heatsink.v1.IndexOf.partition_key:type_name -> heatsink.v1.KeyAttribute
+	56,  // 20: heatsink.v1.IndexOf.sort_key:type_name -> heatsink.v1.KeyAttribute
+	57,  // 21: heatsink.v1.IndexOf.definition:type_name -> heatsink.v1.Index
 	8,   // 22: heatsink.v1.IndexUpdate.create:type_name -> heatsink.v1.GlobalIndex
 	13,  // 23: heatsink.v1.IndexUpdate.resize:type_name -> heatsink.v1.IndexResize
 	8,   // 24: heatsink.v1.IndexUpdate.prepare:type_name -> heatsink.v1.GlobalIndex
@@ -4693,117 +4777,121 @@ var file_control_proto_depIdxs = []int32{
 	16,  // 26: heatsink.v1.IndexResize.was:type_name -> heatsink.v1.Billing
 	14,  // 27: heatsink.v1.Announcement.spread:type_name -> heatsink.v1.Spread
 	16,  // 28: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
-	52,  // 29: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
+	53,  // 29: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
 	6,   // 30: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
 	16,  // 31: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
-	55,  // 32: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
+	58,  // 32: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
 	12,  // 33: heatsink.v1.TableUpdate.global_indexes:type_name -> heatsink.v1.IndexUpdate
 	7,   // 34: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
-	23,  // 35: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
-	7,   // 36: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
-	58,  // 37: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
-	24,  // 38: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
-	59,  // 39: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
-	59,  // 40: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
-	60,  // 41: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
-	29,  // 42: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
-	42,  // 43: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
-	2,   // 44: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
-	7,   // 45: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
-	61,  // 46: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
-	33,  // 47: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
-	31,  // 48: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
-	16,  // 49: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
-	6,   // 50: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
-	62,  // 51: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
-	8,   // 52: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
-	3,   // 53: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
-	31,  // 54: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
-	33,  // 55: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
-	38,  // 56: heatsink.v1.Restore.former_names:type_name -> heatsink.v1.FormerName
-	40,  // 57: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
-	39,  // 58: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	63,  // 59: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
-	44,  // 60: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	10,  // 61: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
-	64,  // 62: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	65,  // 63: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
-	15,  // 64: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
-	66,  // 65: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
-	4,   // 66: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	67,  // 67: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	68,  // 68: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
-	66,  // 69: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
-	7,   // 70: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
-	18,  // 71: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
-	17,  // 72: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
-	17,  // 73: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
-	19,  // 74: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
-	21,  // 75: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	17,  // 76: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	27,  // 77: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	39,  // 78: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	69,  // 79: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	41,  // 80: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	30,  // 81: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	31,  // 82: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	34,  // 83: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	32,  // 84: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	36,  // 85: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	70,  // 86: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	70,  // 87: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	70,  // 88: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
-	70,  // 89: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	69,  // 90: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	71,  // 91: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	72,  // 92: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
-	45,  // 93: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	46,  // 94: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	47,  // 95: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	26,  // 96: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
-	17,  // 97: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	47,  // 98: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	48,  // 99: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
-	49,  // 100: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	73,  // 101: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	74,  // 102: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
-	69,  // 103: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
-	7,   // 104: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	7,   // 105: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	7,   // 106: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	7,   // 107: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	20,  // 108: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	22,  // 109: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	25,  // 110: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	28,  // 111: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	39,  // 112: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	42,  // 113: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	69,  // 114: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	33,  // 115: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	33,  // 116: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	35,  // 117: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	33,  // 118: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	7,   // 119: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	75,  // 120: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
-	76,  // 121: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
-	77,  // 122: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
-	75,  // 123: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
-	43,  // 124: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	78,  // 125: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	79,  // 126: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
-	44,  // 127: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	69,  // 128: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	69,  // 129: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	69,  // 130: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
-	7,   // 131: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	69,  // 132: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	69,  // 133: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
-	50,  // 134: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	101, // [101:135] is the sub-list for method output_type
-	67,  // [67:101] is the sub-list for method input_type
-	67,  // [67:67] is the sub-list for extension type_name
-	67,  // [67:67] is the sub-list for extension extendee
-	0,   // [0:67] is the sub-list for field type_name
+	54,  // 35: heatsink.v1.TableNames.rejected:type_name -> heatsink.v1.TableNames.RejectedEntry
+	55,  // 36: heatsink.v1.RejectedWrites.until_ms:type_name -> heatsink.v1.RejectedWrites.UntilMsEntry
+	24,  // 37: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
+	7,   // 38: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
+	61,  // 39: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
+	25,  // 40: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
+	62,  // 41: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
+	62,  // 42: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
+	22,  // 43: heatsink.v1.EarlierWrites.rejected:type_name -> heatsink.v1.RejectedWrites
+	63,  // 44: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
+	30,  // 45: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
+	43,  // 46: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
+	2,   // 47: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
+	7,   // 48: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
+	64,  // 49: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
+	34,  // 50: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
+	32,  // 51: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
+	16,  // 52: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
+	6,   // 53: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
+	65,  // 54: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
+	8,   // 55: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
+	3,   // 56: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
+	32,  // 57: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
+	34,  // 58: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
+	39,  // 59: heatsink.v1.Restore.former_names:type_name -> heatsink.v1.FormerName
+	41,  // 60: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
+	40,  // 61: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
+	66,  // 62: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
+	45,  // 63: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	10,  // 64: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
+	67,  // 65: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	68,  // 66: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	15,  // 67: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
+	69,  // 68: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	4,   // 69: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
+	22,  // 70: heatsink.v1.TableNames.RejectedEntry.value:type_name -> heatsink.v1.RejectedWrites
+	70,  // 71: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	71,  // 72: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	69,  // 73: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
+	7,   // 74: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
+	18,  // 75: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
+	17,  // 76: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
+	17,  // 77: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
+	19,  // 78: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
+	21,  // 79: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
+	17,  // 80: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	28,  // 81: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	40,  // 82: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	72,  // 83: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	42,  // 84: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	31,  // 85: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	32,  // 86: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	35,  // 87: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	33,  // 88: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	37,  // 89: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	73,  // 90: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	73,  // 91: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	73,  // 92: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
+	73,  // 93: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	72,  // 94: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	74,  // 95: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	75,  // 96: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
+	46,  // 97: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	47,  // 98: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	48,  // 99: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	27,  // 100: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
+	17,  // 101: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	48,  // 102: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	49,  // 103: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
+	50,  // 104: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	76,  // 105: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	77,  // 106: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
+	72,  // 107: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
+	7,   // 108: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	7,   // 109: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	7,   // 110: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	7,   // 111: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	20,  // 112: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	23,  // 113: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	26,  // 114: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	29,  // 115: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	40,  // 116: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	43,  // 117: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	72,  // 118: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	34,  // 119: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	34,  // 120: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	36,  // 121: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	34,  // 122: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	7,   // 123: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	78,  // 124: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
+	79,  // 125: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
+	80,  // 126: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
+	78,  // 127: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
+	44,  // 128: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	81,  // 129: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	82,  // 130: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
+	45,  // 131: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	72,  // 132: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	72,  // 133: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	72,  // 134: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
+	7,   // 135: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	72,  // 136: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	72,  // 137: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
+	51,  // 138: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	105, // [105:139] is the sub-list for method output_type
+	71,  // [71:105] is the sub-list for method input_type
+	71,  // [71:71] is the sub-list for extension type_name
+	71,  // [71:71] is the sub-list for extension extendee
+	0,   // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -4826,7 +4914,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   48,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
