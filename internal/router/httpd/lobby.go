@@ -6,24 +6,14 @@ import (
 	"net"
 	"net/netip"
 	"sync"
-	"time"
 
 	"heatsink/internal/fairness/queue"
 )
-
-// lobbyPatience is how long a newcomer keeps its slot in a cramped lobby, whoever else wants that. An honest rush moves on sooner.
-const lobbyPatience = 250 * time.Millisecond
 
 // A newcomer has been accepted, and has a slot on the roster. Nothing has been read from it, and it has no goroutine or buffer.
 type newcomer struct {
 	socket net.Conn
 	slot   int32
-}
-
-type waiter struct {
-	newcomer
-	flow  queue.Flow
-	since time.Time
 }
 
 // A lobby is where newcomers wait while the places for strangers are taken. They leave it fairly by address,
@@ -34,7 +24,7 @@ type lobby struct {
 	arrived chan struct{} // wakes usher
 
 	mu      sync.Mutex
-	waiting queue.Queue[waiter]
+	waiting queue.Queue[newcomer]
 	passed  int // newcomers admitted ahead of those who wait, less those who have been admitted from the queue since
 }
 
@@ -70,40 +60,13 @@ func (l *lobby) detain(n newcomer) bool {
 		return false
 	}
 	// So that accepting goes on, the last slot is taken back from the address that has the most waiting.
-	// A cramped lobby leaves that to freeSlots, since it would close most of what a load balancer brings.
-	if !l.roster.cramped() {
-		l.waiting.MaxLen = l.waiting.Len() + len(l.roster.free)
-	}
-	l.dismiss(l.waiting.Push(queue.Request{Flow: flow, Cost: 1}, waiter{n, flow, time.Now()}))
+	l.waiting.MaxLen = l.waiting.Len() + len(l.roster.free)
+	l.dismiss(l.waiting.Push(queue.Request{Flow: flow, Cost: 1}, n))
 	select {
 	case l.arrived <- struct{}{}:
 	default:
 	}
 	return true
-}
-
-// freeSlots is for when none is left. Besides the silent, it takes those of the address that has the most waiting, if they are many and have stalled.
-// The oldest go, so whoever comes after a flood is served, even from its address.
-func (l *lobby) freeSlots() {
-	l.roster.evictSilent()
-	if !l.roster.cramped() {
-		return
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	most := 0
-	l.waiting.Sweep(func(n waiter) bool {
-		most = max(most, l.waiting.Queued(n.flow))
-		return false
-	})
-	spare := most - l.roster.few()
-	l.dismiss(l.waiting.Sweep(func(n waiter) bool {
-		if spare <= 0 || l.waiting.Queued(n.flow) < most || time.Since(n.since) < lobbyPatience {
-			return false
-		}
-		spare--
-		return true
-	}))
 }
 
 // usher admits those who wait as places come free, until the context ends.
@@ -152,13 +115,13 @@ func (l *lobby) occupied() bool {
 	return l.waiting.Len() > 0
 }
 
-// next is for usher alone. Nothing else empties the queue while it runs.
+// next is for usher alone. Nothing else shortens the queue while it runs.
 func (l *lobby) next() newcomer {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	n, _ := l.waiting.Pop()
 	l.passed = max(0, l.passed-1)
-	return n.newcomer
+	return n
 }
 
 // clear dismisses everybody. It is to follow usher.
@@ -168,7 +131,7 @@ func (l *lobby) clear() {
 	l.dismiss(l.waiting.Drain())
 }
 
-func (l *lobby) dismiss(newcomers []waiter) {
+func (l *lobby) dismiss(newcomers []newcomer) {
 	for _, n := range newcomers {
 		n.socket.Close()
 		l.roster.free <- n.slot

@@ -120,13 +120,7 @@ func (r *roster) makeRoom(ctx context.Context, room func() int, evict func()) bo
 
 func (r *roster) freeSlots() int { return len(r.free) }
 
-// placesForStrangers leaves half of the slots to the lobby, or a flood would wait in the kernel's queue, ahead of everybody.
-func (r *roster) placesForStrangers() int {
-	return min(r.limits.Strangers, (len(r.slots)+1)/2) - int(r.strangers.Load())
-}
-
-// cramped reports whether the process may open so few files that an honest rush can fill the lobby.
-func (r *roster) cramped() bool { return len(r.slots) < 2*r.limits.Strangers }
+func (r *roster) placesForStrangers() int { return r.limits.Strangers - int(r.strangers.Load()) }
 
 // few is a small part of the strangers that there may be.
 func (r *roster) few() int { return max(1, min(len(r.slots), r.limits.Strangers)/evictedShare) }

@@ -102,7 +102,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 }
 
 func (s *Server) accept(ctx context.Context, listener net.Listener, lobby *lobby) error {
-	for s.roster.makeRoom(ctx, s.roster.freeSlots, lobby.freeSlots) {
+	for s.roster.makeRoom(ctx, s.roster.freeSlots, s.roster.evictSilent) {
 		socket, err := listener.Accept()
 		switch {
 		case err == nil:
