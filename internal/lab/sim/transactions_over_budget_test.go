@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"heatsink/internal/data/item"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -82,9 +81,6 @@ func TestSharedReadsWithinTheBudgetAreNotRefusedForADeadRoutersLock(t *testing.T
 }
 
 func TestNoRouterTakesTheWaitForALockForOverload(t *testing.T) {
-	if knownbug.Fails(t, "F45", `done: map\[DONE:\d+ HOT_KEY:\d+\]`) {
-		return
-	}
 	for seed := range uint64(100) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { callsBehindADeadRoutersLock(t, seed) })
 	}

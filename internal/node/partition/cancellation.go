@@ -7,7 +7,6 @@ import (
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/invariant"
-	"heatsink/internal/sys/level"
 )
 
 // A cancellation is decided as a commit is: by one entry at the anchor, whose commitment then has every lock record it.
@@ -53,12 +52,10 @@ func (b *Basis) reasonsOnRecord(disk store.Reader, req *wire.Request, status wir
 	case wire.StepResult_REPLAYED:
 		return wire.ReasonsIn(record)
 	case wire.StepResult_DECIDED:
-		var made wire.Commitment
-		stored, found := disk.Get(commitmentPlace(b.table, req.Hash, req.Step.Attempt))
-		if !found { // it has been forgotten just now
+		made := CommitmentOf(disk, b.table, req.Hash, req.Step.Attempt)
+		if made == nil { // it has been forgotten just now
 			return wire.ReasonsIn(record)
 		}
-		invariant.Hold(level.Unmarshal(stored, &made) == nil, "a commitment can be read")
 		return made.Reasons
 	}
 	return nil

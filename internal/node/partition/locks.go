@@ -6,6 +6,7 @@ import (
 
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/invariant"
 	"heatsink/internal/sys/level"
 )
 
@@ -35,6 +36,17 @@ func applyStep(w store.Writer, st *wire.PartitionState, cmd *wire.WriteCommand) 
 		raiseEpoch(st, 0)
 		w.Set(commitmentPlace(table, cmd.Hash, c.Attempt), marshal(c))
 	}
+}
+
+// CommitmentOf returns the commitment that an attempt has left at a hash, or nil. One that any replica has applied is final.
+func CommitmentOf(disk store.Reader, table, hash, attempt uint64) *wire.Commitment {
+	stored, found := disk.Get(commitmentPlace(table, hash, attempt))
+	if !found {
+		return nil
+	}
+	made := new(wire.Commitment)
+	invariant.Hold(level.Unmarshal(stored, made) == nil, "a commitment can be read")
+	return made
 }
 
 // Changes reports whether a lock would change its item. One that only reads or checks leaves it the same whatever its outcome.

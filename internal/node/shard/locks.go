@@ -211,7 +211,7 @@ func (c *call) waitsForLockUntil() time.Duration {
 	if step := c.req.Step; step != nil && !(step.Role == wire.Step_DECIDE && c.req.Retry) {
 		return earliest(c.giveUp(), c.arrived+time.Duration(step.PatienceMs)*time.Millisecond)
 	}
-	return c.giveUp()
+	return earliest(c.giveUp(), c.warnAt())
 }
 
 // wake lets the writes to an item go on, as soon as its unlocking is in the log. Those that would lock it again go last, so no other waits for more than one lock.
@@ -265,18 +265,35 @@ func (r *lockReader) ended() bool { return r.done == nil }
 // and then knows not to take its wait for a sign that the node is overloaded, which would get other calls refused.
 func (t *locks) warns(c *call) bool {
 	req := c.req
-	waits := req.Kind == wire.Request_WRITE || req.Kind == wire.Request_GET && req.Strong
-	if !waits || req.Step != nil || req.ExpectsLock || !t.l.open() || len(t.current()) == 0 {
+	if !c.unwarned() || !t.l.open() || len(t.current()) == 0 {
 		return false
 	}
 	held := t.current()[string(partition.Place(req.Table, req.Hash, req.Key))]
 	if held == nil || t.l.s.now-held.since < queue.HotPatience {
 		return false
 	}
+	t.warn(c)
+	return true
+}
+
+func (t *locks) warn(c *call) {
 	reply := askAgain()
 	reply.Locked = true
 	t.l.s.reply(c, reply, 0)
-	return true
+}
+
+// unwarned reports whether the call would wait for a lock for longer than its router expects.
+func (c *call) unwarned() bool {
+	req := c.req
+	return (req.Kind == wire.Request_WRITE || req.Kind == wire.Request_GET && req.Strong) && req.Step == nil && !req.ExpectsLock
+}
+
+// warnAt returns when a call that met a new lock is sent back like those that come later, or zero for never.
+func (c *call) warnAt() time.Duration {
+	if !c.unwarned() || c.req.TimeoutMs == 0 {
+		return 0
+	}
+	return c.arrived + queue.HotPatience
 }
 
 // delays reports whether it has taken a read that must wait.
@@ -288,6 +305,7 @@ func (t *locks) delays(c *call, place []byte) bool {
 	if c.req.Kind == wire.Request_SCAN {
 		hashes.Last = keyspace.All.Last
 	}
+	until = earliest(until, c.warnAt())
 	if !c.req.Strong {
 		if until = min(until, c.arrived+eventualPatience); until <= s.now {
 			return false
@@ -299,6 +317,8 @@ func (t *locks) delays(c *call, place []byte) bool {
 			s.readUnlocked(t.l.g, c, place)
 		case c.req.Strong && c.logBy() != 0 && s.now >= c.logBy():
 			s.refuse(c, wire.Refusal_BUSY, busyRetry)
+		case c.warnAt() != 0 && s.now >= c.warnAt():
+			t.warn(c)
 		default:
 			s.route(c)
 		}
@@ -355,6 +375,8 @@ func (t *locks) dismiss(place string) {
 		switch until := c.waitsForLockUntil(); {
 		case !c.told && (until == 0 || until > s.now):
 			t.writers[place], t.due = append(t.writers[place], c), earliest(t.due, until)
+		case until == c.warnAt() && until != 0:
+			t.warn(c)
 		case until != c.giveUp():
 			sendBack(s, t.l.g, c, wire.StepResult_CONFLICT)
 		default:

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"heatsink/internal/node/partition"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/level"
 )
@@ -48,6 +49,8 @@ func (q asked) answer(logged bool) {
 		s.host.peers.watchClosely(s.now, g) // its leader may have gone silent
 		if leader, _ := g.replica.Leader(); leader != 0 {
 			q.reply(wire.Settlement_ELSEWHERE, g)
+		} else if q.Kind == wire.Settlement_ASK_OUTCOME { // there may be no majority, and it takes none to tell what has been applied
+			q.tell(g, partition.CommitmentOf(s.host.disk, q.Asked.Table, q.Asked.Hash, q.Attempt))
 		}
 		return
 	}
@@ -59,10 +62,8 @@ func (q asked) answer(logged bool) {
 	}
 	made := z.find(q.Asked.Hash, q.Attempt)
 	switch outcome := q.Kind == wire.Settlement_ASK_OUTCOME; {
-	case outcome && made != nil && len(made.reasons) > 0:
-		q.reply(wire.Settlement_ABORTED, g, made.reasons...)
 	case outcome && made != nil:
-		q.reply(wire.Settlement_COMMITTED, g)
+		q.tell(g, &wire.Commitment{Reasons: made.reasons})
 	case outcome && q.Epoch < st.Transactions.GetSalvagedIn():
 		q.reply(wire.Settlement_OUTCOME_LOST, g)
 	case st.Settings.Deleted, outcome && q.Epoch < st.Transactions.GetEpoch():
@@ -75,6 +76,15 @@ func (q asked) answer(logged bool) {
 		q.reply(none, g)
 	default: // a leader that has been deposed may never have had the lock
 		z.log(new(wire.TransactionCommand), again)
+	}
+}
+
+// tell answers with a commitment, unless that is nil.
+func (q asked) tell(g *group, made *wire.Commitment) {
+	if len(made.GetReasons()) > 0 {
+		q.reply(wire.Settlement_ABORTED, g, made.Reasons...)
+	} else if made != nil {
+		q.reply(wire.Settlement_COMMITTED, g)
 	}
 }
 

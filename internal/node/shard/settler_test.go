@@ -44,3 +44,21 @@ func TestALockIsSettledThoughItsLeaderCannotReachTheAnchors(t *testing.T) {
 		t.Fatalf("%s and %s lead, and the lock should be gone after 2 s", st.leader(1), st.leader(anchor))
 	}
 }
+
+func TestALockIsSettledByTheLastReplicaOfItsAnchor(t *testing.T) {
+	const anchor = 1 << 63
+	st := newStage(t, "a", "b", "c", "d")
+	st.admin(anchor, splitOp())
+	st.run(time.Second)
+	st.admin(anchor, st.moveOp("b", "d"))
+	st.wantSettled(anchor, "a", "c", "d")
+	st.prepare(1, 1, &wire.Party{Table: testTable, Hash: anchor, Hosts: []string{"a", "c", "d"}})
+	decision := st.increment(anchor)
+	decision.Units, decision.Step = 2, &wire.Step{Role: wire.Step_DECIDE, Attempt: 1, Locked: []*wire.Party{{Table: testTable, Hash: 1}}}
+	st.do(decision)
+	st.run(100 * time.Millisecond)
+	st.kill("c")
+	st.kill("d")
+	st.run(10 * time.Second)
+	st.wantCount(1, 1)
+}

@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"heatsink/internal/data/item"
+	"heatsink/internal/lab/knownbug"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
+)
+
+func TestACancellationLastsBeforeTheUpgradeIsFinished(t *testing.T) {
+	if knownbug.Fails(t, "D95", "got CANCELLED 1 1, want CANCELLED 1 -") {
+		return
+	}
+	playMarket(t, 1000, func(m market) {
+		for _, r := range m.w.routers {
+			r.core.Transactions.Gate = level.NewGate(level.Transactions)
+		}
+		holdings := layouts["one in each"]
+		m.give(holdings[0])
+		m.wantWelcome("order", holdings, "CANCELLED 1 -")
+		m.give(holdings[1])
+		m.wantWelcome("order", holdings, "CANCELLED 1 -")
+	})
+}
+
+func TestTransactionsOfLargeItemsOverTheBudgetStillGetMostOfIt(t *testing.T) {
+	if knownbug.Fails(t, "F44", "the budget has room for") {
+		return
+	}
+	const budget, seconds, price = 200, 20, 3 * 10 * wire.TransactionPrice
+	const fit = budget * seconds / price
+	playMarket(t, budget, func(m market) {
+		w, players := m.w, m.w.control.named("players")
+		puts := m.over(4*seconds*time.Second, 9*fit, func(b *tab, r *router, i int) {
+			key := player("a", i).key
+			body, err := (&wire.Write{Kind: wire.Write_PUT, Item: with(with(nil, "pk", item.String(key)), "x", item.String(strings.Repeat("x", 10_000)))}).MarshalVT()
+			must(err)
+			put := &wire.Request{Kind: wire.Request_WRITE, Key: encoded(key), Hash: hashOf(players, key), Body: body, Units: 10, RequestId: fmt.Append(nil, w.id()), SignedMs: w.wallMs()}
+			caller{router: r}.send(players, put, b.answer(w))
+		})
+		w.runFor(5 * seconds * time.Second)
+		m.wantAllDone("puts", puts, 9*fit)
+		updates := m.over(seconds*time.Second, 3*fit, func(b *tab, r *router, i int) {
+			m.pay(b, r, player("a", 3*i), player("a", 3*i+1), player("a", 3*i+2))
+		})
+		w.runFor(seconds*time.Second + requestTimeout)
+		if updates.outcomes["DONE"] < fit*8/10 {
+			t.Errorf("the budget has room for %d: %v", fit, updates)
+		}
+	})
+}
