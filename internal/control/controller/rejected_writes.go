@@ -28,7 +28,7 @@ type rejections struct {
 }
 
 // NoteRejected takes writes that are about to be rejected, unless a table of that name takes requests.
-func (s *Controller) NoteRejected(now time.Duration, name string, writes *wire.RejectedWrites) {
+func NoteRejected(s *Controller, now time.Duration, name string, writes *wire.RejectedWrites) {
 	if t, err := s.tables.named(name); len(writes.GetUntilMs()) > 0 && (err != nil || !t.takesRequests()) {
 		s.earlier.rejected.add(now, name, writes, s.date())
 	}

@@ -47,10 +47,11 @@ func (q asked) answer(logged bool) {
 		return
 	case !g.leads() || !g.replica.AsLeader().Established():
 		s.host.peers.watchClosely(s.now, g) // its leader may have gone silent
-		if leader, _ := g.replica.Leader(); leader != 0 {
+		made := partition.CommitmentOf(s.host.disk, q.Asked.Table, q.Asked.Hash, q.Attempt)
+		if made != nil && q.Kind == wire.Settlement_ASK_OUTCOME { // there may be no majority, and it takes none to tell what has been applied
+			q.tell(g, made.Reasons)
+		} else if leader, _ := g.replica.Leader(); leader != 0 {
 			q.reply(wire.Settlement_ELSEWHERE, g)
-		} else if q.Kind == wire.Settlement_ASK_OUTCOME { // there may be no majority, and it takes none to tell what has been applied
-			q.tell(g, partition.CommitmentOf(s.host.disk, q.Asked.Table, q.Asked.Hash, q.Attempt))
 		}
 		return
 	}
@@ -63,7 +64,7 @@ func (q asked) answer(logged bool) {
 	made := z.find(q.Asked.Hash, q.Attempt)
 	switch outcome := q.Kind == wire.Settlement_ASK_OUTCOME; {
 	case outcome && made != nil:
-		q.tell(g, &wire.Commitment{Reasons: made.reasons})
+		q.tell(g, made.reasons)
 	case outcome && q.Epoch < st.Transactions.GetSalvagedIn():
 		q.reply(wire.Settlement_OUTCOME_LOST, g)
 	case st.Settings.Deleted, outcome && q.Epoch < st.Transactions.GetEpoch():
@@ -79,11 +80,11 @@ func (q asked) answer(logged bool) {
 	}
 }
 
-// tell answers with a commitment, unless that is nil.
-func (q asked) tell(g *group, made *wire.Commitment) {
-	if len(made.GetReasons()) > 0 {
-		q.reply(wire.Settlement_ABORTED, g, made.Reasons...)
-	} else if made != nil {
+// tell answers from a commitment that has these reasons.
+func (q asked) tell(g *group, reasons wire.Reasons) {
+	if len(reasons) > 0 {
+		q.reply(wire.Settlement_ABORTED, g, reasons...)
+	} else {
 		q.reply(wire.Settlement_COMMITTED, g)
 	}
 }

@@ -52,7 +52,7 @@ func (c *call) open(name string, right Right) (table, error) {
 		return table{}, errMustWait
 	}
 	c.leaveLane()
-	found, err := c.server.loadTable(c.caller.Id, name, c.asRejected(right), c.deadline())
+	found, err := c.server.loadTable(c.caller.Id, name, asRejected(c, right), c.deadline())
 	if status.Code(err) == codes.NotFound {
 		return table{}, errNoTable
 	}

@@ -109,7 +109,7 @@ func isObstacle(err error) bool {
 }
 
 // asRejected returns what a later table must refuse, if the call is told that there is none. It is nil if no other attempt could write.
-func (c *call) asRejected(right Right) *wire.RejectedWrites {
+func asRejected(c *call, right Right) *wire.RejectedWrites {
 	if right != Write || !mayRepeat(c) {
 		return nil
 	}
