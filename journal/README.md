@@ -320,7 +320,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [D105](bug-d105-a-failed-listing.md) | control took a folder that it failed to list for an empty one | fixed |
 | [D106](bug-d106-a-member-that-skips-changes.md) | a damaged control process skipped every change, and later served an old catalog | fixed |
 | [D120](bug-d120-throttled-batch-is-stored.md) | a throttled batch was stored | fixed |
-| [D121](bug-d121-a-transactions-own-id.md) | a transaction that is repeated under one `X-Heatsink-Request-Id` applies twice | open |
+| [D121](bug-d121-a-transactions-own-id.md) | a transaction that is repeated under one `X-Heatsink-Request-Id` applies twice | fixed |
 | [D123](bug-d123-replicatedz-passes-too-soon.md) | `/replicatedz` let the next zone go too soon | fixed |
 | [D125](bug-d125-set-deleted-during-restore.md) | a set can be deleted while another cluster restores it | fixed |
 | [D126](bug-d126-complete-set-lacks-a-table.md) | a complete set can lack a table that was made again during `backup-all` | fixed |
@@ -449,7 +449,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [D203](bug-d203-a-late-copy-of-a-shed-write.md) | a late copy of a write that a router has shed can be stored | **partly open** |
 | [D204](bug-d204-a-repeat-from-a-fast-clock.md) | a stored write's repeat can be throttled if its client's clock is fast | **partly open** |
 | [D205](bug-d205-a-held-attempt-of-an-earlier-call.md) | an earlier call's held attempt was stored after a later call was throttled | fixed |
-| [D206](bug-d206-a-misfits-token-runs-another.md) | a misfit transaction's token ran another that shared an item | **partly open** |
+| [D206](bug-d206-a-misfits-token-runs-another.md) | a misfit transaction's token ran another that shared an item | fixed |
 | [H128](bug-h128-an-item-too-dear-for-its-budget-to-delete.md) | an item in many local indexes couldn't be deleted on a small budget | fixed |
 | [H129](bug-h129-a-full-bucket-cannot-be-freed.md) | a full S3 bucket couldn't be freed while a set was under way | fixed |
 | [H130](bug-h130-a-node-takes-up-anothers-certificate.md) | a running node took up another's certificate | fixed |
@@ -467,7 +467,9 @@ These pages number the promises as [the independent check](../experiments/README
 | [F68](bug-f68-one-batch-makes-a-player-hot.md) | in a surge, one batch for many items of one key makes that key hot | open |
 | [F69](bug-f69-many-hot-items-in-one-key.md) | with 16 hot items in a key, half of the writes to its quiet items are refused | open |
 | [F62](bug-f62-expiry-spends-index-budget.md) | expiry can spend a global index's budget, so that writes are refused for minutes | open |
-| [F63](bug-f63-conflict-comes-early-after-a-routers-pause.md) | after a router's pause, transactions are cancelled for conflicts without their wait | open |
+| [F63](bug-f63-conflict-comes-early-after-a-routers-pause.md) | after a router's pause, transactions are cancelled for conflicts without their wait | fixed |
+| [F45](bug-f45-a-lock-taken-for-overload.md) | a router took the wait for a dead router's lock for overload | fixed |
+| [D235](bug-d235-a-new-restore-passes-for-0.2s.md) | a restored table could reject new UUIDv7s for five minutes | fixed |
 | [F65](bug-f65-dearest-page-starves-on-a-tiny-budget.md) | on a tiny budget, a large page can be throttled for over a minute | open |
 | [H84](bug-h84-old-rows-outgrow-a-link.md) | a transaction on over 16 MiB of items in one partition can be throttled during a backup | **partly open** |
 | [F64](bug-f64-expiry-rests-too-long.md) | after large items have expired, expiry can rest for two minutes | open |

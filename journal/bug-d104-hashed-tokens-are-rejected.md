@@ -14,3 +14,5 @@ No fix can tell the two apart, since every such hash is also a valid UUIDv7, and
 A partition could spare the dates before its own first UUIDv7, which is not built. `TestAHashThatLooksLikeAUUIDv7OfNextMonthIsAnOrdinaryID` is marked for the rest.
 
 **Test.** `TestAHashThatLooksLikeAUUIDv7IsAnOrdinaryID`, in `internal/router/dynamo`.
+
+**An attempt.** We took any ID that is dated over a day ahead for an ordinary one. The marked test then passed, and `TestAHashThatLooksLikeAUUIDv7IsAnOrdinaryID` failed, since a true UUIDv7 of the future was accepted, and so would not be safe for ever. It was undone.

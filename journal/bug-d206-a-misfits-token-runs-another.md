@@ -8,6 +8,9 @@
 
 **Script.** `experiments/refusals/misfits_token_runs_another.py`. It showed in 2 runs of 2, and not in its control.
 
-**Fix.** All of them record it again. Beyond the four, a leader leaves out what passes its ceiling in a second, and refuses nothing for that.
+**Fix.** All of them record it again. Beyond the four, a leader takes only its ceiling of such records in a second.
+At first it left out the rest and still answered *done*, so a flood brought the bug back. It now refuses them, and the router asks again for as long as the call may last.
 
-**Test.** `TestAWideTransactionIsRuledOutByAFewOfItsItems`.
+**Cost.** Such a flood is slowed to the ceiling, and gets a 503 in place of its cancellation after about 4 s. So does one such transaction while its partition's disks are full.
+
+**Tests.** `TestAWideTransactionIsRuledOutByAFewOfItsItems` and `TestARecordThatALeaderCannotSpareTheWorkForIsRefused`. In `experiments/refusals/flood_of_misfits.py`, 5 tokens of 6 ran a second transaction before, and none does now.

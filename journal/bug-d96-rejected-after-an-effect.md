@@ -23,10 +23,23 @@ A tester of this fix noted that a half-written batch was still *unknown*, with n
 
 **Tests.** `internal/router/dynamo/noeffect_test.go`, `TestABarWaitsForALockUnderItsID` and `TestALeaderLogsOnlySoManyUnpaidBarsASecond`.
 
+## A table that doesn't exist
+
+It can't record a bar, so an attempt that was held up could write to it once it had been created.
+
+**Fix.** Before a router rejects a write for a missing table, it tells control the write's IDs and date. Control notes them in the same turn in which it finds no table, and gives them to every router that later loads one of that name. Those refuse such an attempt with a 503.
+
+| option that lost (only reasoned) | why |
+|---|---|
+| A new table refuses all that was signed before its creation | It spreads D10 to every table |
+| The router remembers | The attempt comes through another |
+| Put the list in the catalog | A misspelt name would cost control a synced write for each request, and no budget pays for that |
+
+**Cost.** Such a rejection asks control twice. Past 1,024 writes for one name, the older half is replaced by its latest date, so the new table then refuses slow clocks until they pass that.
+
+**Tests.** `TestNoDelayedAttemptAppliesOnceItsMissingTableIsCreated`, and `rejected_writes_test.go` in the controller. In `experiments/refusals/rejected_before_its_table.py` a put, a batch and a transaction were all stored before, and none is now.
+
 ## What is open
 
-No fix has been built for these. `TestNoDelayedAttemptAppliesOnceItsMissingTableIsCreated` shows the first.
-
-- A table that doesn't exist can't record a bar. If it is then created, an attempt that was held up meanwhile can write to it, unless it is a transaction with an item in another table. A cure is for a new table to refuse what was signed before its creation, which would spread D10 to every table.
-  Control could instead note the names that writes were rejected for. But each such rejection would then be a write to the catalog that no budget pays for, and a 503 while control is down.
+- The list is only in the memory of control's leader, for the latest 1,024 names, and a control process of 0.3 keeps none. `TestARejectedWriteStaysBarredThoughControlChangesLeaders` shows it. A flood from fast clocks can also push out its own writes.
 - A retry whose access key has been revoked is rejected without a question to any item.

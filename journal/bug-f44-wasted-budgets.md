@@ -53,3 +53,5 @@ Each column adds to the one before it.
 
 A large item on a small budget waits up to 3 s for tokens to be gathered, which leaves a transaction's other items little of its time. The median such transaction ends after about 3 s.
 A transaction that costs over half a second of the budget now [learns its true price first](bug-h54-transactions-on-stored-items-never-finish.md), which mended the case of 60 items in the simulation. The table above is from before that, and the other cases were not measured again.
+
+One later run of the script gave 51% for reads of 3 items of 20 KB, 80% for 60 of 5 KB, and 13% for updates of 3 of 10 KB. `TestTransactionsOfLargeItemsOverTheBudgetStillGetMostOfIt` is marked for the last.

@@ -16,4 +16,8 @@
 
 **Cause:** by reading: for a second after a pause, `unread` (`internal/router/routing/router.go:167-171`) returns the whole pause for every request, even one that was sent after it. `transaction.go:87` dates the arrival back by that, so `conflictLimit` (`attempt.go:75`) has passed before the transaction begins.
 
-**It is open.** No fix has been tried. `TestAConflictWaitsAfterARoutersPause` shows it.
+**Fix.** The wait counts from the transaction's first try. Its arrival is only a bound, and is still what leaders are told.
+
+**Cost.** A transaction that did lie unread can now take that much longer to be cancelled, within its deadline.
+
+**Test.** `TestAConflictWaitsAfterARoutersPause`. P83 now held in all of one run's 226 conflicts.

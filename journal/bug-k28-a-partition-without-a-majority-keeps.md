@@ -17,4 +17,6 @@ The proof covers only calls that touch the locked item. A strong query or scan n
 
 An independent tester of old catalogs, who read this, judges that it proves the wait only where no running replica knows the outcome: a surviving follower that has applied the commitment could give it, and only leaders do (`asked.answer`).
 
-**It stays open.** `TestAnItemIsReadThoughItsTransactionsAnchorIsDown` is marked for it. If the anchor never returns, [an operator decides](bug-k4-lost-table-undoes-transactions-elsewhere.md).
+That part is fixed: any replica now tells a commitment that it has applied, at the cost of one lookup for each question. `TestALockIsSettledByTheLastReplicaOfItsAnchor` shows it. It was not tried on real processes.
+
+**The rest stays open.** `TestAnItemIsReadThoughItsTransactionsAnchorIsDown` is marked for it. If the anchor never returns, [an operator decides](bug-k4-lost-table-undoes-transactions-elsewhere.md).

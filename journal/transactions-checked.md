@@ -54,7 +54,7 @@ It is mostly fixed, and had three causes.
 - The router took the waiting reads for a slow node, and closed its window. A leader now sends a call back if its item's lock is over 30 ms old, and the router sends it again outside the window.
 
 The same word keeps a router from taking a hot key's waiting writes for stalled, which had got some refused on every seed.
-On 5 seeds of 100, such as `-first 23`, 2 to 7 of 1,200 calls are still refused. In the two that we traced, the window did that, perhaps for the calls of the lock's first 30 ms. Leaving those out of it too left 2 seeds, and was not kept.
+On 5 seeds of 100, such as `-first 23`, 2 to 7 of 1,200 calls are still refused. In the two that we traced, the window did that, perhaps for the calls of the lock's first 30 ms. Leaving those out of it too left 2 seeds, and was not kept. [The rest has since been fixed](bug-f45-a-lock-taken-for-overload.md).
 
 ## Locks that kept others from being settled
 

@@ -32,9 +32,15 @@ func TestTransactionsOfLargeItemsOverTheBudgetStillGetMostOfIt(t *testing.T) {
 	if knownbug.Fails(t, "F44", "the budget has room for") {
 		return
 	}
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { updateLargeItemsOverTheBudget(t, seed) })
+	}
+}
+
+func updateLargeItemsOverTheBudget(t *testing.T, seed uint64) {
 	const budget, seconds, price = 200, 20, 3 * 10 * wire.TransactionPrice
 	const fit = budget * seconds / price
-	playMarket(t, budget, func(m market) {
+	playMarketSeed(t, seed, 6, budget, func(m market) {
 		w, players := m.w, m.w.control.named("players")
 		puts := m.over(4*seconds*time.Second, 9*fit, func(b *tab, r *router, i int) {
 			key := player("a", i).key
