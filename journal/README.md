@@ -450,6 +450,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [D204](bug-d204-a-repeat-from-a-fast-clock.md) | a stored write's repeat can be throttled if its client's clock is fast | **partly open** |
 | [D205](bug-d205-a-held-attempt-of-an-earlier-call.md) | an earlier call's held attempt was stored after a later call was throttled | fixed |
 | [D206](bug-d206-a-misfits-token-runs-another.md) | a misfit transaction's token ran another that shared an item | fixed |
+| [D253](bug-d253-prepare-announces-other-keys.md) | `prepare` reported success, and had announced other keys | fixed |
 | [H128](bug-h128-an-item-too-dear-for-its-budget-to-delete.md) | an item in many local indexes couldn't be deleted on a small budget | fixed |
 | [H129](bug-h129-a-full-bucket-cannot-be-freed.md) | a full S3 bucket couldn't be freed while a set was under way | fixed |
 | [H130](bug-h130-a-node-takes-up-anothers-certificate.md) | a running node took up another's certificate | fixed |
