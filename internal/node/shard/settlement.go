@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"heatsink/internal/node/partition"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/level"
 )
@@ -46,7 +47,10 @@ func (q asked) answer(logged bool) {
 		return
 	case !g.leads() || !g.replica.AsLeader().Established():
 		s.host.peers.watchClosely(s.now, g) // its leader may have gone silent
-		if leader, _ := g.replica.Leader(); leader != 0 {
+		made := partition.CommitmentOf(s.host.disk, q.Asked.Table, q.Asked.Hash, q.Attempt)
+		if made != nil && q.Kind == wire.Settlement_ASK_OUTCOME { // there may be no majority, and it takes none to tell what has been applied
+			q.tell(g, made.Reasons)
+		} else if leader, _ := g.replica.Leader(); leader != 0 {
 			q.reply(wire.Settlement_ELSEWHERE, g)
 		}
 		return
@@ -59,10 +63,8 @@ func (q asked) answer(logged bool) {
 	}
 	made := z.find(q.Asked.Hash, q.Attempt)
 	switch outcome := q.Kind == wire.Settlement_ASK_OUTCOME; {
-	case outcome && made != nil && len(made.reasons) > 0:
-		q.reply(wire.Settlement_ABORTED, g, made.reasons...)
 	case outcome && made != nil:
-		q.reply(wire.Settlement_COMMITTED, g)
+		q.tell(g, made.reasons)
 	case outcome && q.Epoch < st.Transactions.GetSalvagedIn():
 		q.reply(wire.Settlement_OUTCOME_LOST, g)
 	case st.Settings.Deleted, outcome && q.Epoch < st.Transactions.GetEpoch():
@@ -75,6 +77,15 @@ func (q asked) answer(logged bool) {
 		q.reply(none, g)
 	default: // a leader that has been deposed may never have had the lock
 		z.log(new(wire.TransactionCommand), again)
+	}
+}
+
+// tell answers from a commitment that has these reasons.
+func (q asked) tell(g *group, reasons wire.Reasons) {
+	if len(reasons) > 0 {
+		q.reply(wire.Settlement_ABORTED, g, reasons...)
+	} else {
+		q.reply(wire.Settlement_COMMITTED, g)
 	}
 }
 

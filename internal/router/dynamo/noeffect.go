@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"heatsink/internal/data/item"
+	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/clock"
 )
@@ -25,7 +26,7 @@ import (
 const insistencePause = 100 * time.Millisecond
 
 // A transaction commits on all its items or on none, so a bar on one rules it out. Only so many of each table's are asked, since no budget pays for that.
-// The others record a cancellation only if their leaders can spare the work: see wire.Request.IsSpareRecord.
+// The others record a cancellation too, as fast as their leaders can spare the work: see wire.Request.IsSpareRecord.
 const sampledItems = 4
 
 // mayRepeat reports whether a write may have been sent before, if only by a proxy.
@@ -105,6 +106,24 @@ func isObstacle(err error) bool {
 	}
 	_, misfit := err.(item.Invalid)
 	return misfit
+}
+
+// asRejected returns what a later table must refuse, if the call is told that there is none. It is nil if no other attempt could write.
+func asRejected(c *call, right Right) *wire.RejectedWrites {
+	if right != Write || !mayRepeat(c) {
+		return nil
+	}
+	var ids wire.IDs
+	if c.tokenIDs != nil {
+		ids = c.tokenIDs()
+	} else {
+		ids[0], _ = c.requestID() // without one, no attempt is valid
+	}
+	until := c.signedMs
+	if c.attempt() == laterAttempt { // an SDK sets its clock by the answers to its earlier ones
+		until += wire.SDKClockSteps * dateStep.Milliseconds()
+	}
+	return latecopy.Rejection(ids, until)
 }
 
 // obstruct sets a part aside. No attempt can have written to whatever table has its name now, so none is asked about it.
@@ -200,7 +219,7 @@ func (c *multiCall) ruleOut() error {
 func (c *multiCall) bar(e *entry, spare bool) *wire.Request {
 	write := e.compiled
 	return &wire.Request{
-		Kind: wire.Request_PROBE, Hash: write.Hash, Key: write.Key, RequestId: write.RequestId, SignedMs: write.SignedMs, RandomId: write.RandomId,
+		Kind: wire.Request_PROBE, Hash: write.Hash, Key: write.Key, RequestId: write.RequestId, SecondId: write.SecondId, SignedMs: write.SignedMs, RandomId: write.RandomId,
 		Bar: barFor(e.reply.GetRefusal()), BarAnyDate: c.attempt() != anyAttempt, BarUnpaid: e.reply == nil && !spare, BatchItems: c.barsBatchesOf,
 		Digest: cmp.Or(c.digest, wire.WriteDigest(write.Body)), BarResult: c.record,
 	}
