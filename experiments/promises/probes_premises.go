@@ -168,12 +168,15 @@ func (r *Run) probeStops(table string) {
 
 func (r *Run) probeBackupsTable() {
 	r.newTable("saved", false, 10, 10)
-	thaw := r.freeze(unless(r, r.nodes[:2], nil)...) // so that the backup lasts
+	// Without a majority the backup lasts, and every node still answers control.
+	each(unless(r, r.nodes, nil), func(m *Member) { m.deafen(r.nodes) })
+	back := r.out("cut", r.nodes...)
 	a, _ := r.admin("CreateBackup", object{"TableName": "saved", "BackupName": "lasting"}, nil)
 	need(a.Outcome == Done, "CreateBackup: %s", a.Reason)
 	time.Sleep(2 * time.Second)
 	a, _ = r.admin("DeleteTable", object{"TableName": "saved"}, nil)
-	thaw()
+	each(r.nodes, (*Member).hear)
+	back()
 	r.judge(96, a.Outcome == Rejected && r.describe("saved").TableStatus == "ACTIVE", "DeleteTable during a backup was %s", a.Outcome)
 }
 
@@ -194,7 +197,7 @@ func (r *Run) probeSeal(table string) {
 }
 
 func init() {
-	scenarios = append(scenarios, &Scenario{Name: "premises", Nodes: 3,
+	scenarios = append(scenarios, &Scenario{Name: "premises", Nodes: 3, Network: true,
 		About: "short probes of tags, announcements, headers, keys, stops and seals; control: without their premises, so each must fail",
 		Play: func(r *Run) {
 			r.probeCrowds()

@@ -35,6 +35,8 @@ var titles = map[int]string{
 	10: "no wall clock breaks a promise", 15: "types and numbers", 50: "a release runs on the last one's folders", 51: "a bad signature has no effect",
 	56: "a stopped import goes on", 58: "nothing expires early, though clocks jump", 63: "an upgrade refuses nothing", 92: "a refused page is continued",
 	95: "a schedule deletes only its own", 97: "import --from", 101: "a damaged store is kept", 106: "the level, and --finish",
+	79: "a global index follows promptly", 100: "a node's memory", 102: "a full node hands over",
+	113: "a router's limits", 115: "a repeated flag is rejected", 116: "no label names a partition or key",
 	107: "an old release leaves a folder alone", 108: "old folders and backups open whole", 114: "one zone at a time loses nothing",
 }
 
