@@ -18,4 +18,4 @@ for path in sys.argv[1:]:
 print("| | promise | verdict | broken in |\n|---|---|---|---|")
 for n, title in sorted(titles.items()):
     verdict = f"**broken**, {breaches[n]:,} of {checks[n]:,}" if breaches[n] else f"held in {checks[n]:,}" if checks[n] else "not exercised"
-    print(f"| P{n} | {title} | {verdict} | {', '.join(where[n])} |")
+    print(f"| P{n} | {title} | {verdict} | {', '.join(dict.fromkeys(where[n]))} |")
