@@ -6,17 +6,15 @@
 
 **Cause.** A transaction's ID is its `ClientRequestToken`, and SDKs make up a new one for each call. The page on transactions said so, and the reference said that the header comes first.
 
-**Fix.** Such a transaction has two IDs (`wire.IDs`, level 4). The second is a hash of the header and the transaction's digest, with the header's date if that is a UUIDv7.
-Each item records the result under both, in one log entry. A record, bar, denial or unapplied write under either counts, and a router asks about both before it throttles.
+**It is open.** The reference has been corrected, which is no fix. None is possible while a transaction's ID is its token:
 
-| option that lost (only reasoned) | why |
-|---|---|
-| Let the header win | The reference's own hook for boto3 makes up a header for each call. An application that used it and set its token would then pay twice |
-| Reject a call that has both | It stops every transaction of those applications |
-| File the first token under the header, and then run under that | One more sync, before shedding and with no budget to pay for it. A hot key's storm would use up its bystanders' ration |
+- A token that an SDK has made is a random UUID, as an application's own may be. So these two calls are also those of an application that chose two tokens, and sends one header with all that it does for an order.
+- The interface promises that application two transactions. Letting the header win, or recording both IDs, would answer its second with a 200 and drop it.
 
-**A wrong guess.** This page had argued that no fix was possible, since an application may send one header with two transactions. The digest tells those apart, unless they are the same in every action.
+So a fix means changing that promise, with an upgrade step. `TestAnOwnIDCoversATransactionWhoseSDKMakesUpTokens` is marked for it.
 
-**Cost.** Two identical transactions under one header are now one, whatever their tokens. One that has both IDs keeps two records for each item, and its throttle takes twice the lookups. Others pay nothing. It was not timed.
+`experiments/clients/own_id_on_transaction.py` still shows it.
 
-**Tests.** `internal/router/dynamo/second_id_test.go`, `internal/lab/sim/second_ids_test.go` and `TestADenialOfASecondIDStopsAnEarlierCall`. `experiments/clients/own_id_on_transaction.py` left 40 gold of 100 before, and leaves 70.
+**An attempt, which was undone.** We gave such a transaction a second ID, a hash of the header and its actions. Each item recorded both, and a record, bar or denial under either counted.
+The marked test passed, and the script left 70 gold of 100 in place of 40. Different transactions could still share a header.
+But two with the same actions and different tokens then both got a 200, and only one applied. The interface says that a transaction's ID is its token, so that is a lost write.

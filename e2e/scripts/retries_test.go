@@ -31,10 +31,6 @@ func TestATransactionWithAMisfitKeyGetsItsError(t *testing.T) {
 	play(t, "operator/wide_misfit_is_refused.py")
 }
 
-func TestATransactionUnderAnOwnIDAppliesOnce(t *testing.T) {
-	play(t, "clients/own_id_on_transaction.py")
-}
-
 func TestNoWriteThatWasRejectedForItsTableIsStored(t *testing.T) {
 	play(t, "refusals/rejected_before_its_table.py")
 }

@@ -11,7 +11,7 @@ import (
 )
 
 func (w *world) rejectWrite(table string, write *wire.Request) {
-	NoteRejected(w.Controller, w.clock, table, latecopy.Rejection(write.IDs(), write.SignedMs))
+	NoteRejected(w.Controller, w.clock, table, latecopy.Rejection(write.RequestId, write.SignedMs))
 }
 
 func (w *world) wantRejection(table string, want bool, writes ...*wire.Request) {

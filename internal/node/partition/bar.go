@@ -64,7 +64,7 @@ func asWritten(body []byte) ([]byte, bool) {
 // A bar that is there already is logged again, since only the log shows that no other leader has recorded a result.
 // If the write has succeeded, the probe is its replay, so that a late copy of this attempt is stopped just as after any other.
 func (b Basis) evaluateBar(disk store.Reader, req *wire.Request) Evaluation {
-	q := underEachID(req, req.Digest, 0)
+	q := identify(req.Hash, req.Key, req.RequestId, req.Digest)
 	first, found, old := q.recall(disk, b)
 	if written, ok := asWritten(first.Body); found && ok {
 		e := b.replay(disk, q, req, first)

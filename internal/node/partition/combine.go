@@ -44,10 +44,7 @@ func withoutHosts(c *wire.Commitment) *wire.Commitment {
 // recordsIn yields the records of one item's command: that of a lone write, or those that Combine has packed.
 func recordsIn(cmd *wire.WriteCommand) iter.Seq[record] {
 	return func(yield func(record) bool) {
-		if len(cmd.RequestId) > 0 && !yield(recordOf(cmd, cmd.RequestId, cmd.RandomId)) {
-			return
-		}
-		if len(cmd.SecondId) > 0 && !yield(recordOf(cmd, cmd.SecondId, false)) {
+		if len(cmd.RequestId) > 0 && !yield(recordOf(cmd)) {
 			return
 		}
 		var records packer

@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -70,9 +69,8 @@ func (b Basis) HasResult(r store.Reader, hash uint64, name [nameBytes]byte) bool
 type request struct {
 	hash        uint64
 	name        [nameBytes]byte
-	digest      uint64   // of the body; a collision would only replay a result in place of a mismatch
-	otherDigest uint64   // see wire.Step; zero if there is none
-	second      *request // the same under its second ID, if it has one
+	digest      uint64 // of the body; a collision would only replay a result in place of a mismatch
+	otherDigest uint64 // see wire.Step; zero if there is none
 }
 
 func identify(hash uint64, key, id []byte, digest uint64) request {
@@ -84,17 +82,8 @@ func requestOf(req *wire.Request) request {
 	if req.Step == nil {
 		return identify(req.Hash, req.Key, req.RequestId, wire.WriteDigest(req.Body))
 	}
-	return underEachID(req, req.Step.Digest, req.Step.OtherDigest)
-}
-
-func underEachID(req *wire.Request, digest, otherDigest uint64) request {
-	q := identify(req.Hash, req.Key, req.RequestId, digest)
-	q.otherDigest = otherDigest
-	if len(req.SecondId) > 0 {
-		second := q
-		second.name = wire.WriteName(req.Key, req.SecondId)
-		q.second = &second
-	}
+	q := identify(req.Hash, req.Key, req.RequestId, req.Step.Digest)
+	q.otherDigest = req.Step.OtherDigest
 	return q
 }
 
@@ -120,7 +109,7 @@ func volumeSpan(desc *wire.Descriptor, volume uint32) store.Span {
 	return store.Hashes(volumePrefix(desc.Table, volume), desc.Range())
 }
 
-// recall returns the write's result if either of its IDs has one, and otherwise any bar.
+// recall returns the ID's result if it has one, and otherwise any bar.
 func (q request) recall(r store.Reader, b Basis) (first Outcome, found bool, barred bar) {
 	for i, inUse := range b.inUse {
 		if !inUse {
@@ -139,13 +128,6 @@ func (q request) recall(r store.Reader, b Basis) (first Outcome, found bool, bar
 		default:
 			return Outcome{Body: result, Units: uint32(units), Replayed: true}, true, bar{}
 		}
-	}
-	if q.second != nil {
-		first, found, other := q.second.recall(r, b)
-		if found {
-			return first, true, bar{}
-		}
-		barred = barred.join(other)
 	}
 	return Outcome{}, false, barred
 }
@@ -169,13 +151,13 @@ type record struct {
 	result        []byte
 }
 
-// recordOf returns that of a lone write, under one of its IDs.
-func recordOf(cmd *wire.WriteCommand, id []byte, random bool) record {
+// recordOf returns that of a lone write.
+func recordOf(cmd *wire.WriteCommand) record {
 	r := record{
-		request: identify(cmd.Hash, cmd.Key, id, cmd.Digest), markedUnits: uint64(cmd.Units),
+		request: identify(cmd.Hash, cmd.Key, cmd.RequestId, cmd.Digest), markedUnits: uint64(cmd.Units),
 		signedMs: cmd.SignedMs, signedAheadMs: cmd.SignedAheadMs, result: cmd.Result,
 	}
-	r.uuidMs, _ = latecopy.UUIDDate(id, random)
+	r.uuidMs, _ = latecopy.UUIDDate(cmd.RequestId, cmd.RandomId)
 	if cmd.SignedAheadMs > latecopy.FastMs {
 		r.markedUnits |= fastMark
 	}
@@ -240,16 +222,12 @@ func forgetOldRecords(w store.Writer, st *wire.PartitionState) {
 // The wall clock merely keeps a date far ahead from barring everybody's IDs later on.
 // The signature's date, which a router has checked, stands in for a voter whose clock is unknown.
 func (b Basis) checkDate(req *wire.Request) error {
-	return cmp.Or(b.checkID(req.RequestId, req.RandomId, req.SignedMs), b.checkID(req.SecondId, false, req.SignedMs))
-}
-
-func (b Basis) checkID(id []byte, random bool, signedMs int64) error {
-	switch date, ok := latecopy.UUIDDate(id, random); {
+	switch date, ok := latecopy.UUIDDate(req.RequestId, req.RandomId); {
 	case !ok:
 		return nil
 	case date <= b.forgottenUUIDMs:
 		return errForgotten
-	case int64(date)-latecopy.MaxUUIDLeadMs > max(b.wallMs, min(b.LatestWallMs, signedMs)):
+	case int64(date)-latecopy.MaxUUIDLeadMs > max(b.wallMs, min(b.LatestWallMs, req.SignedMs)):
 		return errFuture
 	}
 	return nil

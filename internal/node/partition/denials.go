@@ -166,9 +166,5 @@ func (b Basis) denied(disk store.Reader, q request, req *wire.Request, maxEffort
 			return !denied && effort <= maxEffort
 		})
 	}
-	if !denied && q.second != nil && effort <= maxEffort {
-		denied, more := b.denied(disk, *q.second, req, maxEffort-effort)
-		return denied, effort + more
-	}
 	return denied, effort
 }

@@ -56,11 +56,10 @@ func (q request) mustRecordAgain(r store.Reader, b Basis, req *wire.Request, fir
 	if len(barring) == inUse { // as a rule, and then it doesn't matter which volume has the record
 		return false
 	}
-	held := slices.ContainsFunc(barring, func(volume uint32) bool {
+	return !slices.ContainsFunc(barring, func(volume uint32) bool {
 		record, holds := r.Get(q.keyIn(b.table, volume))
 		return holds && !marked(record, barMark)
 	})
-	return !held && (q.second == nil || q.second.mustRecordAgain(r, b, req, first))
 }
 
 // A Listing finds the writes that a deleted partition remembers, so that the next table of its name can tell copies of them.

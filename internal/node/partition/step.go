@@ -34,7 +34,7 @@ func (it Item) After(cmd *wire.WriteCommand) Item {
 func (b *Basis) EvaluateOn(disk store.Reader, req *wire.Request, it Item, paid uint32, maxEffort int) Evaluation {
 	step := req.Step
 	switch {
-	case step == nil && (it.Lock == nil || req.Bar != 0 && !preparedIn(it.Lock).IDs().Meet(req.IDs())):
+	case step == nil && (it.Lock == nil || req.Bar != 0 && !bytes.Equal(preparedIn(it.Lock).RequestId, req.RequestId)):
 		return b.Evaluate(disk, req, it.Row, paid, maxEffort)
 	case step.Is(wire.Step_QUOTE):
 		return b.quote(disk, req, it.Row, maxEffort)

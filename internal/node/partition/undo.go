@@ -60,10 +60,8 @@ func (b *Basis) AddUndo(disk store.Reader, it Item, saved uint32, writes []Evalu
 			saved |= hidden
 		}
 		if len(cmd.RequestId) > 0 && !cmd.Bar && !e.Replayed && hidden != 0 { // a record that is made again stays on its side of the cut
-			for id := range cmd.IDs().All {
-				name := wire.WriteName(cmd.Key, id)
-				undo.NameScopes, undo.Names = hidden, append(undo.Names, name[:]...)
-			}
+			name := wire.WriteName(cmd.Key, cmd.RequestId)
+			undo.NameScopes, undo.Names = hidden, name[:]
 		}
 		if undo.RowScopes|undo.NameScopes != 0 {
 			cmd.Undo = undo

@@ -149,12 +149,6 @@ func (b Basis) replay(disk store.Reader, q request, req *wire.Request, first Out
 	e := Evaluation{Outcome: first, Effort: lookupEffort}
 	if q.mustRecordAgain(disk, b, req, first) {
 		e.Command = b.command(q, req, first.Units, first.Body)
-		// An ID that the first attempt lacked gets no record: a backup could hold that one without the effect.
-		if q.second != nil && !b.HasResult(disk, q.hash, q.second.name) {
-			e.Command.SecondId = nil
-		} else if q.second != nil && !b.HasResult(disk, q.hash, q.name) {
-			e.Command.RequestId = nil
-		}
 	}
 	return e
 }
@@ -164,7 +158,7 @@ func (b Basis) command(q request, req *wire.Request, units uint32, result []byte
 	digest, plain := q.digestsToRecord(req)
 	return &wire.WriteCommand{
 		Hash: req.Hash, Key: req.Key, Fence: b.Fence, RequestId: req.RequestId, RandomId: req.RandomId, Digest: digest, Units: units, Result: result,
-		SignedMs: req.SignedMs, SignedAheadMs: uint32(min(max(req.SignedMs-b.wallMs, 0), maxSkewMs)), PlainDigest: plain, SecondId: req.SecondId,
+		SignedMs: req.SignedMs, SignedAheadMs: uint32(min(max(req.SignedMs-b.wallMs, 0), maxSkewMs)), PlainDigest: plain,
 	}
 }
 

@@ -18,17 +18,14 @@ type tableHash struct{ table, hash uint64 }
 // fellows is a write's place among the unanswered.
 type fellows struct {
 	newer, older *call
-	names        [][16]byte // nil until they are needed
+	name         [16]byte // zero until it is needed
 }
 
-// writeNames returns a wire.WriteName for each of a write's IDs.
-func (c *call) writeNames() [][16]byte {
-	if c.fellows.names == nil {
-		for id := range c.req.IDs().All {
-			c.fellows.names = append(c.fellows.names, wire.WriteName(c.req.Key, id))
-		}
+func (c *call) writeName() [16]byte {
+	if c.fellows.name == [16]byte{} {
+		c.fellows.name = wire.WriteName(c.req.Key, c.req.RequestId)
 	}
-	return c.fellows.names
+	return c.fellows.name
 }
 
 func (u *unanswered) add(c *call) {
@@ -89,7 +86,7 @@ func redirectStrays(s *server, table uint64) {
 // has takes a wire.WriteName.
 func (u unanswered) has(table, hash uint64, name [16]byte) bool {
 	for c := u[tableHash{table, hash}]; c != nil; c = c.fellows.older {
-		if slices.Contains(c.writeNames(), name) {
+		if c.writeName() == name {
 			return true
 		}
 	}

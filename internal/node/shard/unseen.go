@@ -105,20 +105,16 @@ const (
 // judge takes a write as it arrives. From then on inquiries find it, so its standing lasts while this shard leads its hash (redirectStrays).
 func (u *unseenIDs) judge(c *call, soleSince time.Duration) standing {
 	wantedAt := time.Duration(cmp.Or(c.req.WantedNs, math.MaxInt64)) // an older router doesn't say
-	doubtedUntil := max(u.forgotten.at, soleSince)
+	var last denial
 	if u.noted.at >= wantedAt || u.noted.mayStop(c) { // otherwise it is spared the search
-		for _, name := range c.writeNames() {
-			last := u.find(fingerprint(c.req.Table, name))
-			switch {
-			case last.at != 0 && wire.AttemptOf(c.req).GivesWayTo(last.throttled, last.at > c.born()):
-				return superseded
-			case last.at != 0 && last.ties(c.req):
-				return tied
-			}
-			doubtedUntil = max(doubtedUntil, last.at)
-		}
+		last = u.find(fingerprint(c.req.Table, c.writeName()))
 	}
-	if wantedAt <= doubtedUntil {
+	switch {
+	case last.at != 0 && wire.AttemptOf(c.req).GivesWayTo(last.throttled, last.at > c.born()):
+		return superseded
+	case last.at != 0 && last.ties(c.req):
+		return tied
+	case wantedAt <= max(last.at, u.forgotten.at, soleSince):
 		return unconfirmed
 	}
 	return wanted
@@ -126,15 +122,10 @@ func (u *unseenIDs) judge(c *call, soleSince time.Duration) standing {
 
 // refuseTied answers a write that is most likely an honest retry, only too prompt. It is told what the last one was, and to wait for the next date.
 func (s *server) refuseTied(c *call) {
+	last := s.unseen.find(fingerprint(c.req.Table, c.writeName()))
 	if c.told {
 		s.release(c, 0)
 		return
-	}
-	var last denial
-	for _, name := range c.writeNames() {
-		if d := s.unseen.find(fingerprint(c.req.Table, name)); d.at > last.at {
-			last = d
-		}
 	}
 	if !last.Grounds.OverALimit() {
 		last.Grounds = wire.Refusal_BUSY

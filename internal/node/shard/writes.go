@@ -126,9 +126,9 @@ func (q *itemQueue) reconsider() {
 
 // repeats reports whether the call has the ID of a write that is ahead of it. It must then wait for that one's record.
 func (q *itemQueue) repeats(c *call, ahead []*call) bool {
-	ids := c.req.IDs()
-	return len(c.req.RequestId) > 0 && (slices.ContainsFunc(q.unapplied, func(w *wire.WriteCommand) bool { return ids.Meet(w.IDs()) }) ||
-		slices.ContainsFunc(ahead, func(c *call) bool { return ids.Meet(c.req.IDs()) }))
+	id := c.req.RequestId
+	return len(id) > 0 && (slices.ContainsFunc(q.unapplied, func(w *wire.WriteCommand) bool { return bytes.Equal(w.RequestId, id) }) ||
+		slices.ContainsFunc(ahead, func(c *call) bool { return bytes.Equal(c.req.RequestId, id) }))
 }
 
 // next returns the place of the waiting call that is to be evaluated next, or -1.
@@ -158,11 +158,8 @@ func (w *writeQueues) awaitsRecord(c *call) bool {
 func (w *writeQueues) inLog() (names [][16]byte) {
 	for _, q := range w.byPlace {
 		for _, cmd := range q.unapplied {
-			if cmd.Bar {
-				continue
-			}
-			for id := range cmd.IDs().All {
-				names = append(names, wire.WriteName(cmd.Key, id))
+			if !cmd.Bar {
+				names = append(names, wire.WriteName(cmd.Key, cmd.RequestId))
 			}
 		}
 	}

@@ -52,7 +52,7 @@ type call struct {
 	writesTables   int
 	mayHaveWritten bool // so whatever it fails for, its outcome is unknown
 	hasToken       bool
-	tokenIDs       func() wire.IDs // nil unless it is a transaction that has a token
+	token          []byte // once the transaction has been decoded
 
 	// A call for one item keeps these for its second step.
 	table      table

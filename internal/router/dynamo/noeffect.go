@@ -113,17 +113,15 @@ func asRejected(c *call, right Right) *wire.RejectedWrites {
 	if right != Write || !mayRepeat(c) {
 		return nil
 	}
-	var ids wire.IDs
-	if c.tokenIDs != nil {
-		ids = c.tokenIDs()
-	} else {
-		ids[0], _ = c.requestID() // without one, no attempt is valid
+	id := c.token
+	if id == nil {
+		id, _ = c.requestID() // without one, no attempt is valid
 	}
 	until := c.signedMs
 	if c.attempt() == laterAttempt { // an SDK sets its clock by the answers to its earlier ones
 		until += wire.SDKClockSteps * dateStep.Milliseconds()
 	}
-	return latecopy.Rejection(ids, until)
+	return latecopy.Rejection(id, until)
 }
 
 // obstruct sets a part aside. No attempt can have written to whatever table has its name now, so none is asked about it.
@@ -219,7 +217,7 @@ func (c *multiCall) ruleOut() error {
 func (c *multiCall) bar(e *entry, spare bool) *wire.Request {
 	write := e.compiled
 	return &wire.Request{
-		Kind: wire.Request_PROBE, Hash: write.Hash, Key: write.Key, RequestId: write.RequestId, SecondId: write.SecondId, SignedMs: write.SignedMs, RandomId: write.RandomId,
+		Kind: wire.Request_PROBE, Hash: write.Hash, Key: write.Key, RequestId: write.RequestId, SignedMs: write.SignedMs, RandomId: write.RandomId,
 		Bar: barFor(e.reply.GetRefusal()), BarAnyDate: c.attempt() != anyAttempt, BarUnpaid: e.reply == nil && !spare, BatchItems: c.barsBatchesOf,
 		Digest: cmp.Or(c.digest, wire.WriteDigest(write.Body)), BarResult: c.record,
 	}

@@ -1,14 +1,11 @@
 package dynamo
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/binary"
 	"slices"
 
 	"heatsink/internal/data/item"
 	"heatsink/internal/router/dynamo/request"
-	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/level"
 )
@@ -53,9 +50,7 @@ func (t *transaction) begin() (err error) {
 	if err != nil {
 		return err
 	}
-	if t.Token != nil {
-		t.tokenIDs = t.ids
-	}
+	t.token = t.Token
 	for _, step := range [...]func(*transaction) error{(*transaction).openTables, (*transaction).compile, (*transaction).identify} {
 		if err := step(t); err != nil {
 			return err
@@ -202,23 +197,16 @@ func (t *transaction) identify() (err error) {
 	if t.right == Read {
 		return nil
 	}
-	t.digestOnce()
+	t.digest = t.Digest()
 	id := t.Token
 	if id == nil {
 		if id, err = t.requestID(); err != nil {
 			return err
 		}
 	}
-	second := t.secondID()
 	for _, a := range t.actions {
 		if a.part.obstructed() {
 			continue
-		}
-		if second != nil { // an earlier table of the name may have had either
-			if err := identifyWrite(t.call, &a.part.table, a.compiled, second); err != nil {
-				return err
-			}
-			a.compiled.SecondId = second
 		}
 		if err := identifyWrite(t.call, &a.part.table, a.compiled, id); err != nil {
 			return err
@@ -230,28 +218,6 @@ func (t *transaction) identify() (err error) {
 		}
 	}
 	return nil
-}
-
-func (t *transaction) ids() wire.IDs { return wire.IDs{t.Token, t.secondID()} }
-
-func (t *transaction) digestOnce() uint64 {
-	if t.digest == 0 {
-		t.digest = t.Digest()
-	}
-	return t.digest
-}
-
-// secondID returns nil unless the application has set an ID of its own beside the token: see wire.IDs.
-// It covers the digest, so different transactions may share the header if each has its own token.
-func (t *transaction) secondID() []byte {
-	own := t.http.Header.Get(ownIDHeader)
-	if t.Token == nil || len(own) == 0 || bytes.Equal(own, t.Token) || !t.server.backend.Allows(level.SecondIDs) {
-		return nil
-	}
-	if id, _ := t.requestID(); !bytes.Equal(id, own) { // no other write would go by it, as if it is unsigned where that matters
-		return nil
-	}
-	return latecopy.DatedLike(digest(own, binary.BigEndian.AppendUint64(nil, t.digestOnce())), own, isRandomID(t.call, own))
 }
 
 // recall answers a transaction that an obstacle keeps from being sent: with an earlier attempt's outcome, if any of its items has one.

@@ -154,7 +154,7 @@ func (t *transaction) request(p *part, kind wire.Request_Kind, step *wire.Step) 
 	given := p.req
 	req := &wire.Request{
 		Kind: kind, Step: step, Hash: given.Hash, Key: given.Key, Units: given.Units, Announced: given.Announced,
-		RequestId: given.RequestId, SecondId: given.SecondId, SignedMs: given.SignedMs, RandomId: given.RandomId, Strong: kind == wire.Request_GET,
+		RequestId: given.RequestId, SignedMs: given.SignedMs, RandomId: given.RandomId, Strong: kind == wire.Request_GET,
 		QueuedMs: uint32(max(t.r.now-t.r.unread()-t.arrived, 0).Milliseconds()), UnreadMs: given.UnreadMs, Attempt: given.Attempt, SdkTry: given.SdkTry,
 	}
 	if step != nil && step.Role != wire.Step_PAY {
@@ -297,22 +297,16 @@ func (t *transaction) denyUnlessSeen(denial *wire.Reply) {
 		t.end(denial)
 		return
 	}
-	asked, sent := t.parts, 0
-	if len(t.parts[0].req.SecondId) > 0 { // an inquiry is about one ID
-		asked = slices.Repeat(t.parts, 2)
-	}
 	ask := func(p *part) *wire.Request {
 		inquiry := t.request(p, wire.Request_INQUIRY, nil)
-		inquiry.RequestId, inquiry.SecondId = p.req.IDs()[sent/len(t.parts)], nil
-		sent++
 		inquiry.Grounds = []wire.Refusal{cmp.Or(denial.Refusal, wire.Refusal_BUSY)} // a conflict is no refusal
 		return inquiry
 	}
-	t.each(asked, t.deadline, ask, func(replies []*wire.Reply) {
+	t.each(t.parts, t.deadline, ask, func(replies []*wire.Reply) {
 		if i := slices.IndexFunc(replies, func(r *wire.Reply) bool { return r.Status == wire.Reply_DONE }); i >= 0 {
-			t.consult(asked[i])
+			t.consult(t.parts[i])
 		} else if i := slices.IndexFunc(replies, func(r *wire.Reply) bool { return !r.Refusal.OverALimit() }); i >= 0 {
-			t.end(blame(asked[i], replies[i]))
+			t.end(blame(t.parts[i], replies[i]))
 		} else {
 			t.end(denial)
 		}

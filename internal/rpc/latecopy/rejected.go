@@ -11,9 +11,9 @@ import (
 func fingerprintOf(id []byte) uint64 { return wire.Fingerprint(wire.WriteName(nil, id)) }
 
 // Rejection lists one write, whose attempts were signed by that date.
-func Rejection(ids wire.IDs, untilMs int64) *wire.RejectedWrites {
+func Rejection(id []byte, untilMs int64) *wire.RejectedWrites {
 	r := &wire.RejectedWrites{UntilMs: map[uint64]int64{}}
-	for id := range ids.All {
+	if len(id) > 0 {
 		r.UntilMs[fingerprintOf(id)] = untilMs
 	}
 	return r

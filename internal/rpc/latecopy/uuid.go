@@ -27,15 +27,3 @@ func OnlyLooksDated(text []byte, signedMs int64) bool {
 	date := time.UnixMilli(int64(ms)).UTC()
 	return ok && (date.Year() < 2020 || date.After(time.UnixMilli(signedMs).UTC().AddDate(1, 0, 0)))
 }
-
-// DatedLike returns an ID that is made of a hash of 16 bytes, and has the date of another ID if that has one.
-func DatedLike(hash, other []byte, random bool) []byte {
-	ms, dated := UUIDDate(other, random)
-	if !dated {
-		return hash
-	}
-	id := uuid.UUID(hash)
-	copy(id[:6], binary.BigEndian.AppendUint64(nil, ms<<16))
-	id[6], id[8] = 0x70|id[6]&0x0f, 0x80|id[8]&0x3f // the version and the variant
-	return []byte(id.String())
-}

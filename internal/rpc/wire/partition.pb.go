@@ -2038,7 +2038,6 @@ type WriteCommand struct {
 	SignedAheadMs uint32 `protobuf:"varint,15,opt,name=signed_ahead_ms,json=signedAheadMs,proto3" json:"signed_ahead_ms,omitempty"` // how far that was ahead of the group's clocks; the record is kept so much longer
 	Bar           bool   `protobuf:"varint,16,opt,name=bar,proto3" json:"bar,omitempty"`                                            // the record is a bar, and has no digest: see package partition
 	RandomId      bool   `protobuf:"varint,17,opt,name=random_id,json=randomId,proto3" json:"random_id,omitempty"`                  // as in Request
-	SecondId      []byte `protobuf:"bytes,720,opt,name=second_id,json=secondId,proto3" json:"second_id,omitempty"`                  // likewise. It gets a record too
 	// Of writes that share a log entry (partition.Combine):
 	Combined   uint32          `protobuf:"varint,270,opt,name=combined,proto3" json:"combined,omitempty"`                      // how many writes to the item the change stands for
 	Records    []byte          `protobuf:"bytes,271,opt,name=records,proto3" json:"records,omitempty"`                         // of their IDs, in place of the fields above
@@ -2171,13 +2170,6 @@ func (x *WriteCommand) GetRandomId() bool {
 		return x.RandomId
 	}
 	return false
-}
-
-func (x *WriteCommand) GetSecondId() []byte {
-	if x != nil {
-		return x.SecondId
-	}
-	return nil
 }
 
 func (x *WriteCommand) GetCombined() uint32 {
@@ -3294,7 +3286,7 @@ const file_partition_proto_rawDesc = "" +
 	"\adenials\x18\xca\x02 \x01(\v2\x1b.heatsink.v1.DenialsCommandH\x00R\adenials\x12F\n" +
 	"\ftransactions\x18\xd4\x02 \x01(\v2\x1f.heatsink.v1.TransactionCommandH\x00R\ftransactions\x12%\n" +
 	"\x03cut\x18\xe2\x04 \x01(\v2\x10.heatsink.v1.CutH\x00R\x03cutB\x06\n" +
-	"\x04kind\"\xb1\x05\n" +
+	"\x04kind\"\x93\x05\n" +
 	"\fWriteCommand\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -3310,8 +3302,7 @@ const file_partition_proto_rawDesc = "" +
 	"\tsigned_ms\x18\x0e \x01(\x03R\bsignedMs\x12&\n" +
 	"\x0fsigned_ahead_ms\x18\x0f \x01(\rR\rsignedAheadMs\x12\x10\n" +
 	"\x03bar\x18\x10 \x01(\bR\x03bar\x12\x1b\n" +
-	"\trandom_id\x18\x11 \x01(\bR\brandomId\x12\x1c\n" +
-	"\tsecond_id\x18\xd0\x05 \x01(\fR\bsecondId\x12\x1b\n" +
+	"\trandom_id\x18\x11 \x01(\bR\brandomId\x12\x1b\n" +
 	"\bcombined\x18\x8e\x02 \x01(\rR\bcombined\x12\x19\n" +
 	"\arecords\x18\x8f\x02 \x01(\fR\arecords\x12;\n" +
 	"\vother_items\x18\x90\x02 \x03(\v2\x19.heatsink.v1.WriteCommandR\n" +

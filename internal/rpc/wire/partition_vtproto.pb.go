@@ -820,11 +820,6 @@ func (m *WriteCommand) CloneVT() *WriteCommand {
 		copy(tmpBytes, rhs)
 		r.Result = tmpBytes
 	}
-	if rhs := m.SecondId; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.SecondId = tmpBytes
-	}
 	if rhs := m.Records; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2542,9 +2537,6 @@ func (this *WriteCommand) EqualVT(that *WriteCommand) bool {
 		}
 	}
 	if !this.Undo.EqualVT(that.Undo) {
-		return false
-	}
-	if string(this.SecondId) != string(that.SecondId) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4972,15 +4964,6 @@ func (m *WriteCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.SecondId) > 0 {
-		i -= len(m.SecondId)
-		copy(dAtA[i:], m.SecondId)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SecondId)))
-		i--
-		dAtA[i] = 0x2d
-		i--
-		dAtA[i] = 0x82
-	}
 	if m.Undo != nil {
 		size, err := m.Undo.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -6695,10 +6678,6 @@ func (m *WriteCommand) SizeVT() (n int) {
 	}
 	if m.Undo != nil {
 		l = m.Undo.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.SecondId)
-	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -12098,40 +12077,6 @@ func (m *WriteCommand) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Undo.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
-			}
-			iNdEx = postIndex
-		case 720:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SecondId", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.SecondId = append(m.SecondId[:0], dAtA[iNdEx:postIndex]...)
-			if m.SecondId == nil {
-				m.SecondId = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -18808,37 +18753,6 @@ func (m *WriteCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Undo.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
-			iNdEx = postIndex
-		case 720:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SecondId", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.SecondId = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

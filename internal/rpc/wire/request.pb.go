@@ -506,7 +506,6 @@ type Request struct {
 	RequestId []byte                 `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"` // writes and probes only
 	SignedMs  int64                  `protobuf:"varint,45,opt,name=signed_ms,json=signedMs,proto3" json:"signed_ms,omitempty"`  // likewise: the date of the client's signature, in Unix milliseconds; zero if there is none
 	RandomId  bool                   `protobuf:"varint,47,opt,name=random_id,json=randomId,proto3" json:"random_id,omitempty"`  // likewise: the ID has no date, even if it looks like a UUIDv7
-	SecondId  []byte                 `protobuf:"bytes,720,opt,name=second_id,json=secondId,proto3" json:"second_id,omitempty"`  // of a transaction: one with either ID is an attempt of it. See IDs
 	// For a probe with an ID: if that has no result, log that its attempts signed up to signed_ms are to get this refusal.
 	Bar         Refusal   `protobuf:"varint,46,opt,name=bar,proto3,enum=heatsink.v1.Refusal" json:"bar,omitempty"`
 	BarAnyDate  bool      `protobuf:"varint,48,opt,name=bar_any_date,json=barAnyDate,proto3" json:"bar_any_date,omitempty"`       // and so are all later ones
@@ -644,13 +643,6 @@ func (x *Request) GetRandomId() bool {
 		return x.RandomId
 	}
 	return false
-}
-
-func (x *Request) GetSecondId() []byte {
-	if x != nil {
-		return x.SecondId
-	}
-	return nil
 }
 
 func (x *Request) GetBar() Refusal {
@@ -1326,7 +1318,7 @@ const file_request_proto_rawDesc = "" +
 	"\vlateness_ns\x18\x06 \x01(\x03R\n" +
 	"latenessNs\x12\x17\n" +
 	"\x06losing\x18\x98\x02 \x01(\bR\x06losing\x12\x15\n" +
-	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xbe\f\n" +
+	"\x06gap_ns\x18\x04 \x01(\x03R\x05gapNs\"\xa0\f\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x06R\x05table\x12\x12\n" +
@@ -1337,8 +1329,7 @@ const file_request_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\a \x01(\fR\trequestId\x12\x1b\n" +
 	"\tsigned_ms\x18- \x01(\x03R\bsignedMs\x12\x1b\n" +
-	"\trandom_id\x18/ \x01(\bR\brandomId\x12\x1c\n" +
-	"\tsecond_id\x18\xd0\x05 \x01(\fR\bsecondId\x12&\n" +
+	"\trandom_id\x18/ \x01(\bR\brandomId\x12&\n" +
 	"\x03bar\x18. \x01(\x0e2\x14.heatsink.v1.RefusalR\x03bar\x12 \n" +
 	"\fbar_any_date\x180 \x01(\bR\n" +
 	"barAnyDate\x12\x1f\n" +

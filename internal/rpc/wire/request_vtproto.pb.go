@@ -178,11 +178,6 @@ func (m *Request) CloneVT() *Request {
 		copy(tmpBytes, rhs)
 		r.RequestId = tmpBytes
 	}
-	if rhs := m.SecondId; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.SecondId = tmpBytes
-	}
 	if rhs := m.BarResult; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -663,9 +658,6 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if string(this.BarResult) != string(that.BarResult) {
-		return false
-	}
-	if string(this.SecondId) != string(that.SecondId) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1150,15 +1142,6 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.SecondId) > 0 {
-		i -= len(m.SecondId)
-		copy(dAtA[i:], m.SecondId)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SecondId)))
-		i--
-		dAtA[i] = 0x2d
-		i--
-		dAtA[i] = 0x82
 	}
 	if len(m.BarResult) > 0 {
 		i -= len(m.BarResult)
@@ -2241,10 +2224,6 @@ func (m *Request) SizeVT() (n int) {
 		n += 3
 	}
 	l = len(m.BarResult)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.SecondId)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -4226,40 +4205,6 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			m.BarResult = append(m.BarResult[:0], dAtA[iNdEx:postIndex]...)
 			if m.BarResult == nil {
 				m.BarResult = []byte{}
-			}
-			iNdEx = postIndex
-		case 720:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SecondId", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.SecondId = append(m.SecondId[:0], dAtA[iNdEx:postIndex]...)
-			if m.SecondId == nil {
-				m.SecondId = []byte{}
 			}
 			iNdEx = postIndex
 		default:

@@ -46,7 +46,6 @@ const (
 	LostPartitions Level = 4 // one can be salvaged, and the catalog records that a deleted table had one
 
 	WholeOutcomes Level = 4 // a cancelled transaction's outcome is recorded with every reason
-	SecondIDs     Level = 4 // a transaction is known by the application's own ID as well as by its token
 	Quotes        Level = 4 // a large transaction asks for its items' prices before it pays
 
 	Escrow Level = 4 // nodes keep, encrypted, what an old catalog could not learn from partitions
@@ -119,7 +118,7 @@ var introduced = map[Level][]string{
 		// Outcomes of transactions.
 		"Step.RECALL", "Step.reasons", "Step.positions", "StepResult.reasons", "Commitment.reasons", "Settlement.reasons",
 		"WriteResult.BLAMELESS", "WriteResult.reasons", "StepResult.TOO_LARGE", "Step.QUOTE", "Step.unquoted", "Request.bar_result",
-		"Step.plain_digest", "WriteCommand.plain_digest", "Request.second_id", "WriteCommand.second_id",
+		"Step.plain_digest", "WriteCommand.plain_digest",
 
 		// The escrow.
 		"AdminOp.keep_deposits", "NodeReport.deposits", "TableRecord.ordered_version", "StrayTable.ordered", "StrayTable.planned",
