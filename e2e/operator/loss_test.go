@@ -3,6 +3,7 @@ package operator
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -148,4 +149,70 @@ func TestNoRouterUsesTheLostNodesOfASalvagedTable(t *testing.T) {
 	}
 	eventually(t, func() error { _, err := s.try("status", "--check"); return err })
 	s.wantCounter("players", 2)
+}
+
+// A node is down while its partition splits in three, and the middle piece moves off it. Then the other two disks are lost.
+func TestPiecesAreSalvagedFromAReplicaThatMissedTheirSplit(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Config{})
+	check(t, s.client.CreateTable(t.Context(), client.Table{Name: "players", ReadBudget: 100, WriteBudget: 100, Partitions: 1, Fixed: true}))
+	const items = 30
+	for i := range items {
+		put := fields{"TableName": "players", "Item": fields{"pk": fields{"S": fmt.Sprint(i)}}}
+		eventually(t, func() error { return s.client.Call(t.Context(), client.Dynamo+"PutItem", put, nil) })
+	}
+	s.awaitHealth()
+	nodes := s.Members(cluster.Node)
+	survivor, lost := nodes[0], nodes[1:]
+	survivor.Kill()
+	for _, hash := range []string{"4000000000000000", "c000000000000000"} {
+		eventually(t, func() error { _, err := s.try("split", "players", "--at", hash); return err })
+	}
+	s.await("partitions players", "4000000000000000", "c000000000000000")
+	for _, from := range nodes {
+		to, err := s.Add(t.Context(), cluster.Node)
+		check(t, err)
+		eventually(t, func() error {
+			middle := s.partitions("players")[1]
+			if !slices.Contains(middle.Replicas, from.Address) {
+				return nil
+			}
+			out, _ := s.try("move", "players", middle.ID, from.Address, to.Address)
+			return fmt.Errorf("it is on %v: %s", middle.Replicas, out)
+		})
+	}
+	cluster.Each(lost, (*cluster.Member).Kill)
+	check(t, survivor.Start())
+	for _, m := range lost {
+		s.await("declare-lost --yes "+m.Address, "is lost")
+	}
+	s.await("salvage --accept-loss players --secrets "+s.Secrets()+" "+survivor.Address, "Salvaged")
+	s.awaitHealth()
+	var found struct{ Count int }
+	eventually(t, func() error {
+		return s.client.Call(t.Context(), client.Dynamo+"Scan", fields{"TableName": "players", "ConsistentRead": true}, &found)
+	})
+	if found.Count != items {
+		t.Errorf("it has %d of its %d items", found.Count, items)
+	}
+}
+
+// The empty store that ran meanwhile was never given a replica, so it has promised nothing.
+func TestAWholeStoreThatIsPutBackIsNoOldCopy(t *testing.T) {
+	t.Parallel()
+	s, kept := start(t, cluster.Config{}, "players"), t.TempDir()
+	nodes := s.Members(cluster.Node)
+	returning, dead := nodes[0], nodes[1]
+	s.awaitHealth()
+	dead.Kill()
+	s.setCounter("players", 1)
+	returning.Kill()
+	check(t, errors.Join(returning.CopyDisk(kept), returning.Wipe(), returning.Start()))
+	trust := "trust-disks --secrets " + s.Secrets() + " " + returning.Address
+	s.await(trust, "at risk now")
+	returning.Kill()
+	check(t, errors.Join(returning.RestoreDisk(kept), returning.Start()))
+	s.await(trust, "at risk now: players")
+	s.run(strings.Fields(trust + " --yes")...)
+	s.wantCounter("players", 1)
 }

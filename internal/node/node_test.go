@@ -317,6 +317,8 @@ func TestAnAddressThatNobodyCanReachIsRefused(t *testing.T) {
 	}
 }
 
+func (noControl) Running() []string { return nil }
+
 func (noControl) Explain(waiting error) error { return waiting }
 
 func TestANodeIsNotReadyUntilItsRefillsHaveBegunOrItsPatienceEnds(t *testing.T) {

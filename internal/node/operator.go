@@ -12,8 +12,14 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
+// An operatorService answers the commands that talk to a node directly.
+type operatorService struct {
+	*node
+	control controlClient
+}
+
 // AssessDisk says what an operator's word for the disk would put at risk.
-func (n *node) AssessDisk(ctx context.Context, _ *wire.Empty) (*wire.DiskTrusted, error) {
+func (n operatorService) AssessDisk(ctx context.Context, _ *wire.Empty) (*wire.DiskTrusted, error) {
 	alive, _ := n.mesh.census()
 	listed, c := n.allNodes.latest.Load().GetAddresses(), n.currentConditions()
 	answer := &wire.DiskTrusted{Others: slices.Concat(alive, listed, n.cfg.Control), Running: alive, Partial: len(listed) == 0, Old: c.OldDisk && !c.TrustDisk}
@@ -22,12 +28,12 @@ func (n *node) AssessDisk(ctx context.Context, _ *wire.Empty) (*wire.DiskTrusted
 			return nil, err
 		}
 	}
-	answer.WasWaiting = len(answer.TablesAtRisk) > 0
+	answer.WasWaiting, answer.RunningControls = len(answer.TablesAtRisk) > 0, n.control.Running()
 	return answer, nil
 }
 
 // TrustDisk ends every replica's wait for its peers, on an operator's word. That word doesn't outweigh proof that the disk is old.
-func (n *node) TrustDisk(ctx context.Context, trust *wire.Trust) (*wire.DiskTrusted, error) {
+func (n operatorService) TrustDisk(ctx context.Context, trust *wire.Trust) (*wire.DiskTrusted, error) {
 	answer, err := n.AssessDisk(ctx, nil)
 	if err != nil {
 		return nil, err

@@ -64,13 +64,19 @@ func callDirect[In, Out any](ctx context.Context, d *Direct, address string, cal
 
 // survey finds the running processes, and changes nothing.
 func (d *Direct) survey(ctx context.Context, out io.Writer) (*search, error) {
-	return searchAll(ctx, out, d.Addresses, func(address string) (*wire.DiskTrusted, error) {
+	return searchAll(ctx, out, d.Addresses, d.assessor(ctx))
+}
+
+type asker func(address string) (*wire.DiskTrusted, error)
+
+func (d *Direct) assessor(ctx context.Context) asker {
+	return func(address string) (*wire.DiskTrusted, error) {
 		return callDirect(ctx, d, address, wire.OperatorClient.AssessDisk, &wire.Empty{})
-	})
+	}
 }
 
 // searchAll asks the given processes, and then all that their answers name.
-func searchAll(ctx context.Context, out io.Writer, round []string, ask func(address string) (*wire.DiskTrusted, error)) (*search, error) {
+func searchAll(ctx context.Context, out io.Writer, round []string, ask asker) (*search, error) {
 	s := &search{out: out, known: slices.Clone(round), told: map[string]*wire.DiskTrusted{}, failed: map[string]bool{}}
 	var waitingSince time.Time
 	for len(round) > 0 {
@@ -99,7 +105,7 @@ type search struct {
 	failed map[string]bool
 }
 
-func (s *search) askAll(round []string, ask func(address string) (*wire.DiskTrusted, error)) {
+func (s *search) askAll(round []string, ask asker) {
 	answers, failures := make([]*wire.DiskTrusted, len(round)), make([]error, len(round))
 	var asking sync.WaitGroup
 	for i, address := range round {
@@ -168,7 +174,7 @@ func (s *search) patience() time.Duration {
 // checkComplete fails if a running node may not have been reached.
 func (s *search) checkComplete() error {
 	if missed, _ := s.missed(); len(missed) > 0 {
-		return fmt.Errorf("these nodes are running, and didn't answer: %s. Run this again from where they can be reached", strings.Join(missed, ", "))
+		return fmt.Errorf("these processes are running, and didn't answer: %s. Run this again from where they can be reached", strings.Join(missed, ", "))
 	}
 	if !s.anyAnswer(func(a *wire.DiskTrusted) bool { return !a.AskAgain && !a.Partial }) {
 		return errors.New("some nodes may not have been found: no control process is elected, and no node that answered has control's list of them. Name any that still wait")

@@ -24,7 +24,7 @@ type TrustDisks struct {
 
 // Help is shown by --help.
 func (*TrustDisks) Help() string {
-	return `Without --yes it only names the tables at risk. With it, it tells every running node and control process that its disk is not an old copy, so that none waits for a peer that is down. It needs neither control nor a router, and fails if it may have missed a node. A process that knows its disk to be old goes on waiting, but after a reboot none can tell. So if one was started on an old copy, stop that one first, and don't start it until this has ended: otherwise acknowledged writes can be lost. If the peer can be started again, do that instead.`
+	return `Without --yes it only names the tables at risk. With it, it tells every running node and control process that its disk is not an old copy, so that none waits for a peer that is down. It needs neither control nor a router, and fails if it may have missed a process. A process that knows its disk to be old goes on waiting, but after a reboot none can tell. So if one was started on an old copy, stop that one first, and don't start it until this has ended: otherwise acknowledged writes can be lost. If the peer can be started again, do that instead.`
 }
 
 // Run runs the command.
@@ -42,7 +42,7 @@ func (c *TrustDisks) Run(ctx context.Context, cli *kong.Context) error {
 
 // assess says what is at risk, and always fails.
 func (c *TrustDisks) assess(ctx context.Context, out io.Writer) error {
-	s, err := c.survey(ctx, out)
+	s, err := searchAll(ctx, out, c.Addresses, withControl(c.assessor(ctx)))
 	if err != nil {
 		return err
 	}
@@ -60,6 +60,17 @@ func (c *TrustDisks) assess(ctx context.Context, out io.Writer) error {
 		checkNoneOld(s), s.checkComplete())
 }
 
+// withControl has a search miss a control process as it would a node. The other commands need only nodes, or only the elected process.
+func withControl(ask asker) asker {
+	return func(address string) (*wire.DiskTrusted, error) {
+		answer, err := ask(address)
+		if err == nil {
+			answer.Running = append(answer.Running, answer.RunningControls...)
+		}
+		return answer, err
+	}
+}
+
 func waits(a *wire.DiskTrusted) bool { return a.WasWaiting || a.CatalogAtRisk }
 
 func tablesAtRisk(names []string) string {
@@ -67,8 +78,8 @@ func tablesAtRisk(names []string) string {
 }
 
 // trustAll tells all the processes that it can find, and then fails if it may have missed one.
-func trustAll(ctx context.Context, out io.Writer, first []string, tell func(address string) (*wire.DiskTrusted, error)) error {
-	s, err := searchAll(ctx, out, first, tell)
+func trustAll(ctx context.Context, out io.Writer, first []string, tell asker) error {
+	s, err := searchAll(ctx, out, first, withControl(tell))
 	if err != nil {
 		return err
 	}

@@ -108,3 +108,19 @@ func TestTrustDisksWaitsForASlowElectionRatherThanFail(t *testing.T) {
 		}
 	})
 }
+
+// It would go on waiting, and the catalog with it.
+func TestTrustDisksFailsIfItHasMissedAControlProcess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var out strings.Builder
+		err := trustAll(t.Context(), &out, []string{"node"}, func(address string) (*wire.DiskTrusted, error) {
+			if address != "node" {
+				return nil, errors.New("no route")
+			}
+			return &wire.DiskTrusted{Others: []string{"control"}, RunningControls: []string{"control"}}, nil
+		})
+		if err == nil || !strings.Contains(err.Error(), "didn't answer: control") {
+			t.Errorf("%v, after %q", err, out.String())
+		}
+	})
+}

@@ -67,6 +67,7 @@ func Dial(addresses []string, config *tls.Config) (*Client, error) {
 	}
 	f := &failover{addresses: addresses, mismatches: make([]atomic.Pointer[error], len(addresses))}
 	f.unanswered = make([]atomic.Pointer[time.Time], len(addresses))
+	f.answered = make([]atomic.Pointer[time.Time], len(addresses))
 	f.complaints.Interval = 10 * time.Second
 	f.favourite.Store(rand.Int32N(int32(len(addresses))))
 	for _, address := range addresses {
@@ -85,6 +86,7 @@ type failover struct {
 	conns      []*grpc.ClientConn
 	favourite  atomic.Int32                // who answered last
 	unanswered []atomic.Pointer[time.Time] // for each process, when it was first tried since it last answered
+	answered   []atomic.Pointer[time.Time] // and when that was
 
 	mismatches []atomic.Pointer[error] // of secrets, as the latest try of each process found
 	complaints rate.Sometimes
@@ -176,6 +178,9 @@ func (f *failover) try(ctx context.Context, i int, method string, request any, r
 	err := f.conns[i].Invoke(f.namingTheSilent(ctx), method, request, reply, grpc.Trailer(&trailer))
 	if len(trailer) > 0 || err == nil {
 		f.unanswered[i].Store(nil)
+		f.answered[i].Store(new(time.Now()))
+	} else if ctx.Err() == nil {
+		f.answered[i].Store(nil)
 	}
 	if ctx.Err() == nil {
 		f.noteHandshake(i, err)
@@ -190,6 +195,16 @@ func (f *failover) namingTheSilent(ctx context.Context) context.Context {
 		}
 	}
 	return ctx
+}
+
+// Running returns the processes that have lately answered, if only with a refusal. While none is elected, calls try them all.
+func (f *failover) Running() (addresses []string) {
+	for i, address := range f.addresses {
+		if at := f.answered[i].Load(); at != nil && time.Since(*at) < 2*silentAfter {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
 }
 
 // Conn returns the connection to one process, or nil if there is none at that address.

@@ -112,8 +112,10 @@ func (s *Losses) salvage(now time.Duration, p *partition) error {
 		return err
 	}
 	lost, generation := s.lostAround(p, survivor.Store)
+	neighbours, theirs := s.neighbours(now, p, survivor.Store)
 	order := &wire.Salvage{
-		Last: p.span.Last, LostFirst: lost.First, LostLast: lost.Last, Generation: generation + salvageLeap,
+		Last: p.span.Last, LostFirst: lost.First, LostLast: lost.Last, Generation: max(generation, theirs) + salvageLeap,
+		Slice: sliceOf(p), Neighbours: neighbours,
 		Voters: []*wire.Identity{s.nodes.byAddress[survivor.Address].identity()}, DateMs: s.date(), Settings: p.table.Settings,
 	}
 	for _, address := range newcomers {
@@ -136,9 +138,8 @@ func (s *Losses) salvage(now time.Duration, p *partition) error {
 // lostAround returns the widest range around a partition that only this store has, and the highest generation in it.
 func (s *Losses) lostAround(p *partition, store uint64) (lost keyspace.Range, generation uint64) {
 	for other := range p.table.all() {
-		alike := s.nodes.beyondRepair(other.route.Desc) && s.survivor(other).GetStore() == store
 		switch {
-		case alike:
+		case s.onlyOn(other, store):
 			lost.Last, generation = other.span.Last, max(generation, other.route.Desc.Generation)
 		case other.span.First > p.span.First:
 			return lost, generation
@@ -147,4 +148,46 @@ func (s *Losses) lostAround(p *partition, store uint64) (lost keyspace.Range, ge
 		}
 	}
 	return lost, generation
+}
+
+func (s *Losses) onlyOn(p *partition, store uint64) bool {
+	return s.nodes.beyondRepair(p.route.Desc) && s.survivor(p).GetStore() == store
+}
+
+// salvageReach is how many of a store's partitions an order names on each side. Without a limit, a table's orders would grow with the square of its size.
+const salvageReach = 128
+
+// neighbours returns the table's other partitions that have a member on the store, and the highest generation of those that are lost.
+// A survivor that has missed a split may hold their only copy too.
+func (s *Losses) neighbours(now time.Duration, p *partition, store uint64) (all []*wire.SalvageNeighbour, generation uint64) {
+	var held []*partition
+	for other := range p.table.all() {
+		if other.route.Desc.MemberOn(store) != nil {
+			held = append(held, other)
+		}
+	}
+	at := slices.Index(held, p)
+	from, to := max(at-salvageReach, 0), min(at+salvageReach+1, len(held))
+	if from > 0 {
+		all = append(all, &wire.SalvageNeighbour{Last: held[from-1].span.Last})
+	}
+	if to < len(held) {
+		all = append(all, &wire.SalvageNeighbour{First: held[to].span.First, Last: keyspace.All.Last})
+	}
+	for _, other := range held[from:to] {
+		if other == p {
+			continue
+		}
+		lost := s.onlyOn(other, store) && s.checkSalvage(now, other) == nil
+		all = append(all, &wire.SalvageNeighbour{First: other.span.First, Last: other.span.Last, Slice: sliceOf(other), Lost: lost})
+		if lost {
+			generation = max(generation, other.route.Desc.Generation)
+		}
+	}
+	return all, generation
+}
+
+// sliceOf returns a partition's share of the budget. A placeholder has a part of its descriptor's.
+func sliceOf(p *partition) float64 {
+	return p.route.Desc.BudgetShare() * p.span.Share() / p.route.Desc.Range().Share()
 }

@@ -22,8 +22,15 @@ type stamp struct{ Boot, Syncs uint64 }
 
 var stampKey = append(store.Node.Key(), "stamp"...)
 
-// An Incarnation is the present one of a store. Its mark is this value, as of the last sync.
+// An Incarnation is the present one of a store.
 type Incarnation struct {
+	progress
+	// replaced is the last mark of the store that this one took over from, until this one holds a replica (old.go).
+	replaced []byte
+}
+
+// A progress is what a mark says, as of the last sync.
+type progress struct {
 	First, Boot uint64 // the boot IDs of its first run, and of this one
 	Syncs       uint64 // in this run
 	// Trusted says that an operator has vouched for the disk on which it began.
@@ -34,16 +41,26 @@ type Incarnation struct {
 // starts a new one with the given boot ID, which must be random. The disk must be stamped and
 // synced, and the mark replaced, before the run tells anybody its boot ID.
 func Begin(disk store.Reader, mark []byte, newBoot uint64) *Incarnation {
-	var last Incarnation
+	own, replaced := splitMark(mark)
+	if last, ok := reached(disk, own); ok {
+		return &Incarnation{progress{First: last.First, Boot: last.Boot + 1, Trusted: last.Trusted}, replaced}
+	}
+	i := &Incarnation{progress: progress{First: newBoot, Boot: newBoot}}
+	if _, used := disk.Get(stampKey); !used {
+		i.replaced = lastToPromise(mark)
+	}
+	return i
+}
+
+// reached decodes one store's mark, and reports whether the disk has got that far.
+func reached(disk store.Reader, mark []byte) (last progress, ok bool) {
 	var found stamp
 	value, _ := disk.Get(stampKey)
-	if decode(mark, &last) && decode(value, &found) {
-		// The first stamp of the next boot is that of a run which died before it could replace the mark.
-		if found.Boot == last.Boot && found.Syncs >= last.Syncs || found == (stamp{last.Boot + 1, 1}) {
-			return &Incarnation{First: last.First, Boot: last.Boot + 1, Trusted: last.Trusted}
-		}
+	if !decode(mark, &last) || !decode(value, &found) {
+		return last, false
 	}
-	return &Incarnation{First: newBoot, Boot: newBoot}
+	// The first stamp of the next boot is that of a run which died before it could replace the mark.
+	return last, found.Boot == last.Boot && found.Syncs >= last.Syncs || found == (stamp{last.Boot + 1, 1})
 }
 
 // Stamp comes before each sync. It returns the mark, which must be kept once the sync is done.
@@ -52,7 +69,10 @@ func (i *Incarnation) Stamp(disk store.Engine) (mark []byte) {
 	batch := disk.NewBatch()
 	batch.Set(stampKey, encode(stamp{i.Boot, i.Syncs}))
 	batch.Commit()
-	return encode(i)
+	if i.replaced != nil && holdsReplica(disk) {
+		i.replaced = nil
+	}
+	return append(encode(i.progress), i.replaced...)
 }
 
 func encode(v any) []byte {

@@ -5,6 +5,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"heatsink/internal/node/store"
 	"heatsink/internal/node/store/memory"
 )
 
@@ -113,4 +114,30 @@ func TestADiskThatIsBehindItsMarkIsOldUntilItHasCaughtUp(t *testing.T) {
 	CaughtUp(copied)
 	want(false, copied, "once it has caught up")
 	want(false, memory.New(), "an empty disk")
+}
+
+func TestAStoreThatIsPutBackIsOldOnlyIfItLacksAPromise(t *testing.T) {
+	first := memory.New()
+	run := Begin(first, nil, 100)
+	run.Stamp(first)
+	behind := first.Clone()
+	mark := run.Stamp(first)
+	second, third := memory.New(), memory.New()
+	for i, empty := range []*memory.Engine{second, second, third} {
+		run = Begin(empty, mark, uint64(200+100*i))
+		mark = run.Stamp(empty)
+	}
+	want := func(old bool, disk *memory.Engine, what string) {
+		t.Helper()
+		if run := Begin(disk, mark, 900); run.IsOld(disk.Clone(), mark) != old || run.First != 900 {
+			t.Errorf("%s: old should be %v, and it should have no proof", what, old)
+		}
+	}
+	want(false, first, "the whole store")
+	want(true, behind, "an earlier copy of it")
+	batch := third.NewBatch()
+	batch.Set(store.Replicas.Key(1, 1), []byte{1})
+	batch.Commit()
+	mark = run.Stamp(third)
+	want(true, first, "the whole store, once another has held a replica")
 }

@@ -65,19 +65,19 @@ func ApplySplit(cmd *wire.SplitCommand, parent *wire.Descriptor, term, index uin
 	split := first.Lineage[len(first.Lineage)-1]
 	split.Term, split.Index = term, index
 	for _, piece := range cmd.Pieces[1:] {
-		piece.Lineage = bequest(first)
+		piece.Lineage = Bequest(first)
 	}
 }
 
-// bequest returns the lineage that a partition passes on to another.
-func bequest(d *wire.Descriptor) []*wire.Reshaping {
+// Bequest returns the lineage that a partition passes on to another.
+func Bequest(d *wire.Descriptor) []*wire.Reshaping {
 	return slices.DeleteFunc(slices.Clone(d.Lineage), legacy)
 }
 
 // Join returns the lineage of two partitions together.
 func Join(left, right *wire.Descriptor) []*wire.Reshaping {
 	all := slices.Clone(left.Lineage)
-	for _, s := range bequest(right) {
+	for _, s := range Bequest(right) {
 		i := slices.IndexFunc(all, func(o *wire.Reshaping) bool { return o.Partition == s.Partition && o.Index == s.Index })
 		if i < 0 {
 			all = append(all, s)

@@ -5,7 +5,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"heatsink/internal/node/lineage"
 	"heatsink/internal/node/partition"
+	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/level"
 )
@@ -19,7 +21,18 @@ const salvageLeap = 1 << 20
 // members of a piece who have missed its split, and so can elect only this one. It then commits its whole log, and sends them snapshots.
 // Any split, merge or move that is still in that log is of an earlier generation, and has no effect.
 func Salvage(now time.Duration, old *Replica, owner Owner, order *wire.Salvage) *Replica {
-	host, state, record := old.host, old.state.CloneVT(), old.log.record.CloneVT()
+	host := old.host
+	state, record := decree(old, order)
+	// They come after the writes that are in the log, and before the replica leads: under those that it has, items might expire.
+	settings := &wire.Command{Kind: &wire.Command_Settings{Settings: order.Settings}}
+	old.log.append([]*raftpb.Entry{{Term: new(record.Term), Index: new(old.log.last.index + 1), Data: encodeCommand(host.Level(), state, settings)}})
+
+	return StartSalvaged(now, host, owner, Stored{old.name, record, state})
+}
+
+// decree returns a replica's state and record, with the order's voters.
+func decree(old *Replica, order *wire.Salvage) (*wire.PartitionState, *wire.ReplicaRecord) {
+	state, record := old.state.CloneVT(), old.log.record.CloneVT()
 	desc := state.Desc
 	desc.Generation, desc.Merge, desc.Members = order.Generation, nil, nil
 	desc.NextReplica += salvageLeap
@@ -31,15 +44,81 @@ func Salvage(now time.Duration, old *Replica, owner Owner, order *wire.Salvage) 
 	partition.ForgetOutcomes(state, order.DateMs)
 	state.Level = max(state.Level, uint32(level.LostPartitions))
 	record.Term, record.Vote, record.Seal = record.Term+salvageLeap, 0, nil
-	// They come after the writes that are in the log, and before the replica leads: under those that it has, items might expire.
-	settings := &wire.Command{Kind: &wire.Command_Settings{Settings: order.Settings}}
-	old.log.append([]*raftpb.Entry{{Term: new(record.Term), Index: new(old.log.last.index + 1), Data: encodeCommand(host.Level(), state, settings)}})
+	return state, record
+}
 
-	r := start(host, owner, old.name, record, state)
+// StartSalvaged starts one of the replicas that SalvagePieces has returned.
+func StartSalvaged(now time.Duration, host Host, owner Owner, s Stored) *Replica {
+	r := start(host, owner, s.Name, s.record, s.state)
 	r.saveState(host.Batch())
 	r.log.saveRecord(host.Batch())
 	r.unsynced.await(now, host.Sync(), nil) // it calls on nobody before then
 	r.election.grant = forgottenGrant(now)
 	r.election.search.restart(now)
 	return r
+}
+
+// SalvagePieces is Salvage for a replica that has missed a split, of whose pieces only some are lost. Those are given in order, by
+// their ranges and slices. The rest of its range must have moved off this store, and is deleted. The caller must start each piece in the same batch.
+//
+// No descriptor of the new generation may ever cover the rest, or it would displace healthy partitions. So the whole log is applied
+// here, and the pieces begin with none. A piece with the first hash takes the old replica's name. If there is none, that one lives on without data.
+func SalvagePieces(now time.Duration, old *Replica, order *wire.Salvage, lost []*wire.Descriptor) (pieces []Stored) {
+	state, record := decree(old, order)
+	applyRest(old, state, &wire.Command{Kind: &wire.Command_Settings{Settings: order.Settings}})
+	state.Applied, state.AppliedTerm = old.log.last.index+1, record.Term
+	record.Truncated, record.TruncatedTerm, record.Shared = state.Applied, state.AppliedTerm, nil
+
+	var descs []*wire.Descriptor
+	for _, piece := range lost {
+		desc := state.Desc.CloneVT()
+		if piece.First != desc.First {
+			desc.Id, desc.Lineage = max(old.host.Rand().Uint64(), 1), lineage.Bequest(desc)
+		}
+		desc.First, desc.Last, desc.Slice, desc.SplitCredit = piece.First, piece.Last, piece.Slice, 0
+		descs = append(descs, desc)
+	}
+	discardAround(old.host.Batch(), state, descs)
+	if old.lead != nil { // stranded
+		old.stepDown(now)
+	}
+	uninitialize(old, now)
+	for _, st := range partition.Divide(state, descs) {
+		pieces = append(pieces, Stored{Name{old.name.Table, st.Desc.Id, old.name.Replica}, record.CloneVT(), st})
+	}
+	return pieces
+}
+
+// applyRest applies to a decreed state the commands that the replica has only logged, and then one more.
+func applyRest(old *Replica, state *wire.PartitionState, last *wire.Command) {
+	machine := stateMachine{state: state} // which needs no owner, since no split or merge is of its generation
+	apply := func(cmd *wire.Command) {
+		if !machine.applyCommand(old.host.Batch(), cmd) {
+			partition.Skipped(state, cmd)
+		}
+	}
+	for next := state.Applied + 1; next <= old.log.last.index; {
+		entries, err := old.log.Entries(next, old.log.last.index+1, maxApplyBytes)
+		must(err)
+		for _, e := range entries {
+			if e.GetType() == raftpb.EntryNormal && len(e.Data) > 0 {
+				apply(decodeCommand(e.Data))
+			}
+		}
+		next += uint64(len(entries))
+	}
+	apply(last)
+}
+
+// discardAround deletes a partition's data, except in these parts of its range, which are in order.
+func discardAround(w store.Writer, whole *wire.PartitionState, kept []*wire.Descriptor) {
+	gap := whole.CloneVT()
+	for _, desc := range kept {
+		if gap.Desc.First < desc.First {
+			gap.Desc.Last = desc.First - 1
+			Discard(w, gap)
+		}
+		gap.Desc.First = desc.Last + 1
+	}
+	DiscardBeyond(w, whole, kept[len(kept)-1])
 }

@@ -27,6 +27,13 @@ func (r *Replica) Yield(now time.Duration, to *wire.Descriptor) (yielded bool) {
 	if r.raft.HasReady() || r.removal != nil || r.mustSplitFirst(to) || r.willBeTold() {
 		return false
 	}
+	Discard(r.host.Batch(), r.state)
+	uninitialize(r, now)
+	return true
+}
+
+// uninitialize deletes the replica's state and log, and keeps its promises. It leaves the data to the caller.
+func uninitialize(r *Replica, now time.Duration) {
 	old := r.log.record
 	floor := r.votingLog()
 	record := &wire.ReplicaRecord{
@@ -34,7 +41,6 @@ func (r *Replica) Yield(now time.Duration, to *wire.Descriptor) (yielded bool) {
 		Heard: r.Descriptor(), Floor: &wire.LogPosition{Term: floor.term, Index: floor.index},
 	}
 	batch := r.host.Batch()
-	Discard(batch, r.state)
 	batch.DeleteSpan(r.log.span(0, math.MaxUint64))
 	deleteState(batch, r.name)
 	r.core = newCore(r.host, r.owner, r.name, record, nil)
@@ -42,7 +48,6 @@ func (r *Replica) Yield(now time.Duration, to *wire.Descriptor) (yielded bool) {
 	r.unsynced.await(now, r.host.Sync(), nil) // its last vote may be on its way to the disk, and must not be repeated sooner
 	r.election.core, r.election.leader = r.core, 0
 	r.election.search.restart(now)
-	return true
 }
 
 // willBeTold reports whether the replica's leader is sure to bring it up to date. The two of them are a

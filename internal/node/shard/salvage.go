@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/node/replica"
@@ -25,8 +27,8 @@ func salvage(s *Shard, op *wire.AdminOp) error {
 		case desc.Generation >= order.Generation: // the order has been carried out
 		case g.replica.Descriptor().Generation > op.Generation || g.leads() || leader != 0 && leader != g.name.Replica:
 			return errors.New("its last replica knows of a leader, or of later members: try again")
-		case desc.First < order.LostFirst || desc.Last > order.LostLast:
-			return errors.New("its last replica has missed a split, and another piece is elsewhere: restore a backup")
+		case !allLost(desc, order) && neededNearby(desc, order):
+			return errors.New("its last replica has missed a split, and another piece may still need it: bring that piece's nodes back, or declare them lost")
 		default:
 			groups = append(groups, g)
 		}
@@ -37,8 +39,54 @@ func salvage(s *Shard, op *wire.AdminOp) error {
 	}
 	for _, old := range groups {
 		s.cfg.Log.Warn("an operator has salvaged a partition from its last replica", old.logAttrs()...)
+		if !allLost(old.applied(), order) {
+			salvagePieces(old, order, lostPieces(old.applied(), op))
+			continue
+		}
 		old.retire()
 		s.add(old.name, func(g *group) *replica.Replica { return replica.Salvage(s.now, old.replica, g, order) })
 	}
 	return nil
+}
+
+func allLost(held *wire.Descriptor, order *wire.Salvage) bool {
+	return order.LostFirst <= held.First && held.Last <= order.LostLast
+}
+
+// neededNearby reports whether some of the hashes can be neither salvaged nor given up.
+func neededNearby(held *wire.Descriptor, order *wire.Salvage) bool {
+	return slices.ContainsFunc(order.Neighbours, func(n *wire.SalvageNeighbour) bool {
+		return !n.Lost && held.Range().Overlaps(keyspace.Range{First: n.First, Last: n.Last})
+	})
+}
+
+// lostPieces returns the range and the slice of all that a replica holds of lost partitions. It has only this one chance to keep them.
+func lostPieces(held *wire.Descriptor, op *wire.AdminOp) (pieces []*wire.Descriptor) {
+	order := op.GetSalvage()
+	for _, n := range append(slices.Clip(order.Neighbours), &wire.SalvageNeighbour{First: op.Hash, Last: order.Last, Slice: order.Slice}) {
+		if whole := (keyspace.Range{First: n.First, Last: n.Last}); whole.Overlaps(held.Range()) {
+			piece := &wire.Descriptor{First: max(n.First, held.First), Last: min(n.Last, held.Last)}
+			piece.Slice = n.Slice * piece.Range().Share() / whole.Share()
+			pieces = append(pieces, piece)
+		}
+	}
+	slices.SortFunc(pieces, func(a, b *wire.Descriptor) int { return cmp.Compare(a.First, b.First) })
+	return pieces
+}
+
+func salvagePieces(old *group, order *wire.Salvage, lost []*wire.Descriptor) {
+	s := old.s
+	if old.lead != nil {
+		old.resign()
+	}
+	if lost[0].First == old.applied().First {
+		old.retire()
+	} else {
+		old.hold(nil)
+		s.runQueue.add(old)
+	}
+	old.reclaim(old.replica.State())
+	for _, piece := range replica.SalvagePieces(s.now, old.replica, order, lost) {
+		s.add(piece.Name, func(g *group) *replica.Replica { return replica.StartSalvaged(s.now, s.host, g, piece) })
+	}
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"heatsink/internal/data/keyspace"
-	"heatsink/internal/lab/knownbug"
+	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -99,6 +99,7 @@ func TestNothingIsSalvagedThatMayBeAlive(t *testing.T) {
 	st.run(10 * time.Second)
 	half := st.salvageOp("b", "d", "e")
 	half.GetSalvage().Last, half.GetSalvage().LostLast = loggedSplitAt-1, loggedSplitAt-1
+	half.GetSalvage().Neighbours = []*wire.SalvageNeighbour{{First: loggedSplitAt, Last: keyspace.All.Last}}
 	wantRefusal("b", half)
 }
 
@@ -119,9 +120,6 @@ func TestASalvagedReplicaHasItsTablesSettingsBeforeItServes(t *testing.T) {
 
 // The other piece has moved to healthy nodes, so the replica would have to give up that part of its range.
 func TestAReplicaThatHasMissedASplitIsSalvagedForOnePiece(t *testing.T) {
-	if knownbug.Fails(t, "K13", `has missed a split`) {
-		return
-	}
 	st := newStage(t, "a", "b", "c", "d", "e")
 	st.do(st.increment(1))
 	st.kill("b")
@@ -135,4 +133,88 @@ func TestAReplicaThatHasMissedASplitIsSalvagedForOnePiece(t *testing.T) {
 		t.Fatal(result.Error)
 	}
 	st.wantCount(1, 1)
+}
+
+// missSplit takes b down before a split. It has logged a write to each hash, and not heard that the last is committed.
+func (st *stage) missSplit(hashes ...uint64) {
+	for i, hash := range hashes {
+		if i == len(hashes)-1 {
+			st.run(time.Second)
+			hideCommits(st, "b", 0)
+		}
+		st.do(st.increment(hash))
+	}
+	st.run(100 * time.Millisecond)
+	st.kill("b")
+	st.drop = nil
+	st.run(5 * time.Second)
+	st.admin(loggedSplitAt, splitOp())
+	st.run(5 * time.Second)
+}
+
+func TestASalvagedPieceLeavesTheOneThatHasMovedAlone(t *testing.T) {
+	halves := keyspace.All.Divide(2)
+	for i, lost := range halves {
+		t.Run(lost.String(), func(t *testing.T) {
+			st := newStage(t, "a", "b", "c", "d", "e", "f")
+			mine, moved := lost.First+1, halves[1-i].First+1
+			st.missSplit(moved, mine)
+			for _, move := range [][2]string{{"b", "d"}, {"c", "e"}, {"a", "f"}} {
+				st.admin(moved, st.moveOp(move[0], move[1]))
+				st.run(5 * time.Second)
+			}
+			st.do(st.increment(moved))
+			st.kill("a")
+			st.kill("c")
+			st.resume("b")
+			op := st.salvageOp("b", "d", "e")
+			order := op.GetSalvage()
+			op.Hash, order.Last, order.LostFirst, order.LostLast = lost.First, lost.Last, lost.First, lost.Last
+			for range 2 {
+				if result := st.orderAt("b", op); result.GetStatus() != wire.AdminResult_OK {
+					t.Fatal(result)
+				}
+			}
+			st.kill("b")
+			st.resume("b")
+			st.wantCount(mine, 1)
+			st.do(st.increment(mine))
+			st.wantSettled(mine, "b", "d", "e")
+			st.wantSettled(moved, "d", "e", "f")
+			st.kill("b")
+			st.wantCount(mine, 2)
+			st.wantCount(moved, 2)
+		})
+	}
+}
+
+func TestASalvageGivesUpNoHashThatAnotherPieceNeeds(t *testing.T) {
+	st := newStage(t, "a", "b", "c", "d", "e")
+	quarters := keyspace.All.Divide(4)
+	st.missSplit(1, quarters[1].First, quarters[2].First, quarters[3].First)
+	st.kill("a")
+	st.kill("c")
+	st.resume("b")
+	op := st.salvageOp("b", "d", "e")
+	third := &wire.SalvageNeighbour{First: quarters[2].First, Last: quarters[2].Last, Slice: 0.125}
+	order := op.GetSalvage()
+	order.Last, order.LostLast, order.Neighbours = quarters[0].Last, quarters[0].Last, []*wire.SalvageNeighbour{third}
+	if st.orderAt("b", op).Status == wire.AdminResult_OK {
+		t.Fatal("it has given up a piece that is neither lost nor elsewhere")
+	}
+	third.Lost = true
+	if result := st.orderAt("b", op); result.Status != wire.AdminResult_OK {
+		t.Fatal(result.Error)
+	}
+	st.wantCount(1, 1)
+	st.wantCount(third.First, 1)
+	if slice := st.holder("b", third.First).applied().Slice; slice != third.Slice {
+		t.Errorf("its slice of the budget is %v", slice)
+	}
+	for _, gone := range []keyspace.Range{quarters[1], quarters[3]} {
+		st.actors["b"].shard.host.Reader().Scan(store.Hashes(store.Items.Key(testTable), gone), false, func(_, _ []byte) bool {
+			t.Errorf("an item is left in %v", gone)
+			return false
+		})
+	}
 }

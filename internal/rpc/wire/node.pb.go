@@ -69,7 +69,7 @@ func (x AdminResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AdminResult_Status.Descriptor instead.
 func (AdminResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{26, 0}
+	return file_node_proto_rawDescGZIP(), []int{27, 0}
 }
 
 type Deposit_Part int32
@@ -118,7 +118,7 @@ func (x Deposit_Part) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Deposit_Part.Descriptor instead.
 func (Deposit_Part) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{34, 0}
+	return file_node_proto_rawDescGZIP(), []int{35, 0}
 }
 
 // An Identity names one run of one store.
@@ -2400,12 +2400,15 @@ type Salvage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Last  uint64                 `protobuf:"fixed64,1,opt,name=last,proto3" json:"last,omitempty"` // of the partition's hashes, which begin at the operation's
 	// All of these hashes have no other replica, so one that has missed a split may have any of them.
-	LostFirst     uint64      `protobuf:"fixed64,2,opt,name=lost_first,json=lostFirst,proto3" json:"lost_first,omitempty"`
-	LostLast      uint64      `protobuf:"fixed64,3,opt,name=lost_last,json=lostLast,proto3" json:"lost_last,omitempty"`
-	Generation    uint64      `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"` // of the new descriptor
-	Voters        []*Identity `protobuf:"bytes,5,rep,name=voters,proto3" json:"voters,omitempty"`          // the first is the survivor
-	DateMs        int64       `protobuf:"varint,6,opt,name=date_ms,json=dateMs,proto3" json:"date_ms,omitempty"`
-	Settings      *Settings   `protobuf:"bytes,7,opt,name=settings,proto3" json:"settings,omitempty"` // the table's, which the survivor may have missed
+	LostFirst  uint64      `protobuf:"fixed64,2,opt,name=lost_first,json=lostFirst,proto3" json:"lost_first,omitempty"`
+	LostLast   uint64      `protobuf:"fixed64,3,opt,name=lost_last,json=lostLast,proto3" json:"lost_last,omitempty"`
+	Generation uint64      `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"` // of the new descriptor
+	Voters     []*Identity `protobuf:"bytes,5,rep,name=voters,proto3" json:"voters,omitempty"`          // the first is the survivor
+	DateMs     int64       `protobuf:"varint,6,opt,name=date_ms,json=dateMs,proto3" json:"date_ms,omitempty"`
+	Settings   *Settings   `protobuf:"bytes,7,opt,name=settings,proto3" json:"settings,omitempty"` // the table's, which the survivor may have missed
+	// The rest is for a survivor that has missed a split, and holds more than the lost hashes.
+	Slice         float64             `protobuf:"fixed64,8,opt,name=slice,proto3" json:"slice,omitempty"`         // the partition's
+	Neighbours    []*SalvageNeighbour `protobuf:"bytes,9,rep,name=neighbours,proto3" json:"neighbours,omitempty"` // any other hashes have moved off its store
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2489,6 +2492,89 @@ func (x *Salvage) GetSettings() *Settings {
 	return nil
 }
 
+func (x *Salvage) GetSlice() float64 {
+	if x != nil {
+		return x.Slice
+	}
+	return 0
+}
+
+func (x *Salvage) GetNeighbours() []*SalvageNeighbour {
+	if x != nil {
+		return x.Neighbours
+	}
+	return nil
+}
+
+// A SalvageNeighbour is another partition that may need what the survivor holds of it.
+type SalvageNeighbour struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"fixed64,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`
+	Slice         float64                `protobuf:"fixed64,3,opt,name=slice,proto3" json:"slice,omitempty"`
+	Lost          bool                   `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"` // and is to be salvaged from the same store
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SalvageNeighbour) Reset() {
+	*x = SalvageNeighbour{}
+	mi := &file_node_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SalvageNeighbour) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SalvageNeighbour) ProtoMessage() {}
+
+func (x *SalvageNeighbour) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SalvageNeighbour.ProtoReflect.Descriptor instead.
+func (*SalvageNeighbour) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *SalvageNeighbour) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *SalvageNeighbour) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *SalvageNeighbour) GetSlice() float64 {
+	if x != nil {
+		return x.Slice
+	}
+	return 0
+}
+
+func (x *SalvageNeighbour) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
 type MergeOrder struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	RightGeneration uint64                 `protobuf:"varint,1,opt,name=right_generation,json=rightGeneration,proto3" json:"right_generation,omitempty"` // if not zero, the next partition must be at this generation
@@ -2499,7 +2585,7 @@ type MergeOrder struct {
 
 func (x *MergeOrder) Reset() {
 	*x = MergeOrder{}
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2511,7 +2597,7 @@ func (x *MergeOrder) String() string {
 func (*MergeOrder) ProtoMessage() {}
 
 func (x *MergeOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2524,7 +2610,7 @@ func (x *MergeOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeOrder.ProtoReflect.Descriptor instead.
 func (*MergeOrder) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{24}
+	return file_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MergeOrder) GetRightGeneration() uint64 {
@@ -2551,7 +2637,7 @@ type MoveReplica struct {
 
 func (x *MoveReplica) Reset() {
 	*x = MoveReplica{}
-	mi := &file_node_proto_msgTypes[25]
+	mi := &file_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2563,7 +2649,7 @@ func (x *MoveReplica) String() string {
 func (*MoveReplica) ProtoMessage() {}
 
 func (x *MoveReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[25]
+	mi := &file_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2576,7 +2662,7 @@ func (x *MoveReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplica.ProtoReflect.Descriptor instead.
 func (*MoveReplica) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{25}
+	return file_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MoveReplica) GetFromStore() uint64 {
@@ -2611,7 +2697,7 @@ type AdminResult struct {
 
 func (x *AdminResult) Reset() {
 	*x = AdminResult{}
-	mi := &file_node_proto_msgTypes[26]
+	mi := &file_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2623,7 +2709,7 @@ func (x *AdminResult) String() string {
 func (*AdminResult) ProtoMessage() {}
 
 func (x *AdminResult) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[26]
+	mi := &file_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2636,7 +2722,7 @@ func (x *AdminResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResult.ProtoReflect.Descriptor instead.
 func (*AdminResult) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{26}
+	return file_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AdminResult) GetStatus() AdminResult_Status {
@@ -2730,7 +2816,7 @@ type RecentWrites struct {
 
 func (x *RecentWrites) Reset() {
 	*x = RecentWrites{}
-	mi := &file_node_proto_msgTypes[27]
+	mi := &file_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2828,7 @@ func (x *RecentWrites) String() string {
 func (*RecentWrites) ProtoMessage() {}
 
 func (x *RecentWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[27]
+	mi := &file_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2841,7 @@ func (x *RecentWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentWrites.ProtoReflect.Descriptor instead.
 func (*RecentWrites) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{27}
+	return file_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RecentWrites) GetFirst() uint64 {
@@ -2868,7 +2954,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_node_proto_msgTypes[28]
+	mi := &file_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2880,7 +2966,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[28]
+	mi := &file_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2893,7 +2979,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{28}
+	return file_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PartitionStatus) GetRoute() *Route {
@@ -3055,7 +3141,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_node_proto_msgTypes[29]
+	mi := &file_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3067,7 +3153,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[29]
+	mi := &file_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3080,7 +3166,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{29}
+	return file_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NodeReport) GetMembership() *Membership {
@@ -3315,7 +3401,7 @@ type NodeReportAck struct {
 
 func (x *NodeReportAck) Reset() {
 	*x = NodeReportAck{}
-	mi := &file_node_proto_msgTypes[30]
+	mi := &file_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3327,7 +3413,7 @@ func (x *NodeReportAck) String() string {
 func (*NodeReportAck) ProtoMessage() {}
 
 func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[30]
+	mi := &file_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3340,7 +3426,7 @@ func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReportAck.ProtoReflect.Descriptor instead.
 func (*NodeReportAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{30}
+	return file_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *NodeReportAck) GetLevel() uint32 {
@@ -3453,7 +3539,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_node_proto_msgTypes[31]
+	mi := &file_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3465,7 +3551,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[31]
+	mi := &file_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3478,7 +3564,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{31}
+	return file_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NodeList) GetAddresses() []string {
@@ -3513,7 +3599,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_node_proto_msgTypes[32]
+	mi := &file_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3525,7 +3611,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[32]
+	mi := &file_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3538,7 +3624,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{32}
+	return file_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Membership) GetCell() uint32 {
@@ -3565,7 +3651,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_node_proto_msgTypes[33]
+	mi := &file_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3577,7 +3663,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[33]
+	mi := &file_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3590,7 +3676,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{33}
+	return file_node_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Revocations) GetRevokedMs() map[uint64]int64 {
@@ -3613,7 +3699,7 @@ type Deposit struct {
 
 func (x *Deposit) Reset() {
 	*x = Deposit{}
-	mi := &file_node_proto_msgTypes[34]
+	mi := &file_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3625,7 +3711,7 @@ func (x *Deposit) String() string {
 func (*Deposit) ProtoMessage() {}
 
 func (x *Deposit) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[34]
+	mi := &file_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3638,7 +3724,7 @@ func (x *Deposit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deposit.ProtoReflect.Descriptor instead.
 func (*Deposit) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{34}
+	return file_node_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Deposit) GetPart() Deposit_Part {
@@ -3679,7 +3765,7 @@ type Deposits struct {
 
 func (x *Deposits) Reset() {
 	*x = Deposits{}
-	mi := &file_node_proto_msgTypes[35]
+	mi := &file_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3691,7 +3777,7 @@ func (x *Deposits) String() string {
 func (*Deposits) ProtoMessage() {}
 
 func (x *Deposits) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[35]
+	mi := &file_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3704,7 +3790,7 @@ func (x *Deposits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deposits.ProtoReflect.Descriptor instead.
 func (*Deposits) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{35}
+	return file_node_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Deposits) GetParts() []*Deposit {
@@ -3927,7 +4013,7 @@ const file_node_proto_rawDesc = "" +
 	"\rCreateReplica\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x124\n" +
-	"\tdirectory\x18\x03 \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\"\xf4\x01\n" +
+	"\tdirectory\x18\x03 \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\"\xc9\x02\n" +
 	"\aSalvage\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x06R\x04last\x12\x1d\n" +
 	"\n" +
@@ -3938,7 +4024,16 @@ const file_node_proto_rawDesc = "" +
 	"generation\x12-\n" +
 	"\x06voters\x18\x05 \x03(\v2\x15.heatsink.v1.IdentityR\x06voters\x12\x17\n" +
 	"\adate_ms\x18\x06 \x01(\x03R\x06dateMs\x121\n" +
-	"\bsettings\x18\a \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\"O\n" +
+	"\bsettings\x18\a \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x12\x14\n" +
+	"\x05slice\x18\b \x01(\x01R\x05slice\x12=\n" +
+	"\n" +
+	"neighbours\x18\t \x03(\v2\x1d.heatsink.v1.SalvageNeighbourR\n" +
+	"neighbours\"f\n" +
+	"\x10SalvageNeighbour\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x14\n" +
+	"\x05slice\x18\x03 \x01(\x01R\x05slice\x12\x12\n" +
+	"\x04lost\x18\x04 \x01(\bR\x04lost\"O\n" +
 	"\n" +
 	"MergeOrder\x12)\n" +
 	"\x10right_generation\x18\x01 \x01(\x04R\x0frightGeneration\x12\x16\n" +
@@ -4113,7 +4208,7 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_node_proto_goTypes = []any{
 	(AdminResult_Status)(0),  // 0: heatsink.v1.AdminResult.Status
 	(Deposit_Part)(0),        // 1: heatsink.v1.Deposit.Part
@@ -4141,39 +4236,40 @@ var file_node_proto_goTypes = []any{
 	(*Recall)(nil),           // 23: heatsink.v1.Recall
 	(*CreateReplica)(nil),    // 24: heatsink.v1.CreateReplica
 	(*Salvage)(nil),          // 25: heatsink.v1.Salvage
-	(*MergeOrder)(nil),       // 26: heatsink.v1.MergeOrder
-	(*MoveReplica)(nil),      // 27: heatsink.v1.MoveReplica
-	(*AdminResult)(nil),      // 28: heatsink.v1.AdminResult
-	(*RecentWrites)(nil),     // 29: heatsink.v1.RecentWrites
-	(*PartitionStatus)(nil),  // 30: heatsink.v1.PartitionStatus
-	(*NodeReport)(nil),       // 31: heatsink.v1.NodeReport
-	(*NodeReportAck)(nil),    // 32: heatsink.v1.NodeReportAck
-	(*NodeList)(nil),         // 33: heatsink.v1.NodeList
-	(*Membership)(nil),       // 34: heatsink.v1.Membership
-	(*Revocations)(nil),      // 35: heatsink.v1.Revocations
-	(*Deposit)(nil),          // 36: heatsink.v1.Deposit
-	(*Deposits)(nil),         // 37: heatsink.v1.Deposits
-	nil,                      // 38: heatsink.v1.NodeReport.DirectoriesEntry
-	nil,                      // 39: heatsink.v1.NodeReport.SettingsVersionsEntry
-	nil,                      // 40: heatsink.v1.Revocations.RevokedMsEntry
-	(*RaftMessage)(nil),      // 41: heatsink.v1.RaftMessage
-	(*AdmissionMessage)(nil), // 42: heatsink.v1.AdmissionMessage
-	(*LogPosition)(nil),      // 43: heatsink.v1.LogPosition
-	(*Descriptor)(nil),       // 44: heatsink.v1.Descriptor
-	(*Settlement)(nil),       // 45: heatsink.v1.Settlement
-	(*FeedBatch)(nil),        // 46: heatsink.v1.FeedBatch
-	(*FeedReceipt)(nil),      // 47: heatsink.v1.FeedReceipt
-	(*PartitionState)(nil),   // 48: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 49: heatsink.v1.Directory
-	(*Levels)(nil),           // 50: heatsink.v1.Levels
-	(*Settings)(nil),         // 51: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 52: heatsink.v1.HeatQuestion
-	(*Cut)(nil),              // 53: heatsink.v1.Cut
-	(*HeatReport)(nil),       // 54: heatsink.v1.HeatReport
-	(*DateRange)(nil),        // 55: heatsink.v1.DateRange
-	(*Route)(nil),            // 56: heatsink.v1.Route
-	(*IndexCount)(nil),       // 57: heatsink.v1.IndexCount
-	(*FeedStatus)(nil),       // 58: heatsink.v1.FeedStatus
+	(*SalvageNeighbour)(nil), // 26: heatsink.v1.SalvageNeighbour
+	(*MergeOrder)(nil),       // 27: heatsink.v1.MergeOrder
+	(*MoveReplica)(nil),      // 28: heatsink.v1.MoveReplica
+	(*AdminResult)(nil),      // 29: heatsink.v1.AdminResult
+	(*RecentWrites)(nil),     // 30: heatsink.v1.RecentWrites
+	(*PartitionStatus)(nil),  // 31: heatsink.v1.PartitionStatus
+	(*NodeReport)(nil),       // 32: heatsink.v1.NodeReport
+	(*NodeReportAck)(nil),    // 33: heatsink.v1.NodeReportAck
+	(*NodeList)(nil),         // 34: heatsink.v1.NodeList
+	(*Membership)(nil),       // 35: heatsink.v1.Membership
+	(*Revocations)(nil),      // 36: heatsink.v1.Revocations
+	(*Deposit)(nil),          // 37: heatsink.v1.Deposit
+	(*Deposits)(nil),         // 38: heatsink.v1.Deposits
+	nil,                      // 39: heatsink.v1.NodeReport.DirectoriesEntry
+	nil,                      // 40: heatsink.v1.NodeReport.SettingsVersionsEntry
+	nil,                      // 41: heatsink.v1.Revocations.RevokedMsEntry
+	(*RaftMessage)(nil),      // 42: heatsink.v1.RaftMessage
+	(*AdmissionMessage)(nil), // 43: heatsink.v1.AdmissionMessage
+	(*LogPosition)(nil),      // 44: heatsink.v1.LogPosition
+	(*Descriptor)(nil),       // 45: heatsink.v1.Descriptor
+	(*Settlement)(nil),       // 46: heatsink.v1.Settlement
+	(*FeedBatch)(nil),        // 47: heatsink.v1.FeedBatch
+	(*FeedReceipt)(nil),      // 48: heatsink.v1.FeedReceipt
+	(*PartitionState)(nil),   // 49: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 50: heatsink.v1.Directory
+	(*Levels)(nil),           // 51: heatsink.v1.Levels
+	(*Settings)(nil),         // 52: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 53: heatsink.v1.HeatQuestion
+	(*Cut)(nil),              // 54: heatsink.v1.Cut
+	(*HeatReport)(nil),       // 55: heatsink.v1.HeatReport
+	(*DateRange)(nil),        // 56: heatsink.v1.DateRange
+	(*Route)(nil),            // 57: heatsink.v1.Route
+	(*IndexCount)(nil),       // 58: heatsink.v1.IndexCount
+	(*FeedStatus)(nil),       // 59: heatsink.v1.FeedStatus
 }
 var file_node_proto_depIdxs = []int32{
 	4,  // 0: heatsink.v1.Ping.effort:type_name -> heatsink.v1.Effort
@@ -4181,90 +4277,91 @@ var file_node_proto_depIdxs = []int32{
 	5,  // 2: heatsink.v1.PeerBatch.lineage:type_name -> heatsink.v1.Lineage
 	3,  // 3: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
 	7,  // 4: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
-	41, // 5: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
+	42, // 5: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
 	9,  // 6: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
 	10, // 7: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
-	42, // 8: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	43, // 9: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
-	44, // 10: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
+	43, // 8: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
+	44, // 9: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
+	45, // 10: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
 	11, // 11: heatsink.v1.PeerMessage.seal_request:type_name -> heatsink.v1.SealRequest
 	12, // 12: heatsink.v1.PeerMessage.seal_offer:type_name -> heatsink.v1.SealOffer
-	45, // 13: heatsink.v1.PeerMessage.settlement:type_name -> heatsink.v1.Settlement
-	46, // 14: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
-	47, // 15: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
+	46, // 13: heatsink.v1.PeerMessage.settlement:type_name -> heatsink.v1.Settlement
+	47, // 14: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
+	48, // 15: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
 	16, // 16: heatsink.v1.PeerMessage.delegation:type_name -> heatsink.v1.Delegation
 	17, // 17: heatsink.v1.PeerMessage.delegation_result:type_name -> heatsink.v1.DelegationResult
 	8,  // 18: heatsink.v1.PeerMessage.detour:type_name -> heatsink.v1.Detour
-	43, // 19: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	44, // 20: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	44, // 21: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	43, // 22: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	44, // 19: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	45, // 20: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	45, // 21: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	44, // 22: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
 	2,  // 23: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	48, // 24: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	49, // 25: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	49, // 24: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	50, // 25: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
 	13, // 26: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
 	13, // 27: heatsink.v1.Delegation.header:type_name -> heatsink.v1.SnapshotHeader
 	21, // 28: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	50, // 29: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
-	28, // 30: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
+	51, // 29: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
+	29, // 30: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
 	20, // 31: heatsink.v1.AdminResponse.health:type_name -> heatsink.v1.NodeHealth
 	24, // 32: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	51, // 33: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	52, // 33: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
 	22, // 34: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
-	27, // 35: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
+	28, // 35: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
 	22, // 36: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
 	22, // 37: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	49, // 38: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	50, // 38: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
 	22, // 39: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	44, // 40: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	45, // 40: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
 	23, // 41: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
-	35, // 42: heatsink.v1.AdminOp.keep_revocations:type_name -> heatsink.v1.Revocations
-	37, // 43: heatsink.v1.AdminOp.keep_deposits:type_name -> heatsink.v1.Deposits
-	52, // 44: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
-	26, // 45: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	53, // 46: heatsink.v1.AdminOp.release_cut:type_name -> heatsink.v1.Cut
+	36, // 42: heatsink.v1.AdminOp.keep_revocations:type_name -> heatsink.v1.Revocations
+	38, // 43: heatsink.v1.AdminOp.keep_deposits:type_name -> heatsink.v1.Deposits
+	53, // 44: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	27, // 45: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
+	54, // 46: heatsink.v1.AdminOp.release_cut:type_name -> heatsink.v1.Cut
 	25, // 47: heatsink.v1.AdminOp.salvage:type_name -> heatsink.v1.Salvage
-	44, // 48: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	51, // 49: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	49, // 50: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	45, // 48: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	52, // 49: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	50, // 50: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
 	2,  // 51: heatsink.v1.Salvage.voters:type_name -> heatsink.v1.Identity
-	51, // 52: heatsink.v1.Salvage.settings:type_name -> heatsink.v1.Settings
-	2,  // 53: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 54: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	30, // 55: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	54, // 56: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	29, // 57: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	51, // 58: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
-	49, // 59: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
-	55, // 60: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	55, // 61: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	56, // 62: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	57, // 63: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
-	58, // 64: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
-	53, // 65: heatsink.v1.PartitionStatus.cuts:type_name -> heatsink.v1.Cut
-	34, // 66: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
-	2,  // 67: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	50, // 68: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
-	30, // 69: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	30, // 70: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	38, // 71: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	44, // 72: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	39, // 73: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
-	35, // 74: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
-	37, // 75: heatsink.v1.NodeReport.deposits:type_name -> heatsink.v1.Deposits
-	21, // 76: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	33, // 77: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	34, // 78: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
-	40, // 79: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
-	1,  // 80: heatsink.v1.Deposit.part:type_name -> heatsink.v1.Deposit.Part
-	36, // 81: heatsink.v1.Deposits.parts:type_name -> heatsink.v1.Deposit
-	18, // 82: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	19, // 83: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	83, // [83:84] is the sub-list for method output_type
-	82, // [82:83] is the sub-list for method input_type
-	82, // [82:82] is the sub-list for extension type_name
-	82, // [82:82] is the sub-list for extension extendee
-	0,  // [0:82] is the sub-list for field type_name
+	52, // 52: heatsink.v1.Salvage.settings:type_name -> heatsink.v1.Settings
+	26, // 53: heatsink.v1.Salvage.neighbours:type_name -> heatsink.v1.SalvageNeighbour
+	2,  // 54: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 55: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	31, // 56: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	55, // 57: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	30, // 58: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	52, // 59: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
+	50, // 60: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
+	56, // 61: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	56, // 62: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	57, // 63: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	58, // 64: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
+	59, // 65: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
+	54, // 66: heatsink.v1.PartitionStatus.cuts:type_name -> heatsink.v1.Cut
+	35, // 67: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
+	2,  // 68: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	51, // 69: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
+	31, // 70: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	31, // 71: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	39, // 72: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	45, // 73: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	40, // 74: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
+	36, // 75: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
+	38, // 76: heatsink.v1.NodeReport.deposits:type_name -> heatsink.v1.Deposits
+	21, // 77: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	34, // 78: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	35, // 79: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
+	41, // 80: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
+	1,  // 81: heatsink.v1.Deposit.part:type_name -> heatsink.v1.Deposit.Part
+	37, // 82: heatsink.v1.Deposits.parts:type_name -> heatsink.v1.Deposit
+	18, // 83: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	19, // 84: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	84, // [84:85] is the sub-list for method output_type
+	83, // [83:84] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -4326,7 +4423,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -68,19 +68,20 @@ func (x *Trust) GetEvenIfOld() bool {
 }
 
 type DiskTrusted struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	WasWaiting    bool                   `protobuf:"varint,1,opt,name=was_waiting,json=wasWaiting,proto3" json:"was_waiting,omitempty"`
-	Others        []string               `protobuf:"bytes,2,rep,name=others,proto3" json:"others,omitempty"`                                        // the addresses of the nodes and control processes that it knows of
-	AskAgain      bool                   `protobuf:"varint,3,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`                   // it is a control process that isn't elected. One soon may be, and would name every node
-	Partial       bool                   `protobuf:"varint,4,opt,name=partial,proto3" json:"partial,omitempty"`                                     // it is a node to which control has never listed the others
-	Running       []string               `protobuf:"bytes,5,rep,name=running,proto3" json:"running,omitempty"`                                      // those of the others that it hears from
-	Elected       bool                   `protobuf:"varint,6,opt,name=elected,proto3" json:"elected,omitempty"`                                     // it is the elected control process
-	TablesAtRisk  []string               `protobuf:"bytes,50,rep,name=tables_at_risk,json=tablesAtRisk,proto3" json:"tables_at_risk,omitempty"`     // those with a replica here that waits to rule out an old disk
-	CatalogAtRisk bool                   `protobuf:"varint,51,opt,name=catalog_at_risk,json=catalogAtRisk,proto3" json:"catalog_at_risk,omitempty"` // it is a control process that waits
-	Old           bool                   `protobuf:"varint,52,opt,name=old,proto3" json:"old,omitempty"`                                            // its disk is known to be an old copy, so it takes no word for it
-	SealsLapseMs  int64                  `protobuf:"varint,53,opt,name=seals_lapse_ms,json=sealsLapseMs,proto3" json:"seals_lapse_ms,omitempty"`    // for so much longer, some replica waits for the holder of its seal all the same
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	WasWaiting      bool                   `protobuf:"varint,1,opt,name=was_waiting,json=wasWaiting,proto3" json:"was_waiting,omitempty"`
+	Others          []string               `protobuf:"bytes,2,rep,name=others,proto3" json:"others,omitempty"`                                           // the addresses of the nodes and control processes that it knows of
+	AskAgain        bool                   `protobuf:"varint,3,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`                      // it is a control process that isn't elected. One soon may be, and would name every node
+	Partial         bool                   `protobuf:"varint,4,opt,name=partial,proto3" json:"partial,omitempty"`                                        // it is a node to which control has never listed the others
+	Running         []string               `protobuf:"bytes,5,rep,name=running,proto3" json:"running,omitempty"`                                         // those of the others that it hears from
+	Elected         bool                   `protobuf:"varint,6,opt,name=elected,proto3" json:"elected,omitempty"`                                        // it is the elected control process
+	TablesAtRisk    []string               `protobuf:"bytes,50,rep,name=tables_at_risk,json=tablesAtRisk,proto3" json:"tables_at_risk,omitempty"`        // those with a replica here that waits to rule out an old disk
+	CatalogAtRisk   bool                   `protobuf:"varint,51,opt,name=catalog_at_risk,json=catalogAtRisk,proto3" json:"catalog_at_risk,omitempty"`    // it is a control process that waits
+	Old             bool                   `protobuf:"varint,52,opt,name=old,proto3" json:"old,omitempty"`                                               // its disk is known to be an old copy, so it takes no word for it
+	SealsLapseMs    int64                  `protobuf:"varint,53,opt,name=seals_lapse_ms,json=sealsLapseMs,proto3" json:"seals_lapse_ms,omitempty"`       // for so much longer, some replica waits for the holder of its seal all the same
+	RunningControls []string               `protobuf:"bytes,54,rep,name=running_controls,json=runningControls,proto3" json:"running_controls,omitempty"` // the control processes that have lately answered this node
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DiskTrusted) Reset() {
@@ -181,6 +182,13 @@ func (x *DiskTrusted) GetSealsLapseMs() int64 {
 		return x.SealsLapseMs
 	}
 	return 0
+}
+
+func (x *DiskTrusted) GetRunningControls() []string {
+	if x != nil {
+		return x.RunningControls
+	}
+	return nil
 }
 
 type LockOrders struct {
@@ -536,7 +544,7 @@ const file_operator_proto_rawDesc = "" +
 	"\x0eoperator.proto\x12\vheatsink.v1\x1a\n" +
 	"node.proto\"'\n" +
 	"\x05Trust\x12\x1e\n" +
-	"\veven_if_old\x18\x01 \x01(\bR\tevenIfOld\"\xb7\x02\n" +
+	"\veven_if_old\x18\x01 \x01(\bR\tevenIfOld\"\xe2\x02\n" +
 	"\vDiskTrusted\x12\x1f\n" +
 	"\vwas_waiting\x18\x01 \x01(\bR\n" +
 	"wasWaiting\x12\x16\n" +
@@ -548,7 +556,8 @@ const file_operator_proto_rawDesc = "" +
 	"\x0etables_at_risk\x182 \x03(\tR\ftablesAtRisk\x12&\n" +
 	"\x0fcatalog_at_risk\x183 \x01(\bR\rcatalogAtRisk\x12\x10\n" +
 	"\x03old\x184 \x01(\bR\x03old\x12$\n" +
-	"\x0eseals_lapse_ms\x185 \x01(\x03R\fsealsLapseMs\":\n" +
+	"\x0eseals_lapse_ms\x185 \x01(\x03R\fsealsLapseMs\x12)\n" +
+	"\x10running_controls\x186 \x03(\tR\x0frunningControls\":\n" +
 	"\n" +
 	"LockOrders\x12\x16\n" +
 	"\x06commit\x18\x01 \x03(\x06R\x06commit\x12\x14\n" +

@@ -64,6 +64,11 @@ func (m *DiskTrusted) CloneVT() *DiskTrusted {
 		copy(tmpContainer, rhs)
 		r.TablesAtRisk = tmpContainer
 	}
+	if rhs := m.RunningControls; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RunningControls = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -297,6 +302,15 @@ func (this *DiskTrusted) EqualVT(that *DiskTrusted) bool {
 	}
 	if this.SealsLapseMs != that.SealsLapseMs {
 		return false
+	}
+	if len(this.RunningControls) != len(that.RunningControls) {
+		return false
+	}
+	for i, vx := range this.RunningControls {
+		vy := that.RunningControls[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -585,6 +599,17 @@ func (m *DiskTrusted) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RunningControls) > 0 {
+		for iNdEx := len(m.RunningControls) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RunningControls[iNdEx])
+			copy(dAtA[i:], m.RunningControls[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RunningControls[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xb2
+		}
 	}
 	if m.SealsLapseMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SealsLapseMs))
@@ -1080,6 +1105,12 @@ func (m *DiskTrusted) SizeVT() (n int) {
 	if m.SealsLapseMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SealsLapseMs))
 	}
+	if len(m.RunningControls) > 0 {
+		for _, s := range m.RunningControls {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1549,6 +1580,38 @@ func (m *DiskTrusted) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 54:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunningControls", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RunningControls = append(m.RunningControls, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
