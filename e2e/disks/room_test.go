@@ -196,10 +196,24 @@ func TestControlWaitsForRoomAndRejoins(t *testing.T) {
 }
 
 func TestControlRecoversFromAPowerCutThoughItsDiskIsFull(t *testing.T) {
+	rebootOnAFullDisk(t, startWithASmallControl(t, 1, 320).Machines.Members(cluster.Control)[0])
+}
+
+func TestControlHasABallastOnTheSmallestDiskThatItStartsOn(t *testing.T) {
+	t.Parallel()
+	rebootOnAFullDisk(t, startWithASmallControl(t, 1, 151).Machines.Members(cluster.Control)[0])
+}
+
+// Another program takes the room of the ballast too, once that has been used.
+func TestControlRecoversFromTwoPowerCutsThoughItsDiskIsKeptFull(t *testing.T) {
 	if knownbug.FailsSlowly(t, "K30", `the disk is full: waiting for`) {
 		return
 	}
-	rebootOnAFullDisk(t, startWithASmallControl(t, 1, 320).Machines.Members(cluster.Control)[0]) // too small for a ballast
+	control := startWithASmallControl(t, 1, 320).Machines.Members(cluster.Control)[0]
+	for range 2 {
+		_, err := fillUp(control)
+		Check(t, errors.Join(err, control.Reboot(), control.WaitReady(Patiently(t))))
+	}
 }
 
 func TestControlsBallastLetsItRecoverOnAFullDisk(t *testing.T) {

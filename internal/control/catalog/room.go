@@ -21,7 +21,14 @@ const (
 	ballastFile = "BALLAST"
 	// A disk with more than ballastBelow free seldom fills between two looks at it.
 	ballastBelow = 8 << 30
+	// ballastGrowth is for the database, which may grow on once the disk is too full for more ballast.
+	ballastGrowth = 16 << 20
+	// A disk gets its first log only if a ballast will fit beside that.
+	firstRoom = 150 << 20
 )
+
+// etcd sets aside two whole segments before it writes a byte. With its own 64 MB they would be nearly all that a start needs.
+func init() { wal.SegmentSizeBytes = 8 << 20 }
 
 // roomNeeded is for a new member beside the one in a folder, if any. It takes a segment
 // of log and a spare, and a database, which is briefly there twice.
@@ -49,6 +56,9 @@ func (r room) free() int64 {
 // It gives up the ballast only while nobody leads, since whoever has filled the disk may take that too.
 func (r room) check(ctx context.Context, old log, look func(context.Context) view) error {
 	need := roomNeeded(old.dir)
+	if old.dir == "" && r.ballast() == 0 {
+		need = firstRoom
+	}
 	if r.free() < need && r.ballast() > 0 && look(ctx).leader() < 0 {
 		slog.Warn("catalog: the disk is full and nobody leads; giving up the ballast", "err", os.Remove(r.ballastPath()))
 	}
@@ -68,11 +78,10 @@ func (r room) ballast() int64 {
 	return info.Size()
 }
 
-// keepBallast does its best for the member that runs in a folder, and leaves it as much again.
+// keepBallast does its best for the member that runs in a folder, and leaves it room to grow.
 func (r room) keepBallast(dir string) {
-	const growth = 16 << 20 // of the database, once the disk is too full for more ballast
-	need, held, free := roomNeeded(dir)+growth, r.ballast(), r.free()
-	if held >= need || free > ballastBelow || free+held < 2*need {
+	need, held, free := roomNeeded(dir)+ballastGrowth, r.ballast(), r.free()
+	if held >= need || free > ballastBelow || free+held < need+roomNeeded("") {
 		return
 	}
 	file, err := os.OpenFile(r.ballastPath(), os.O_WRONLY|os.O_CREATE, 0o600)

@@ -65,7 +65,11 @@ func (t *Tracker) Worked(now time.Duration, total Effort) {
 }
 
 // share is the effort that would fall to this node, if it and its peers worked equally. The median stands for them, so a few busy ones don't count.
+// If none tells of its effort, as an earlier release doesn't, a slow node goes by its own from before it was late: a follower's proves nothing.
 func (t *Tracker) share() Effort {
+	if t.Slow() && !slices.ContainsFunc(t.peers, func(p *peer) bool { return p.yardstick.effort != nil }) {
+		return t.slowness.usual
+	}
 	part := func(own float64, of func(*wire.Effort) float32) float64 {
 		var theirs []float32
 		for _, p := range t.peers {

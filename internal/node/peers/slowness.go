@@ -30,6 +30,7 @@ type slowness struct {
 	veryLate  bool          // just now
 	comparing bool          // it needs to know its peers' effort
 	evidence  time.Duration // for how long it has been far later than its peers, weighed by how late
+	usual     Effort        // in a second, when it was last neither late nor slow
 	probe     *probe        // nil unless it is slow
 }
 
@@ -48,6 +49,9 @@ func (t *Tracker) judgeSelf(now time.Duration) {
 		for _, p := range t.peers {
 			p.yardstick.freshFrom = p.toEcho.stamp + int64(noticeTime+now-p.toEcho.arrived)
 		}
+	}
+	if late < slowAt && s.probe == nil && s.evidence == 0 {
+		s.usual = t.effort.rate
 	}
 	elapsed := min(now-s.judged, Interval)
 	s.judged, s.late, s.veryLate = now, late >= slowAt, present >= veryLate

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/node/replica"
 	"heatsink/internal/rpc/wire"
 )
@@ -177,13 +176,21 @@ func TestALateNodeIsSlowOnlyIfItIsFarLaterForTheWorkThatItDoes(t *testing.T) {
 }
 
 func TestANodeThatLacksCoresStaysSlowBesideAnEarlierRelease(t *testing.T) {
-	if knownbug.Fails(t, "F48", `it passed a probe`) {
-		return
-	}
 	c := newTrio()
 	c.nodes[1].earlier, c.nodes[2].earlier = true, true
 	c.withholdCores(t)
 	if slow := c.run(time.Minute); slow < time.Minute {
 		t.Errorf("it passed a probe after %v", slow)
+	}
+}
+
+func TestANodeThatHasItsCoresBackLeadsBesideAnEarlierRelease(t *testing.T) {
+	c := newTrio()
+	c.nodes[1].earlier, c.nodes[2].earlier = true, true
+	m := c.withholdCores(t)
+	c.run(10 * time.Second)
+	m.cores = 4
+	if c.run(longestRest + 2*probeLength); m.Slow() {
+		t.Error("it is still slow")
 	}
 }
