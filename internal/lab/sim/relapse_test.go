@@ -180,3 +180,18 @@ func TestThoseWhoComeJustAsALongOutageEndsAreNotRefusedWithItsBacklog(t *testing
 		}
 	}
 }
+
+// Promise 8. The other two nodes could serve it all. A second and a half is what a crash may cost.
+func TestALinkThatTurnsSlowCostsNoMoreThanACrash(t *testing.T) {
+	if knownbug.Fails(t, "F109", `% were refused or took over a second`) {
+		return
+	}
+	t.Parallel()
+	const from, end = 3 * time.Second, 9 * time.Second
+	for seed := range uint64(6) {
+		r := onNarrowLinks(t, 1+seed, 150e3, 600, end, Fault{Kind: SlowLink, At: from, For: end, Share: 0.15})
+		if share := shareUnserved(r, from+1500*ms, end); share > 0 {
+			t.Fatalf("seed %d: %.1f%% were refused or took over a second, from 1.5 s after the link turned slow", 1+seed, 100*share)
+		}
+	}
+}

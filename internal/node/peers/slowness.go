@@ -45,8 +45,8 @@ type yardstick struct {
 func (t *Tracker) judgeSelf(now time.Duration) {
 	s, present := &t.slowness, t.presentLateness(now)
 	late := max(present, t.account.Lateness())
-	if !s.late {
-		for _, p := range t.peers {
+	for _, p := range t.peers {
+		if !s.late || p.resting {
 			p.yardstick.freshFrom = p.toEcho.stamp + int64(noticeTime+now-p.toEcho.arrived)
 		}
 	}
@@ -60,6 +60,11 @@ func (t *Tracker) judgeSelf(now time.Duration) {
 	if s.probe != nil {
 		t.judgeProbe(now, max(present, t.workWaits()))
 		return
+	}
+	if s.comparing { // a resting pair's last round trip may be seconds old, so it is no evidence, and the rest must end
+		for _, p := range t.peers {
+			p.neededUntil = max(p.neededUntil, now+noticeTime)
+		}
 	}
 	if prompt, others := t.farPrompter(now, late, true); prompt <= max(1, 2*others) {
 		s.evidence = max(0, s.evidence-elapsed/4)

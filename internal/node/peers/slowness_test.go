@@ -194,3 +194,26 @@ func TestANodeThatHasItsCoresBackLeadsBesideAnEarlierRelease(t *testing.T) {
 		t.Error("it is still slow")
 	}
 }
+
+// An idle pair makes one round trip a second, so a single late one would pass for a second of lateness.
+func TestAMomentsLatenessMakesNoIdleNodeSlow(t *testing.T) {
+	for phase := time.Duration(0); phase < time.Second; phase += Interval {
+		c := newTrio()
+		for _, m := range c.nodes {
+			for _, p := range m.peers {
+				p.neededUntil = 0
+			}
+		}
+		c.run(5*time.Second + phase)
+		c.nodes[0].delay = 400 * ms
+		slow := c.run(noticeTime + slowAfter - 2*Interval)
+		c.nodes[0].delay = 0
+		if slow += c.run(5 * time.Second); slow > 0 {
+			t.Errorf("it was slow for %v", slow)
+		}
+		c.nodes[0].delay = 200 * ms
+		if c.run(5 * time.Second); !c.nodes[0].Slow() {
+			t.Error("it isn't slow, though it stays late")
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -145,5 +146,22 @@ func TestALeaderThatControlMissesHandsOverToAVoterThatItReaches(t *testing.T) {
 		if got := st.leader(1); got != c.leader {
 			t.Fatalf("control reaches only %s, and %q leads", c.closer, got)
 		}
+	}
+}
+
+func TestALeaderThatRoutersAskedForHandsOverSoonIfControlMissesIt(t *testing.T) {
+	if knownbug.Fails(t, "H58", `b still leads`) {
+		return
+	}
+	st := newStage(t, "a", "b", "c")
+	st.do(st.increment(1))
+	g := st.holder("b", 1)
+	st.actors["b"].do(func() { g.replica.RequestTransfer(st.now, 0, false); g.s.runQueue.add(g) })
+	if st.run(time.Second); st.leader(1) != "b" {
+		t.Fatal("the router's request went unheeded")
+	}
+	st.tell(Conditions{CloserToControl: []string{"a", "c"}}, "b")
+	if st.run(20 * time.Second); st.leader(1) == "b" {
+		t.Error("b still leads, though c could serve both the router and control")
 	}
 }

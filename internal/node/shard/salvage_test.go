@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"heatsink/internal/data/keyspace"
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/node/store"
 	"heatsink/internal/rpc/wire"
 )
@@ -217,4 +218,27 @@ func TestASalvageGivesUpNoHashThatAnotherPieceNeeds(t *testing.T) {
 			return false
 		})
 	}
+}
+
+// b hears that the first piece has moved off it, and deletes its whole range before it has had a snapshot of the second.
+func TestAReplicaKeepsAMissedPieceUntilThatHasBeenSentToIt(t *testing.T) {
+	if knownbug.Fails(t, "K13", `has no data for hash 8000`) {
+		return
+	}
+	st := newStage(t, "a", "b", "c", "d", "e")
+	st.missSplit(loggedSplitAt)
+	st.admin(1, st.moveOp("b", "d"))
+	st.run(5 * time.Second)
+	st.drop = func(_, to string, m *wire.PeerMessage) bool { return to == "b" && m.Partition != firstPartition }
+	st.resume("b")
+	op := st.salvageOp("b", "d", "e")
+	st.run(5 * time.Second)
+	st.kill("a")
+	st.kill("c")
+	st.drop = nil
+	op.Hash, op.GetSalvage().LostFirst = loggedSplitAt, loggedSplitAt
+	if result := st.orderAt("b", op); result.Status != wire.AdminResult_OK {
+		t.Fatal(result.Error)
+	}
+	st.wantCount(loggedSplitAt, 1)
 }
