@@ -251,6 +251,8 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [H30](bug-h30-the-tools-behind-a-load-balancer.md) | the tools failed behind a load balancer, and an import could succeed in vain | fixed |
 | [H31](bug-h31-results-fill-the-disk.md) | disks stayed full though what had filled them was gone: results of writes, small replicas, logs | **partly open** |
 | [H32](bug-h32-the-way-back-during-a-refill.md) | the way back from two stores that were set aside left a partition waiting for an operator | **partly open** |
+| [H146](bug-h146-a-whole-store-passes-for-old.md) | a whole store that was put back passed for an old copy | fixed |
+| [H147](bug-h147-trust-disks-misses-control.md) | `trust-disks` succeeded though it had missed a control process | fixed |
 | [H44](bug-h44-a-move-beside-a-dead-voter.md) | a planned reboot just after another node's death waited for that node | fixed |
 | [H90](bug-h90-a-broken-join-costs-the-proof.md) | four control processes of five waited if one rebooted during a second founding | fixed, though the wait was not reproduced |
 | [H33](bug-h33-a-node-at-a-new-ip-address.md) | control couldn't command a node for up to 30 s after it came back at another IP address | fixed |
@@ -296,6 +298,8 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [F13](bug-f13-slowed-neighbours.md) | floods slow the requests beside them | **open** |
 | [F14](bug-f14-full-size.md) | the store collapsed at production's size, and now its routers fall behind there | **open** |
 | [F15](bug-f15-onset-of-a-plateau.md) | the onset of an overload of the network can cause elections, and leave writes in doubt | **partly open** |
+| [F48](bug-f48-a-probe-with-no-yardstick.md) | beside an earlier release, a slow node was given leaders again and again | fixed |
+| [F109](bug-f109-a-node-that-has-just-turned-slow.md) | requests wait while a node that has just turned slow still leads | **open** |
 | [F16](bug-f16-leaders-flap.md) | leaders flapped on and off a node whose link stayed slow | fixed |
 | [F17](bug-f17-a-router-that-keeps-stalling.md) | beside a router that keeps stalling, a crowd keeps bystanders waiting for seconds; with no stall, it got them refused | **partly open** |
 | [F18](bug-f18-a-backlog-before-its-leader-mints.md) | what a router had held was refused as hot if it came before its new leader could mint | fixed |
