@@ -367,9 +367,16 @@ These pages number the promises as [the independent check](../experiments/README
 | [D166](bug-d166-indexes-disagree-on-a-type.md) | a slow `UpdateTable` gives an attribute two types, and sound writes are rejected | fixed |
 | [D167](bug-d167-import-limits-an-index.md) | `import --from` gives an on-demand index a write limit that the source lacks | fixed |
 | [D168](bug-d168-last-key-of-a-query.md) | a `Query` has a `LastEvaluatedKey` where no key can follow | fixed |
-| [D210](bug-d210-second-leader-forgets-the-router.md) | D199 returns if control restarts during its wait | open |
-| [D211](bug-d211-moved-control-drops-a-set.md) | a backup set vanishes if control moves meanwhile | open |
-| [D212](bug-d212-restart-follows-a-stale-escrow.md) | after a false start, the next reboot of control follows a stale escrow | open |
+| [D210](bug-d210-second-leader-forgets-the-router.md) | D199 returns if control restarts during its wait | fixed |
+| [D211](bug-d211-moved-control-drops-a-set.md) | a backup set vanishes if control moves meanwhile | fixed |
+| [D212](bug-d212-restart-follows-a-stale-escrow.md) | after a false start, the next reboot of control follows a stale escrow | fixed |
+| [D221](bug-d221-a-copy-takes-the-originals-set.md) | a copy of a cluster's nodes takes over the set that the original is making | fixed |
+| [D222](bug-d222-change-pending-at-the-upgrade.md) | a change that is pending as the upgrade is finished never reaches the escrow | fixed |
+| [H141](bug-h141-a-zone-holds-half-of-the-keepers.md) | with uneven zones, a catch-up needs the largest | fixed |
+| [D250](bug-d250-resumed-copy-goes-by-old-settings.md) | a resumed copy leaves out an index, and undoes a change of budget | fixed |
+| [D252](bug-d252-import-keeps-an-earlier-line.md) | an import keeps a random one of a key's lines | fixed |
+| [H161](bug-h161-import-repeats-an-old-rejection.md) | an import goes on being rejected for an index that has been deleted | fixed |
+| [H162](bug-h162-mended-export-is-refused.md) | a blank line stops an import, and the mended file is refused | fixed |
 | [D194](bug-d194-retry-gets-200-for-nothing.md) | after an old catalog, a retry gets a 200 for a change that is never made | fixed |
 | [D195](bug-d195-change-to-a-creating-table-is-lost.md) | a lost catalog drops the protection and tags that a table got while it was CREATING | fixed |
 | [D196](bug-d196-deleted-backup-returns.md) | a deleted backup returns with a lost catalog, and the same call no longer deletes it | fixed |
@@ -390,7 +397,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [D188](bug-d188-expiry-in-a-set-below-level-4.md) | below level 4, a restored set still expires items that its source never would | fixed |
 | [D189](bug-d189-uuid-after-a-late-way-back.md) | a UUIDv7 applies twice after a late way back through two other names | fixed |
 | [H117](bug-h117-backup-refuses-a-keys-transactions.md) | a backup gets transactions on cold items throttled as a hot key's | fixed |
-| [F108](bug-f108-refusals-after-trust-disks.md) | a few bystanders are throttled as a cluster recovers from a power cut without one node | open |
+| [F108](bug-f108-refusals-after-trust-disks.md) | a few bystanders are throttled as a cluster recovers from a power cut without one node | fixed |
 | [S13](bug-s13-invalid-expressions.md) | invalid expressions took a router's memory and lanes | fixed |
 | [K2](bug-k2-old-catalog-undoes-a-change.md) | an old catalog can undo an acknowledged change to a table | fixed |
 | [K6](bug-k6-old-catalog-loses-an-access-key.md) | an old catalog loses later access keys, drains and unfinished backups | fixed |
@@ -453,6 +460,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [D203](bug-d203-a-late-copy-of-a-shed-write.md) | a late copy of a write that a router has shed can be stored | **partly open** |
 | [D204](bug-d204-a-repeat-from-a-fast-clock.md) | a stored write's repeat can be throttled if its client's clock is fast | **partly open** |
 | [D205](bug-d205-a-held-attempt-of-an-earlier-call.md) | an earlier call's held attempt was stored after a later call was throttled | fixed |
+| [D253](bug-d253-prepare-announces-other-keys.md) | `prepare` reported success, and had announced other keys | fixed |
 | [D206](bug-d206-a-misfits-token-runs-another.md) | a misfit transaction's token ran another that shared an item | **partly open** |
 | [H128](bug-h128-an-item-too-dear-for-its-budget-to-delete.md) | an item in many local indexes couldn't be deleted on a small budget | fixed |
 | [H129](bug-h129-a-full-bucket-cannot-be-freed.md) | a full S3 bucket couldn't be freed while a set was under way | fixed |

@@ -17,7 +17,17 @@ func TestABusyTableThatReturnsToAnEarlierNameServesNewWrites(t *testing.T) {
 }
 
 func TestASetOutlastsControlsMoveToANewAddress(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "D211", shown) {
-		play(t, "second-look/moved-control-drops-a-set")
-	}
+	play(t, "second-look/moved-control-drops-a-set")
+}
+
+func TestAResumedCopyAddsAnIndexThatItsTargetHasLost(t *testing.T) {
+	play(t, "connectors/run", "resumed_copy_goes_by_old_settings.py")
+}
+
+func TestAResumedCopyKeepsABudgetThatWasRaisedMeanwhile(t *testing.T) {
+	play(t, "connectors/run", "resumed_copy_goes_by_old_settings.py", "--budget")
+}
+
+func TestAResumedCopyRepeatsNoOldRejection(t *testing.T) {
+	play(t, "connectors/run", "import_repeats_an_old_rejection.py", "--from")
 }

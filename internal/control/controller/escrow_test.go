@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/level"
@@ -578,9 +577,6 @@ func TestAnEmptyCatalogHasItsLevelBeforeRoutersGetKeys(t *testing.T) {
 }
 
 func TestARouterThatCallsAfterTwoEmptyNodesStillShowsThatAClusterIsNotNew(t *testing.T) {
-	if knownbug.Fails(t, "D199", "describing it") {
-		return
-	}
 	w := newWorld(t, 3)
 	w.activeTable("players", 1)
 	setDown(true, w.hosts...)
@@ -589,4 +585,70 @@ func TestARouterThatCallsAfterTwoEmptyNodesStillShowsThatAClusterIsNotNew(t *tes
 	w.Escrow.HearOfEarlierCatalog(w.clock, true)
 	_, err := w.DescribeTable("players")
 	wantCode(t, "describing it", err, codes.Unavailable)
+}
+
+// D221.
+func TestACopyOfTheNodesDoesNotTakeOverTheOriginalsJobsOnASet(t *testing.T) {
+	oldAndEmpty(t, 3, func(w *world, missing func(func())) {
+		w.activeTable("players", 1)
+		w.BackupSets.NoteControls([]string{"original"})
+		var set *wire.BackupSet
+		missing(func() {
+			set = w.beginSet("set")
+			wantCode(w.t, "its first member", w.BackupSets.Start(w.call(), set, &wire.BackupSetMember{Table: "players", Backup: "member"}), codes.OK)
+			w.run(time.Second)
+		})
+		w.BackupSets.NoteControls([]string{"copy"})
+		w.run(2 * silence)
+		if jobs := w.BackupSets.Jobs(); len(jobs) > 0 || !w.BackupSets.IsCurrent(set) || !w.BackupSets.Moved() {
+			w.t.Errorf("the jobs are %v, and the set is %v", jobs, w.BackupSets.record)
+		}
+	})
+}
+
+// H141.
+func TestAnOldCatalogCatchesUpWithoutTheLargestOfUnevenZones(t *testing.T) {
+	for _, zones := range []string{"aabc", "aaaaaaaabc", "aaaaaaaabbc", "aaaabbcc"} {
+		w := newWorld(t, len(zones))
+		for i, h := range w.hosts {
+			h.zone = zones[i : i+1]
+		}
+		w.run(2 * silence)
+		w.losing(func() {
+			w.mustMakeKey("later")
+			for _, h := range w.hosts {
+				h.down = h.zone == "a"
+			}
+		})
+		wantCode(t, zones, w.Escrow.CheckCaughtUp(), codes.OK)
+		w.wantRoutersToGet("first", "later")
+	}
+}
+
+// D222.
+func TestAChangeThatIsPendingAsTheUpgradeIsFinishedIsKept(t *testing.T) {
+	for _, deletes := range []bool{false, true} {
+		w := newWorld(t, 0)
+		w.cfg.Level = level.NewGate(level.Escrow - 1)
+		w.goBack(map[string][]byte{})
+		w.join(3)
+		w.activeTable("players", 1)
+		w.losing(func() {
+			w.deliver = func(c Command) bool { return c.Op.GetConfigure() == nil }
+			if w.must(w.askToUpdate(budgets(2))); deletes {
+				w.must(w.askToDelete(w.origin()))
+			}
+			if w.Escrow.inUse() {
+				t.Fatal("the upgrade is finished already")
+			}
+			_, err := answer(w, w.origin(), func() (any, error) { w.Levels.raise(level.Escrow); return nil, nil })
+			wantCode(t, "finishing the upgrade", err, codes.OK)
+			w.deliver = nil
+		})
+		if _, err := w.DescribeTable("players"); deletes {
+			wantCode(t, "after its deletion", err, codes.NotFound)
+		} else {
+			w.wantSettings("", 2)
+		}
+	}
 }
