@@ -87,7 +87,7 @@ func (s *BackfillStep) readOn(disk store.Reader) {
 	}).next
 }
 
-// BackfillWork returns what an index's node spends on a backfill's changes among these, in the bytes of the budget for background work.
+// BackfillWork returns what an index's node spends on a backfill's and expiry's changes among these, in the bytes of the budget for background work.
 func BackfillWork(changes []*wire.FeedChange) (work int) {
 	const replicas = 3 // each writes an entry and its locator, and only the leader is charged
 	for _, c := range changes {

@@ -147,7 +147,7 @@ func replace(w store.Writer, st *wire.PartitionState, at place, c *wire.Change) 
 			w.Set(entryPlace(st.Desc.Table, e.Index, at.hash(), e.Key), entryRow(c, e))
 		}
 	}
-	fileRecords(w, st, at.hash(), c)
+	fileRecords(w, st, at.hash(), recordsOwed(st, c))
 	adjustCounts(st, at, c)
 	refileExpiry(w, st, at, c.OldExpiry, c.Expiry)
 }

@@ -62,8 +62,18 @@ func recordsOwed(st *wire.PartitionState, c *wire.Change) []Record {
 	return recordsOf(c)
 }
 
-func fileRecords(w store.Writer, st *wire.PartitionState, hash uint64, c *wire.Change) {
-	for _, r := range recordsOwed(st, c) {
+// recordsOfExpiry returns those that remove an expired item. They cost no units, since no client asked for them and an index's budget is for clients.
+// Release 0.3 files the same records with a price, which decides only how soon they are taken.
+func recordsOfExpiry(st *wire.PartitionState, it *wire.SweptItem) []Record {
+	records := recordsOwed(st, &wire.Change{GlobalEntries: it.GlobalEntries})
+	for _, r := range records {
+		r.Change.Units = 0
+	}
+	return records
+}
+
+func fileRecords(w store.Writer, st *wire.PartitionState, hash uint64, records []Record) {
+	for _, r := range records {
 		st.Feed.Sequence++
 		w.Set(RecordID{hash, st.Feed.Sequence}.place(st.Desc.Table), marshal(r))
 	}
@@ -71,19 +81,19 @@ func fileRecords(w store.Writer, st *wire.PartitionState, hash uint64, c *wire.C
 
 // Filed returns the records of the command that has just taken effect. They share its memory.
 func Filed(st *wire.PartitionState, cmd *wire.Command) (records []Record) {
-	add := func(hash uint64, c *wire.Change) {
-		for _, r := range recordsOwed(st, c) {
+	add := func(hash uint64, owed []Record) {
+		for _, r := range owed {
 			r.Hash = hash
 			records = append(records, r)
 		}
 	}
 	if w := cmd.GetWrite(); w != nil {
 		for it := range w.Items {
-			add(it.Hash, it.Change)
+			add(it.Hash, recordsOwed(st, it.Change))
 		}
 	}
 	for _, it := range cmd.GetSweep().GetPass().GetDue() {
-		add(place(it.Place).hash(), deletionOf(it))
+		add(place(it.Place).hash(), recordsOfExpiry(st, it))
 	}
 	for i := range records {
 		records[i].Sequence = st.Feed.Sequence - uint64(len(records)-1-i)

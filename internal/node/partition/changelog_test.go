@@ -47,10 +47,10 @@ func TestWritesAndExpiryFileWhatAGlobalIndexIsOwed(t *testing.T) {
 	tb.do(increment(key))                                                          // +5:2
 	tb.do(put(key, number("g", 6), number("n", 1), number("ttl", epoch.Unix()+1))) // -5:1 +6:1
 	tb.split(hashOf(key))
-	tb.wait(time.Minute) // -6:1
+	tb.wait(time.Minute) // -6:0
 	tb.merge(0)
 	tb.do(put(key, number("g", 7), number("n", 1)))
-	if got, want := tb.records(), "+5:1 +5:2 -5:1 +6:1 -6:1 +7:1"; got != want {
+	if got, want := tb.records(), "+5:1 +5:2 -5:1 +6:1 -6:0 +7:1"; got != want {
 		t.Errorf("the log has %s, and should have %s", got, want)
 	}
 }

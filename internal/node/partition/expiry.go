@@ -92,6 +92,9 @@ func refileExpiry(w store.Writer, st *wire.PartitionState, at place, oldDate, da
 // untilPass returns how long it is until the next step of a pass over the entries, if one is to come.
 func untilPass(x *wire.Expiry, clockMs uint64, wallMs int64) (ms int64, ok bool) {
 	if len(x.GetNext()) > 0 {
+		if wallMs == 0 { // it would pass over all that is due, and then rest for each of those
+			return noDateWaitMs, true
+		}
 		return 0, true
 	}
 	if x.GetEarliest() == never {
@@ -115,6 +118,7 @@ func (p *passStep) deletes(date int64) bool {
 
 func (p *passStep) read(disk store.Reader, st *wire.PartitionState, derived layout) {
 	wallMs, guessMs := p.wallMs, p.guessMs
+	var passedBefore []uint64 // each item that is due
 	p.stretch = walk(disk, familySpan(store.Expiries, st.Desc), st.Expiry.Next, func(key, value []byte) int {
 		date := int64(binary.BigEndian.Uint64(value))
 		// The date that has surely passed may be years late, and then can't show that an item is not yet too old to delete.
@@ -124,6 +128,7 @@ func (p *passStep) read(disk store.Reader, st *wire.PartitionState, derived layo
 			return 0
 		}
 		p.Due = append(p.Due, &wire.SweptItem{Place: refiled(key, store.Items), Expiry: date})
+		passedBefore = append(passedBefore, p.Passed)
 		return 2 * writeWork
 	})
 	// Only the items know their sizes. If they prove large, the rest wait for the next step.
@@ -131,7 +136,7 @@ func (p *passStep) read(disk store.Reader, st *wire.PartitionState, derived layo
 	for i, it := range p.Due {
 		if work >= StepWork {
 			p.Due, p.next = p.Due[:i], refiled(it.Place, store.Expiries)
-			p.End = p.next
+			p.End, p.Passed = p.next, passedBefore[i]
 			break
 		}
 		// If the item itself doesn't agree that it is due, only its entry goes.
@@ -178,6 +183,7 @@ func applyPass(w store.Writer, st *wire.PartitionState, step *wire.PassStep) {
 	for _, it := range step.Due {
 		if it.Size > 0 {
 			replace(w, st, it.Place, deletionOf(it))
+			fileRecords(w, st, place(it.Place).hash(), recordsOfExpiry(st, it))
 			applyUndo(w, st.Desc.Table, place(it.Place).hash(), place(it.Place).key(), it.Undo)
 		} else {
 			w.Delete(refiled(it.Place, store.Expiries))

@@ -154,9 +154,9 @@ func (l layout) swept(at place, r row, expiry int64) *wire.SweptItem {
 	}
 }
 
-// deletionOf returns the change that deletes an item which a step has met.
+// deletionOf returns the change that deletes an item which a step has met. Global indexes are left to recordsOfExpiry.
 func deletionOf(it *wire.SweptItem) *wire.Change {
-	return &wire.Change{OldSize: it.Size, OldExpiry: it.Expiry, Entries: it.Entries, GlobalEntries: it.GlobalEntries}
+	return &wire.Change{OldSize: it.Size, OldExpiry: it.Expiry, Entries: it.Entries}
 }
 
 // writtenItems holds items by their places, as the log will leave them. A deleted one has no size.

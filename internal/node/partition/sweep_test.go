@@ -148,3 +148,33 @@ func TestOldItemsExpireThoughTheirPartitionKeepsSplitting(t *testing.T) {
 	tb.wait(time.Minute)
 	expect(t, tb.miscount(), nil)
 }
+
+func TestLargeItemsLengthenNoRestOfExpiry(t *testing.T) {
+	tb := newTable()
+	tb.setTTL("ttl")
+	for i := range 1000 {
+		tb.do(put(keyOf(i, 0), expiring(time.Hour)))
+	}
+	for i := range 60 {
+		tb.do(put(keyOf(i, 1), expiring(time.Minute), padding(130<<10)))
+	}
+	tb.do(put(keyOf(0, 2), expiring(time.Minute+5*time.Second)))
+	tb.wait(time.Minute + 11*time.Second)
+	expect(t, tb.stored(store.Items), 1000)
+}
+
+func TestAPassThatLosesTheDateGoesOnOnceThatIsBack(t *testing.T) {
+	tb := newTable()
+	tb.setTTL("ttl")
+	for i := range 5000 {
+		tb.do(put(keyOf(i, 0), expiring(time.Minute)))
+	}
+	tb.wait(time.Minute + time.Second + 3*stepMs*time.Millisecond)
+	for range 20 {
+		tb.passedLag = tb.now().Sub(time.UnixMilli(0))
+		tb.wait(0)
+	}
+	tb.passedLag = 0
+	tb.wait(6 * time.Second)
+	expect(t, tb.stored(store.Items), 0)
+}
