@@ -17,4 +17,9 @@
 - An expiry's records are priced like a client's delete (`partition/changelog.go:42-47`, by way of `partition/expiry.go:176`), and `feed/delivery.go:55` charges the index for them. Only a backfill's are set to zero units.
 - Expiry gives way only at 8 MiB of backlog (`feed/feeder.go:134`). Clients are refused far sooner, at 10 s of the index's rate or 256 changes (`feed/limits.go:136-155`). So background work shuts out clients.
 
-**It is open.** No fix has been tried. `TestExpirySparesAnIndexsBudget` shows it.
+**The fix.** Expiry's records have no price, as a backfill's have none (`recordsOfExpiry`). They are filed so, or a new leader would read a second's worth back at full price.
+A replica of 0.3 files the same records with a price. That decides only how soon the index takes them, so no level guards the change.
+
+**What it costs.** No budget or ceiling of the index bounds these removals. Expiry's own pace does, and it pauses while 8 MiB wait.
+
+**Tests.** `TestExpirySparesAnIndexsBudget` plays the tester's script: 120 of 120 puts are served, and the index equals its table. `TestWritesAndExpiryFileWhatAGlobalIndexIsOwed` now expects a price of 0.

@@ -16,4 +16,6 @@
 
 **The same mistake, by reading:** if a lagging index or an unknown date sets `wallMs` to zero during a pass, all the remaining due items count as passed, and lengthen the rest too.
 
-**It is open.** No fix has been tried. `TestExpiryDoesNotRestTooLong` shows it.
+**The fix.** A step that is cut short counts only the entries before the cut. A pass that loses the date waits where it is, and no longer passes over what is due. It costs nothing.
+
+**Tests.** `TestLargeItemsLengthenNoRestOfExpiry` and `TestAPassThatLosesTheDateGoesOnOnceThatIsBack`. `TestExpiryDoesNotRestTooLong` plays the tester's script, in which the small item now goes after 4 s.

@@ -115,9 +115,7 @@ func TestHotItemsSpareTheQuietOnesOfTheirKey(t *testing.T) {
 }
 
 func TestExpirySparesAnIndexsBudget(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "F62", shown) {
-		play(t, "bugs/index/expiry-spends-index-budget/run")
-	}
+	play(t, "bugs/index/expiry-spends-index-budget/run")
 }
 
 func TestAConflictWaitsAfterARoutersPause(t *testing.T) {
@@ -133,7 +131,5 @@ func TestTheDearestPageIsServedOnATinyBudget(t *testing.T) {
 }
 
 func TestExpiryDoesNotRestTooLong(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "F64", shown) {
-		play(t, "bugs/index/expiry-rests-too-long/run")
-	}
+	play(t, "bugs/index/expiry-rests-too-long/run")
 }
