@@ -10,9 +10,12 @@ import (
 )
 
 const (
-	// An item is hot within its key if it has had a part in itemSlots of the key's requests, and at least hotItemRequests lately.
-	itemSlots       = 16
+	// An item is hot within its key if it has had a part in fewItems of the key's requests, and at least hotItemRequests lately.
+	fewItems        = 16
 	hotItemRequests = 4
+	// A smaller part will do while the other items ask for over coolShare of what the key is served. Up to maxItems are then counted, which bounds a hint too.
+	coolShare = 0.5
+	maxItems  = 256
 	// Routers spare a key's other items only while those take at most this part of what is let through, or no more than a steady key might.
 	// Beyond that the key's flood is spread over them, and has to be shed too.
 	sparedShare = 0.75
@@ -29,13 +32,18 @@ func itemOf(key item.Key) uint64 {
 // items finds the hottest items of one key, so that they can pay first: a leaderboard's header may be flooded while its entries are not.
 // It is Misra and Gries's summary, so a count is never too high, and no quiet item is taken for hot. The counts fade as the key's do.
 type items struct {
-	slots [itemSlots]struct {
-		id       uint64
-		requests float64
-	}
-	requests    float64
-	asked, cool [Kinds]float64 // units, for all items and for the cool ones
-	latestCool  bool
+	slots        []itemCount
+	requests     float64
+	coolRequests float64
+	asked, cool  [Kinds]float64 // units, for all items and for the cool ones
+	hotShare     float64        // of the requests, that makes an item hot
+	room         int            // for slots
+	latestCool   bool
+}
+
+type itemCount struct {
+	id       uint64
+	requests float64
 }
 
 func (s *items) fade(by float64) {
@@ -45,6 +53,13 @@ func (s *items) fade(by float64) {
 	s.requests *= by
 	for kind := range Kinds {
 		s.asked[kind] *= by
+	}
+	s.fadeCool(by)
+}
+
+func (s *items) fadeCool(by float64) {
+	s.coolRequests *= by
+	for kind := range Kinds {
 		s.cool[kind] *= by
 	}
 }
@@ -55,43 +70,79 @@ func (s *items) count(id uint64, kind Kind, requests, units float64) {
 	s.asked[kind] += requests * units
 	hot := s.add(id, requests) >= s.bar()
 	// Among a key's first requests no item is hot yet. Those that are about to be must not use up the room of the cool ones.
-	if s.latestCool = !hot && s.anyHot(); s.latestCool || !hot && s.requests > itemSlots {
+	if s.latestCool = !hot && s.anyHot(); s.latestCool || !hot && s.requests > fewItems {
+		s.coolRequests += requests
 		s.cool[kind] += requests * units
 	}
 }
 
 // add returns the item's count.
 func (s *items) add(id uint64, requests float64) float64 {
-	least := &s.slots[0]
+	least := 0
 	for i := range s.slots {
 		slot := &s.slots[i]
 		if slot.id == id {
 			slot.requests += requests
 			return slot.requests
 		}
-		if slot.requests < least.requests {
-			least = slot
+		if slot.requests < s.slots[least].requests {
+			least = i
 		}
 	}
-	cut := min(requests, least.requests)
+	if len(s.slots) < s.room {
+		s.slots = append(s.slots, itemCount{id, requests})
+		return requests
+	}
+	cut := min(requests, s.slots[least].requests)
 	for i := range s.slots {
 		s.slots[i].requests -= cut
 	}
 	if requests > cut {
-		least.id, least.requests = id, requests-cut
+		s.slots[least] = itemCount{id, requests - cut}
 	}
 	return requests - cut
 }
 
-func (s *items) bar() float64 { return max(hotItemRequests, s.requests/itemSlots) }
+func (s *items) bar() float64 { return max(hotItemRequests, s.hotShare*s.requests) }
 
 func (s *items) anyHot() bool {
+	bar := s.bar()
+	return slices.ContainsFunc(s.slots, func(c itemCount) bool { return c.requests >= bar })
+}
+
+// belowBar is the requests that were for no item that is now hot.
+func (s *items) belowBar() float64 {
+	rest, bar := s.requests, s.bar()
 	for _, slot := range s.slots {
-		if slot.requests >= s.bar() {
-			return true
+		if slot.requests >= bar {
+			rest -= slot.requests
 		}
 	}
-	return false
+	return max(0, rest)
+}
+
+// reviewItems lowers the bar until the items beneath it fit well within what the key is served. So however many items share a flood, they bear its refusals.
+func (k *Key) reviewItems() {
+	s := k.items
+	if s == nil {
+		return
+	}
+	s.slots = slices.DeleteFunc(s.slots, func(c itemCount) bool { return c.requests < 0.5 })
+	s.hotShare, s.room = 1.0/fewItems, fewItems
+	if !k.announced && !k.visits.beyondChance {
+		return
+	}
+	fitting := coolShare * s.requests * k.attained() / max(1, k.asked)
+	if s.belowBar() <= max(fitting, hotItemRequests*fewItems) {
+		return
+	}
+	for s.bar() > hotItemRequests && s.belowBar() > fitting {
+		s.hotShare /= 2
+	}
+	s.hotShare, s.room = s.hotShare/2, maxItems // once more, or like items would lie on both sides of it
+	if rest := s.belowBar(); rest < s.coolRequests {
+		s.fadeCool(rest / s.coolRequests)
+	}
 }
 
 // countItem follows a request. A key's items are told apart only if it is announced or has had more than half a burst, and they have sort keys.
@@ -101,7 +152,7 @@ func (k *Key) countItem(o Offer) {
 	}
 	id := itemOf(o.Key)
 	if k.items == nil && id != 0 {
-		k.items = new(items)
+		k.items = &items{hotShare: 1.0 / fewItems, room: fewItems}
 	}
 	if k.items != nil {
 		k.items.count(id, o.Kind, 1+o.Shed, float64(o.Units))

@@ -2,6 +2,7 @@ package heat
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -73,5 +74,25 @@ func TestAnAnnouncedKeysItemsAreToldApartFromItsFirstRequests(t *testing.T) {
 	class := s.offer(Offer{Hash: 7, Key: entry("entry#1"), Kind: Write, Announced: true})
 	if k := s.Find(7); !k.ForCoolItem() || s.ForCoolItem(class, k).Hot {
 		t.Error("its sixth request, for another item, ranks as hot")
+	}
+}
+
+func TestRoutersSpareQuietItemsHoweverManyShareTheFlood(t *testing.T) {
+	for _, header := range []bool{false, true} {
+		for _, matches := range []int{15, 16, 17, 60, 200} {
+			random := rand.New(rand.NewPCG(1, 1))
+			s, now := floodItems(func(i int) item.Key {
+				switch {
+				case i%51 == 0:
+					return entry(fmt.Sprint(i))
+				case header && i%2 == 0:
+					return entry("meta")
+				}
+				return entry(fmt.Sprint("match", random.IntN(matches)))
+			})
+			if quiet, hot := s.Shed(now, 1, 7, entry("new"), true), s.Shed(now, 1, 7, entry("match3"), true); quiet || !hot {
+				t.Errorf("%d matches, header %v: a quiet item is shed: %v, and a match: %v", matches, header, quiet, hot)
+			}
+		}
 	}
 }

@@ -10,6 +10,8 @@ const (
 	// a key comes back: up to burstRequests, each within burstGap of the last, are one visit.
 	burstRequests = 16
 	burstGap      = 30 * time.Millisecond
+	// A batch counts as at most batchRequests, however many items it asks of the key. Otherwise one call would make a player hot.
+	batchRequests = burstRequests / 2
 	// A client makes up to maxAttempts at a request that is refused.
 	maxAttempts = 10
 
@@ -43,6 +45,8 @@ type visits struct {
 	calm            bool          // at that visit
 	run             int           // requests in that visit
 	runBefore       int           // and in the one before
+	items           int           // like run, but with every item of a batch
+	uncounted       float64       // the part of a request that a batch's latest items come to
 	refused         bool          // a request has been, since its latest visit began
 	runServed       int           // requests in its latest visit that met no refusal
 	retries         int           // that it is expected to make, through no fault of its own
@@ -84,7 +88,15 @@ func (c *visitCost) learn(n, most float64) {
 func (v *visits) add(now time.Duration, o Offer) {
 	n := o.Shed
 	now = max(now-o.Waited, v.seen) // one that has been overtaken joins the latest visit
+	v.items++
+	v.uncounted += batchRequests / float64(max(o.Batch, batchRequests))
+	if v.uncounted < 1 && now-v.seen < burstGap {
+		v.seen = now
+		return
+	}
+	v.uncounted = max(0, v.uncounted-1)
 	if now-v.seen >= burstGap {
+		v.items = 1
 		if !v.refused {
 			v.runServed = v.run
 		}

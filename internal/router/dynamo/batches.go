@@ -176,6 +176,19 @@ func replyBytes(parts []*part) (total int) {
 	return total
 }
 
+// countByKey tells each read how many the batch has under its key, so that their leader takes them for one call and not for a flood.
+func (p *part) countByKey() {
+	items := make(map[uint64]uint32, len(p.entries))
+	for _, e := range p.entries {
+		items[e.compiled.Hash]++
+	}
+	for _, e := range p.entries {
+		if n := items[e.compiled.Hash]; n > 1 {
+			e.compiled.BatchItems = n
+		}
+	}
+}
+
 func (c *call) batchGet() error {
 	if err := c.enterBatch(Read); err != nil {
 		return err
@@ -189,6 +202,9 @@ func (c *call) batchGet() error {
 		return err
 	}
 	parts := gets.parts
+	for _, p := range parts {
+		p.countByKey()
+	}
 	c.sendAll(parts)
 	if err := c.prepareResponse(parts[0].table.flow(), replyBytes(parts)); err != nil {
 		return err
