@@ -103,15 +103,11 @@ func TestACrowdOfHotIndexKeysCostsOnlyItself(t *testing.T) {
 }
 
 func TestOneBatchMakesNoPlayerHot(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "F68", shown) {
-		play(t, "bugs/heat/one-batch-makes-a-player-hot/run")
-	}
+	play(t, "bugs/heat/one-batch-makes-a-player-hot/run")
 }
 
 func TestHotItemsSpareTheQuietOnesOfTheirKey(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "F69", shown) {
-		play(t, "bugs/heat/many-hot-items-in-one-key/run")
-	}
+	play(t, "bugs/heat/many-hot-items-in-one-key/run")
 }
 
 func TestExpirySparesAnIndexsBudget(t *testing.T) {

@@ -22,6 +22,8 @@ const (
 	steadyVisits = 7
 	// growthMargin is over three standard deviations of the root of a fading count.
 	growthMargin = 1.2
+	// A steady key is judged four times a second for as long as a surge lasts, so its surplus must be far beyond chance: see visits.unusual.
+	grownSurplus = 2
 	// A baseline of under settledSeconds may be the foot of a ramp.
 	settledSeconds = 3
 )
@@ -139,7 +141,7 @@ func (k *Key) grown() bool {
 		margin /= 2
 	}
 	lately := (k.Demand(Read) + k.Demand(Write)) * recent.Seconds()
-	return v.past.seconds < settledSeconds || v.unusual() > 1 || v.growth(lately, recent) > margin || v.growth(k.asked, memory) > margin
+	return v.past.seconds < settledSeconds || v.unusual() > grownSurplus || v.growth(lately, recent) > margin || v.growth(k.asked, memory) > margin
 }
 
 // growth compares so many units with what its usual visits would ask for in that time, as the difference between the roots of two counts.

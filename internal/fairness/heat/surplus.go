@@ -27,6 +27,7 @@ func (v *visits) countSurplus(n float64, since time.Duration) {
 	span := v.surplusSpan().Seconds()
 	kept := math.Exp(-since.Seconds() / span)
 	v.surplus = (v.surplus+n)*kept - max(coldRate, v.usual())*span*(1-kept)
+	v.bare = (v.bare+n)*kept - coldRate*span*(1-kept)
 }
 
 func (v *visits) surplusSpan() time.Duration {
@@ -55,8 +56,9 @@ func (v *visits) unusual() float64 {
 
 // rank is the watermark that its visits earn a key which isn't hot. The surge's keys soon come again and a player doesn't,
 // so it falls to nothing as the key stays quiet. That is what a suspect's request waits for.
-func (v *visits) rank(now time.Duration, bursts burstiness) float64 {
+func (v *visits) rank(now time.Duration, bursts burstiness, prices inflation, thin thinShare) float64 {
 	rank, surplus := HotWatermark*min(1, v.evidence(now)/suspicion), v.unusual()
+	surplus += thin.weight()*v.thinness()*max(0, v.bare-surplus) + prices.weight()*v.dearer
 	if surplus == 0 { // it keeps to its past, and all that speaks against it is how short that is
 		rank = min(rank, MildestRank)
 	}

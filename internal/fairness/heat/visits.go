@@ -41,6 +41,8 @@ const (
 type visits struct {
 	asCold, asUsual float64       // as of the latest visit, which they don't include
 	surplus         float64       // likewise; see countSurplus
+	bare            float64       // the surplus that it would have with no baseline
+	dearer          float64       // the visits that its risen prices come to; see countPrice
 	visited, seen   time.Duration // its latest visit, and its latest request
 	calm            bool          // at that visit
 	run             int           // requests in that visit

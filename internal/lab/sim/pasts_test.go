@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"heatsink/internal/lab/knownbug"
 )
 
 // fallingBudget leaves them this share of their budget.
@@ -77,9 +75,6 @@ func TestASurgeOverdrawsNoKeyThatIsUnchanged(t *testing.T) {
 }
 
 func TestKeysWithAPastGetNoPlayerRefusedInACrowd(t *testing.T) {
-	if knownbug.Fails(t, "F82", `of players were refused`) {
-		return
-	}
 	besideACrowd := growingItems(3)
 	matches, crowd := besideACrowd.Traffic, Traffic{Duration: 27 * second, Writes: 1, SurgeAt: 15 * second, Hot: 900, HotKeys: 200}
 	matches.Hot = 40
@@ -97,9 +92,6 @@ func TestKeysWithAPastGetNoPlayerRefusedInACrowd(t *testing.T) {
 }
 
 func TestNoPlayerWaitsAsTheItemsOfThirtyKeysGrow(t *testing.T) {
-	if knownbug.Fails(t, "F82", `a player waited`) {
-		return
-	}
 	s := growingItems(30)
 	s.Seed = 1
 	b := Play(t, s).Bystanders()

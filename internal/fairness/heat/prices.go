@@ -1,0 +1,42 @@
+package heat
+
+import "math"
+
+// A baseline excuses visits at the price that they had while it was learned. A request that costs several times that is as many visits, and the rest are surplus.
+// Players' prices vary too. So as with bursts and large items, this counts only as far as risen prices are what the demand is made of.
+
+const (
+	// A price has risen if it is over so many times the usual one.
+	priceLeeway = 1.5
+	// Risen prices count once they add leastInflation to the latest inflationSample requests, which chance seldom does, and in full from twice that.
+	leastInflation, inflationSample = 0.15, 128
+)
+
+// A usualPrice is the mean of a flow's prices in calm.
+type usualPrice struct{ units, requests float64 }
+
+// countPrice follows a request that came so many seconds after the key's last, and returns its price and the usual one.
+func (k *Key) countPrice(o Offer, seconds float64) (price, usual float64) {
+	price, u := float64(max(1, o.Units, k.Price[o.Kind])), &k.flows[o.Kind].usual
+	if o.Calm {
+		u.requests = 1 + u.requests*math.Exp(-seconds/longPast.Seconds())
+		u.units += (price - u.units) / u.requests
+	}
+	if usual = u.units; usual == 0 {
+		usual = price
+	}
+	v := &k.visits
+	v.dearer = max(0, v.dearer*math.Exp(-seconds/v.surplusSpan().Seconds())+price/usual-priceLeeway)
+	return price, usual
+}
+
+// inflation is what the latest requests cost, and what they would have at their keys' usual prices.
+type inflation struct{ units, usual float64 }
+
+func (i *inflation) observe(price, usual float64) {
+	i.units += price - i.units/inflationSample
+	i.usual += usual - i.usual/inflationSample
+}
+
+// weight says how far risen prices count against a key, from 0 to 1.
+func (i inflation) weight() float64 { return beyond(i.units/max(1, i.usual)-1, leastInflation) }
