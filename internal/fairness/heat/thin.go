@@ -7,7 +7,9 @@ package heat
 const (
 	// A baseline is wholly thin up to thinVisits, and not at all from twice that.
 	thinVisits = 12
-	// Thin baselines begin to lose their worth when their keys make leastThin of the latest thinSample requests, and have none from twice that.
+	// It hides a key that has returned if it leaves no more than hiddenSurplus, which is less than a player's one quick return.
+	hiddenSurplus = 0.6
+	// Thin baselines begin to lose their worth when the keys that they hide make leastThin of the latest thinSample requests, and have none from twice that.
 	leastThin, thinSample = 0.1, 128
 )
 
@@ -19,7 +21,15 @@ func (v *visits) thinness() float64 {
 	return 1 - beyond(v.past.visits, thinVisits)
 }
 
-// thinShare is the part of the latest requests whose keys have thin baselines.
+// hidden is its thinness, if only its baseline keeps it from ranking behind a player who has returned.
+func (v *visits) hidden() float64 {
+	if v.bare < 1 || v.unusual() > hiddenSurplus {
+		return 0
+	}
+	return v.thinness()
+}
+
+// thinShare is the part of the latest requests whose keys are hidden.
 type thinShare float64
 
 func (s *thinShare) observe(thinness float64) { *s += (thinShare(thinness) - *s) / thinSample }
