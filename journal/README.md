@@ -343,7 +343,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [F66](bug-f66-steady-keys-whose-items-grow.md) | steady keys whose items grew got 42% of their neighbours' writes refused | fixed |
 | [F80](bug-f80-a-cut-made-a-transaction-pay-twice.md) | after a backup, a large transaction was throttled once at each router | fixed |
 | [F81](bug-f81-a-slow-election-after-a-one-way-cut.md) | an election after a one-way cut can take over 1.5 s | fixed |
-| [F82](bug-f82-keys-with-a-past-in-a-crowd.md) | keys with a past can still get players refused | open |
+| [F82](bug-f82-keys-with-a-past-in-a-crowd.md) | keys with a past can still get players refused | partly fixed |
 | [F91](bug-f91-unknown-after-a-handover.md) | a planned handover could leave a transaction unknown | fixed |
 | [F92](bug-f92-a-router-blames-its-link.md) | an overloaded router had a healthy leader replaced | fixed |
 | [H51](bug-h51-a-first-write-and-a-deleted-index.md) | deleting a global index crashed a partition's nodes, at every restart | fixed |

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"heatsink/internal/lab/knownbug"
 )
 
 // fallingBudget leaves them this share of their budget.
@@ -100,5 +102,16 @@ func TestNoPlayerWaitsAsTheItemsOfThirtyKeysGrow(t *testing.T) {
 	}
 	if b.Longest >= 500*ms {
 		t.Errorf("a player waited %v", b.Longest)
+	}
+}
+
+func TestHundredsOfSlowKeysThatHeatUpGetNoPlayerRefused(t *testing.T) {
+	if knownbug.Fails(t, "F82", `of players were refused`) {
+		return
+	}
+	shape := shapeOf("", heatingKeys(600, 20*second), onOneNode)
+	shape.Seed = 1
+	if b := Observe(shape.Scenario).Bystanders(); b.Refused > 0 {
+		t.Errorf("%d of %d requests of players were refused", b.Refused, b.Requests)
 	}
 }
