@@ -25,8 +25,11 @@ func (k *Key) countPrice(o Offer, seconds float64) (price, usual float64) {
 	if usual = u.units; usual == 0 {
 		usual = price
 	}
-	v := &k.visits
-	v.dearer = max(0, v.dearer*math.Exp(-seconds/v.surplusSpan().Seconds())+price/usual-priceLeeway)
+	v, span := &k.visits, recent // it is soon forgiven once its prices are as they were
+	if price > priceLeeway*usual {
+		span = v.surplusSpan()
+	}
+	v.dearer = max(0, v.dearer*math.Exp(-seconds/span.Seconds())+price/usual-priceLeeway)
 	return price, usual
 }
 
