@@ -52,6 +52,7 @@ type call struct {
 	writesTables   int
 	mayHaveWritten bool // so whatever it fails for, its outcome is unknown
 	hasToken       bool
+	token          []byte // once the transaction has been decoded
 
 	// A call for one item keeps these for its second step.
 	table      table

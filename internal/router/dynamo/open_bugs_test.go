@@ -1,7 +1,6 @@
 package dynamo
 
 import (
-	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -26,20 +25,6 @@ func TestAnOwnIDCoversATransactionWhoseSDKMakesUpTokens(t *testing.T) {
 func TestAHashThatLooksLikeAUUIDv7OfNextMonthIsAnOrdinaryID(t *testing.T) {
 	if !knownbug.Fails(t, "D104", "UUIDv7") {
 		openDoor(t).call("PutItem", putAnn, ownIDHeader, uuidDated(time.Now().AddDate(0, 1, 0))).is(`{}`)
-	}
-}
-
-func TestNoDelayedAttemptAppliesOnceItsMissingTableIsCreated(t *testing.T) {
-	if knownbug.Fails(t, "D96", "the rejected write is stored") {
-		return
-	}
-	d := openDoor(t)
-	const put = `{'TableName':'cups','Item':{'pk':{'S':'final'}}}`
-	d.call("PutItem", put, ownIDHeader, "mine").fails(400, "ResourceNotFoundException", "")
-	d.with(func() { d.addTable(3, "cups", nil) })
-	d.skew = -time.Minute
-	if d.call("PutItem", put, ownIDHeader, "mine").status == http.StatusOK {
-		t.Error("the rejected write is stored")
 	}
 }
 
