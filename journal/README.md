@@ -347,7 +347,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [F66](bug-f66-steady-keys-whose-items-grow.md) | steady keys whose items grew got 42% of their neighbours' writes refused | fixed |
 | [F80](bug-f80-a-cut-made-a-transaction-pay-twice.md) | after a backup, a large transaction was throttled once at each router | fixed |
 | [F81](bug-f81-a-slow-election-after-a-one-way-cut.md) | an election after a one-way cut can take over 1.5 s | fixed |
-| [F82](bug-f82-keys-with-a-past-in-a-crowd.md) | keys with a past can still get players refused | open |
+| [F82](bug-f82-keys-with-a-past-in-a-crowd.md) | keys with a past can still get players refused | partly fixed |
 | [F91](bug-f91-unknown-after-a-handover.md) | a planned handover could leave a transaction unknown | fixed |
 | [F92](bug-f92-a-router-blames-its-link.md) | an overloaded router had a healthy leader replaced | fixed |
 | [H51](bug-h51-a-first-write-and-a-deleted-index.md) | deleting a global index crashed a partition's nodes, at every restart | fixed |
@@ -476,8 +476,8 @@ These pages number the promises as [the independent check](../experiments/README
 | [S16](bug-s16-console-denials-not-audited.md) | denials at the console leave no audit line | fixed |
 | [F67](bug-f67-a-crowd-of-hot-index-keys.md) | hundreds of hot keys in a global index get half of all other writers refused | open |
 | [F70](bug-f70-a-table-over-both-its-budgets.md) | a table over both its budgets can keep its clients' other tables waiting for 9 s | open |
-| [F68](bug-f68-one-batch-makes-a-player-hot.md) | in a surge, one batch for many items of one key makes that key hot | open |
-| [F69](bug-f69-many-hot-items-in-one-key.md) | with 16 hot items in a key, half of the writes to its quiet items are refused | open |
+| [F68](bug-f68-one-batch-makes-a-player-hot.md) | in a surge, one batch for many items of one key makes that key hot | fixed |
+| [F69](bug-f69-many-hot-items-in-one-key.md) | with 16 hot items in a key, half of the writes to its quiet items are refused | fixed |
 | [F62](bug-f62-expiry-spends-index-budget.md) | expiry can spend a global index's budget, so that writes are refused for minutes | fixed |
 | [F63](bug-f63-conflict-comes-early-after-a-routers-pause.md) | after a router's pause, transactions are cancelled for conflicts without their wait | fixed |
 | [F45](bug-f45-a-lock-taken-for-overload.md) | a router took the wait for a dead router's lock for overload | fixed |
