@@ -63,3 +63,13 @@ func TestASuccessorAllowsForASlowClockToTheEndOfTheHeadStart(t *testing.T) {
 		}
 	}
 }
+
+// Raft deposes a leader at once, but it steps down only when the turn ends.
+func TestADeposedLeaderKeepsItsGrantToItsSuccessor(t *testing.T) {
+	const now, successor = time.Minute, 2
+	var g grant
+	g.renew(now, successor, &wire.RaftMessage{Term: 5, Round: firstRound})
+	if g.resign(4, now); g.leader != successor || g.left(now) != LeaseTerm || g.keptUntil() <= now {
+		t.Errorf("it is free to elect another, who would leave the successor %v", g.left(now))
+	}
+}
