@@ -102,7 +102,7 @@ After 41 minutes only the dates of the old table's writes are kept. They are ref
 
 **Changes** to tables, tags, time to live, backups, access keys and nodes, and splits, merges and moves of partitions, have IDs in the same way, and take effect at most once.
 
-- The same call under the same ID, by the same access key, has no second effect. It gets the first rejection, or else the table or backup as it now is. `CreateAccessKey` tells its secret only once: a repeat gets a `ResourceInUseException` that names the key.
+- The same call under the same ID has no second effect, by [any access key](bug-d254-retry-under-a-new-key.md), or for a split by the same one. It gets the first rejection, or else the table or backup as it now is. `CreateAccessKey` tells its secret only once: a repeat gets a `ResourceInUseException` that names the key.
 - A `LimitExceededException` is not final: a retry that is signed in a later second is tried afresh. Copies of the earlier attempts get the same answer.
 - A change without a signed ID is served by any router. It is refused as `busy`, after a second, if the same call has already been made with its date or a later one. A retry that is signed anew is served.
   Over TLS or with `--private-network`, an unsigned ID is as good as a signed one, and two calls with no ID that share a signature are both served if they come within 2 seconds.

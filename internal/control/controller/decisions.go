@@ -20,7 +20,7 @@ const (
 	// twinWindow is how soon after a call another arrives that was signed in the same second.
 	twinWindow = 2 * time.Second
 
-	// decisionBytes is the room that the access keys share. A decision takes about 70 bytes.
+	// decisionBytes is the room that the access keys share. A decision takes about 90 bytes.
 	decisionBytes = 64 << 20
 	// assuredBytes is what a key may hold whatever the others have taken, so that it can always revoke them.
 	assuredBytes = 16 << 10
@@ -65,7 +65,7 @@ func Once[T any](s *Controller, now time.Duration, origin *wire.Origin, change f
 		return none, err
 	}
 	answer, err := once(s, now, origin, change, again)
-	if s.decisions.byName[string(origin.Id)] != nil {
+	if s.decisions.of(origin) != nil {
 		s.Escrow.owed = s.Escrow.receipt()
 	}
 	return answer, err
@@ -81,7 +81,7 @@ func OnceWithoutNodes[T any](s *Controller, now time.Duration, origin *wire.Orig
 
 func once[T any](s *Controller, now time.Duration, origin *wire.Origin, change func() (T, error), again func(first *wire.Decision) (T, error)) (none T, _ error) {
 	d := s.decisions
-	first := d.byName[string(origin.Id)]
+	first := d.of(origin)
 	if first == nil {
 		var answer T
 		made, err := attempt(s, now, origin, func() (err error) {
@@ -90,12 +90,20 @@ func once[T any](s *Controller, now time.Duration, origin *wire.Origin, change f
 		})
 		if made && decides(err) {
 			decision := decisionOf(origin, answer, err)
+			if status.Code(err) != codes.InvalidArgument && s.Levels.allows(level.SharedDecisions) { // that may be for a limit of this key's
+				decision.SharedName = origin.SharedId
+			}
 			if table, _ := any(answer).(*wire.Table); table.GetStatus() == wire.Table_DELETING && s.Levels.allows(level.LastDescriptions) {
 				decision.Deleted = table.CloneVT()
 			}
 			d.remember(now, origin, decision)
 		}
 		return answer, err
+	}
+	if string(first.Name) != string(origin.Id) { // another key's
+		if err := s.Keys.Admit(origin); err != nil {
+			return none, err
+		}
 	}
 	if d.outlasts(origin, first) {
 		if err := d.checkRoom(origin.By); err != nil {
@@ -107,6 +115,11 @@ func once[T any](s *Controller, now time.Duration, origin *wire.Origin, change f
 		return none, rejectionErr(first.Rejection)
 	}
 	return again(first)
+}
+
+// of returns how a call was decided, whichever access key signed it then, or nil. Its router has checked that this key may make it too.
+func (d *decisions) of(origin *wire.Origin) *wire.Decision {
+	return cmp.Or(d.byName[string(origin.Id)], d.byName[string(origin.SharedId)])
 }
 
 // attempt makes a change for a call that is undecided, unless the attempt may be a late copy or its key has done too much.
@@ -190,7 +203,9 @@ func (d *decisions) doubt(now time.Duration, table uint64) {
 	why := status.Error(codes.Unknown, "control has gone back to an old catalog, and can't tell whether this call took effect")
 	for _, first := range slices.Clone(d.latest) {
 		if call := (&wire.Origin{Id: first.Name, By: first.By, SignedMs: first.SignedMs}); first.Table == table {
-			d.remember(now, call, decisionOf(call, nil, why))
+			doubted := decisionOf(call, nil, why)
+			doubted.SharedName = first.SharedName
+			d.remember(now, call, doubted)
 		}
 	}
 }
@@ -292,6 +307,9 @@ func decisionsKey(number uint64) string { return decisionsPrefix + keyspace.Form
 
 func (d *decisions) index(decision *wire.Decision) {
 	d.byName[string(decision.Name)] = decision
+	if len(decision.SharedName) > 0 {
+		d.byName[string(decision.SharedName)] = decision
+	}
 	if decision.Deleted != nil {
 		d.deletions[decision.Table] = decision
 	}
@@ -334,8 +352,10 @@ func (d *decisions) flush(now time.Duration) {
 }
 
 func (d *decisions) forget(decision *wire.Decision) {
-	if d.byName[string(decision.Name)] == decision {
-		delete(d.byName, string(decision.Name))
+	for _, name := range [][]byte{decision.Name, decision.SharedName} {
+		if d.byName[string(name)] == decision {
+			delete(d.byName, string(name))
+		}
 	}
 	d.latest = slices.DeleteFunc(d.latest, func(other *wire.Decision) bool { return other.ClockMs <= decision.ClockMs })
 	if d.deletions[decision.Table] == decision {

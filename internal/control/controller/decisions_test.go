@@ -200,3 +200,24 @@ func TestALateCopyOfASplitOfNoTableIsRefusedByTheNext(t *testing.T) {
 	}
 	wantCode(t, "with the table made meanwhile", w.RejectSplit(w.clock, signedAt("next", 0), call), codes.OK)
 }
+
+// D254.
+func TestARetryUnderAnotherAccessKeyMakesNoSecondChange(t *testing.T) {
+	for outcome, madeAgain := range map[codes.Code]bool{codes.OK: false, codes.NotFound: false, codes.InvalidArgument: true} {
+		for _, between := range []func(*world, func()){
+			func(_ *world, call func()) { call() },
+			func(w *world, call func()) { call(); w.failOver() },
+			(*world).losing,
+		} {
+			w := newWorld(t, 3)
+			first, retry := signedAt("by one key", 0), signedAt("by the next", time.Minute)
+			first.SharedId, retry.SharedId = []byte("call"), []byte("call")
+			between(w, func() { _, _ = w.attempt(first, status.Error(outcome, "")) })
+			if madeAgain {
+				w.wantAttempt("the retry", retry, true, codes.OK)
+			} else {
+				w.wantAttempt("the retry", retry, false, outcome)
+			}
+		}
+	}
+}

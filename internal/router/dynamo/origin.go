@@ -116,7 +116,7 @@ func originOf(c *call, target string) (*wire.Origin, error) {
 	contents := digest([]byte(c.caller.Id), []byte(target), c.body)
 	origin := &wire.Origin{By: c.caller.Id, Caller: c.caller.Id, SignedMs: c.signedMs, Private: c.server.private}
 	if id != nil {
-		origin.Id = digest(contents, id)
+		origin.Id, origin.SharedId = digest(contents, id), digest([]byte("any key"), []byte(target), c.body, id)
 	}
 	if id == nil || !signed && !c.server.private {
 		origin.Contents = contents

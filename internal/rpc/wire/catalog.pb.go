@@ -1188,9 +1188,10 @@ type Decision struct {
 	// Under an ID:
 	Call          uint64     `protobuf:"fixed64,5,opt,name=call,proto3" json:"call,omitempty"`
 	Rejection     *Rejection `protobuf:"bytes,6,opt,name=rejection,proto3" json:"rejection,omitempty"`
-	Table         uint64     `protobuf:"fixed64,7,opt,name=table,proto3" json:"table,omitempty"`   // that it made, changed or deleted
-	Made          string     `protobuf:"bytes,8,opt,name=made,proto3" json:"made,omitempty"`       // the ID of a backup or an access key
-	Deleted       *Table     `protobuf:"bytes,9,opt,name=deleted,proto3" json:"deleted,omitempty"` // as the call that deleted it described it
+	Table         uint64     `protobuf:"fixed64,7,opt,name=table,proto3" json:"table,omitempty"`                            // that it made, changed or deleted
+	Made          string     `protobuf:"bytes,8,opt,name=made,proto3" json:"made,omitempty"`                                // the ID of a backup or an access key
+	Deleted       *Table     `protobuf:"bytes,9,opt,name=deleted,proto3" json:"deleted,omitempty"`                          // as the call that deleted it described it
+	SharedName    []byte     `protobuf:"bytes,10,opt,name=shared_name,json=sharedName,proto3" json:"shared_name,omitempty"` // the Origin's shared_id, if the outcome doesn't depend on its access key
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1284,6 +1285,13 @@ func (x *Decision) GetMade() string {
 func (x *Decision) GetDeleted() *Table {
 	if x != nil {
 		return x.Deleted
+	}
+	return nil
+}
+
+func (x *Decision) GetSharedName() []byte {
+	if x != nil {
+		return x.SharedName
 	}
 	return nil
 }
@@ -1582,7 +1590,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\vrevocations\x18\xca\x02 \x01(\v2\x18.heatsink.v1.RevocationsR\vrevocations\"/\n" +
 	"\aKeyCall\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x06R\x04call\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"\x88\x02\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\xa9\x02\n" +
 	"\bDecision\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x1b\n" +
@@ -1592,7 +1600,10 @@ const file_catalog_proto_rawDesc = "" +
 	"\trejection\x18\x06 \x01(\v2\x16.heatsink.v1.RejectionR\trejection\x12\x14\n" +
 	"\x05table\x18\a \x01(\x06R\x05table\x12\x12\n" +
 	"\x04made\x18\b \x01(\tR\x04made\x12,\n" +
-	"\adeleted\x18\t \x01(\v2\x12.heatsink.v1.TableR\adeleted\"\\\n" +
+	"\adeleted\x18\t \x01(\v2\x12.heatsink.v1.TableR\adeleted\x12\x1f\n" +
+	"\vshared_name\x18\n" +
+	" \x01(\fR\n" +
+	"sharedName\"\\\n" +
 	"\rDecisionBatch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x123\n" +
 	"\tdecisions\x18\x02 \x03(\v2\x15.heatsink.v1.DecisionR\tdecisions\"@\n" +

@@ -362,6 +362,11 @@ func (m *Decision) CloneVT() *Decision {
 		copy(tmpBytes, rhs)
 		r.Name = tmpBytes
 	}
+	if rhs := m.SharedName; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SharedName = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -987,6 +992,9 @@ func (this *Decision) EqualVT(that *Decision) bool {
 		return false
 	}
 	if !this.Deleted.EqualVT(that.Deleted) {
+		return false
+	}
+	if string(this.SharedName) != string(that.SharedName) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2148,6 +2156,13 @@ func (m *Decision) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SharedName) > 0 {
+		i -= len(m.SharedName)
+		copy(dAtA[i:], m.SharedName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SharedName)))
+		i--
+		dAtA[i] = 0x52
+	}
 	if m.Deleted != nil {
 		size, err := m.Deleted.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2808,6 +2823,10 @@ func (m *Decision) SizeVT() (n int) {
 	}
 	if m.Deleted != nil {
 		l = m.Deleted.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.SharedName)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -5503,6 +5522,40 @@ func (m *Decision) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Deleted.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedName", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SharedName = append(m.SharedName[:0], dAtA[iNdEx:postIndex]...)
+			if m.SharedName == nil {
+				m.SharedName = []byte{}
 			}
 			iNdEx = postIndex
 		default:

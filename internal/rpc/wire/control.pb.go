@@ -297,6 +297,7 @@ func (NodeChange_Action) EnumDescriptor() ([]byte, []int) {
 type Origin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`                              // a digest of the contents and the request ID; absent if the client gave none
+	SharedId      []byte                 `protobuf:"bytes,8,opt,name=shared_id,json=sharedId,proto3" json:"shared_id,omitempty"`  // the same without the access key, since a retry may be signed with that one's successor
 	Contents      []byte                 `protobuf:"bytes,2,opt,name=contents,proto3" json:"contents,omitempty"`                  // a digest of the access key, the target and the body; present if the ID can't be relied on
 	By            string                 `protobuf:"bytes,3,opt,name=by,proto3" json:"by,omitempty"`                              // the access key that is charged for it, if any is
 	Caller        string                 `protobuf:"bytes,7,opt,name=caller,proto3" json:"caller,omitempty"`                      // the access key that signed it
@@ -340,6 +341,13 @@ func (*Origin) Descriptor() ([]byte, []int) {
 func (x *Origin) GetId() []byte {
 	if x != nil {
 		return x.Id
+	}
+	return nil
+}
+
+func (x *Origin) GetSharedId() []byte {
+	if x != nil {
+		return x.SharedId
 	}
 	return nil
 }
@@ -4196,9 +4204,10 @@ var File_control_proto protoreflect.FileDescriptor
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\vheatsink.v1\x1a\x0fpartition.proto\x1a\fbackup.proto\x1a\x10backup_set.proto\x1a\vindex.proto\x1a\vlevel.proto\x1a\n" +
-	"node.proto\x1a\rrequest.proto\x1a\rtraffic.proto\"\xa7\x01\n" +
+	"node.proto\x1a\rrequest.proto\x1a\rtraffic.proto\"\xc4\x01\n" +
 	"\x06Origin\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
+	"\tshared_id\x18\b \x01(\fR\bsharedId\x12\x1a\n" +
 	"\bcontents\x18\x02 \x01(\fR\bcontents\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x16\n" +
 	"\x06caller\x18\a \x01(\tR\x06caller\x12\x1b\n" +

@@ -36,6 +36,11 @@ func (m *Origin) CloneVT() *Origin {
 		copy(tmpBytes, rhs)
 		r.Id = tmpBytes
 	}
+	if rhs := m.SharedId; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SharedId = tmpBytes
+	}
 	if rhs := m.Contents; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1305,6 +1310,9 @@ func (this *Origin) EqualVT(that *Origin) bool {
 		return false
 	}
 	if this.Caller != that.Caller {
+		return false
+	}
+	if string(this.SharedId) != string(that.SharedId) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3299,6 +3307,13 @@ func (m *Origin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SharedId) > 0 {
+		i -= len(m.SharedId)
+		copy(dAtA[i:], m.SharedId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SharedId)))
+		i--
+		dAtA[i] = 0x42
 	}
 	if len(m.Caller) > 0 {
 		i -= len(m.Caller)
@@ -7086,6 +7101,10 @@ func (m *Origin) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.SharedId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8771,6 +8790,40 @@ func (m *Origin) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Caller = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedId", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SharedId = append(m.SharedId[:0], dAtA[iNdEx:postIndex]...)
+			if m.SharedId == nil {
+				m.SharedId = []byte{}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -55,6 +55,7 @@ const (
 	OwedTombstones   Level = 4 // a deletion from a full store of backups ends before its tombstone is written
 	ScheduleHomes    Level = 4 // a schedule of backups knows which control processes run it
 	LastDescriptions Level = 4 // control can describe a deleted table to a retry
+	SharedDecisions  Level = 4 // control knows a retry that another access key has signed
 
 	Detours Level = 4 // a third process passes on what two can't send each other, and control hears of cut links
 
@@ -134,7 +135,7 @@ var introduced = map[Level][]string{
 
 		// What control remembers of restores, schedules and deletions.
 		"Restore.former_names", "BackupSchedule.controls", "BackupSetRecord.owed_tombstones", "Decision.deleted", "TableRecord.expiry_changed_at_cut",
-		"BackupSetRecord.controls", "BackupSetRecord.moved",
+		"BackupSetRecord.controls", "BackupSetRecord.moved", "Decision.shared_name",
 
 		// Backups that hold whole transactions.
 		"ExportRequest.cut", "BackupJob.cut", "BackupSetRecord.cut", "BackupSetRecord.last_started", "AdminOp.release_cut", "PartitionStatus.cuts",
