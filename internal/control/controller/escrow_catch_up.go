@@ -186,6 +186,9 @@ func (e *Escrow) catchUp(now time.Duration) {
 	for _, p := range e.record.Parts {
 		p.Inherited, epoch = p.Version, max(epoch, p.Version>>versionShift+1)
 	}
+	for _, d := range e.deposits { // of a false start that has been undone. No version may stand for two contents
+		epoch = max(epoch, d.GetVersion()>>versionShift+1)
+	}
 	e.record.CaughtUpFounding, e.record.FirstVersion = e.founding, epoch<<versionShift
 	e.outdated, e.shown = true, nil
 	if e.roll.forgetful || len(e.record.Keepers.Present) > 0 { // routers are told the level with the keys

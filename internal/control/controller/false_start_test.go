@@ -152,6 +152,21 @@ func TestARunningRouterIsBelievedByALaterControllerAndAfterAFalseStart(t *testin
 	}
 }
 
+// D223.
+func TestUndoingAFalseStartSendsTheKeepersNoneOfItsDeposits(t *testing.T) {
+	w := newWorld(t, 5)
+	w.mustMakeKey("earlier")
+	w.cfg.Founding += 100
+	veterans := w.startFalsely()
+	setDown(true, w.hosts...)
+	w.Escrow.HearOfEarlierCatalog(w.clock, true)
+	setDown(false, veterans...)
+	w.run(3 * silence)
+	w.goBack(map[string][]byte{})
+	w.run(3 * silence)
+	w.wantRoutersToGet("first", "earlier")
+}
+
 func TestTwoEmptyNodesDoNotPassForANewClusterThoughNoRouterIsRunning(t *testing.T) {
 	if knownbug.Fails(t, "D199", "describing it") {
 		return
