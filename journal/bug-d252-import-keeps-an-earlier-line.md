@@ -8,6 +8,8 @@
 
 **Fix.** A key's last line wins. Files and their windows of 5,000 items were already written in order, so only an item that a later one of its window replaces is left out. Rejecting repeats would have taken memory for every key of the export.
 
+A tester of this fix found that a copy of an earlier file was skipped as written, so that a file between the two won. Of equal files only the last is now loaded (`TestTheLastFileWinsThoughItIsACopyOfTheFirst`).
+
 **Cost.** Each item's key is parsed. The count of imported items still counts every line.
 
 **Test.** `TestAKeysLastLineWins`. The script is `experiments/connectors/import_keeps_an_earlier_line.py`.

@@ -147,6 +147,8 @@ type copyProgress struct {
 	Cursors    []cursor
 	// OwnIndexes are the global ones that the target has and the copy didn't add. They keep their budgets.
 	OwnIndexes []string
+	// Backfills has the budgets with which the copy has made each of the others.
+	Backfills map[string]billing
 
 	Items, Expiring    int64
 	Verified, Finished bool
@@ -260,14 +262,14 @@ func (t *tableCopy) raised() billing {
 
 // noteOwnBilling takes budgets that somebody else has set since the copy began for the target's own.
 func (t *tableCopy) noteOwnBilling(ctx context.Context) error {
-	if t.saved.Asked == nil { // release 0.3 didn't record them
-		t.saved.Asked = []billing{t.saved.InForce, t.raised()}
-	}
 	found, err := t.stillThere(ctx)
 	if err != nil || found.billing() == t.saved.Billing || slices.Contains(t.saved.Asked, found.billing()) {
 		return err
 	}
-	t.saved.Billing, t.saved.InForce = found.billing(), found.inForce()
+	if t.saved.Asked != nil { // or else release 0.3 has raised them, and recorded nothing
+		t.saved.Billing, t.saved.InForce = found.billing(), found.inForce()
+	}
+	t.saved.Asked = []billing{found.billing()}
 	return t.save()
 }
 

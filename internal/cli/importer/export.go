@@ -73,6 +73,15 @@ func (e *Export) digest() string {
 	return fmt.Sprintf("%x", md5.Sum([]byte(strings.Join(sums, " "))))
 }
 
+// distinctFiles keeps the last of equal ones, since a checkpoint knows a file by its checksum, and the last line of a key must win.
+func (e *Export) distinctFiles() []file {
+	last := map[string]string{}
+	for _, f := range e.files {
+		last[f.md5] = f.path
+	}
+	return slices.DeleteFunc(slices.Clone(e.files), func(f file) bool { return last[f.md5] != f.path })
+}
+
 func measure(path string) (file, error) {
 	f, err := os.Open(path)
 	if err != nil {

@@ -44,7 +44,7 @@ func (im *Import) Run(ctx context.Context) error {
 	if err := im.announce(ctx, table.TableArn, done); err != nil {
 		return err
 	}
-	for _, f := range im.Export.files {
+	for _, f := range im.Export.distinctFiles() {
 		if err := im.load(ctx, f, table, done); err != nil {
 			return fmt.Errorf("%s: %w", f.path, err)
 		}

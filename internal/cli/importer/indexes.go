@@ -75,6 +75,10 @@ func (t *tableCopy) addIndex(ctx context.Context, g globalIndex) error {
 	}
 	if found == nil {
 		t.saved.OwnIndexes = slices.DeleteFunc(t.saved.OwnIndexes, func(name string) bool { return name == g.IndexName })
+		if t.saved.Backfills == nil {
+			t.saved.Backfills = map[string]billing{}
+		}
+		t.saved.Backfills[g.IndexName] = raised
 		if err := t.save(); err != nil {
 			return err
 		}
@@ -84,6 +88,9 @@ func (t *tableCopy) addIndex(ctx context.Context, g globalIndex) error {
 	lowered := own
 	if own.Write == noLimit { // merely removing a limit would lower no budget
 		lowered.Write = t.saved.InForce.Write
+	}
+	if asked, known := t.saved.Backfills[g.IndexName]; known && found != nil && found.billing() != asked && found.billing() != lowered {
+		return err // the operator has set them since
 	}
 	for _, b := range []billing{lowered, own} {
 		if err == nil && found != nil && found.billing() != own {

@@ -86,6 +86,19 @@ func TestAKeysLastLineWins(t *testing.T) {
 	}
 }
 
+func TestTheLastFileWinsThoughItIsACopyOfTheFirst(t *testing.T) {
+	table, checkpoint, _ := newRecordingTable(t)
+	dir := t.TempDir()
+	for i, value := range []string{"usual", "sale", "usual"} {
+		writeGzip(t, filepath.Join(dir, fmt.Sprint(i, ".json.gz")), linesOf(0, 1, "", value))
+	}
+	export, err := Open(dir)
+	check(t, err)
+	if check(t, (&Import{Export: export, Client: table, Table: "players", Checkpoint: checkpoint}).Run(t.Context())); table.values[0] != "usual" {
+		t.Errorf("the item has %q", table.values[0])
+	}
+}
+
 // H162.
 func TestAFileWithABadLineSendsNothingAndCanBeMended(t *testing.T) {
 	table, _, run := newRecordingTable(t)
