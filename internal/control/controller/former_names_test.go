@@ -55,3 +55,25 @@ func TestAnOldTablesBackupLeavesOutOnlyTheNameThatItCameFrom(t *testing.T) {
 		}
 	}
 }
+
+// H166. A catalog that lost the list of writes would refuse all others until that date.
+func TestATableThatIsRestoredTwiceBarsNoFutureDateWithoutNeed(t *testing.T) {
+	for name, c := range map[string]struct {
+		names  []*wire.FormerName
+		age    time.Duration
+		needed bool
+	}{
+		"its names are known": {names: []*wire.FormerName{{Name: "other"}}},
+		"it is old":           {age: time.Hour},
+		"neither":             {needed: true},
+	} {
+		w := writtenWorld(t, 0)
+		source := w.deleted("players").CloneVT()
+		source.CreatedMs = someDateMs - c.age.Milliseconds()
+		source.Restore = &wire.Restore{Backup: &wire.BackupName{Table: "other"}, BarsSet: true, FormerNames: c.names}
+		w.restoreBackup(&wire.Backup{Id: "b", Table: source, HasRequestIds: true})
+		if ahead := w.earlier.until("players") > w.date(); ahead != c.needed {
+			t.Errorf("%s: it bars a future date: %t", name, ahead)
+		}
+	}
+}
