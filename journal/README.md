@@ -251,6 +251,8 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [H30](bug-h30-the-tools-behind-a-load-balancer.md) | the tools failed behind a load balancer, and an import could succeed in vain | fixed |
 | [H31](bug-h31-results-fill-the-disk.md) | disks stayed full though what had filled them was gone: results of writes, small replicas, logs | **partly open** |
 | [H32](bug-h32-the-way-back-during-a-refill.md) | the way back from two stores that were set aside left a partition waiting for an operator | **partly open** |
+| [H146](bug-h146-a-whole-store-passes-for-old.md) | a whole store that was put back passed for an old copy | fixed |
+| [H147](bug-h147-trust-disks-misses-control.md) | `trust-disks` succeeded though it had missed a control process | fixed |
 | [H44](bug-h44-a-move-beside-a-dead-voter.md) | a planned reboot just after another node's death waited for that node | fixed |
 | [H90](bug-h90-a-broken-join-costs-the-proof.md) | four control processes of five waited if one rebooted during a second founding | fixed, though the wait was not reproduced |
 | [H33](bug-h33-a-node-at-a-new-ip-address.md) | control couldn't command a node for up to 30 s after it came back at another IP address | fixed |
@@ -296,6 +298,8 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 | [F13](bug-f13-slowed-neighbours.md) | floods slow the requests beside them | **open** |
 | [F14](bug-f14-full-size.md) | the store collapsed at production's size, and now its routers fall behind there | **open** |
 | [F15](bug-f15-onset-of-a-plateau.md) | the onset of an overload of the network can cause elections, and leave writes in doubt | **partly open** |
+| [F48](bug-f48-a-probe-with-no-yardstick.md) | beside an earlier release, a slow node was given leaders again and again | fixed |
+| [F109](bug-f109-a-node-that-has-just-turned-slow.md) | requests wait while a node that has just turned slow still leads | **open** |
 | [F16](bug-f16-leaders-flap.md) | leaders flapped on and off a node whose link stayed slow | fixed |
 | [F17](bug-f17-a-router-that-keeps-stalling.md) | beside a router that keeps stalling, a crowd keeps bystanders waiting for seconds; with no stall, it got them refused | **partly open** |
 | [F18](bug-f18-a-backlog-before-its-leader-mints.md) | what a router had held was refused as hot if it came before its new leader could mint | fixed |
@@ -343,7 +347,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [F66](bug-f66-steady-keys-whose-items-grow.md) | steady keys whose items grew got 42% of their neighbours' writes refused | fixed |
 | [F80](bug-f80-a-cut-made-a-transaction-pay-twice.md) | after a backup, a large transaction was throttled once at each router | fixed |
 | [F81](bug-f81-a-slow-election-after-a-one-way-cut.md) | an election after a one-way cut can take over 1.5 s | fixed |
-| [F82](bug-f82-keys-with-a-past-in-a-crowd.md) | keys with a past can still get players refused | open |
+| [F82](bug-f82-keys-with-a-past-in-a-crowd.md) | keys with a past can still get players refused | partly fixed |
 | [F91](bug-f91-unknown-after-a-handover.md) | a planned handover could leave a transaction unknown | fixed |
 | [F92](bug-f92-a-router-blames-its-link.md) | an overloaded router had a healthy leader replaced | fixed |
 | [H51](bug-h51-a-first-write-and-a-deleted-index.md) | deleting a global index crashed a partition's nodes, at every restart | fixed |
@@ -475,15 +479,15 @@ These pages number the promises as [the independent check](../experiments/README
 | [S16](bug-s16-console-denials-not-audited.md) | denials at the console leave no audit line | fixed |
 | [F67](bug-f67-a-crowd-of-hot-index-keys.md) | hundreds of hot keys in a global index get half of all other writers refused | open |
 | [F70](bug-f70-a-table-over-both-its-budgets.md) | a table over both its budgets can keep its clients' other tables waiting for 9 s | open |
-| [F68](bug-f68-one-batch-makes-a-player-hot.md) | in a surge, one batch for many items of one key makes that key hot | open |
-| [F69](bug-f69-many-hot-items-in-one-key.md) | with 16 hot items in a key, half of the writes to its quiet items are refused | open |
-| [F62](bug-f62-expiry-spends-index-budget.md) | expiry can spend a global index's budget, so that writes are refused for minutes | open |
+| [F68](bug-f68-one-batch-makes-a-player-hot.md) | in a surge, one batch for many items of one key makes that key hot | fixed |
+| [F69](bug-f69-many-hot-items-in-one-key.md) | with 16 hot items in a key, half of the writes to its quiet items are refused | fixed |
+| [F62](bug-f62-expiry-spends-index-budget.md) | expiry can spend a global index's budget, so that writes are refused for minutes | fixed |
 | [F63](bug-f63-conflict-comes-early-after-a-routers-pause.md) | after a router's pause, transactions are cancelled for conflicts without their wait | fixed |
 | [F45](bug-f45-a-lock-taken-for-overload.md) | a router took the wait for a dead router's lock for overload | fixed |
 | [D235](bug-d235-a-new-restore-passes-for-0.2s.md) | a restored table could reject new UUIDv7s for five minutes | fixed |
 | [F65](bug-f65-dearest-page-starves-on-a-tiny-budget.md) | on a tiny budget, a large page can be throttled for over a minute | open |
 | [H84](bug-h84-old-rows-outgrow-a-link.md) | a transaction on over 16 MiB of items in one partition can be throttled during a backup | **partly open** |
-| [F64](bug-f64-expiry-rests-too-long.md) | after large items have expired, expiry can rest for two minutes | open |
+| [F64](bug-f64-expiry-rests-too-long.md) | after large items have expired, expiry can rest for two minutes | fixed |
 
 **Tools**
 

@@ -103,21 +103,15 @@ func TestACrowdOfHotIndexKeysCostsOnlyItself(t *testing.T) {
 }
 
 func TestOneBatchMakesNoPlayerHot(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "F68", shown) {
-		play(t, "bugs/heat/one-batch-makes-a-player-hot/run")
-	}
+	play(t, "bugs/heat/one-batch-makes-a-player-hot/run")
 }
 
 func TestHotItemsSpareTheQuietOnesOfTheirKey(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "F69", shown) {
-		play(t, "bugs/heat/many-hot-items-in-one-key/run")
-	}
+	play(t, "bugs/heat/many-hot-items-in-one-key/run")
 }
 
 func TestExpirySparesAnIndexsBudget(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "F62", shown) {
-		play(t, "bugs/index/expiry-spends-index-budget/run")
-	}
+	play(t, "bugs/index/expiry-spends-index-budget/run")
 }
 
 func TestAConflictWaitsAfterARoutersPause(t *testing.T) {
@@ -131,7 +125,5 @@ func TestTheDearestPageIsServedOnATinyBudget(t *testing.T) {
 }
 
 func TestExpiryDoesNotRestTooLong(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "F64", shown) {
-		play(t, "bugs/index/expiry-rests-too-long/run")
-	}
+	play(t, "bugs/index/expiry-rests-too-long/run")
 }

@@ -30,6 +30,7 @@ type slowness struct {
 	veryLate  bool          // just now
 	comparing bool          // it needs to know its peers' effort
 	evidence  time.Duration // for how long it has been far later than its peers, weighed by how late
+	usual     Effort        // in a second, when it was last neither late nor slow
 	probe     *probe        // nil unless it is slow
 }
 
@@ -44,10 +45,13 @@ type yardstick struct {
 func (t *Tracker) judgeSelf(now time.Duration) {
 	s, present := &t.slowness, t.presentLateness(now)
 	late := max(present, t.account.Lateness())
-	if !s.late {
-		for _, p := range t.peers {
+	for _, p := range t.peers {
+		if !s.late || p.resting {
 			p.yardstick.freshFrom = p.toEcho.stamp + int64(noticeTime+now-p.toEcho.arrived)
 		}
+	}
+	if late < slowAt && s.probe == nil && s.evidence == 0 {
+		s.usual = t.effort.rate
 	}
 	elapsed := min(now-s.judged, Interval)
 	s.judged, s.late, s.veryLate = now, late >= slowAt, present >= veryLate
@@ -56,6 +60,11 @@ func (t *Tracker) judgeSelf(now time.Duration) {
 	if s.probe != nil {
 		t.judgeProbe(now, max(present, t.workWaits()))
 		return
+	}
+	if s.comparing { // a resting pair's last round trip may be seconds old, so it is no evidence, and the rest must end
+		for _, p := range t.peers {
+			p.neededUntil = max(p.neededUntil, now+noticeTime)
+		}
 	}
 	if prompt, others := t.farPrompter(now, late, true); prompt <= max(1, 2*others) {
 		s.evidence = max(0, s.evidence-elapsed/4)
