@@ -2,7 +2,7 @@
 
 By default, the operator stops the copy, raises the table's budgets, lets it run a while, and puts the first ones back.
 With --index, the operator stops it during an index's backfill and changes that index's budgets.
-With --earlier, $HEATSINK_EARLIER (release 0.3) begins the copy, and this release resumes it with another --copy-budget.
+With --earlier, $OLD (release 0.3) begins the copy, and this release resumes it with another --copy-budget.
 --control puts back other budgets than the first, leaves the index alone, or keeps the --copy-budget.
 """
 import os, subprocess, sys, time
@@ -48,7 +48,7 @@ def case(control):
                 change(GlobalSecondaryIndexUpdates=[{"Update": {"IndexName": "by-guild", **budget(4000)}}])
                 want = 50, 4000
         elif "--earlier" in sys.argv:
-            copy_until(os.environ["HEATSINK_EARLIER"], 600, lambda table: writes(table) == 600)
+            copy_until(os.environ["OLD"], 600, lambda table: writes(table) == 600)
             last = 600 if control else last
         else:
             copy_until(cluster.binary, 200, lambda table: writes(table) == 200)

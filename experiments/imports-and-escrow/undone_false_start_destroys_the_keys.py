@@ -1,4 +1,4 @@
-"""After a router has undone a false start, control gives the keepers the false start's keys in place of the cluster's (P24).
+"""After a router has undone a false start, control gives the keepers the false start's keys in place of the cluster's (P62).
 
 An empty catalog meets two new nodes, while it is cut off from the old ones and the router. The operator stops the two, and mends
 the network. The cluster recovers, and is healthy. When control next loses its folder, every access key but the first is gone.
