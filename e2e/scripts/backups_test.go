@@ -17,7 +17,7 @@ func TestABusyTableThatReturnsToAnEarlierNameServesNewWrites(t *testing.T) {
 }
 
 func TestASetOutlastsControlsMoveToANewAddress(t *testing.T) {
-	play(t, "second-look/moved-control-drops-a-set")
+	replay(t, "second-look/moved-control-drops-a-set")
 }
 
 func TestAResumedCopyAddsAnIndexThatItsTargetHasLost(t *testing.T) {

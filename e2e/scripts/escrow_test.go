@@ -9,5 +9,5 @@ func TestASecondLeaderStillBelievesARunningRouter(t *testing.T) {
 }
 
 func TestARebootFollowsNoStaleEscrow(t *testing.T) {
-	play(t, "second-look/restart-follows-a-stale-escrow")
+	replay(t, "second-look/restart-follows-a-stale-escrow")
 }
