@@ -6,10 +6,8 @@
 
 **Cause.** A table that lacks some request IDs refuses retries of its predecessor's listed writes for ten minutes, and `inherit` passes that on by moving the list's date ahead. A catalog that has lost the list refuses every write until that date.
 
-**Fix.** That table needed no such bar. Since level 4 its source records its former names, which say exactly whose IDs it lacks. Nor is one needed once the source is 41 minutes old. `inherit` now leaves both alone.
+**It is open.** We had `inherit` leave out a source that records its former names, or is 41 minutes old. The script then passed, in one run. But `TestOnlyATableThatWasRestoredWithoutRequestIDsRefusesRetries` demands that bar for just such a table, so the change was undone. The former names may make the bar needless, but a mistake in that would let a write apply twice, and nobody else has checked it.
 
-**What we rejected.** Leaving the ten minutes out of the date that the nodes keep. Where the bar is needed, a retry would then apply twice.
+Leaving the ten minutes out of the date that the nodes keep has the same risk. They could keep both dates, so that an emptied catalog refuses only retries until the later one. That was not tried.
 
-**Cost.** None. The wait remains for a source that was restored below level 4 in the last 41 minutes, since nothing tells what that lacks.
-
-**Test.** `TestATableThatIsRestoredTwiceBarsNoFutureDateWithoutNeed`. The script is `experiments/runbooks/name_stays_barred.py`.
+**Test.** `TestATableThatIsRestoredTwiceLeavesNoFutureDateWithTheNodes` is marked. The script is `experiments/runbooks/name_stays_barred.py`.

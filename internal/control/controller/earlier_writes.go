@@ -176,10 +176,6 @@ func lacksRecords(meta *wire.Table) bool {
 
 // inherit has a table that is being restored refuse the same retries as the one that was backed up, since it lacks the same records.
 func (e *earlierWrites) inherit(meta, source *wire.Table) {
-	namesKnown := len(source.Restore.GetFormerNames()) > 0 // so UnrecordedMs says whether any are lacking under this one
-	if namesKnown || source.CreatedMs != 0 && e.date()-source.CreatedMs > latecopy.Life.Milliseconds() {
-		return
-	}
 	if writes := e.byName[meta.Name]; writes != nil && lacksRecords(source) && !lacksRecords(meta) {
 		writes = writes.CloneVT()
 		writes.ListedUntilMs += latecopy.RetrySpanMs
