@@ -11,7 +11,7 @@
 **Script.** `experiments/escrow/running-router-believes-a-new-cluster`. With `--control` the zone's nodes keep their disks, and it passes.
 
 **Fix.** A router's call shows that it has known another catalog, with other nodes. While such a router calls, an empty catalog doesn't take empty nodes for a new cluster.
-If the empty nodes have reported first, the call takes the conclusion back: control begins its catch-up again, and keeps the keys that were made meanwhile. That holds after further foundings too, as a tester of this fix found that it must: the catalog keeps the number of its first, and believes a router that names a lower one. Making every new cluster wait 3 s for routers would have slowed each first start, and missed a router that calls later.
+If the empty nodes have reported first, the call takes the conclusion back: control begins its catch-up again, and keeps the keys that were made meanwhile. That holds after further foundings too, as a tester of this fix found that it must: the catalog keeps the number of its first, and believes a router that names a lower one. A node that control knows only from a refilled replica counts as one that the router alone knows. Making every new cluster wait 3 s for routers would have slowed each first start, and missed a router that calls later.
 
 **Cost.** If you wipe a whole cluster and give its nodes new addresses, restart its routers too.
 

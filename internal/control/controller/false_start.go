@@ -25,6 +25,9 @@ func (e *Escrow) MayPredate(founding uint64) bool {
 
 // HearOfEarlierCatalog takes the call of a router that has known one, and whether its list of nodes differs from this catalog's.
 func (e *Escrow) HearOfEarlierCatalog(now time.Duration, otherNodes bool) {
+	for _, n := range e.nodes.byAddress {
+		otherNodes = otherNodes || !n.synced // the catalog may know it only from a refilled replica's list of members
+	}
 	e.witness = routerWitness{otherNodes, now}
 	if e.caughtUp && !e.trusted && e.routerKnowsBetter(now) {
 		e.catchUpAgain(now)

@@ -166,6 +166,17 @@ func TestANewClustersOwnRoutersAreNoWitnessesAgainstIt(t *testing.T) {
 	}
 }
 
+// The empty nodes have been refilled, and their replicas name the others. So the router's list no longer differs.
+func TestARouterIsBelievedThoughTheCatalogHasLearntItsNodesAddresses(t *testing.T) {
+	w := newWorld(t, 3)
+	for _, h := range w.startFalsely() {
+		w.nodes.introduce(w.clock, h.id)
+	}
+	w.Escrow.HearOfEarlierCatalog(w.clock, false)
+	w.run(2 * silence)
+	wantCode(t, "giving out keys", w.Escrow.CheckCaughtUp(), codes.Unavailable)
+}
+
 // D223.
 func TestUndoingAFalseStartSendsTheKeepersNoneOfItsDeposits(t *testing.T) {
 	w := newWorld(t, 5)
