@@ -2,6 +2,8 @@ package scripts
 
 import (
 	"testing"
+
+	"heatsink/internal/lab/knownbug"
 )
 
 func TestASecondLeaderStillBelievesARunningRouter(t *testing.T) {
@@ -10,4 +12,10 @@ func TestASecondLeaderStillBelievesARunningRouter(t *testing.T) {
 
 func TestARebootFollowsNoStaleEscrow(t *testing.T) {
 	replay(t, "second-look/restart-follows-a-stale-escrow")
+}
+
+func TestARouterUndoesAFalseStartAfterControlHasRebooted(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "D199", shown) {
+		play(t, "imports-and-escrow/run", "reboot_forgets_the_false_start.py")
+	}
 }

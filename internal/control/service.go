@@ -367,9 +367,7 @@ func (s *service) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.
 		request.Cursor = 0
 		l.with(func(st *controller.Controller, now time.Duration) {
 			_, digest := st.NodeAddresses(request.NodesDigest)
-			if st.Escrow.MayPredate(request.Founding) {
-				st.Escrow.HearOfEarlierCatalog(now, request.NodesDigest != 0 && request.NodesDigest != digest)
-			}
+			st.Escrow.HearOfEarlierCatalog(now, request.NodesDigest != 0 && request.NodesDigest != digest)
 		})
 	}
 	if err := l.awaitCatchUp(ctx); err != nil { // a router must not be given an old catalog's keys

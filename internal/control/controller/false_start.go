@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -15,12 +14,6 @@ import (
 type routerWitness struct {
 	otherNodes bool
 	at         time.Duration
-}
-
-// MayPredate reports whether another founding can be of an earlier catalog than this. A catalog's own foundings have rising numbers.
-func (e *Escrow) MayPredate(founding uint64) bool {
-	first := cmp.Or(e.record.PresumedNewFounding, e.founding)
-	return first == e.founding || founding < first
 }
 
 // HearOfEarlierCatalog takes the call of a router that has known one, and whether its list of nodes differs from this catalog's.
@@ -43,7 +36,7 @@ func (e *Escrow) routerKnowsBetter(now time.Duration) bool {
 // A catalog is empty, to its next controller too, until its keyring has been saved. No other record can say so below level.Escrow.
 func (e *Escrow) presumeNew() {
 	e.out.put(keyringKey, e.contents.keys.record)
-	e.record.PresumedNewFounding = cmp.Or(e.record.PresumedNewFounding, e.founding)
+	e.record.PresumedNewFounding = e.founding
 }
 
 // knowsOfPast follows a node's sign that the cluster isn't new. The nodes then say whom to wait for, and routers no longer do.

@@ -114,7 +114,6 @@ func TestARunningRouterIsBelievedByALaterControllerAndAfterAFalseStart(t *testin
 		"founding":                 {true, func(w *world) { w.goBack(w.catalog) }},
 		"false start":              {false, func(w *world) { w.mustMakeKey("later") }},
 		"false start and election": {false, func(w *world) { w.mustMakeKey("later"); w.failOver() }},
-		"false start and founding": {false, func(w *world) { w.mustMakeKey("later"); w.goBack(w.catalog) }},
 		"false start, call and founding": {false, func(w *world) {
 			w.mustMakeKey("later")
 			w.Escrow.HearOfEarlierCatalog(w.clock, true)
@@ -150,19 +149,6 @@ func TestARunningRouterIsBelievedByALaterControllerAndAfterAFalseStart(t *testin
 				w.wantKept(set, "later")
 			}
 		})
-	}
-}
-
-func TestANewClustersOwnRoutersAreNoWitnessesAgainstIt(t *testing.T) {
-	w := newWorld(t, 0)
-	w.goBack(map[string][]byte{})
-	w.join(3)
-	first := w.cfg.Founding
-	for range 2 {
-		w.losing(func() {})
-		if w.failOver(); w.Escrow.MayPredate(first) || !w.Escrow.MayPredate(first-1) {
-			t.Errorf("at founding %d the record is %v", w.cfg.Founding, w.Escrow.record)
-		}
 	}
 }
 

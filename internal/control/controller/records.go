@@ -60,7 +60,8 @@ func Open(cfg Config, records map[string][]byte) (*Controller, error) {
 			}
 		}
 	}
-	s.Escrow.beganEmpty = s.Keys.record == nil || s.Escrow.record.PresumedNewFounding != 0
+	presumedNew := s.Escrow.record.PresumedNewFounding
+	s.Escrow.beganEmpty = s.Keys.record == nil || presumedNew != 0 && (presumedNew == cfg.Founding || s.Escrow.record.CaughtUpFounding == 0)
 	if s.Keys.record == nil { // the escrow saves it
 		s.Keys.record = &wire.Keyring{Keys: []*wire.AccessKey{cfg.FirstKey}, Changed: 1}
 	}
