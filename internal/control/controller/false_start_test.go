@@ -152,6 +152,32 @@ func TestARunningRouterIsBelievedByALaterControllerAndAfterAFalseStart(t *testin
 	}
 }
 
+// The empty nodes have been refilled, and their replicas name the others. So the router's list no longer differs.
+func TestARouterIsBelievedThoughTheCatalogHasLearntItsNodesAddresses(t *testing.T) {
+	w := newWorld(t, 3)
+	for _, h := range w.startFalsely() {
+		w.nodes.introduce(w.clock, h.id)
+	}
+	w.Escrow.HearOfEarlierCatalog(w.clock, false)
+	w.run(2 * silence)
+	wantCode(t, "giving out keys", w.Escrow.CheckCaughtUp(), codes.Unavailable)
+}
+
+// D223.
+func TestUndoingAFalseStartSendsTheKeepersNoneOfItsDeposits(t *testing.T) {
+	w := newWorld(t, 5)
+	w.mustMakeKey("earlier")
+	w.cfg.Founding += 100
+	veterans := w.startFalsely()
+	setDown(true, w.hosts...)
+	w.Escrow.HearOfEarlierCatalog(w.clock, true)
+	setDown(false, veterans...)
+	w.run(3 * silence)
+	w.goBack(map[string][]byte{})
+	w.run(3 * silence)
+	w.wantRoutersToGet("first", "earlier")
+}
+
 func TestTwoEmptyNodesDoNotPassForANewClusterThoughNoRouterIsRunning(t *testing.T) {
 	if knownbug.Fails(t, "D199", "describing it") {
 		return
