@@ -14,7 +14,11 @@ One or two faults. Source: `docs/promises.md`.
 A disk gets its first log only if both fit, and the ballast is taken before the member serves. The first try left that to the periodic look at the disk, and the test's power cut came sooner.
 The tests are `TestControlRecoversFromAPowerCutThoughItsDiskIsFull` and `TestControlHasABallastOnTheSmallestDiskThatItStartsOn`, on real processes.
 
+`TestControlWaitsForRoomAndRejoins` then failed in one run of two. Its disk now had a ballast, on which a lone process resumed and served, and the test waited in vain for a complaint. It now takes the ballast away as it fills the disk, and checks all that it did.
+
+A reviewer read that on a disk of 150 to 175 MiB, a process that merely restarted would now wait behind its own ballast for as long as another led. It now gives that up if 16 MiB are still free (`TestControlWaitsForNoRoomThatItsOwnBallastTakes`).
+
 **What it costs.** A first start needs 150 MiB, where it needed 139. On a disk that has filled, control writes at most 16 MiB more of log before it must wait, where it had up to 122.
 
-**What is open.** A program that keeps filling a disk takes any room that a node or control gives up, so a second power cut finds no ballast (`TestControlRecoversFromTwoPowerCutsThoughItsDiskIsKeptFull`, marked). Nor is there one on a disk that was already full at the upgrade.
+**What is open.** A program that keeps filling a disk takes any room that a node or control gives up, so a second power cut finds no ballast (`TestControlRecoversFromTwoPowerCutsThoughItsDiskIsKeptFull`, marked). A process also spends it to resume while nobody leads. Nor is there one on a disk that was already full at the upgrade.
 To prevent that, Pebble and etcd would have to write inside files that they already hold, which was not tried.

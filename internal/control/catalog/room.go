@@ -53,14 +53,14 @@ func (r room) free() int64 {
 }
 
 // check says if a new member would not fit beside the old one.
-// It gives up the ballast only while nobody leads, since whoever has filled the disk may take that too.
+// On a disk that is full, and not just small, it gives up the ballast only while nobody leads, since whoever has filled it may take that too.
 func (r room) check(ctx context.Context, old log, look func(context.Context) view) error {
 	need := roomNeeded(old.dir)
 	if old.dir == "" && r.ballast() == 0 {
 		need = firstRoom
 	}
-	if r.free() < need && r.ballast() > 0 && look(ctx).leader() < 0 {
-		slog.Warn("catalog: the disk is full and nobody leads; giving up the ballast", "err", os.Remove(r.ballastPath()))
+	if r.free() < need && r.ballast() > 0 && (r.free() >= roomNeeded("")/2 || look(ctx).leader() < 0) {
+		slog.Warn("catalog: a start needs more room; giving up the ballast", "err", os.Remove(r.ballastPath()))
 	}
 	if r.free() < need {
 		return fmt.Errorf("the disk is full: waiting for %d MiB to be free in %s", need>>20+1, r)
