@@ -71,3 +71,7 @@ Nor, over 72 seeds, did moving partitions whose followers were behind.
 - With every leader gone from it, routers still refuse requests in spells. We guess that catching it up overflows the others' links.
 
 `TestLeadersLeaveANodeWhoseLinkStaysSlow` showed those, and now passes.
+
+## Measured again
+
+With the scenario at the top, on 16 fresh seeds at `82ef80ec`, under 0.05% were refused or late in any second from the 20th on. But in the first three seconds after the link was back, 46, 60 and 50% were, against 19 to 32% while it was slow. Nothing was changed.

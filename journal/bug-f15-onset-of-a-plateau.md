@@ -60,6 +60,14 @@ A moment's lateness left links strained for 5 s, and a failover in that time cou
 Crashes, pauses, isolation and cuts of one link held after such a hiccup, on 3 and 6 nodes with ten seeds each: the longest wait was 1.06 s.
 A write that is refused for having waited too long has had no effect, since one that is in doubt is never refused (reasoned).
 
+## Idle nodes that were found slow
+
+At `82ef80ec`, 22 of the 1,000 seeds failed, and not 3. In most of those that we traced the elections were handovers, before any load: creating the table filled the links for a moment, and a node found itself [slow](slow-nodes.md) seconds later.
+Its peers were resting by then, so its last round trips were one or two seconds old, and each late one counted for all that time.
+
+A resting peer is now no witness, and a node that suspects itself ends the rest (`TestAMomentsLatenessMakesNoIdleNodeSlow`). That costs it ten pings a second to each peer meanwhile. An idle node that really is late for 1.2 s or more is now found slow, as a busy one is.
+Of seeds 0 to 399, which include those that we traced, 4 now fail, where 12 did.
+
 ## What is left
 
 A connection can still lose a packet five times in a row. And the test counts elections from the start: in seed 194 they come as the table is created, before any load, because the nodes' first pings are lost and the founder is given only 500 ms.
