@@ -281,19 +281,25 @@ func (s *stray) whole() bool {
 }
 
 // unfinished reports whether its creation was cut short: a partition in its first generation has no leader, and lacks a replica.
-func (s *stray) unfinished() bool { return s.Planned != nil || s.lacksReplicaOn(s.heardFrom) }
+func (ss *strays) unfinished(s *stray) bool {
+	return s.Planned != nil || ss.lacksReplicaOn(s, s.heardFrom)
+}
 
 // mayBeUnfinished reports whether only a node that is up, and whose answer was lost, could show that it is. Taken for finished, it would never get its replicas.
 func (ss *strays) mayBeUnfinished(now time.Duration, s *stray) bool {
-	return !s.unfinished() && s.lacksReplicaOn(func(address string) bool { return ss.nodes.byAddress[address].up(now) })
+	return !ss.unfinished(s) && ss.lacksReplicaOn(s, func(address string) bool { return ss.nodes.byAddress[address].up(now) })
 }
 
-func (s *stray) lacksReplicaOn(counts func(address string) bool) bool {
+// lacksReplicaOn reports whether a replica was never made. A new disk says nothing of that, and a table with items has been whole.
+func (ss *strays) lacksReplicaOn(s *stray, counts func(address string) bool) bool {
+	if slices.ContainsFunc(s.replicas(), func(r *wire.PartitionStatus) bool { return r.Items > 0 }) {
+		return false
+	}
 	for _, status := range newest(s.replicas()).Overlapping(keyspace.All) {
 		desc := status.Route.Desc
 		same := func(other *wire.PartitionStatus) bool { return other.Route.Desc.Id == desc.Id }
 		lacksIt := func(m *wire.Member) bool {
-			return counts(m.Address) && !slices.ContainsFunc(s.answers[m.Address], same)
+			return counts(m.Address) && !ss.nodes.gone(m) && !slices.ContainsFunc(s.answers[m.Address], same)
 		}
 		if desc.Generation == firstGeneration && !status.Healthy && slices.ContainsFunc(desc.Members, lacksIt) {
 			return true
@@ -411,7 +417,7 @@ func (ss *strays) adopt(now time.Duration, found *stray) {
 	ss.directories.publish(now, t, found.Directory.GetVersion()+1)
 	ss.earlier.assume(now, t.Table)
 	ss.catchUp.adopt(t)
-	if ss.catchUp.resume(now, t); found.unfinished() && !t.Settings.Deleted {
+	if ss.catchUp.resume(now, t); ss.unfinished(found) && !t.Settings.Deleted {
 		t.Table.Status, t.Table.TtlStopping, t.Lowered = wire.Table_CREATING, false, false
 	}
 	ss.nodes.resync(t.Directory.Hosts) // what they have reported of it was ignored
