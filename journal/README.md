@@ -408,6 +408,8 @@ These pages number the promises as [the independent check](../experiments/README
 | [K3](bug-k3-a-sealed-old-disk-can-vote.md) | a sealed old disk can vote after either command | fixed |
 | [K8](bug-k8-old-disk-with-its-mark-loses-a-write.md) | an old disk passes for the latest if it returns with its mark | **partly open** |
 | [K13](bug-k13-no-command-recovers-a-partition-from.md) | no command recovers a partition from its one surviving replica | **partly open** |
+| [D255](bug-d255-a-served-table-passes-for-unopened.md) | after an old catalog, a table that had served was taken for one that never opened | fixed |
+| [D256](bug-d256-salvage-stores-a-failed-write.md) | a salvage could store a write whose client had been told that it failed | **partly open** |
 | [D180](bug-d180-deleting-a-salvaged-table.md) | deleting a salvaged table undoes acknowledged transactions in others | fixed |
 | [D181](bug-d181-a-mark-copied-in-place.md) | an old disk passes for the latest if plain `cp` puts its mark back | fixed |
 | [D182](bug-d182-salvage-revives-expiry.md) | a salvaged partition deletes items though time to live is off | fixed |

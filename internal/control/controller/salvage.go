@@ -88,7 +88,7 @@ func (s *Losses) checkSalvage(now time.Duration, p *partition) error {
 		return errors.New("it is a global index's, which would stay behind its table: delete the index, and create it again")
 	case survivor == nil:
 		return errors.New("no replica is left: restore a backup")
-	case p.table.Table.Status == wire.Table_CREATING || p.table.Table.Restoring():
+	case p.table.Table.Restoring(): // one that is only being created may have served, unknown to an old catalog
 		return errors.New("its table never opened: delete it, and begin again")
 	}
 	for _, address := range append(p.newcomers(), survivor.Address) {
@@ -115,7 +115,7 @@ func (s *Losses) salvage(now time.Duration, p *partition) error {
 	neighbours, theirs := s.neighbours(now, p, survivor.Store)
 	order := &wire.Salvage{
 		Last: p.span.Last, LostFirst: lost.First, LostLast: lost.Last, Generation: max(generation, theirs) + salvageLeap,
-		Slice: sliceOf(p), Neighbours: neighbours,
+		Slice: sliceOf(p), Neighbours: neighbours, Partition: p.route.Desc.Id, Term: p.route.Term,
 		Voters: []*wire.Identity{s.nodes.byAddress[survivor.Address].identity()}, DateMs: s.date(), Settings: p.table.Settings,
 	}
 	for _, address := range newcomers {

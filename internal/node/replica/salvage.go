@@ -18,16 +18,33 @@ const salvageLeap = 1 << 20
 // Salvage returns the successor of a group's last replica, which must never be used again.
 //
 // No entry can commit without a majority, so the new voters are written straight into the state. They start with no data, like the
-// members of a piece who have missed its split, and so can elect only this one. It then commits its whole log, and sends them snapshots.
+// members of a piece who have missed its split, and so can elect only this one. It then commits its log as far as soundUpTo, and sends them snapshots.
 // Any split, merge or move that is still in that log is of an earlier generation, and has no effect.
 func Salvage(now time.Duration, old *Replica, owner Owner, order *wire.Salvage) *Replica {
 	host := old.host
 	state, record := decree(old, order)
 	// They come after the writes that are in the log, and before the replica leads: under those that it has, items might expire.
 	settings := &wire.Command{Kind: &wire.Command_Settings{Settings: order.Settings}}
-	old.log.append([]*raftpb.Entry{{Term: new(record.Term), Index: new(old.log.last.index + 1), Data: encodeCommand(host.Level(), state, settings)}})
+	old.log.append([]*raftpb.Entry{{Term: new(record.Term), Index: new(soundUpTo(old, order) + 1), Data: encodeCommand(host.Level(), state, settings)}})
 
 	return StartSalvaged(now, host, owner, Stored{old.name, record, state})
+}
+
+// soundUpTo returns how much of its log a survivor keeps. An entry that it doesn't know to be committed may have been acknowledged.
+// But a later leader may have overwritten it, and told its client that the write had failed. The operator has accepted
+// that writes are lost, and not that such a one appears. So those entries go if the group may well have gone on without them.
+func soundUpTo(r *Replica, order *wire.Salvage) uint64 {
+	last, record, committed := r.log.last, r.log.record, min(r.commit, r.log.last.index)
+	if record.Term > last.term || order.Term > last.term || order.Partition != 0 && order.Partition != r.name.Partition {
+		return committed
+	}
+	for record.Vote == r.name.Replica && last.index > committed { // what it proposed itself may never have left it
+		if term, _ := r.log.Term(last.index); term != last.term {
+			break
+		}
+		last.index--
+	}
+	return last.index
 }
 
 // decree returns a replica's state and record, with the order's voters.
@@ -61,11 +78,11 @@ func StartSalvaged(now time.Duration, host Host, owner Owner, s Stored) *Replica
 // SalvagePieces is Salvage for a replica that has missed a split, of whose pieces only some are lost. Those are given in order, by
 // their ranges and slices. The rest of its range must have moved off this store, and is deleted. The caller must start each piece in the same batch.
 //
-// No descriptor of the new generation may ever cover the rest, or it would displace healthy partitions. So the whole log is applied
+// No descriptor of the new generation may ever cover the rest, or it would displace healthy partitions. So the log is applied
 // here, and the pieces begin with none. A piece with the first hash takes the old replica's name. If there is none, that one lives on without data.
 func SalvagePieces(now time.Duration, old *Replica, order *wire.Salvage, lost []*wire.Descriptor) (pieces []Stored) {
 	state, record := decree(old, order)
-	applyRest(old, state, &wire.Command{Kind: &wire.Command_Settings{Settings: order.Settings}})
+	applyRest(old, state, soundUpTo(old, order), &wire.Command{Kind: &wire.Command_Settings{Settings: order.Settings}})
 	state.Applied, state.AppliedTerm = old.log.last.index+1, record.Term
 	record.Truncated, record.TruncatedTerm, record.Shared = state.Applied, state.AppliedTerm, nil
 
@@ -89,16 +106,16 @@ func SalvagePieces(now time.Duration, old *Replica, order *wire.Salvage, lost []
 	return pieces
 }
 
-// applyRest applies to a decreed state the commands that the replica has only logged, and then one more.
-func applyRest(old *Replica, state *wire.PartitionState, last *wire.Command) {
+// applyRest applies to a decreed state the commands that the replica has only logged, up to an index, and then one more.
+func applyRest(old *Replica, state *wire.PartitionState, upTo uint64, last *wire.Command) {
 	machine := stateMachine{state: state} // which needs no owner, since no split or merge is of its generation
 	apply := func(cmd *wire.Command) {
 		if !machine.applyCommand(old.host.Batch(), cmd) {
 			partition.Skipped(state, cmd)
 		}
 	}
-	for next := state.Applied + 1; next <= old.log.last.index; {
-		entries, err := old.log.Entries(next, old.log.last.index+1, maxApplyBytes)
+	for next := state.Applied + 1; next <= upTo; {
+		entries, err := old.log.Entries(next, upTo+1, maxApplyBytes)
 		must(err)
 		for _, e := range entries {
 			if e.GetType() == raftpb.EntryNormal && len(e.Data) > 0 {

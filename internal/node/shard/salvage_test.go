@@ -242,3 +242,51 @@ func TestAReplicaKeepsAMissedPieceUntilThatHasBeenSentToIt(t *testing.T) {
 	}
 	st.wantCount(loggedSplitAt, 1)
 }
+
+// logAlone has a propose a second increment that only one node hears of, and leaves that node the last.
+func (st *stage) logAlone(survivor string) *wire.AdminOp {
+	st.do(st.increment(1))
+	st.run(2 * time.Second)
+	st.drop = func(from, to string, m *wire.PeerMessage) bool {
+		return m.GetRaft() != nil && (from != "a" || to != survivor)
+	}
+	st.send("a", st.increment(1))
+	st.run(200 * time.Millisecond)
+	for _, name := range []string{"a", "b", "c"} {
+		st.kill(name)
+	}
+	st.drop = nil
+	st.resume(survivor)
+	st.run(10 * time.Second)
+	return st.salvageOp(survivor, "d", "e")
+}
+
+// A later leader may have told the write's client that it had failed.
+func TestASalvageStoresNoWriteThatMayHaveBeenOverwritten(t *testing.T) {
+	for name, c := range map[string]struct {
+		survivor        string
+		partition, term uint64
+	}{
+		"the survivor proposed it":      {survivor: "a"},
+		"control knows of a later term": {"b", firstPartition, 100},
+		"or of a later group":           {"b", firstPartition + 1, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			st := newStage(t, "a", "b", "c", "d", "e")
+			op := st.logAlone(c.survivor)
+			op.GetSalvage().Partition, op.GetSalvage().Term = c.partition, c.term
+			st.orderAt(c.survivor, op)
+			st.wantCount(1, 1)
+		})
+	}
+}
+
+// b can't tell this write from one that was acknowledged. But a may have crashed before its sync, and then rejected a retry with c.
+func TestASalvageStoresNoOverwrittenWriteThoughControlMissedTheElection(t *testing.T) {
+	if knownbug.Fails(t, "D256", `is 2, want 1`) {
+		return
+	}
+	st := newStage(t, "a", "b", "c", "d", "e")
+	st.orderAt("b", st.logAlone("b"))
+	st.wantCount(1, 1)
+}
