@@ -10,15 +10,10 @@ One or two faults. Source: `docs/promises.md`.
 
 **The fix.** With under 8 GiB free, a control process holds that room in a file, `BALLAST`, as a node does. It gives that up only when it lacks room to start and nobody leads (`TestControlsBallastLetsItRecoverOnAFullDisk`).
 
-**A disk that never had 400 MiB free got no ballast.** Of the 170 MiB, 122 were two empty segments of etcd's log. Segments now have 8 MiB, so the ballast is about 80 MiB, and a member and its ballast together fit where a member alone did.
-A disk gets its first log only if both fit, and the ballast is taken before the member serves. The first try left that to the periodic look at the disk, and the test's power cut came sooner.
-The tests are `TestControlRecoversFromAPowerCutThoughItsDiskIsFull` and `TestControlHasABallastOnTheSmallestDiskThatItStartsOn`, on real processes.
+**What it costs.** Such a disk is full about 190 MiB sooner.
 
-`TestControlWaitsForRoomAndRejoins` then failed in one run of two. Its disk now had a ballast, on which a lone process resumed and served, and the test waited in vain for a complaint. It now takes the ballast away as it fills the disk, and checks all that it did.
+**What is open.** A disk that never had twice that free gets no ballast (`TestControlRecoversFromAPowerCutThoughItsDiskIsFull`, marked). And a program that keeps filling a disk takes any room that a node or control gives up. To prevent that, Pebble and etcd would have to write inside files that they already hold, which was not tried.
 
-A reviewer read that on a disk of 150 to 175 MiB, a process that merely restarted would now wait behind its own ballast for as long as another led. It now gives that up if 16 MiB are still free (`TestControlWaitsForNoRoomThatItsOwnBallastTakes`).
-
-**What it costs.** A first start needs 150 MiB, where it needed 139. On a disk that has filled, control writes at most 16 MiB more of log before it must wait, where it had up to 122.
-
-**What is open.** A program that keeps filling a disk takes any room that a node or control gives up, so a second power cut finds no ballast (`TestControlRecoversFromTwoPowerCutsThoughItsDiskIsKeptFull`, marked). A process also spends it to resume while nobody leads. Nor is there one on a disk that was already full at the upgrade.
-To prevent that, Pebble and etcd would have to write inside files that they already hold, which was not tried.
+**A fix that was undone.** Of the 170 MiB, 122 are two empty segments of etcd's log. With segments of 8 MiB, and a ballast of 80 MiB taken before the member served, the marked test passed, and so did one on a disk of 151 MiB.
+But `TestControlWaitsForRoomAndRejoins` then failed in four runs of five. A lone process whose disk fills spends its ballast at once, merely to resume, and so never says that the disk is full. That also leaves nothing for a later power cut.
+And a reviewer read that on a disk of 150 to 175 MiB, a process that merely restarted would wait behind its own ballast for as long as another led. What may spend the ballast has to be settled first.

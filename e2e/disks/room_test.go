@@ -196,34 +196,10 @@ func TestControlWaitsForRoomAndRejoins(t *testing.T) {
 }
 
 func TestControlRecoversFromAPowerCutThoughItsDiskIsFull(t *testing.T) {
-	rebootOnAFullDisk(t, startWithASmallControl(t, 1, 320).Machines.Members(cluster.Control)[0])
-}
-
-func TestControlHasABallastOnTheSmallestDiskThatItStartsOn(t *testing.T) {
-	t.Parallel()
-	rebootOnAFullDisk(t, startWithASmallControl(t, 1, 151).Machines.Members(cluster.Control)[0])
-}
-
-func TestControlWaitsForNoRoomThatItsOwnBallastTakes(t *testing.T) {
-	t.Parallel()
-	ms := startWithASmallControl(t, 3, 151).Machines
-	all := ms.Members(cluster.Control)
-	_, err := os.Stat(filepath.Join(all[0].Dir, "BALLAST"))
-	Check(t, errors.Join(err, all[0].Stop()))
-	time.Sleep(3 * time.Second) // in which another comes to lead
-	Check(t, errors.Join(all[0].Start(), all[0].WaitReady(Patiently(t))))
-}
-
-// Another program takes the room of the ballast too, once that has been used.
-func TestControlRecoversFromTwoPowerCutsThoughItsDiskIsKeptFull(t *testing.T) {
 	if knownbug.FailsSlowly(t, "K30", `the disk is full: waiting for`) {
 		return
 	}
-	control := startWithASmallControl(t, 1, 320).Machines.Members(cluster.Control)[0]
-	for range 2 {
-		_, err := fillUp(control)
-		Check(t, errors.Join(err, control.Reboot(), control.WaitReady(Patiently(t))))
-	}
+	rebootOnAFullDisk(t, startWithASmallControl(t, 1, 320).Machines.Members(cluster.Control)[0]) // too small for a ballast
 }
 
 func TestControlsBallastLetsItRecoverOnAFullDisk(t *testing.T) {
@@ -267,10 +243,6 @@ func controlRunsOutOfRoom(t *testing.T, controls int) {
 		defer rig.Fault("control-no-room")()
 		free, err := fillUp(all[0])
 		if err != nil {
-			return err
-		}
-		// A lone process would go on with the room of its ballast, so that becomes another program's.
-		if err := os.Rename(filepath.Join(all[0].Dir, "BALLAST"), all[0].Dir+".taken"); err != nil {
 			return err
 		}
 		// The rig holds the cluster to every table that it has added.

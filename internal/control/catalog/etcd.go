@@ -93,7 +93,6 @@ func (m *Member) start(c *embed.Config) (*etcd, error) {
 		e.stop()
 		return nil, err
 	}
-	room(m.cfg.Dir).keepBallast(c.Dir) // before its log can be the best
 	return e, nil
 }
 

@@ -21,14 +21,7 @@ const (
 	ballastFile = "BALLAST"
 	// A disk with more than ballastBelow free seldom fills between two looks at it.
 	ballastBelow = 8 << 30
-	// ballastGrowth is for the database, which may grow on once the disk is too full for more ballast.
-	ballastGrowth = 16 << 20
-	// A disk gets its first log only if a ballast will fit beside that.
-	firstRoom = 150 << 20
 )
-
-// etcd sets aside two whole segments before it writes a byte. With its own 64 MB they would be nearly all that a start needs.
-func init() { wal.SegmentSizeBytes = 8 << 20 }
 
 // roomNeeded is for a new member beside the one in a folder, if any. It takes a segment
 // of log and a spare, and a database, which is briefly there twice.
@@ -53,14 +46,11 @@ func (r room) free() int64 {
 }
 
 // check says if a new member would not fit beside the old one.
-// On a disk that is full, and not just small, it gives up the ballast only while nobody leads, since whoever has filled it may take that too.
+// It gives up the ballast only while nobody leads, since whoever has filled the disk may take that too.
 func (r room) check(ctx context.Context, old log, look func(context.Context) view) error {
 	need := roomNeeded(old.dir)
-	if old.dir == "" && r.ballast() == 0 {
-		need = firstRoom
-	}
-	if r.free() < need && r.ballast() > 0 && (r.free() >= roomNeeded("")/2 || look(ctx).leader() < 0) {
-		slog.Warn("catalog: a start needs more room; giving up the ballast", "err", os.Remove(r.ballastPath()))
+	if r.free() < need && r.ballast() > 0 && look(ctx).leader() < 0 {
+		slog.Warn("catalog: the disk is full and nobody leads; giving up the ballast", "err", os.Remove(r.ballastPath()))
 	}
 	if r.free() < need {
 		return fmt.Errorf("the disk is full: waiting for %d MiB to be free in %s", need>>20+1, r)
@@ -78,10 +68,11 @@ func (r room) ballast() int64 {
 	return info.Size()
 }
 
-// keepBallast does its best for the member that runs in a folder, and leaves it room to grow.
+// keepBallast does its best for the member that runs in a folder, and leaves it as much again.
 func (r room) keepBallast(dir string) {
-	need, held, free := roomNeeded(dir)+ballastGrowth, r.ballast(), r.free()
-	if held >= need || free > ballastBelow || free+held < need+roomNeeded("") {
+	const growth = 16 << 20 // of the database, once the disk is too full for more ballast
+	need, held, free := roomNeeded(dir)+growth, r.ballast(), r.free()
+	if held >= need || free > ballastBelow || free+held < 2*need {
 		return
 	}
 	file, err := os.OpenFile(r.ballastPath(), os.O_WRONLY|os.O_CREATE, 0o600)

@@ -2407,8 +2407,11 @@ type Salvage struct {
 	DateMs     int64       `protobuf:"varint,6,opt,name=date_ms,json=dateMs,proto3" json:"date_ms,omitempty"`
 	Settings   *Settings   `protobuf:"bytes,7,opt,name=settings,proto3" json:"settings,omitempty"` // the table's, which the survivor may have missed
 	// The rest is for a survivor that has missed a split, and holds more than the lost hashes.
-	Slice         float64             `protobuf:"fixed64,8,opt,name=slice,proto3" json:"slice,omitempty"`         // the partition's
-	Neighbours    []*SalvageNeighbour `protobuf:"bytes,9,rep,name=neighbours,proto3" json:"neighbours,omitempty"` // any other hashes have moved off its store
+	Slice      float64             `protobuf:"fixed64,8,opt,name=slice,proto3" json:"slice,omitempty"`         // the partition's
+	Neighbours []*SalvageNeighbour `protobuf:"bytes,9,rep,name=neighbours,proto3" json:"neighbours,omitempty"` // any other hashes have moved off its store
+	// The group that last had the hashes, and the latest of its terms that control has heard of.
+	Partition     uint64 `protobuf:"fixed64,10,opt,name=partition,proto3" json:"partition,omitempty"`
+	Term          uint64 `protobuf:"varint,11,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2504,6 +2507,20 @@ func (x *Salvage) GetNeighbours() []*SalvageNeighbour {
 		return x.Neighbours
 	}
 	return nil
+}
+
+func (x *Salvage) GetPartition() uint64 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *Salvage) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 // A SalvageNeighbour is another partition that may need what the survivor holds of it.
@@ -4013,7 +4030,7 @@ const file_node_proto_rawDesc = "" +
 	"\rCreateReplica\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x124\n" +
-	"\tdirectory\x18\x03 \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\"\xc9\x02\n" +
+	"\tdirectory\x18\x03 \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\"\xfb\x02\n" +
 	"\aSalvage\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x06R\x04last\x12\x1d\n" +
 	"\n" +
@@ -4028,7 +4045,10 @@ const file_node_proto_rawDesc = "" +
 	"\x05slice\x18\b \x01(\x01R\x05slice\x12=\n" +
 	"\n" +
 	"neighbours\x18\t \x03(\v2\x1d.heatsink.v1.SalvageNeighbourR\n" +
-	"neighbours\"f\n" +
+	"neighbours\x12\x1c\n" +
+	"\tpartition\x18\n" +
+	" \x01(\x06R\tpartition\x12\x12\n" +
+	"\x04term\x18\v \x01(\x04R\x04term\"f\n" +
 	"\x10SalvageNeighbour\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x14\n" +

@@ -858,6 +858,8 @@ func (m *Salvage) CloneVT() *Salvage {
 	r.DateMs = m.DateMs
 	r.Settings = m.Settings.CloneVT()
 	r.Slice = m.Slice
+	r.Partition = m.Partition
+	r.Term = m.Term
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]*Identity, len(rhs))
 		for k, v := range rhs {
@@ -2957,6 +2959,12 @@ func (this *Salvage) EqualVT(that *Salvage) bool {
 				return false
 			}
 		}
+	}
+	if this.Partition != that.Partition {
+		return false
+	}
+	if this.Term != that.Term {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -6029,6 +6037,17 @@ func (m *Salvage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Term != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.Partition != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Partition))
+		i--
+		dAtA[i] = 0x51
+	}
 	if len(m.Neighbours) > 0 {
 		for iNdEx := len(m.Neighbours) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Neighbours[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -8509,6 +8528,12 @@ func (m *Salvage) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Partition != 0 {
+		n += 9
+	}
+	if m.Term != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14034,6 +14059,35 @@ func (m *Salvage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Partition", wireType)
+			}
+			m.Partition = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Partition = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
+			}
+			m.Term = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Term |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
