@@ -62,11 +62,11 @@ A write that is refused for having waited too long has had no effect, since one 
 
 ## Idle nodes that were found slow
 
-At `82ef80ec`, 22 of the 1,000 seeds failed, and not 3. In most of those that we traced the elections were handovers, before any load: creating the table filled the links for a moment, and a node found itself [slow](slow-nodes.md) seconds later.
+At `82ef80ec`, 23 of the 1,000 seeds failed, and not 3. In most of those that we traced the elections were handovers, before any load: creating the table filled the links for a moment, and a node found itself [slow](slow-nodes.md) seconds later.
 Its peers were resting by then, so its last round trips were one or two seconds old, and each late one counted for all that time.
 
 A resting peer is now no witness, and a node that suspects itself ends the rest (`TestAMomentsLatenessMakesNoIdleNodeSlow`). That costs it ten pings a second to each peer meanwhile. An idle node that really is late for 1.2 s or more is now found slow, as a busy one is.
-Of seeds 0 to 399, which include those that we traced, 4 now fail, where 12 did.
+Of seeds 0 to 399, which include those that we traced, 4 now fail, where 13 did.
 
 ## What is left
 
