@@ -21,6 +21,17 @@ const (
 
 const sdkCountHeader = "amz-sdk-request"
 
+// Older releases of the SDK for PHP have these in place of sdkIDHeader and sdkCountHeader. The second is like "1/200", and counts from 0.
+const phpIDHeader, phpCountHeader = "aws-sdk-invocation-id", "aws-sdk-retry"
+
+// sdkID returns the ID that an SDK gave the call, if any.
+func sdkID(header *httpd.Header) []byte {
+	if id := header.Get(sdkIDHeader); len(id) > 0 {
+		return id
+	}
+	return header.Get(phpIDHeader)
+}
+
 // sdkCount reads a header such as "amz-sdk-request: attempt=2; max=3". An SDK counts only the attempts that it has made itself.
 // The count is zero if it makes no sense.
 func sdkCount(header *httpd.Header) (count uint32, given bool) {
@@ -30,7 +41,18 @@ func sdkCount(header *httpd.Header) (count uint32, given bool) {
 			count, given = uint32(min(n, wire.CountMayRestart-1)), true
 		}
 	}
-	return count, given
+	if given || len(header.Get(sdkIDHeader)) > 0 {
+		return count, given
+	}
+	retries, _, _ := bytes.Cut(header.Get(phpCountHeader), []byte("/"))
+	if len(retries) == 0 {
+		return 0, false
+	}
+	n, err := strconv.ParseUint(string(retries), 10, 32)
+	if err != nil {
+		return 0, true
+	}
+	return uint32(min(n+1, wire.CountMayRestart-1)), true
 }
 
 func attemptOf(header *httpd.Header) attempt {
@@ -39,7 +61,7 @@ func attemptOf(header *httpd.Header) attempt {
 		return laterAttempt
 	case len(header.Get(ownIDHeader)) > 0:
 		return anyAttempt
-	case len(header.Get(sdkIDHeader)) == 0:
+	case len(sdkID(header)) == 0:
 		return onlyAttempt
 	case counted:
 		return firstAttempt
@@ -64,7 +86,7 @@ func mayBeRetry(c *call) bool {
 // placeAttempt gives a write its date and count. Under an application's own ID an SDK's count begins again with each call, and so orders only that call's attempts.
 func placeAttempt(c *call, write *wire.Request) *wire.Request {
 	count, _ := sdkCount(&c.http.Header)
-	write.SignedMs, write.SdkTry = c.signedMs, uint32(wire.NewSDKTry(c.http.Header.Get(sdkIDHeader), byte(count)))
+	write.SignedMs, write.SdkTry = c.signedMs, uint32(wire.NewSDKTry(sdkID(&c.http.Header), byte(count)))
 	if len(c.http.Header.Get(ownIDHeader)) == 0 {
 		write.Attempt = count
 	}

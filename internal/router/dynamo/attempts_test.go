@@ -27,3 +27,11 @@ func TestAShedRetryIsToldTheResultOfAnEarlierAttempt(t *testing.T) {
 		}
 	}
 }
+
+func TestTheIDOfTheSDKForPHPCoversItsRetries(t *testing.T) {
+	d := openDoor(t)
+	for _, retries := range []string{"0/0", "1/200"} {
+		d.call("UpdateItem", payAnn, phpIDHeader, "id", phpCountHeader, retries).is(`{'Attributes':{'gold':{'N':'1'}}}`)
+		d.with(func() { d.hot[hashOf("ann")] = true })
+	}
+}

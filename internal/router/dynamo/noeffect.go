@@ -46,7 +46,7 @@ func shedWrite(c *call, t *table, hash uint64, key item.Key, salt uint64) (refus
 	if attempt := c.attempt(); attempt != firstAttempt {
 		return t.Shed(hash, key, true), attempt == onlyAttempt
 	}
-	lot := float64((t.seed.Hash(c.http.Header.Get(sdkIDHeader))+salt)>>11) / (1 << 53)
+	lot := float64((t.seed.Hash(sdkID(&c.http.Header))+salt)>>11) / (1 << 53)
 	age := c.server.backend.Clock().Read(clock.At(c.start)).Best.Sub(time.UnixMilli(c.signedMs))
 	refusal, sure = t.ShedByLot(hash, key, lot, max(age, dateStep))
 	return refusal, sure && age > -dateStep && !showsRepeats(c) // a fast clock hides the age

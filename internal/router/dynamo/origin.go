@@ -88,7 +88,7 @@ func countMayBeForged(c *call) bool {
 //
 // An unsigned header never overrides a signed one, or whoever saw a request could apply it again under a new ID.
 func clientsID(c *call) (id []byte, signed bool, _ error) {
-	for _, header := range [...]string{ownIDHeader, sdkIDHeader} {
+	for _, header := range [...]string{ownIDHeader, sdkIDHeader, phpIDHeader} {
 		value := c.http.Header.Get(header)
 		if len(value) == 0 || signed {
 			continue

@@ -113,7 +113,7 @@ func (c *call) readPage(kind wire.Request_Kind) error {
 // attempt goes on from the call's last attempt, and leaves what it can't finish to the next.
 // Only an SDK's count shows that there was a last attempt: a client may give one ID to many reads, and each must see the writes before it.
 func (p *pager) attempt() error {
-	id := p.http.Header.Get(sdkIDHeader)
+	id := sdkID(&p.http.Header)
 	if len(id) == 0 {
 		return p.fill()
 	}
