@@ -54,17 +54,29 @@ func inFirstTable(parts []*part) (n int) {
 	return n
 }
 
-// prepay pays for all the items of a part's table, and begins the transaction again.
+// prepay pays for all the items of a part's table, and of each other table that has several, and begins the transaction again.
+// If they paid in turn, each round would prepare the items of those that had paid, and spend their ceilings for nothing.
 func prepay(t *transaction, dear *part) {
-	req := t.request(dear, wire.Request_GET, &wire.Step{Role: wire.Step_PAY, Reads: !t.writes})
-	req.PageStep, req.Units, req.Strong = wire.PageStep_PAYMENT, dear.tablePrice, false
-	t.send(dear, req, t.deadline-lastAttempt, func(reply *wire.Reply) {
-		if reply.Status != wire.Reply_DONE {
-			t.refuse(dear, reply)
-			return
+	payers := []*part{dear}
+	for parts := t.parts; len(parts) > 0; parts = parts[inFirstTable(parts):] {
+		if p := parts[0]; p.table != dear.table && p.tablePrice > 0 {
+			payers = append(payers, p)
+		}
+	}
+	pay := func(p *part) *wire.Request {
+		req := t.request(p, wire.Request_GET, &wire.Step{Role: wire.Step_PAY, Reads: !t.writes})
+		req.PageStep, req.Units, req.Strong = wire.PageStep_PAYMENT, p.tablePrice, false
+		return req
+	}
+	t.each(payers, t.deadline-lastAttempt, pay, func(replies []*wire.Reply) {
+		for i, reply := range replies {
+			if reply.Status != wire.Reply_DONE {
+				t.refuse(payers[i], reply)
+				return
+			}
 		}
 		for _, p := range t.parts {
-			if p.table == dear.table {
+			if p.table == dear.table || p.tablePrice > 0 {
 				p.prepaid, p.tablePrice = true, 0
 			}
 		}
