@@ -238,8 +238,9 @@ func (s *server) holdOrRefuse(g *group, c *call) {
 }
 
 func (s *server) admit(g *group, c *call) {
-	// A write in doubt must learn its result even if its key is being refused.
-	if c.req.Kind == wire.Request_WRITE && c.req.Retry && !c.recalled {
+	// A write in doubt must learn its result even if its key is being refused. So must one whose first attempt would have emptied the ceiling.
+	ceiling := g.replica.State().Settings.Ceiling
+	if c.req.Kind == wire.Request_WRITE && (c.req.Retry || emptiesCeiling(c.req, ceiling)) && !c.recalled {
 		s.recall(g, c)
 		return
 	}
@@ -262,7 +263,7 @@ func (s *server) admit(g *group, c *call) {
 	c.admitter = g.table.admission
 	c.combines = !c.leftCrowd && !c.joinsNoCrowd() && combines(g, c)
 	g.lead.writes.crowds.price(c)
-	d := c.admitter.Admit(s.now, &c.ticket, asCharged(c.req))
+	d := c.admitter.Admit(s.now, &c.ticket, c.team.leavingTime(asCharged(c.req), ceiling))
 	if !c.combines { // or else its entry will count
 		c.paced = c.ticket.Units
 		s.sharing.offered(g, c.req, float64(c.paced))

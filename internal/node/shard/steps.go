@@ -64,6 +64,13 @@ func redirectsStep(s *server, g *group, c *call) bool {
 	return true
 }
 
+// emptiesCeiling reports whether the request writes for a transaction that costs more than a ceiling saves up.
+func emptiesCeiling(req *wire.Request, ceiling uint64) bool {
+	step := req.Step
+	writes := (step.Is(wire.Step_PREPARE) || step.Is(wire.Step_DECIDE)) && !step.Reads
+	return writes && uint64(max(req.Units, step.TablePrice, step.WholePrice)) > ceiling/2
+}
+
 func payFirst() *wire.Reply {
 	return &wire.Reply{Status: wire.Reply_REFUSED, Refusal: wire.Refusal_BUSY, PayFirst: true}
 }
