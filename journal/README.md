@@ -481,6 +481,10 @@ These pages number the promises as [the independent check](../experiments/README
 | [F62](bug-f62-expiry-spends-index-budget.md) | expiry can spend a global index's budget, so that writes are refused for minutes | fixed |
 | [F63](bug-f63-conflict-comes-early-after-a-routers-pause.md) | after a router's pause, transactions are cancelled for conflicts without their wait | fixed |
 | [F45](bug-f45-a-lock-taken-for-overload.md) | a router took the wait for a dead router's lock for overload | fixed |
+| [D251](bug-d251-the-php-sdks-id-is-ignored.md) | the request ID of the SDK for PHP was ignored | fixed |
+| [H163](bug-h163-a-transaction-over-several-tables.md) | a large transaction over several idle tables was never served | fixed |
+| [H164](bug-h164-the-largest-item-in-a-transaction.md) | under the default ceiling, no transaction can write an item of over 360 KB | open |
+| [H165](bug-h165-retries-keep-the-ceiling-empty.md) | a large transaction's own retries kept it from being served | fixed |
 | [D235](bug-d235-a-new-restore-passes-for-0.2s.md) | a restored table could reject new UUIDv7s for five minutes | fixed |
 | [F65](bug-f65-dearest-page-starves-on-a-tiny-budget.md) | on a tiny budget, a large page can be throttled for over a minute | open |
 | [H84](bug-h84-old-rows-outgrow-a-link.md) | a transaction on over 16 MiB of items in one partition can be throttled during a backup | **partly open** |

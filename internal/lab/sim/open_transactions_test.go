@@ -60,3 +60,14 @@ func updateLargeItemsOverTheBudget(t *testing.T, seed uint64) {
 		}
 	})
 }
+
+func TestATransactionOfTheLargestItemIsServedUnderTheDefaultCeiling(t *testing.T) {
+	if knownbug.Fails(t, "H164", "refused as PARTITION_CEILING") {
+		return
+	}
+	playMarket(t, 1000, func(m market) {
+		if reply := m.putAll("one", 390, m.idleTables(1, 1, 4000)); reply.Status != wire.Reply_DONE {
+			t.Errorf("it was refused as %v", reply.Refusal)
+		}
+	})
+}

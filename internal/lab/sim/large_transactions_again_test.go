@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"heatsink/internal/data/item"
+	"heatsink/internal/rpc/wire"
+)
+
+// putAll sends one attempt of a transaction that puts so many KiB into each holding, and waits for the answer.
+func (m market) putAll(token string, kib int, holdings []holding) (reply *wire.Reply) {
+	var tables []*table
+	var requests []*wire.Request
+	for _, h := range holdings {
+		body, err := (&wire.Write{Item: with(with(nil, "pk", item.String(h.key)), "x", item.String(strings.Repeat("x", kib<<10-100)))}).MarshalVT()
+		must(err)
+		t := m.w.control.named(h.table)
+		tables, requests = append(tables, t), append(requests, &wire.Request{
+			Kind: wire.Request_WRITE, Key: encoded(h.key), Hash: hashOf(t, h.key), Body: body, Units: uint32(kib),
+			RequestId: []byte(token), SignedMs: m.w.wallMs(), MayRepeat: true,
+		})
+	}
+	caller{router: pick(m.w, m.w.routers...)}.transact(tables, requests, func(r *wire.Reply) { reply = r })
+	for reply == nil {
+		m.w.runFor(ms)
+	}
+	return reply
+}
+
+// idleTables makes tables of one partition each, and returns so many holdings in each.
+func (m market) idleTables(tables, items int, budget float64) (holdings []holding) {
+	for i := range tables {
+		name := fmt.Sprint("saves", i)
+		m.w.control.create(specOf(name, budget, budget, 1, false), 0)
+		for j := range items {
+			holdings = append(holdings, holding{name, fmt.Sprint(j)})
+		}
+	}
+	m.w.runFor(15 * time.Second)
+	return holdings
+}
+
+func TestALargeTransactionOverSeveralIdleTablesIsServed(t *testing.T) {
+	for _, c := range []struct{ tables, items, kib, budget int }{{4, 10, 25, 100}, {6, 15, 1, 5}, {10, 2, 1, 1}, {8, 1, 280, 100}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			playMarket(t, 1000, func(m market) {
+				if reply := m.putAll("all", c.kib, m.idleTables(c.tables, c.items, float64(c.budget))); reply.Status != wire.Reply_DONE {
+					t.Errorf("it was refused as %v", reply.Refusal)
+				}
+			})
+		})
+	}
+}
+
+func TestALargeTransactionIsServedRightAfterAnother(t *testing.T) {
+	for _, token := range []string{"first", "second"} {
+		for _, items := range []int{2, 3, 4} {
+			t.Run(fmt.Sprint(token, items), func(t *testing.T) {
+				playMarket(t, 1000, func(m market) {
+					holdings := m.idleTables(1, items, 4000)
+					if m.putAll("first", 600/items, holdings).Status != wire.Reply_DONE {
+						t.Error("the first was refused")
+					}
+					attempts := 1 // a retry of one that has committed
+					if token != "first" {
+						attempts = 3
+						for i := range holdings {
+							holdings[i].key += token
+						}
+					}
+					for range attempts {
+						if m.w.runFor(100 * ms); m.putAll(token, 600/items, holdings).Status == wire.Reply_DONE {
+							return
+						}
+					}
+					t.Error("it was refused at every attempt")
+				})
+			})
+		}
+	}
+}

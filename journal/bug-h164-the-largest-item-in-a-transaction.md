@@ -1,0 +1,10 @@
+# H164: under the default ceiling, no transaction can write an item of over 360 KB
+
+**Found by** an independent tester of the core, at `82ef80ec`. The documents had called it a limit.
+
+**How it showed.** A transaction of one item of 390 KB was refused for good, on an idle table (`case-largest-transaction` in `experiments/promises`).
+
+**Cause.** Its doubled price is 780 units. A ceiling of 500 allows at most 750 in any second, with all that it may save up.
+
+**It is open**, and no fix was built. The interface says both that a transaction costs twice as much, and that no item is an exception to the ceiling. A fix must change one of those, or the default.
+`TestATransactionOfTheLargestItemIsServedUnderTheDefaultCeiling` is marked for it.
