@@ -6,8 +6,9 @@
 
 **Cause.** A leader warned routers only of calls that came once a lock was 30 ms old. In all five traces, one to six earlier calls stayed in the router's window. As they aged it shrank to as few as two places, of which a hot key gets only a part.
 
-**Fix.** A call that has waited 30 ms for a lock is sent back with the same warning.
+**Fix.** A call that has waited 30 ms for a lock is sent back with the same warning. At first every such call was. An independent tester of the fix noted that a large one would then save up for the ceiling twice,
+so one of over 8 units, or one that has waited for tokens, now stays (`TestLargeWritesThatMeetALockPayTheCeilingOnce`).
 
-**Cost.** Such a call takes one more round trip, passes admission again, and so counts twice toward its key's heat.
+**Cost.** Such a call takes one more round trip, passes admission again, and so counts twice toward the ceiling and its key's heat.
 
 **Test.** `TestNoRouterTakesTheWaitForALockForOverload` passes on all 100 seeds. This last part was never shown on real processes.

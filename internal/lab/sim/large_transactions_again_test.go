@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -81,4 +82,25 @@ func TestALargeTransactionIsServedRightAfterAnother(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestLargeWritesThatMeetALockPayTheCeilingOnce(t *testing.T) {
+	playMarket(t, 1000, func(m market) {
+		w, holdings := m.w, m.idleTables(2, 1, 4000)
+		m.pay(new(tab), w.routers[0], holdings...)
+		m.until(func() bool { return m.has('l') != 0 })
+		killRouter(w, 0)
+		puts := new(tab)
+		for _, h := range slices.Repeat(holdings, 2) {
+			body, err := (&wire.Write{Item: with(with(nil, "pk", item.String(h.key)), "x", item.String(strings.Repeat("x", 300<<10-100)))}).MarshalVT()
+			must(err)
+			in := w.control.named(h.table)
+			put := &wire.Request{Kind: wire.Request_WRITE, Key: encoded(h.key), Hash: hashOf(in, h.key), Body: body, Units: 300, RequestId: fmt.Append(nil, w.id())}
+			caller{router: w.routers[1]}.send(in, put, puts.answer(w))
+		}
+		w.runFor(2 * requestTimeout)
+		if m.wantAllDone("puts", puts, 4); puts.quantile(1) > 1200*ms {
+			t.Errorf("they should end as the lock goes, after a second: %v", puts)
+		}
+	})
 }

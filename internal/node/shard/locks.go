@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"heatsink/internal/data/keyspace"
+	"heatsink/internal/fairness/budget"
 	"heatsink/internal/fairness/heat"
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/node/partition"
@@ -289,8 +290,9 @@ func (c *call) unwarned() bool {
 }
 
 // warnAt returns when a call that met a new lock is sent back like those that come later, or zero for never.
+// It has been admitted, and would have to be again. So one that is large, or had to wait for its tokens, stays.
 func (c *call) warnAt() time.Duration {
-	if !c.unwarned() || c.req.TimeoutMs == 0 {
+	if !c.unwarned() || c.req.TimeoutMs == 0 || c.ticket.Units > budget.ModestUnits || c.awaitedTokens {
 		return 0
 	}
 	return c.arrived + queue.HotPatience

@@ -52,6 +52,7 @@ type call struct {
 	recalled      bool          // its request ID has been looked for in vain
 	team          *team         // that it is a member of, if any
 	shortOfTokens bool          // it is a step, and has waited long for them
+	awaitedTokens bool          // for however long
 	resting       bool          // see rest
 	fellows       fellows       // of a write
 	stamp         []byte        // of a transaction's read
@@ -328,6 +329,7 @@ func (s *server) decided(c *call, d admission.Decision) {
 		c.admitter = nil
 		s.reply(c, &wire.Reply{Status: wire.Reply_MISADDRESSED}, 0)
 	case admission.Waiting:
+		c.awaitedTokens = true
 		c.watch.enter(s.now, phaseTokens)
 		s.bulk.count(c, 0) // its wait for tokens must not hold up the large writes of others
 	}
