@@ -8,6 +8,6 @@
 
 **Fix.** The check counts the old rows. A step that is too large with them is sent back, and its router prepares the items one by one. An entry of combined writes counts them too.
 
-**What is left.** Such a transaction pays its partition's ceiling for both attempts, so during a backup it can be throttled under a ceiling that would otherwise just serve it. That takes over 16 MiB of old and new rows in one partition.
+**What is left.** Such a transaction pays its partition's ceiling for both attempts, so during a backup it can be throttled under a ceiling that would otherwise just serve it. That takes over 16 MiB of old and new rows in one partition. `TestATransactionThatJustFitsItsCeilingIsServedDuringABackup` is marked for it.
 
 **Test.** `TestAStepWhoseOldRowsWouldNotFitOneEntryIsSentBack` (`internal/node/partition`).
