@@ -484,7 +484,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [D251](bug-d251-the-php-sdks-id-is-ignored.md) | the request ID of the SDK for PHP was ignored | fixed |
 | [H163](bug-h163-a-transaction-over-several-tables.md) | a large transaction over several idle tables was never served | fixed |
 | [H164](bug-h164-the-largest-item-in-a-transaction.md) | under the default ceiling, no transaction can write an item of over 360 KB | open |
-| [H165](bug-h165-retries-keep-the-ceiling-empty.md) | a large transaction's own retries kept it from being served | fixed |
+| [H165](bug-h165-retries-keep-the-ceiling-empty.md) | a large transaction's own retries kept it from being served | **partly open** |
 | [D235](bug-d235-a-new-restore-passes-for-0.2s.md) | a restored table could reject new UUIDv7s for five minutes | fixed |
 | [F65](bug-f65-dearest-page-starves-on-a-tiny-budget.md) | on a tiny budget, a large page can be throttled for over a minute | open |
 | [H84](bug-h84-old-rows-outgrow-a-link.md) | a transaction on over 16 MiB of items in one partition can be throttled during a backup | **partly open** |

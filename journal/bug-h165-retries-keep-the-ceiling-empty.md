@@ -6,11 +6,16 @@
 
 **Cause.** Its first item waited up to 2 s for the ceiling, and emptied that. There was then no time for the others, and the next attempt began as the last had. A replay had to wait for its full price too.
 
-**Fix.** The first item waits only so long that the others can still be served. If it is refused it has spent nothing, so the retry finds a fuller ceiling.
-And a transaction that costs more than a ceiling saves up looks for its record before it is admitted. In the simulation the second attempt is served, and a replay takes 9 ms.
+**Fix, for replays.** A transaction that costs more than a ceiling saves up looks for its record before it is admitted. In the simulation a replay then takes 9 ms.
 
-**Cost.** Such a transaction can be throttled sooner, and each of its steps takes one more lookup. Items that are prepared side by side, outside the anchor's partition, have no such rule, and we didn't try those.
+**Cost.** Each step of such a transaction takes one more lookup.
 
-**A wrong guess.** To give the ceiling back would not have helped, by reading: a large item needs what has overflowed in the last second, and a refund fills only the bucket.
+**Test.** `TestALargeTransactionsPromptRetryGetsItsOutcome`, and `case-large-retry` in `experiments/promises`.
 
-**Test.** `TestALargeTransactionIsServedRightAfterAnother`, and `case-second-large` and `case-large-retry` in `experiments/promises`.
+## What is open
+
+A new transaction can still be refused at every prompt retry. `TestALargeTransactionIsServedRightAfterAnother` is marked for it. An independent tester of the fix also found that one of 600 KB in each of two idle tables is never served.
+
+**An attempt, which was undone.** The first item waited only so long that the others could still be served, so a refusal spent nothing. `case-second-large` then passed.
+But that tester tried other sizes on real processes. Two items of 350 KB were throttled after 0.7 s, and then four times as `hot-key`. Two of 250 KB took two attempts, where they had taken one. On a budget of 200, three of 200 KB were still refused 15 times running.
+Admitting all of a partition's items as one claim has not been tried.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"heatsink/internal/data/item"
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -56,31 +57,39 @@ func TestALargeTransactionOverSeveralIdleTablesIsServed(t *testing.T) {
 	}
 }
 
+func TestALargeTransactionsPromptRetryGetsItsOutcome(t *testing.T) {
+	followALargeTransaction(t, "first")
+}
+
 func TestALargeTransactionIsServedRightAfterAnother(t *testing.T) {
-	for _, token := range []string{"first", "second"} {
-		for _, items := range []int{2, 3, 4} {
-			t.Run(fmt.Sprint(token, items), func(t *testing.T) {
-				playMarket(t, 1000, func(m market) {
-					holdings := m.idleTables(1, items, 4000)
-					if m.putAll("first", 600/items, holdings).Status != wire.Reply_DONE {
-						t.Error("the first was refused")
+	if !knownbug.Fails(t, "H165", "refused at every attempt") {
+		followALargeTransaction(t, "second")
+	}
+}
+
+func followALargeTransaction(t *testing.T, token string) {
+	for _, items := range []int{2, 3, 4} {
+		t.Run(fmt.Sprint(token, items), func(t *testing.T) {
+			playMarket(t, 1000, func(m market) {
+				holdings := m.idleTables(1, items, 4000)
+				if m.putAll("first", 600/items, holdings).Status != wire.Reply_DONE {
+					t.Error("the first was refused")
+				}
+				attempts := 1 // a retry of one that has committed
+				if token != "first" {
+					attempts = 3
+					for i := range holdings {
+						holdings[i].key += token
 					}
-					attempts := 1 // a retry of one that has committed
-					if token != "first" {
-						attempts = 3
-						for i := range holdings {
-							holdings[i].key += token
-						}
+				}
+				for range attempts {
+					if m.w.runFor(100 * ms); m.putAll(token, 600/items, holdings).Status == wire.Reply_DONE {
+						return
 					}
-					for range attempts {
-						if m.w.runFor(100 * ms); m.putAll(token, 600/items, holdings).Status == wire.Reply_DONE {
-							return
-						}
-					}
-					t.Error("it was refused at every attempt")
-				})
+				}
+				t.Error("it was refused at every attempt")
 			})
-		}
+		})
 	}
 }
 

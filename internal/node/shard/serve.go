@@ -264,7 +264,7 @@ func (s *server) admit(g *group, c *call) {
 	c.admitter = g.table.admission
 	c.combines = !c.leftCrowd && !c.joinsNoCrowd() && combines(g, c)
 	g.lead.writes.crowds.price(c)
-	d := c.admitter.Admit(s.now, &c.ticket, c.team.leavingTime(asCharged(c.req), ceiling))
+	d := c.admitter.Admit(s.now, &c.ticket, asCharged(c.req))
 	if !c.combines { // or else its entry will count
 		c.paced = c.ticket.Units
 		s.sharing.offered(g, c.req, float64(c.paced))

@@ -3,9 +3,7 @@ package shard
 import (
 	"cmp"
 	"slices"
-	"time"
 
-	"heatsink/internal/fairness/budget"
 	"heatsink/internal/fairness/queue"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/store"
@@ -78,27 +76,6 @@ func (t *team) enlist(req *wire.Request) {
 	c.team, c.recalled = t, len(t.members) > 0
 	t.members = append(t.members, c)
 	t.s.begin(c)
-}
-
-// leavingTime returns a member's request as admission is to see it. The team may be nil.
-//
-// The first member may wait only so long that the ceiling can still serve the others by its evaluateBy. If it were admitted
-// later it would spend the ceiling for nothing, and each retry would find that as empty as the last did.
-func (t *team) leavingTime(req *wire.Request, ceiling uint64) *wire.Request {
-	if t == nil {
-		return req
-	}
-	var needed time.Duration
-	for _, other := range t.others {
-		needed += budget.CeilingTime(ceiling, other.Units)
-	}
-	timeout := time.Duration(req.TimeoutMs) * time.Millisecond
-	if timeout == 0 || needed < timeout/4 { // admission leaves that much anyway
-		return req
-	}
-	req = req.CloneVT()
-	req.TimeoutMs = uint32(max(timeout-needed*4/3, timeout/8, time.Millisecond).Milliseconds())
-	return req
 }
 
 // arrive takes a member that has been admitted, and is about to be evaluated.
