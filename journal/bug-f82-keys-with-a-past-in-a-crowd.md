@@ -8,8 +8,43 @@
 | The items of 100 keys at 0.8 writes a second grow from 1 to 8 KiB | On real processes, 14 and 21% of players' writes were refused | Such keys have too few visits to count as steady, yet their baselines lower their ranks |
 | Three steady keys' items grow from 1 to 4 KiB as 200 other keys surge | Likewise, 23 and 29% | Beside a crowd, no baseline is set aside |
 
-With thirty keys that heat up or grow, no player was refused, but a few waited up to 1.6 s (`TestNoPlayerWaitsAsTheItemsOfThirtyKeysGrow`, which is marked too).
+With thirty keys that heat up or grow, no player was refused, but a few waited up to 1.6 s (`TestNoPlayerWaitsAsTheItemsOfThirtyKeysGrow`).
 
 By design, unchanged keys also keep their baselines when it is the players who have multiplied. Growth that takes minutes becomes part of the baseline, and so counts as no change (reasoned).
 
-**It is open.** Blaming every key that is over an equal share refused no player beside 100 keys that heat up in 20 s, but refused steady bystanders in ordinary surges. Nothing was tried for the other two cases. `TestKeysWithAPastGetNoPlayerRefusedInACrowd` is marked as expected to fail.
+Blaming every key that is over an equal share refused no player beside 100 keys that heat up in 20 s, but refused steady bystanders in ordinary surges.
+
+## The fix
+
+No single key can be told from a bystander here, but the crowd can. Bursts and large items already had the principle: **a trait counts against a key only as far as the demand is made of it.** It now covers two more. Both only rank a key, and make none hot.
+
+- **Risen prices** ([`prices.go`](../internal/fairness/heat/prices.go)). A baseline excuses a request at the price that it had in calm. The rest is surplus, once such rises add 15 to 30% to the demand.
+- **Thin baselines** ([`thin.go`](../internal/fairness/heat/thin.go)). One of under 12 to 24 visits is set aside, once the keys that such baselines hide make 10 to 20% of the requests.
+
+A steady key also needs twice the surplus to be [overdrawn](overdrawn-baselines.md). At the old threshold, that befell steady bystanders by chance: they lost 66 requests in two shapes, and none after.
+
+These are five simulated seeds of each shape. The rows of growing items were played before the last two changes to the rules.
+
+| shape | players refused, and waits of 0.5 s: before | after |
+|---|---|---|
+| The items of 30 keys grow | 0 and 15 | 0 and 0 |
+| Those of 200 | 1,005 and 240 | 0 and 0 |
+| Those of three, as 200 other keys surge | 819 and 1,314 | 0 and 0 |
+RAMPS
+
+## What failed
+
+- **Counting every thin baseline toward that share** did best beside ramps (501 refused beside 600 keys). But a young table's steady keys have thin baselines too. In `warm`, 92 requests waited over a second where none had, and two tests of small budgets failed. So a key counts only if its baseline hides it.
+- **Calling baselines of up to 40 visits thin** ended the waits beside 30 keys, but refused 664 of steady keys' requests where 36 had been.
+- **Letting a risen price fade over 10 s** kept a key suspect after its items had shrunk again. It now fades in about 2 s then.
+
+## What it costs
+
+SCORE
+
+**Tests.** `TestKeysWithAPastGetNoPlayerRefusedInACrowd` and `TestNoPlayerWaitsAsTheItemsOfThirtyKeysGrow`.
+
+## What is open
+
+Beside 600 keys, each comes under once a second, and only two to four times as often as a player. Their counts overlap, as in [F17](bug-f17-a-router-that-keeps-stalling.md). `TestHundredsOfSlowKeysThatHeatUpGetNoPlayerRefused` is marked as expected to fail.
+Beside 30 keys that heat up in 20 s, a few players still wait up to 2 s.
