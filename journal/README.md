@@ -472,7 +472,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [S16](bug-s16-console-denials-not-audited.md) | denials at the console leave no audit line | fixed |
 | [F67](bug-f67-a-crowd-of-hot-index-keys.md) | hundreds of hot keys in a global index get half of all other writers refused | open |
 | [F70](bug-f70-a-table-over-both-its-budgets.md) | a table over both its budgets can keep its clients' other tables waiting for 9 s | open |
-| [F68](bug-f68-one-batch-makes-a-player-hot.md) | in a surge, one batch for many items of one key makes that key hot | fixed |
+| [F68](bug-f68-one-batch-makes-a-player-hot.md) | in a surge, one batch for many items of one key makes that key hot | fixed for reads |
 | [F69](bug-f69-many-hot-items-in-one-key.md) | with 16 hot items in a key, half of the writes to its quiet items are refused | fixed |
 | [F62](bug-f62-expiry-spends-index-budget.md) | expiry can spend a global index's budget, so that writes are refused for minutes | open |
 | [F63](bug-f63-conflict-comes-early-after-a-routers-pause.md) | after a router's pause, transactions are cancelled for conflicts without their wait | fixed |

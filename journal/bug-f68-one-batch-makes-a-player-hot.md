@@ -14,11 +14,15 @@
 
 **Cause**, by reading: each item of a batch reaches the leader as a request of its own. `internal/fairness/heat/visits.go`, in `add`, counts requests after the sixteenth of a burst as further visits, so one call convicts its key, and a hot key may not wait (`admission/waiting.go`, `mayWait`). Transactions avoid this by marking later items as `follows` (`internal/router/routing/transaction.go:101`). Batches have no such mark.
 
-**Fix.** A router tells each read how many items its batch has under that key. The leader counts them as eight requests in all, so 200 items are one visit, and about 500 in a row make a key hot. Their units count in full.
-A batch of over 16 ranks with the mild keys at first, so it waits behind players who ask for little. The transactions' mark would have put it behind every suspect, where a crowd of slow keys would starve it (reasoned).
+**Fix.** A router tells each read how many items its batch has under that key. The leader counts them as eight requests in all, and adds a visit at the 25th item and the 50th. So a large batch waits behind players who ask for little, and about 400 items in a row make a key hot. Their units count in full.
+At first a batch's size was no evidence at all. A tester saw that a key which sent one every second would then never be hot. The transactions' mark would have put it behind every suspect, where a crowd of slow keys would starve it (reasoned).
 
 On real processes no item was refused, with or without `--announce` or `--calm`.
 
 **Tests.** `TestOneBatchMakesNoPlayerHot` and `TestABatchCountsAsOneCall`.
 
-**Cost** (reasoned). A key that floods in batches is found hot at about its fifth, not its first. While links are full, a router's notices of waiting requests still count one for each item, and so do nodes of 0.3.
+**Cost** (reasoned). A key that floods in batches is found hot at about its fourth, not its first. While links are full, a router's notices of waiting requests still count one for each item, and so do nodes of 0.3.
+
+## What is open
+
+Three `BatchWriteItem`s in a row, of 25 items of one key each, still make it hot. A write's count of its batch serves its bars, and covers all keys, so this needs a field of its own. `TestThreeBatchesOfWritesMakeNoPlayerHot` is marked as expected to fail.

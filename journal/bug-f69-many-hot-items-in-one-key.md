@@ -22,11 +22,11 @@ With one more run of 16 (55%), it showed in 4 runs of 4 with 16 or more, and in 
 
 **Cause**, by reading: `internal/fairness/heat/items.go:86` calls an item hot only if it has a sixteenth of its key's requests, by a count that errs low. With 16 equal items none has. `anyHot` is then false at line 58, so no item counts as cool either, and leader and routers refuse all alike.
 
-**Fix.** The bar no longer is a fixed share. Four times a second, it is lowered until the items beneath it ask for at most half of what the key is served. Only such a key counts up to 256 items, where others count 16.
-A lower bar for all keys would have made modest items pay beside one flooded header (reasoned).
+**Fix.** The bar no longer is a fixed share. Four times a second, it is lowered until the items beneath it ask for at most four fifths of what the key is served, which is what can be spared. If no bar does that, it stays. Only such a key counts up to 256 items, where others count 16.
+At first it aimed at half. A tester saw that fifty modest items, which had fitted beside a flooded header, would then be shed with it (`TestModestItemsThatFitAreSparedBesideAFloodedOne`).
 
 On real processes, the quiet items' writes that were refused were 0 of 285 beside 16 hot items, 0 of 308 beside 100, and 1 of 336 with `--announce`.
 
 **Tests.** `TestHotItemsSpareTheQuietOnesOfTheirKey` and `TestRoutersSpareQuietItemsHoweverManyShareTheFlood`.
 
-**Cost.** Up to 4 KiB for such a key at its leader, and 2 KiB for its hint. A flood that is spread evenly over more than about 250 items is still the whole key's, and all its items are refused alike.
+**Cost.** Up to 4 KiB for such a key at its leader, and 2 KiB for its hint. Routers shed all of a key's hot items at one rate. A flood that is spread evenly over more than about 250 items is still the whole key's, and all its items are refused alike.

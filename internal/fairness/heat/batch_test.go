@@ -15,6 +15,7 @@ func TestABatchCountsAsOneCall(t *testing.T) {
 		{"one", 1, 0, false},
 		{"three in a row", 3, 5 * time.Millisecond, false},
 		{"one every five seconds", 20, 5 * time.Second, false},
+		{"one a second", 4, time.Second, true},
 		{"ten a second", 8, 100 * time.Millisecond, true},
 		{"a flood", 6, time.Millisecond, true},
 	} {

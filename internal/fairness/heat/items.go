@@ -13,9 +13,8 @@ const (
 	// An item is hot within its key if it has had a part in fewItems of the key's requests, and at least hotItemRequests lately.
 	fewItems        = 16
 	hotItemRequests = 4
-	// A smaller part will do while the other items ask for over coolShare of what the key is served. Up to maxItems are then counted, which bounds a hint too.
-	coolShare = 0.5
-	maxItems  = 256
+	// A smaller part will do while the other items ask for too much to be spared. Up to maxItems are then counted, which bounds a hint too.
+	maxItems = 256
 	// Routers spare a key's other items only while those take at most this part of what is let through, or no more than a steady key might.
 	// Beyond that the key's flood is spread over them, and has to be shed too.
 	sparedShare = 0.75
@@ -121,7 +120,7 @@ func (s *items) belowBar() float64 {
 	return max(0, rest)
 }
 
-// reviewItems lowers the bar until the items beneath it fit well within what the key is served. So however many items share a flood, they bear its refusals.
+// reviewItems lowers the bar until the items beneath it fit within what the key is served. So however many items share a flood, they bear its refusals.
 func (k *Key) reviewItems() {
 	s := k.items
 	if s == nil {
@@ -132,14 +131,19 @@ func (k *Key) reviewItems() {
 	if !k.announced && !k.visits.beyondChance {
 		return
 	}
-	fitting := coolShare * s.requests * k.attained() / max(1, k.asked)
+	fitting := clearlyLess * s.requests * k.attained() / max(1, k.asked)
 	if s.belowBar() <= max(fitting, hotItemRequests*fewItems) {
 		return
 	}
 	for s.bar() > hotItemRequests && s.belowBar() > fitting {
 		s.hotShare /= 2
 	}
-	s.hotShare, s.room = s.hotShare/2, maxItems // once more, or like items would lie on both sides of it
+	s.room = maxItems
+	if s.belowBar() > fitting { // the flood is spread over items that come once, and those that come a few times aren't to blame
+		s.hotShare = 1.0 / fewItems
+		return
+	}
+	s.hotShare /= 2 // once more, or like items would lie on both sides of it
 	if rest := s.belowBar(); rest < s.coolRequests {
 		s.fadeCool(rest / s.coolRequests)
 	}

@@ -96,3 +96,16 @@ func TestRoutersSpareQuietItemsHoweverManyShareTheFlood(t *testing.T) {
 		}
 	}
 }
+
+// Together they ask for two thirds of what the key is served.
+func TestModestItemsThatFitAreSparedBesideAFloodedOne(t *testing.T) {
+	s, now := floodItems(func(i int) item.Key {
+		if i%6 == 0 {
+			return entry(fmt.Sprint("match", i/6%50))
+		}
+		return entry("meta")
+	})
+	if modest, header := s.Shed(now, 1, 7, entry("match3"), true), s.Shed(now, 1, 7, entry("meta"), true); modest || !header {
+		t.Errorf("a modest item is shed: %v, and the header: %v", modest, header)
+	}
+}

@@ -67,9 +67,6 @@ func (v *visits) rank(now time.Duration, bursts burstiness, prices inflation, th
 	}
 	quiet := float64(now - v.visited)
 	left := max(0, 1-quiet/float64(acquittal))
-	if v.items > max(v.run, burstRequests) { // a large batch is no evidence, but shouldn't keep those waiting who ask for little
-		rank = max(rank, MildestRank*left)
-	}
 	surplus *= left * left * math.Exp(-quiet/float64(v.surplusSpan()))
 	if surplus < leastSurplus {
 		return rank

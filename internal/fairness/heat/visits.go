@@ -12,6 +12,8 @@ const (
 	burstGap      = 30 * time.Millisecond
 	// A batch counts as at most batchRequests, however many items it asks of the key. Otherwise one call would make a player hot.
 	batchRequests = burstRequests / 2
+	// Its size adds a visit at largeBatch items, and another at twice that. So it waits behind those who ask for little, and a key that keeps sending such turns hot.
+	largeBatch = 25
 	// A client makes up to maxAttempts at a request that is refused.
 	maxAttempts = 10
 
@@ -92,7 +94,8 @@ func (v *visits) add(now time.Duration, o Offer) {
 	now = max(now-o.Waited, v.seen) // one that has been overtaken joins the latest visit
 	v.items++
 	v.uncounted += batchRequests / float64(max(o.Batch, batchRequests))
-	if v.uncounted < 1 && now-v.seen < burstGap {
+	large := o.Batch > batchRequests && (v.items == largeBatch || v.items == 2*largeBatch)
+	if v.uncounted < 1 && !large && now-v.seen < burstGap {
 		v.seen = now
 		return
 	}
@@ -108,6 +111,8 @@ func (v *visits) add(now time.Duration, o Offer) {
 		} else {
 			n++
 		}
+	} else if large {
+		n++
 	} else if v.run >= burstRequests && !v.isRetry(v.run+1) {
 		n += min(1, float64(v.run-burstRequests)/(2*burstRequests)) // at first it may only be a long burst
 	}
