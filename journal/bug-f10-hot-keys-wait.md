@@ -137,3 +137,10 @@ An earlier set had a starved host, and waits of 54 to 3,253 ms before and 44 to 
 A tester ran openings on 120 to 300 slow keys on real processes, with and without the rule for new keys, and found no harm from it.
 An opening on 200 keys did refuse six times as many bystanders as before, but taking this rule out left 491 of those 544. The cause was [a fix of F9](bug-f9-bystanders-that-wait.md#a-players-retry-waited-twice), which was undone.
 Beside a router that keeps stalling, a crowd's own median wait was still 2.5 s from 5 to 12 s into one surge. That is probably [F17](bug-f17-a-router-that-keeps-stalling.md).
+
+## Writes that are in doubt
+
+In `heatsink bench failover`, some hot key's request [waits 4 s](../docs/performance.md#failover). One cause, by reading: a write that was with the dead leader is in doubt, so its router can't pass a refusal on. The new leader refuses it as hot all the same, and the router sends it again until its deadline.
+`TestAHotKeysWriteThatIsInDoubtWaitsForItsTurn` shows the leader's half, and is marked as expected to fail.
+
+We tried letting such a write wait, behind every bystander and ahead of hot keys. That test then passed, but the benchmark didn't improve. On five cores of a busy machine, hot keys' longest wait was 2.7, 3.6 and 4.5 s, against 2.4 and 4.0 s before. One of those three runs also refused 55 bystanders' requests, which was not traced. So the change was not kept.

@@ -30,7 +30,11 @@ These are five simulated seeds of each shape. The rows of growing items were pla
 | The items of 30 keys grow | 0 and 15 | 0 and 0 |
 | Those of 200 | 1,005 and 240 | 0 and 0 |
 | Those of three, as 200 other keys surge | 819 and 1,314 | 0 and 0 |
-RAMPS
+| 100 keys heat up in 20 s | 172 and 202 | 0, and 0 to 13 |
+| 300 do | 870 and 324 | 32 to 35, and 54 to 91 |
+| 600 do | 1,035 and 315 | about 835 and 300 |
+
+The ranges are for thresholds of 0.3 and 1 for a hidden key. We chose 0.6, between them.
 
 ## What failed
 
@@ -40,7 +44,7 @@ RAMPS
 
 ## What it costs
 
-SCORE
+On seeds 77001 to 77003 of the scorecard, no shape refused more, or kept more waiting for a second. In `warm`, 33 of 6,460 requests took over 100 ms where 4 had, and the longest 781 ms for 467. Keys whose items have grown wait longer for their first refusals: 432 ms for 84.
 
 **Tests.** `TestKeysWithAPastGetNoPlayerRefusedInACrowd` and `TestNoPlayerWaitsAsTheItemsOfThirtyKeysGrow`.
 
