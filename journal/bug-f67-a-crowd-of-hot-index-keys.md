@@ -23,4 +23,30 @@ It showed in 5 runs of 5. `docs/indexes.md` says that others are refused once th
 
 **Cause**, by reading `internal/node/feed/limits.go`: keys are told apart only by their queues (lines 116 to 133). Hundreds of them, fed from several nodes, each have a short one. Line 178 then counts them as cold, and lines 136 to 139 refuse everybody who feeds those partitions. The package never looks at announcements.
 
-**It is open.** No fix has been tried. `TestACrowdOfHotIndexKeysCostsOnlyItself` shows it.
+**The fix** ([`demand.go`](../internal/node/feed/demand.go)) is the rule that admission has: a write is refused for the whole index's sake only if the writes that rank no worse are by themselves more than the index takes.
+While a limit makes an index late, each node counts the writes that are tried under each key, refused ones too, with a memory of 30 s. The lowest ranks that fit in nine tenths of the node's rate are spared.
+For the first 10 s all are, up to three times the usual room, since a node has by then seen a hot key only about seven times.
+
+| tried, on real processes | others refused, of about 2,000 | why it lost |
+|---|---|---|
+| Ranks, and a cutoff where the lower ranks' queues fill half of the room | 29, 36 | The room follows a mean of 2 s, which swings by a third |
+| The same with all of the room | 15, 33 | A key's rank rises once its write is let in, so the backlog crept up to its outer bound |
+| A cutoff by rates, with one counter for each key and a memory of 10 s | 4 to 23 | One new key in 100 shared a hot key's counter, and 10 s hold too few writes |
+| Three counters and 30 s, but the outer bound by the mean of 2 s | 1, 3, 19 | One node's part of the budget dipped, and it refused everybody |
+
+**What it costs.** As an overload begins, an index can fall 30 to 40 s behind, where it was about 10 s. It was 24 s in the tester's shape. While the overload lasts, it catches up at a tenth of its rate or more.
+A node takes 100 KiB for each index that is late at a limit.
+
+**Tests.** `TestACrowdOfHotIndexKeysCostsOnlyItself` plays the tester's script. `TestACrowdOfHotKeysGetsNoOtherWriterRefused` and `TestAnIndexWithNoHotKeyFallsOnlySoFarBehind` are quicker.
+
+## What is open
+
+**F125.** Each node judges by its own writes, so it needs several of each hot key. In a model of one node, with the tester's rates:
+
+| hot keys | 1 node | 3 nodes | 9 nodes |
+|---|---|---|---|
+| 5, 30 or 100 | 0 | 0 | 0 |
+| 300 | 0 | 0 | 3% |
+| 600 | 0.5% | 7% | 25% |
+
+Those are the quiet keys' writes that are refused. A fix would count at the index's leader, which hears from all nodes and knows the announcements. `TestACrowdOfSlowKeysGetsNoOtherWriterRefused` is marked as expected to fail.

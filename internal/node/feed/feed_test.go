@@ -29,6 +29,8 @@ type rig struct {
 	down  map[string]bool
 	most  int      // changes that the index takes of a key at a time
 	taken []string // each change's key, with + for an entry and - for a removal
+
+	budget, tokens float64 // of the index, if it has a budget
 }
 
 func newRig() *rig {
@@ -74,7 +76,12 @@ func (r *rig) Send(address string, _ uint64, b *wire.FeedBatch) {
 	receipt := &wire.FeedReceipt{Id: b.Id, Index: indexID, Routes: []*wire.Route{{Desc: desc, Leader: 1}}}
 	for _, p := range b.Parts {
 		taken := p.Changes[:min(len(p.Changes), r.most)]
-		receipt.Parts = append(receipt.Parts, &wire.FeedReceipt_Part{Taken: uint32(len(taken))})
+		var refusal wire.Refusal
+		if r.budget > 0 && len(taken) > int(r.tokens) {
+			taken, refusal = taken[:int(r.tokens)], wire.Refusal_TABLE_BUDGET
+		}
+		r.tokens -= float64(len(taken))
+		receipt.Parts = append(receipt.Parts, &wire.FeedReceipt_Part{Taken: uint32(len(taken)), Refusal: refusal})
 		for _, c := range taken {
 			r.taken = append(r.taken, map[bool]string{true: "+", false: "-"}[len(c.Row) > 0]+item.Key(p.Key).Name())
 		}
@@ -94,6 +101,7 @@ func (r *rig) apply(cmd *wire.Command) (took bool) {
 
 func (r *rig) wait(d time.Duration) {
 	for end := r.now + d; r.now < end; r.now += Period {
+		r.tokens = min(r.tokens+r.budget*Period.Seconds(), r.budget/2)
 		due := r.later
 		r.later = nil
 		for _, do := range due {

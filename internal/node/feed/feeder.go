@@ -8,7 +8,7 @@
 //	backlog  the changes that wait for one index, in a lane for each key       backlog.go
 //	sender   the batches that are on their way to one index                    sender.go
 //	outlet   one partition of an index, and the search for its leader          outlets.go
-//	limits   which writes to refuse                                            limits.go
+//	limits   which writes to refuse                                            limits.go, demand.go
 //	Room     the memory that a node's backlogs share                           room.go
 //	Delivery a batch at the index's leader, while it is paid for               delivery.go
 //
@@ -107,7 +107,7 @@ func (f *Feeder) Receive(now time.Duration, from string, r *wire.FeedReceipt) {
 	}
 }
 
-// Backlog returns which writes are to be refused at present, for any goroutine to ask. It returns nil if none are, or if f is nil.
+// Backlog returns which writes are to be refused at present, for any goroutine to ask. It may return nil if none are, and does if f is nil.
 func (f *Feeder) Backlog() partition.Backlog {
 	if f == nil {
 		return nil

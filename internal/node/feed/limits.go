@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"math"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,8 @@ const (
 	// An index that is at its budget or a ceiling may fall behind by indexLag, or by leastRoom if that is more.
 	indexLag  = 10 * time.Second
 	leastRoom = 4 * shortQueue
+	// Keys that aren't to blame for that are spared, until it is this many times as far behind.
+	mostRooms = 4
 
 	// One key may take half of the room that is free, or leastKeyBytes.
 	leastKeyBytes = 512 << 10
@@ -42,7 +45,8 @@ func (a *average) add(now time.Duration, n int) { a.sum, a.at = a.read(now)+floa
 
 // limits decides which writes are refused for the sake of one index.
 type limits struct {
-	refused *refusals // nil if none are
+	refused *refusals // nil if none are, or need be counted
+	demand  *demand   // nil unless a limit has lately made the index late
 
 	reviewAt        time.Duration
 	delivered       average
@@ -51,9 +55,12 @@ type limits struct {
 }
 
 // note takes what a partition of the index has done with one key's changes.
-func (ls *limits) note(now time.Duration, o *outlet, delivered int, refusal wire.Refusal) {
+func (ls *limits) note(now time.Duration, o *outlet, changes, delivered int, refusal wire.Refusal) {
 	o.delivered.add(now, delivered)
 	ls.delivered.add(now, delivered)
+	if ls.demand != nil {
+		ls.demand.taken += float64(changes)
+	}
 	if refusal.OverALimit() {
 		ls.limitedUntil = now + keyLag
 	}
@@ -67,24 +74,33 @@ func (ls *limits) note(now time.Duration, o *outlet, delivered int, refusal wire
 
 // refusals never change once they are made, but for the rations. So any goroutine may ask them.
 type refusals struct {
-	index      uint64
-	seed       keyspace.Seed
-	keys       map[string]wire.Refusal
-	partitions keyspace.Map[wire.Refusal]
+	index uint64
+	seed  keyspace.Seed
+	keys  map[string]wire.Refusal // for their own queues
+	// These two are for the sake of the whole index, so they leave out the lowest ranks of its demand.
+	lateKeys    map[string]wire.Refusal
+	partitions  keyspace.Map[wire.Refusal]
+	demand      *demand
+	sparedRanks int
 	// rations are the changes that each key with a long queue may yet take before the next review. A flood that was
 	// let in for all that time would come in pulses, each of which holds up the table's other writers.
 	rations map[string]*atomic.Int64
 }
 
 func (r *refusals) of(key item.Key) wire.Refusal {
+	hash := r.seed.Hash(key)
+	spared := r.demand != nil && r.demand.spares(hash, r.sparedRanks)
 	if cause := r.keys[string(key)]; cause != 0 {
 		return cause
 	}
 	if ration := r.rations[string(key)]; ration != nil && ration.Add(-1) < 0 {
 		return wire.Refusal_HOT_KEY
 	}
-	cause, _ := r.partitions.Get(r.seed.Hash(key))
-	return cause
+	if spared {
+		return 0
+	}
+	cause, _ := r.partitions.Get(hash)
+	return cmp.Or(r.lateKeys[string(key)], cause)
 }
 
 func (l *lane) isLate(now time.Duration) bool {
@@ -115,7 +131,9 @@ func (ls *limits) review(now time.Duration, index uint64, b *backlog, tablesInde
 	ls.reviewAt = now + max(reviewEvery, time.Duration(len(b.lanes))*5*time.Microsecond)
 	late, room := survey(now, b), b.roomBytes()
 	promptRoom := max(room, promptBytes/tablesIndexes)
-	r := &refusals{index: index, seed: b.seed, keys: map[string]wire.Refusal{}, rations: map[string]*atomic.Int64{}}
+	r := &refusals{index: index, seed: b.seed, keys: map[string]wire.Refusal{}, lateKeys: map[string]wire.Refusal{}, rations: map[string]*atomic.Int64{}}
+	r.sparedRanks = ls.reviewDemand(now, b, late)
+	r.demand = ls.demand
 	longestAllowed := 2 * shortQueue * (1 - ls.fullness(now, b, late.weight)) // from half full on, that is ever shorter
 	for _, l := range b.lanes {
 		switch o := b.outlets.at(l.hash); {
@@ -133,9 +151,9 @@ func (ls *limits) review(now time.Duration, index uint64, b *backlog, tablesInde
 				r.rations[l.key].Store(int64(late.room(now, o, l) * float64(l.changes.Len()) / float64(l.weight)))
 			}
 		case l.rest > 0:
-			r.keys[l.key] = wire.Refusal_HOT_KEY
+			r.lateKeys[l.key] = wire.Refusal_HOT_KEY
 		default:
-			r.keys[l.key] = ls.cause(now, o)
+			r.lateKeys[l.key] = ls.cause(now, o)
 		}
 	}
 	// A key that has nothing waiting is refused only once keys like it have taken all the room.
@@ -146,8 +164,28 @@ func (ls *limits) review(now time.Duration, index uint64, b *backlog, tablesInde
 			}
 		}
 	}
-	if ls.refused = r; len(r.keys)+len(r.rations) == 0 && r.partitions.Len() == 0 {
+	if ls.refused = r; len(r.keys)+len(r.lateKeys)+len(r.rations)+r.partitions.Len() == 0 && r.demand == nil {
 		ls.refused = nil
+	}
+}
+
+// reviewDemand follows the demand for as long as a limit makes the index late, and returns how many of its ranks are spared: -1 if no write is.
+func (ls *limits) reviewDemand(now time.Duration, b *backlog, late lateKeys) int {
+	if now >= ls.limitedUntil || ls.demand == nil && late.weight == 0 {
+		ls.demand = nil
+		return 0
+	}
+	if ls.demand == nil {
+		ls.demand = &demand{since: now, faded: now}
+	}
+	full := min(ls.fullness(now, b, late.weight), float64(late.weight)/max(leastRoom, ls.demand.takes(now)*indexLag.Seconds()))
+	switch fitting := ls.demand.review(now); {
+	case b.bytes >= b.roomBytes() || full >= mostRooms:
+		return -1
+	case ls.demand.unsettled(now) && full < mostRooms-1 && b.bytes < b.roomBytes()/2:
+		return max(fitting, chanceRanks)
+	default:
+		return fitting
 	}
 }
 

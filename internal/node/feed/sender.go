@@ -192,7 +192,7 @@ func (x *sender) unload(now time.Duration, c cargo, answer *wire.FeedReceipt_Par
 		x.backlog.delivered(now, c.changes[i], sent)
 		weight += weightOf(sent)
 	}
-	x.limits.note(now, x.outlets.at(l.hash), weight, answer.Refusal)
+	x.limits.note(now, x.outlets.at(l.hash), int(answer.Taken), weight, answer.Refusal)
 	advanced = answer.Taken > 0 || answer.Credit > l.credit
 	l.credit, l.refused = answer.Credit, answer.Refusal != 0
 	l.window = nextWindow(l.window, int(answer.Taken), l.refused)
