@@ -113,21 +113,31 @@ func (f *Feeder) Backlog() partition.Backlog {
 		return nil
 	}
 	if f.room.exhausted() {
-		return func(uint64, item.Key) wire.Refusal { return wire.Refusal_BUSY }
+		return func(uint64, item.Key, int) wire.Refusal { return wire.Refusal_BUSY }
 	}
-	var all []*refusals
+	type state struct {
+		index   uint64
+		waiting int
+		refused *refusals
+	}
+	var all []state
+	most, scarce := f.room.scarce()
 	for _, x := range f.senders {
-		if x.limits.refused != nil {
-			all = append(all, x.limits.refused)
+		if scarce || x.limits.refused != nil {
+			all = append(all, state{x.feed.Table, x.backlog.bytes, x.limits.refused})
 		}
 	}
 	if all == nil {
 		return nil
 	}
-	return func(index uint64, key item.Key) wire.Refusal {
-		for _, r := range all {
-			if r.index == index {
-				return r.of(key)
+	return func(index uint64, key item.Key, bytes int) wire.Refusal {
+		for _, x := range all {
+			switch {
+			case x.index != index:
+			case scarce && x.waiting+bytes > most:
+				return wire.Refusal_BUSY
+			case x.refused != nil:
+				return x.refused.of(key)
 			}
 		}
 		return 0

@@ -12,6 +12,8 @@ const (
 	promptBytes = 8 << 20
 	// Enough indexes can add up to any amount even so. At nodeBytes, no write may add to any of them.
 	nodeBytes = 512 << 20
+	// From half of that on, an index may hold only one part in lastParts of what is left, or lastBytes. So those that hold most are stopped first.
+	lastParts, lastBytes = 64, 2 << 10
 )
 
 // A Room is the memory of all the changes that wait on one node. Its shards share it. The zero Room is empty.
@@ -21,6 +23,12 @@ type Room struct{ taken atomic.Int64 }
 func (r *Room) of(waiting int) int {
 	others := int(r.taken.Load()) - waiting
 	return min(roomBytes, max(leastRoomBytes, (sharedBytes-others)/4))
+}
+
+// scarce reports whether the node's room is running out, and if so the most that one index may hold.
+func (r *Room) scarce() (most int, is bool) {
+	left := nodeBytes - int(r.taken.Load())
+	return max(left/lastParts, lastBytes), left <= nodeBytes/2
 }
 
 func (r *Room) exhausted() bool { return r.taken.Load() >= nodeBytes }

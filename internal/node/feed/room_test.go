@@ -68,14 +68,24 @@ func TestNoIndexIsFedWhileANodesRoomIsExhausted(t *testing.T) {
 }
 
 func TestNoNumberOfLaggingIndexesGetsASoundOneRefused(t *testing.T) {
-	if knownbug.FailsSlowly(t, "H118", "was refused as BUSY") {
-		return
-	}
 	room := new(Room)
 	for range 2000 {
 		laggingIn(room)
 	}
 	if cause := rigIn(room).join(1, 1, 1000); cause != 0 {
+		t.Errorf("a write to a sound index was refused as %v", cause)
+	}
+}
+
+func TestManyLaggingIndexesLeaveASoundOneRoomForLargeEntries(t *testing.T) {
+	if knownbug.FailsSlowly(t, "H118", "was refused as BUSY") {
+		return
+	}
+	room := new(Room)
+	for range 200 {
+		laggingIn(room)
+	}
+	if cause := rigIn(room).join(1, 1, 390_000); cause != 0 {
 		t.Errorf("a write to a sound index was refused as %v", cause)
 	}
 }
