@@ -76,17 +76,27 @@ func (r *rig) Send(address string, _ uint64, b *wire.FeedBatch) {
 	receipt := &wire.FeedReceipt{Id: b.Id, Index: indexID, Routes: []*wire.Route{{Desc: desc, Leader: 1}}}
 	for _, p := range b.Parts {
 		taken := p.Changes[:min(len(p.Changes), r.most)]
-		var refusal wire.Refusal
-		if r.budget > 0 && len(taken) > int(r.tokens) {
-			taken, refusal = taken[:int(r.tokens)], wire.Refusal_TABLE_BUDGET
-		}
-		r.tokens -= float64(len(taken))
-		receipt.Parts = append(receipt.Parts, &wire.FeedReceipt_Part{Taken: uint32(len(taken)), Refusal: refusal})
+		answer := r.charge(p.Credit, taken)
+		taken, receipt.Parts = taken[:answer.Taken], append(receipt.Parts, answer)
 		for _, c := range taken {
 			r.taken = append(r.taken, map[bool]string{true: "+", false: "-"}[len(c.Row) > 0]+item.Key(p.Key).Name())
 		}
 	}
 	r.later = append(r.later, func() { r.feeder.Receive(r.now, address, receipt) })
+}
+
+func (r *rig) charge(credit uint32, changes []*wire.FeedChange) *wire.FeedReceipt_Part {
+	answer := &wire.FeedReceipt_Part{Credit: credit}
+	for _, c := range changes {
+		for ; answer.Credit < c.Units; answer.Credit, r.tokens = answer.Credit+1, r.tokens-1 {
+			if r.budget > 0 && r.tokens < 1 {
+				answer.Refusal = wire.Refusal_TABLE_BUDGET
+				return answer
+			}
+		}
+		answer.Taken, answer.Credit = answer.Taken+1, answer.Credit-c.Units
+	}
+	return answer
 }
 
 func (r *rig) apply(cmd *wire.Command) (took bool) {

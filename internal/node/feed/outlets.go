@@ -36,6 +36,7 @@ type outlet struct {
 	// After it has refused keys that aren't hot, it rests, and is then sent only so many at a time. Zero is no limit.
 	window    int
 	restUntil time.Duration
+	saver     *lane // see pool
 
 	delivered      average
 	atCeilingUntil time.Duration
@@ -46,6 +47,11 @@ func (o *outlet) hashes() keyspace.Range {
 		return keyspace.All
 	}
 	return o.route.Desc.Range()
+}
+
+func (o *outlet) push(l *lane) {
+	l.outlet = o
+	heap.Push(&o.lanes, l)
 }
 
 func (o *outlet) remove(l *lane) {
@@ -75,8 +81,7 @@ func (os *outlets) at(hash uint64) *outlet {
 
 func (os *outlets) queue(l *lane) {
 	o := os.at(l.hash)
-	l.outlet = o
-	heap.Push(&o.lanes, l)
+	o.push(l)
 	if !o.listed {
 		o.listed, os.busy = true, append(os.busy, o)
 	}

@@ -175,6 +175,7 @@ func (x *sender) land(now time.Duration, fl *flight, answers []*wire.FeedReceipt
 			if advanced || c.lane.rest > 0 {
 				readyAt = now + x.f.about(c.lane.rest)
 			}
+			x.outlets.at(c.lane.hash).pool(c.lane)
 			short = short || answers[i].Refusal != 0 && c.lane.rest == 0
 		}
 		x.backlog.land(c.lane, readyAt)
