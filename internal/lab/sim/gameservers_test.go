@@ -50,6 +50,34 @@ func TestATableThatPoolsHoldOverItsBudgetServesAtItsUsualSpeed(t *testing.T) {
 	}
 }
 
+// The same with reads and writes. They share the pools, so neither's queue keeps its length, though the two together do.
+func TestATableThatPoolsHoldOverBothItsBudgetsServesAtItsUsualSpeed(t *testing.T) {
+	t.Parallel()
+	const budget, from, settled, end = 300, 2 * time.Second, 4500 * ms, 8 * time.Second
+	for seed := range uint64(6) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		var script []Request
+		for at, rate := time.Duration(0), float64(budget); at < end; at += time.Duration(random.ExpFloat64() / rate * float64(time.Second)) {
+			if script = append(script, Request{At: at, Hash: random.Uint64(), Units: 1, Write: random.IntN(2) == 0}); at >= from {
+				rate = 6 * budget
+			}
+		}
+		s := scriptedTable(budget, 6, end)
+		s.Seed, s.GameServers, s.ReadBudget = seed, 3+2*int(seed), budget
+		slow, asked := 0, 0
+		for _, o := range playScripted(t, s, script, NoBystanders).Outcomes {
+			if o.At >= settled && o.Admitted && o.Retries == 0 {
+				if asked++; o.Decided-o.At > 100*ms {
+					slow++
+				}
+			}
+		}
+		if asked == 0 || slow*100 > asked {
+			t.Errorf("with %d game servers, %d of %d were served slowly", s.GameServers, slow, asked)
+		}
+	}
+}
+
 // The keys of one partition are all written in the same part of each tick of a game's loop. That is three times its ceiling on average, and well within the budget.
 func TestAPartitionThatIsHotInPulsesSplits(t *testing.T) {
 	t.Parallel()

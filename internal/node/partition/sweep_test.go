@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"heatsink/internal/data/item"
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/node/store"
 )
 
@@ -177,4 +178,20 @@ func TestAPassThatLosesTheDateGoesOnOnceThatIsBack(t *testing.T) {
 	tb.passedLag = 0
 	tb.wait(6 * time.Second)
 	expect(t, tb.stored(store.Items), 0)
+}
+
+func TestAnItemExpiresOnTimeAmongManyThatLast(t *testing.T) {
+	if knownbug.Fails(t, "F134", "is still there") {
+		return
+	}
+	tb := newTable()
+	tb.setTTL("ttl")
+	for i := range 6000 {
+		tb.do(put(keyOf(i, 0), expiring(time.Hour)))
+	}
+	tb.do(put(keyOf(0, 1), expiring(time.Minute)))
+	tb.do(put(keyOf(0, 2), expiring(time.Minute+3*time.Second)))
+	if tb.wait(time.Minute + 8*time.Second); len(tb.get(keyOf(0, 2))) > 0 {
+		t.Error("5 s after its date, the item is still there")
+	}
 }
