@@ -479,6 +479,8 @@ These pages number the promises as [the independent check](../experiments/README
 | [F68](bug-f68-one-batch-makes-a-player-hot.md) | in a surge, one batch for many items of one key makes that key hot | fixed |
 | [F69](bug-f69-many-hot-items-in-one-key.md) | with 16 hot items in a key, half of the writes to its quiet items are refused | fixed |
 | [F62](bug-f62-expiry-spends-index-budget.md) | expiry can spend a global index's budget, so that writes are refused for minutes | fixed |
+| [F133](bug-f133-a-burst-leaves-an-index-far-behind.md) | a burst of large items leaves a global index far behind | **partly open** |
+| [F134](bug-f134-expiry-is-late-in-large-partitions.md) | expiry is late in large partitions | open |
 | [F63](bug-f63-conflict-comes-early-after-a-routers-pause.md) | after a router's pause, transactions are cancelled for conflicts without their wait | fixed |
 | [F45](bug-f45-a-lock-taken-for-overload.md) | a router took the wait for a dead router's lock for overload | fixed |
 | [D235](bug-d235-a-new-restore-passes-for-0.2s.md) | a restored table could reject new UUIDv7s for five minutes | fixed |
