@@ -14,3 +14,15 @@
 **What it costs.** A lagging table takes more in its first half second. H65's twelve tables now take 58 to 63 puts, or about 450 MiB, so two more would reach the node's limit of 512 MiB, at which every indexed write there is still refused.
 
 **The test.** `TestIndexesThatLagShareANodesRoomAndSpareOneThatKeepsUp` now has large items too.
+
+## The last of the room
+
+At the node's limit, an index that held nothing was refused like one that held megabytes. Now, from 256 MiB on, an index may hold only a 64th of what is left, counting the write that is asked for.
+So those that hold most stop first, and the largest entries stop with about 24 MiB free. `TestNoNumberOfLaggingIndexesGetsASoundOneRefused` now passes.
+
+**What it costs.** On a node with over 256 MiB waiting, an index that keeps up has at most 4 MiB for a burst, where its table's indexes had 8 between them.
+
+## What is open
+
+Until its changes are late, a lagging index looks like a sound one. So a sound index's large entries are refused with theirs, and some hundreds of indexes that lag with small entries can still use up the rest (by calculation).
+A full fix would leave waiting changes on the disk. `TestManyLaggingIndexesLeaveASoundOneRoomForLargeEntries` is marked as expected to fail.
