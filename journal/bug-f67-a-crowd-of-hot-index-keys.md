@@ -25,7 +25,7 @@ It showed in 5 runs of 5. `docs/indexes.md` says that others are refused once th
 
 **The fix** ([`demand.go`](../internal/node/feed/demand.go)) is the rule that admission has: a write is refused for the whole index's sake only if the writes that rank no worse are by themselves more than the index takes.
 While a limit makes an index late, each node counts the writes that are tried under each key, refused ones too, with a memory of 30 s. The lowest ranks that fit in nine tenths of the node's rate are spared.
-For the first 10 s all are, up to three times the usual room, since a node has by then seen a hot key only about seven times.
+So, for the first 30 s, is a key with up to about five writes, since a quiet key can have those by chance. That holds only while most writes are under keys that return, and up to three times the usual room.
 
 | tried, on real processes | others refused, of about 2,000 | why it lost |
 |---|---|---|
@@ -33,8 +33,9 @@ For the first 10 s all are, up to three times the usual room, since a node has b
 | The same with all of the room | 15, 33 | A key's rank rises once its write is let in, so the backlog crept up to its outer bound |
 | A cutoff by rates, with one counter for each key and a memory of 10 s | 4 to 23 | One new key in 100 shared a hot key's counter, and 10 s hold too few writes |
 | Three counters and 30 s, but the outer bound by the mean of 2 s | 1, 3, 19 | One node's part of the budget dipped, and it refused everybody |
+| A longer mean there too, with every key spared for the first 10 s | 0, 3, 5 | An index with 20 hot keys, or none, fell 28 s behind, and two simulations failed |
 
-**What it costs.** As an overload begins, an index can fall 30 to 40 s behind, where it was about 10 s. It was 24 s in the tester's shape. While the overload lasts, it catches up at a tenth of its rate or more.
+**What it costs.** As a surge on many keys begins, an index can fall 30 s behind, where it was about 10 s. It was 24 s in the tester's shape. While the overload lasts, it catches up at a tenth of its rate or more.
 A node takes 100 KiB for each index that is late at a limit.
 
 **Tests.** `TestACrowdOfHotIndexKeysCostsOnlyItself` plays the tester's script. `TestACrowdOfHotKeysGetsNoOtherWriterRefused` and `TestAnIndexWithNoHotKeyFallsOnlySoFarBehind` are quicker.

@@ -97,9 +97,7 @@ func TestDenialsAtTheConsoleAreAudited(t *testing.T) {
 }
 
 func TestACrowdOfHotIndexKeysCostsOnlyItself(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "F67", shown) {
-		play(t, "bugs/heat/a-crowd-of-hot-index-keys/run")
-	}
+	play(t, "bugs/heat/a-crowd-of-hot-index-keys/run")
 }
 
 func TestOneBatchMakesNoPlayerHot(t *testing.T) {
