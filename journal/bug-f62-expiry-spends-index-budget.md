@@ -23,3 +23,5 @@ A replica of 0.3 files the same records with a price. That decides only how soon
 **What it costs.** No budget or ceiling of the index bounds these removals. Expiry's own pace does, and it pauses while 8 MiB wait.
 
 **Tests.** `TestExpirySparesAnIndexsBudget` plays the tester's script: 120 of 120 puts are served, and the index equals its table. `TestWritesAndExpiryFileWhatAGlobalIndexIsOwed` now expects a price of 0.
+
+**A slip in that fix**, which a tester found by reading. An index's node charged the free removals to its background work, as a backfill's. Expiry doesn't rest for that, so the debt could have stopped that node's other chores. They are no longer charged: `TestExpiryTakesNothingFromTheBackgroundWorkOfAnIndexsNode`.

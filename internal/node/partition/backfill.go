@@ -87,11 +87,11 @@ func (s *BackfillStep) readOn(disk store.Reader) {
 	}).next
 }
 
-// BackfillWork returns what an index's node spends on a backfill's and expiry's changes among these, in the bytes of the budget for background work.
+// BackfillWork returns what an index's node spends on a backfill's changes among these, in the bytes of the budget for background work.
 func BackfillWork(changes []*wire.FeedChange) (work int) {
 	const replicas = 3 // each writes an entry and its locator, and only the leader is charged
 	for _, c := range changes {
-		if c.Units == 0 {
+		if c.Units == 0 && len(c.Order) > 0 { // expiry's removals are paced by their own node, and would only run up a debt here
 			work += replicas * (2*writeWork + len(c.Row))
 		}
 	}

@@ -143,3 +143,8 @@ func TestAFirstWriteAppliesThoughItsIndexWasDeletedMeanwhile(t *testing.T) {
 		t.Errorf("an index that is gone is owed %v, and the log has %q", filed, tb.records())
 	}
 }
+
+func TestExpiryTakesNothingFromTheBackgroundWorkOfAnIndexsNode(t *testing.T) {
+	expect(t, BackfillWork([]*wire.FeedChange{{Item: keyOf(1, 1)}}), 0)
+	expect(t, BackfillWork([]*wire.FeedChange{{Item: keyOf(1, 1), Order: []byte{1}}}) > 0, true)
+}
