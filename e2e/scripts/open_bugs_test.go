@@ -117,9 +117,7 @@ func TestAConflictWaitsAfterARoutersPause(t *testing.T) {
 }
 
 func TestTheDearestPageIsServedOnATinyBudget(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "F65", shown) {
-		play(t, "bugs/clients/dearest-page-starves-on-a-tiny-budget/run")
-	}
+	play(t, "bugs/clients/dearest-page-starves-on-a-tiny-budget/run")
 }
 
 func TestExpiryDoesNotRestTooLong(t *testing.T) {
