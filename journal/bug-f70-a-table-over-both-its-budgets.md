@@ -6,4 +6,4 @@
 
 **Cause**, from reading. It is unknown. With only puts the longest wait was 0.4 s, so passing two budgets together may be the trigger. It resembles F24.
 
-**It is open.** No fix has been tried. It has no test yet.
+**It is open.** `TestATableThatPoolsHoldOverBothItsBudgetsServesAtItsUsualSpeed` is marked as expected to fail.
