@@ -18,9 +18,4 @@ One call with boto3's ten attempts, on a table that had rested for 15 s, did suc
 
 **Elsewhere** (one run each): pages of 20 and 30 units on budgets of 2 and 3 starved likewise. The JavaScript SDK's `paginateScan` gave up on such pages after its four attempts, on budgets of 1, 2, 5 and 10.
 
-**The cause, by reading.** Payments alone do get such a page. But each new `Query` first pays one unit, before its price is known. That is refunded, but it sets back the savings, of which this page needs 97%.
-
-**The fix.** A page of several items ends before 9 s of the budget. `TestTheDearestPageIsServedOnATinyBudget` plays the tester's script, which now gets a page after 6 s.
-
-**What it costs.** Some pages are an item shorter. No level guards that, so during an upgrade such a page's end depends on which release leads.
-A page's first item can still cost over 9 s by itself.
+**It is open.** No fix has been tried. `TestTheDearestPageIsServedOnATinyBudget` shows it.
