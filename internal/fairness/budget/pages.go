@@ -8,8 +8,6 @@ const (
 	// pageSeconds of it, so the page is smaller, down to leastPageBytes.
 	fullPageBytes, leastPageBytes = 1 << 20, 32 << 10
 	pageSeconds                   = 4
-	// Each call pays a unit before it knows its page's price. That is refunded, but sets back the savings for a page that needs them all.
-	mostPageSeconds = MostSeconds - 1
 
 	// A key that floods leaves nothing to be saved for a page. So once pages have had nothing for floodsTurn, it yields until one is paid for.
 	floodsTurn = 3 * time.Second
@@ -22,7 +20,7 @@ const (
 type PageLimits struct {
 	// These two say where the page ends, so they depend on the table's settings alone.
 	Bytes     int // it ends with the item that reaches this
-	MostBytes int // but before one that would pass this, which is nearly all that the budget can ever hold
+	MostBytes int // but before one that would pass this, which is all that the budget can ever hold
 
 	// These only say how it is read and paid for.
 	ReadBytes  int    // one read stops before an item that would pass this, unless that is its first
@@ -34,7 +32,7 @@ func PageLimitsOf(readBudget, ceiling uint64) PageLimits {
 	bytes := func(units uint64) int { return int(min(units, 1<<16)) * unitBytes } // far more than any page
 	return PageLimits{
 		Bytes:      min(fullPageBytes, max(leastPageBytes, pageSeconds*bytes(min(readBudget, ceiling)))),
-		MostBytes:  mostPageSeconds * bytes(readBudget),
+		MostBytes:  MostSeconds * bytes(readBudget),
 		SmallUnits: uint32(min(readBudget/4, fullPageBytes/unitBytes)),
 	}
 }
