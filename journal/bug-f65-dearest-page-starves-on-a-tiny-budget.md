@@ -18,4 +18,9 @@ One call with boto3's ten attempts, on a table that had rested for 15 s, did suc
 
 **Elsewhere** (one run each): pages of 20 and 30 units on budgets of 2 and 3 starved likewise. The JavaScript SDK's `paginateScan` gave up on such pages after its four attempts, on budgets of 1, 2, 5 and 10.
 
-**It is open.** No fix has been tried. `TestTheDearestPageIsServedOnATinyBudget` shows it.
+**It is open.** `TestTheDearestPageIsServedOnATinyBudget` shows it.
+
+**The cause, by reading.** Payments alone do get such a page. But each new `Query` first pays one unit, before its price is known. That is refunded, but it sets back the savings, of which this page needs nearly all.
+
+**One attempt.** Ending a page before 9 s of the budget got the script its page after 6 s. It was withdrawn, since pages would end elsewhere than beside 0.3, and boto resumes by asking for a page again.
+A leader could instead remember that a key's page lacked the budget, and charge its next first read nothing. That was not tried.

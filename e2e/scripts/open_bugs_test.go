@@ -97,7 +97,7 @@ func TestDenialsAtTheConsoleAreAudited(t *testing.T) {
 }
 
 func TestACrowdOfHotIndexKeysCostsOnlyItself(t *testing.T) {
-	play(t, "bugs/heat/a-crowd-of-hot-index-keys/run")
+	replay(t, "bugs/heat/a-crowd-of-hot-index-keys/run")
 }
 
 func TestOneBatchMakesNoPlayerHot(t *testing.T) {
