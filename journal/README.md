@@ -479,11 +479,13 @@ These pages number the promises as [the independent check](../experiments/README
 | [K26](bug-k26-on-plain-http-a-captured-read.md) | on plain HTTP, a captured read can be replayed for 15 minutes | open |
 | [K27](bug-k27-controls-folder-and-backups-arent-encrypted.md) | control's folder and backups aren't encrypted, and metrics need no key | **partly open** |
 | [S16](bug-s16-console-denials-not-audited.md) | denials at the console leave no audit line | fixed |
-| [F67](bug-f67-a-crowd-of-hot-index-keys.md) | hundreds of hot keys in a global index get half of all other writers refused | open |
+| [F67](bug-f67-a-crowd-of-hot-index-keys.md) | hundreds of hot keys in a global index get half of all other writers refused | **partly open**, as F125 |
 | [F70](bug-f70-a-table-over-both-its-budgets.md) | a table over both its budgets can keep its clients' other tables waiting for 9 s | open |
 | [F68](bug-f68-one-batch-makes-a-player-hot.md) | in a surge, one batch for many items of one key makes that key hot | fixed for reads |
 | [F69](bug-f69-many-hot-items-in-one-key.md) | with 16 hot items in a key, half of the writes to its quiet items are refused | fixed |
 | [F62](bug-f62-expiry-spends-index-budget.md) | expiry can spend a global index's budget, so that writes are refused for minutes | fixed |
+| [F133](bug-f133-a-burst-leaves-an-index-far-behind.md) | a burst of large items leaves a global index far behind | **partly open** |
+| [F134](bug-f134-expiry-is-late-in-large-partitions.md) | expiry is late in large partitions | open |
 | [F63](bug-f63-conflict-comes-early-after-a-routers-pause.md) | after a router's pause, transactions are cancelled for conflicts without their wait | fixed |
 | [F45](bug-f45-a-lock-taken-for-overload.md) | a router took the wait for a dead router's lock for overload | fixed |
 | [D251](bug-d251-the-php-sdks-id-is-ignored.md) | the request ID of the SDK for PHP was ignored | fixed |

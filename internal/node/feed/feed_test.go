@@ -29,6 +29,8 @@ type rig struct {
 	down  map[string]bool
 	most  int      // changes that the index takes of a key at a time
 	taken []string // each change's key, with + for an entry and - for a removal
+
+	budget, tokens float64 // of the index, if it has a budget
 }
 
 func newRig() *rig {
@@ -74,12 +76,27 @@ func (r *rig) Send(address string, _ uint64, b *wire.FeedBatch) {
 	receipt := &wire.FeedReceipt{Id: b.Id, Index: indexID, Routes: []*wire.Route{{Desc: desc, Leader: 1}}}
 	for _, p := range b.Parts {
 		taken := p.Changes[:min(len(p.Changes), r.most)]
-		receipt.Parts = append(receipt.Parts, &wire.FeedReceipt_Part{Taken: uint32(len(taken))})
+		answer := r.charge(p.Credit, taken)
+		taken, receipt.Parts = taken[:answer.Taken], append(receipt.Parts, answer)
 		for _, c := range taken {
 			r.taken = append(r.taken, map[bool]string{true: "+", false: "-"}[len(c.Row) > 0]+item.Key(p.Key).Name())
 		}
 	}
 	r.later = append(r.later, func() { r.feeder.Receive(r.now, address, receipt) })
+}
+
+func (r *rig) charge(credit uint32, changes []*wire.FeedChange) *wire.FeedReceipt_Part {
+	answer := &wire.FeedReceipt_Part{Credit: credit}
+	for _, c := range changes {
+		for ; answer.Credit < c.Units; answer.Credit, r.tokens = answer.Credit+1, r.tokens-1 {
+			if r.budget > 0 && r.tokens < 1 {
+				answer.Refusal = wire.Refusal_TABLE_BUDGET
+				return answer
+			}
+		}
+		answer.Taken, answer.Credit = answer.Taken+1, answer.Credit-c.Units
+	}
+	return answer
 }
 
 func (r *rig) apply(cmd *wire.Command) (took bool) {
@@ -94,6 +111,7 @@ func (r *rig) apply(cmd *wire.Command) (took bool) {
 
 func (r *rig) wait(d time.Duration) {
 	for end := r.now + d; r.now < end; r.now += Period {
+		r.tokens = min(r.tokens+r.budget*Period.Seconds(), r.budget/2)
 		due := r.later
 		r.later = nil
 		for _, do := range due {

@@ -8,7 +8,7 @@
 //	backlog  the changes that wait for one index, in a lane for each key       backlog.go
 //	sender   the batches that are on their way to one index                    sender.go
 //	outlet   one partition of an index, and the search for its leader          outlets.go
-//	limits   which writes to refuse                                            limits.go
+//	limits   which writes to refuse                                            limits.go, demand.go
 //	Room     the memory that a node's backlogs share                           room.go
 //	Delivery a batch at the index's leader, while it is paid for               delivery.go
 //
@@ -107,27 +107,37 @@ func (f *Feeder) Receive(now time.Duration, from string, r *wire.FeedReceipt) {
 	}
 }
 
-// Backlog returns which writes are to be refused at present, for any goroutine to ask. It returns nil if none are, or if f is nil.
+// Backlog returns which writes are to be refused at present, for any goroutine to ask. It may return nil if none are, and does if f is nil.
 func (f *Feeder) Backlog() partition.Backlog {
 	if f == nil {
 		return nil
 	}
 	if f.room.exhausted() {
-		return func(uint64, item.Key) wire.Refusal { return wire.Refusal_BUSY }
+		return func(uint64, item.Key, int) wire.Refusal { return wire.Refusal_BUSY }
 	}
-	var all []*refusals
+	type state struct {
+		index   uint64
+		waiting int
+		refused *refusals
+	}
+	var all []state
+	most, scarce := f.room.scarce()
 	for _, x := range f.senders {
-		if x.limits.refused != nil {
-			all = append(all, x.limits.refused)
+		if scarce || x.limits.refused != nil {
+			all = append(all, state{x.feed.Table, x.backlog.bytes, x.limits.refused})
 		}
 	}
 	if all == nil {
 		return nil
 	}
-	return func(index uint64, key item.Key) wire.Refusal {
-		for _, r := range all {
-			if r.index == index {
-				return r.of(key)
+	return func(index uint64, key item.Key, bytes int) wire.Refusal {
+		for _, x := range all {
+			switch {
+			case x.index != index:
+			case scarce && x.waiting+bytes > most:
+				return wire.Refusal_BUSY
+			case x.refused != nil:
+				return x.refused.of(key)
 			}
 		}
 		return 0
