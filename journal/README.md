@@ -373,6 +373,9 @@ These pages number the promises as [the independent check](../experiments/README
 | [D221](bug-d221-a-copy-takes-the-originals-set.md) | a copy of a cluster's nodes takes over the set that the original is making | fixed |
 | [D222](bug-d222-change-pending-at-the-upgrade.md) | a change that is pending as the upgrade is finished never reaches the escrow | fixed |
 | [H141](bug-h141-a-zone-holds-half-of-the-keepers.md) | with uneven zones, a catch-up needs the largest | fixed |
+| [D223](bug-d223-undone-false-start-destroys-keys.md) | undoing a false start overwrites the cluster's keys in the escrow | fixed |
+| [H166](bug-h166-name-stays-barred.md) | after a lost catalog, a twice-restored table refuses new writes | open |
+| [D254](bug-d254-retry-under-a-new-key.md) | a change applies twice if its retry is signed with another access key | fixed |
 | [D250](bug-d250-resumed-copy-goes-by-old-settings.md) | a resumed copy leaves out an index, and undoes a change of budget | fixed |
 | [D252](bug-d252-import-keeps-an-earlier-line.md) | an import keeps a random one of a key's lines | fixed |
 | [H161](bug-h161-import-repeats-an-old-rejection.md) | an import goes on being rejected for an index that has been deleted | fixed |
@@ -408,6 +411,8 @@ These pages number the promises as [the independent check](../experiments/README
 | [K3](bug-k3-a-sealed-old-disk-can-vote.md) | a sealed old disk can vote after either command | fixed |
 | [K8](bug-k8-old-disk-with-its-mark-loses-a-write.md) | an old disk passes for the latest if it returns with its mark | **partly open** |
 | [K13](bug-k13-no-command-recovers-a-partition-from.md) | no command recovers a partition from its one surviving replica | **partly open** |
+| [D255](bug-d255-a-served-table-passes-for-unopened.md) | after an old catalog, a table that had served was taken for one that never opened | fixed |
+| [D256](bug-d256-salvage-stores-a-failed-write.md) | a salvage could store a write whose client had been told that it failed | **partly open** |
 | [D180](bug-d180-deleting-a-salvaged-table.md) | deleting a salvaged table undoes acknowledged transactions in others | fixed |
 | [D181](bug-d181-a-mark-copied-in-place.md) | an old disk passes for the latest if plain `cp` puts its mark back | fixed |
 | [D182](bug-d182-salvage-revives-expiry.md) | a salvaged partition deletes items though time to live is off | fixed |
@@ -481,6 +486,10 @@ These pages number the promises as [the independent check](../experiments/README
 | [F62](bug-f62-expiry-spends-index-budget.md) | expiry can spend a global index's budget, so that writes are refused for minutes | fixed |
 | [F63](bug-f63-conflict-comes-early-after-a-routers-pause.md) | after a router's pause, transactions are cancelled for conflicts without their wait | fixed |
 | [F45](bug-f45-a-lock-taken-for-overload.md) | a router took the wait for a dead router's lock for overload | fixed |
+| [D251](bug-d251-the-php-sdks-id-is-ignored.md) | the request ID of the SDK for PHP was ignored | fixed |
+| [H163](bug-h163-a-transaction-over-several-tables.md) | a large transaction over several idle tables was never served | fixed |
+| [H164](bug-h164-the-largest-item-in-a-transaction.md) | under the default ceiling, no transaction can write an item of over 360 KB | open |
+| [H165](bug-h165-retries-keep-the-ceiling-empty.md) | a large transaction's own retries kept it from being served | **partly open** |
 | [D235](bug-d235-a-new-restore-passes-for-0.2s.md) | a restored table could reject new UUIDv7s for five minutes | fixed |
 | [F65](bug-f65-dearest-page-starves-on-a-tiny-budget.md) | on a tiny budget, a large page can be throttled for over a minute | open |
 | [H84](bug-h84-old-rows-outgrow-a-link.md) | a transaction on over 16 MiB of items in one partition can be throttled during a backup | **partly open** |

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 )
@@ -53,5 +54,19 @@ func TestAnOldTablesBackupLeavesOutOnlyTheNameThatItCameFrom(t *testing.T) {
 		if err != nil || len(backup.Table.Restore.FormerNames) != want {
 			t.Errorf("after %d restores: %v, %v", hops, backup, err)
 		}
+	}
+}
+
+// A catalog that lost the list of writes would refuse all others until that date.
+func TestATableThatIsRestoredTwiceLeavesNoFutureDateWithTheNodes(t *testing.T) {
+	if knownbug.Fails(t, "H166", "would refuse every write") {
+		return
+	}
+	w := writtenWorld(t, 0)
+	source := w.deleted("players").CloneVT()
+	source.Restore = &wire.Restore{Backup: &wire.BackupName{Table: "other"}, BarsSet: true, FormerNames: []*wire.FormerName{{Name: "other"}}}
+	w.restoreBackup(&wire.Backup{Id: "b", Table: source, HasRequestIds: true})
+	if ahead := w.earlier.until("players") - w.date(); ahead > 0 {
+		t.Errorf("an emptied catalog would refuse every write for %d ms", ahead)
 	}
 }

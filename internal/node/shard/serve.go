@@ -52,6 +52,7 @@ type call struct {
 	recalled      bool          // its request ID has been looked for in vain
 	team          *team         // that it is a member of, if any
 	shortOfTokens bool          // it is a step, and has waited long for them
+	awaitedTokens bool          // for however long
 	resting       bool          // see rest
 	fellows       fellows       // of a write
 	stamp         []byte        // of a transaction's read
@@ -238,8 +239,9 @@ func (s *server) holdOrRefuse(g *group, c *call) {
 }
 
 func (s *server) admit(g *group, c *call) {
-	// A write in doubt must learn its result even if its key is being refused.
-	if c.req.Kind == wire.Request_WRITE && c.req.Retry && !c.recalled {
+	// A write in doubt must learn its result even if its key is being refused. So must one whose first attempt would have emptied the ceiling.
+	ceiling := g.replica.State().Settings.Ceiling
+	if c.req.Kind == wire.Request_WRITE && (c.req.Retry || emptiesCeiling(c.req, ceiling)) && !c.recalled {
 		s.recall(g, c)
 		return
 	}
@@ -327,6 +329,7 @@ func (s *server) decided(c *call, d admission.Decision) {
 		c.admitter = nil
 		s.reply(c, &wire.Reply{Status: wire.Reply_MISADDRESSED}, 0)
 	case admission.Waiting:
+		c.awaitedTokens = true
 		c.watch.enter(s.now, phaseTokens)
 		s.bulk.count(c, 0) // its wait for tokens must not hold up the large writes of others
 	}

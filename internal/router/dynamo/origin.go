@@ -88,7 +88,7 @@ func countMayBeForged(c *call) bool {
 //
 // An unsigned header never overrides a signed one, or whoever saw a request could apply it again under a new ID.
 func clientsID(c *call) (id []byte, signed bool, _ error) {
-	for _, header := range [...]string{ownIDHeader, sdkIDHeader} {
+	for _, header := range [...]string{ownIDHeader, sdkIDHeader, phpIDHeader} {
 		value := c.http.Header.Get(header)
 		if len(value) == 0 || signed {
 			continue
@@ -116,7 +116,7 @@ func originOf(c *call, target string) (*wire.Origin, error) {
 	contents := digest([]byte(c.caller.Id), []byte(target), c.body)
 	origin := &wire.Origin{By: c.caller.Id, Caller: c.caller.Id, SignedMs: c.signedMs, Private: c.server.private}
 	if id != nil {
-		origin.Id = digest(contents, id)
+		origin.Id, origin.SharedId = digest(contents, id), digest([]byte("any key"), []byte(target), c.body, id)
 	}
 	if id == nil || !signed && !c.server.private {
 		origin.Contents = contents
