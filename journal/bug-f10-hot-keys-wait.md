@@ -143,4 +143,6 @@ Beside a router that keeps stalling, a crowd's own median wait was still 2.5 s f
 In `heatsink bench failover`, some hot key's request [waits 4 s](../docs/performance.md#failover). One cause, by reading: a write that was with the dead leader is in doubt, so its router can't pass a refusal on. The new leader refuses it as hot all the same, and the router sends it again until its deadline.
 `TestAHotKeysWriteThatIsInDoubtWaitsForItsTurn` shows the leader's half, and is marked as expected to fail.
 
-We tried letting such a write wait, behind every bystander and ahead of hot keys. That test then passed, but the benchmark didn't improve. On five cores of a busy machine, hot keys' longest wait was 2.7, 3.6 and 4.5 s, against 2.4 and 4.0 s before. One of those three runs also refused 55 bystanders' requests, which was not traced. So the change was not kept.
+We tried letting such a write wait, behind every bystander and ahead of hot keys. That test then passed, but the benchmark didn't improve. On five cores of a busy machine, hot keys' longest wait was 2.7, 3.6 and 4.5 s, against 2.4 and 4.0 s before. So the change was not kept.
+
+**A lead, not traced.** Without that change, the build of that time refused 23 to 292 bystanders' requests in four of five short runs (`--preset crash --fault-at 6s`), from the surge's start. `82ef80ec` refused 8 in one run of four. With only the changes to package `heat` added, it refused none in three.

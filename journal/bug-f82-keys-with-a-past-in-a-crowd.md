@@ -36,6 +36,8 @@ These are five simulated seeds of each shape. The rows of growing items were pla
 
 The ranges are for thresholds of 0.3 and 1 for a hidden key. We chose 0.6, between them.
 
+On real processes, one run each of `grow-100keys-8k/default` and `grow-beside-a-crowd/default` refused no player, where [hundreds had been](../experiments/ramps/README.md). In the second, 14 of 1,425 requests still waited 0.5 to 1.4 s.
+
 ## What failed
 
 - **Counting every thin baseline toward that share** did best beside ramps (501 refused beside 600 keys). But a young table's steady keys have thin baselines too. In `warm`, 92 requests waited over a second where none had, and two tests of small budgets failed. So a key counts only if its baseline hides it.
