@@ -57,10 +57,10 @@ func (g *grant) release(now time.Duration) {
 	g.resigned = true
 }
 
-// resign notes up to which moment the replica itself has minted, as the leader of a term.
-func (g *grant) resign(term uint64, minted time.Duration) {
-	if g.term <= term { // or else it has already accepted a successor, which counts on that
-		g.leader, g.resigned, g.ends = 0, true, minted
+// resign notes up to which moment the replica itself has minted as the leader.
+func (g *grant) resign(minted time.Duration) {
+	if g.leader == 0 { // or else it has already accepted a successor, which counts on that
+		g.resigned, g.ends = true, minted
 	}
 }
 

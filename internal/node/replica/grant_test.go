@@ -69,7 +69,7 @@ func TestADeposedLeaderKeepsItsGrantToItsSuccessor(t *testing.T) {
 	const now, successor = time.Minute, 2
 	var g grant
 	g.renew(now, successor, &wire.RaftMessage{Term: 5, Round: firstRound})
-	if g.resign(4, now); g.leader != successor || g.left(now) != LeaseTerm || g.keptUntil() <= now {
+	if g.resign(now); g.leader != successor || g.left(now) != LeaseTerm || g.keptUntil() <= now {
 		t.Errorf("it is free to elect another, who would leave the successor %v", g.left(now))
 	}
 }
