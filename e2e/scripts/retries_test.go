@@ -30,3 +30,7 @@ func TestATransactionWithAMisfitKeyGetsItsError(t *testing.T) {
 	play(t, "operator/reused_token_with_a_misfit_is_unknown.py")
 	play(t, "operator/wide_misfit_is_refused.py")
 }
+
+func TestNoWriteThatWasRejectedForItsTableIsStored(t *testing.T) {
+	play(t, "refusals/rejected_before_its_table.py")
+}

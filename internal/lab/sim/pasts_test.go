@@ -77,9 +77,6 @@ func TestASurgeOverdrawsNoKeyThatIsUnchanged(t *testing.T) {
 }
 
 func TestKeysWithAPastGetNoPlayerRefusedInACrowd(t *testing.T) {
-	if knownbug.Fails(t, "F82", `of players were refused`) {
-		return
-	}
 	besideACrowd := growingItems(3)
 	matches, crowd := besideACrowd.Traffic, Traffic{Duration: 27 * second, Writes: 1, SurgeAt: 15 * second, Hot: 900, HotKeys: 200}
 	matches.Hot = 40
@@ -97,9 +94,6 @@ func TestKeysWithAPastGetNoPlayerRefusedInACrowd(t *testing.T) {
 }
 
 func TestNoPlayerWaitsAsTheItemsOfThirtyKeysGrow(t *testing.T) {
-	if knownbug.Fails(t, "F82", `a player waited`) {
-		return
-	}
 	s := growingItems(30)
 	s.Seed = 1
 	b := Play(t, s).Bystanders()
@@ -108,5 +102,16 @@ func TestNoPlayerWaitsAsTheItemsOfThirtyKeysGrow(t *testing.T) {
 	}
 	if b.Longest >= 500*ms {
 		t.Errorf("a player waited %v", b.Longest)
+	}
+}
+
+func TestHundredsOfSlowKeysThatHeatUpGetNoPlayerRefused(t *testing.T) {
+	if knownbug.Fails(t, "F82", `of players were refused`) {
+		return
+	}
+	shape := shapeOf("", heatingKeys(600, 20*second), onOneNode)
+	shape.Seed = 1
+	if b := Observe(shape.Scenario).Bystanders(); b.Refused > 0 {
+		t.Errorf("%d of %d requests of players were refused", b.Refused, b.Requests)
 	}
 }

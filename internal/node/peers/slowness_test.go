@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/node/replica"
 	"heatsink/internal/rpc/wire"
 )
@@ -177,13 +176,44 @@ func TestALateNodeIsSlowOnlyIfItIsFarLaterForTheWorkThatItDoes(t *testing.T) {
 }
 
 func TestANodeThatLacksCoresStaysSlowBesideAnEarlierRelease(t *testing.T) {
-	if knownbug.Fails(t, "F48", `it passed a probe`) {
-		return
-	}
 	c := newTrio()
 	c.nodes[1].earlier, c.nodes[2].earlier = true, true
 	c.withholdCores(t)
 	if slow := c.run(time.Minute); slow < time.Minute {
 		t.Errorf("it passed a probe after %v", slow)
+	}
+}
+
+func TestANodeThatHasItsCoresBackLeadsBesideAnEarlierRelease(t *testing.T) {
+	c := newTrio()
+	c.nodes[1].earlier, c.nodes[2].earlier = true, true
+	m := c.withholdCores(t)
+	c.run(10 * time.Second)
+	m.cores = 4
+	if c.run(longestRest + 2*probeLength); m.Slow() {
+		t.Error("it is still slow")
+	}
+}
+
+// An idle pair makes one round trip a second, so a single late one would pass for a second of lateness.
+func TestAMomentsLatenessMakesNoIdleNodeSlow(t *testing.T) {
+	for phase := time.Duration(0); phase < time.Second; phase += Interval {
+		c := newTrio()
+		for _, m := range c.nodes {
+			for _, p := range m.peers {
+				p.neededUntil = 0
+			}
+		}
+		c.run(5*time.Second + phase)
+		c.nodes[0].delay = 400 * ms
+		slow := c.run(noticeTime + slowAfter - 2*Interval)
+		c.nodes[0].delay = 0
+		if slow += c.run(5 * time.Second); slow > 0 {
+			t.Errorf("it was slow for %v", slow)
+		}
+		c.nodes[0].delay = 200 * ms
+		if c.run(5 * time.Second); !c.nodes[0].Slow() {
+			t.Error("it isn't slow, though it stays late")
+		}
 	}
 }

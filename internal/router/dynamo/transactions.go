@@ -50,6 +50,7 @@ func (t *transaction) begin() (err error) {
 	if err != nil {
 		return err
 	}
+	t.token = t.Token
 	for _, step := range [...]func(*transaction) error{(*transaction).openTables, (*transaction).compile, (*transaction).identify} {
 		if err := step(t); err != nil {
 			return err

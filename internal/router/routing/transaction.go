@@ -39,7 +39,8 @@ type transaction struct {
 	*Coordinator
 	parts    []*part // in the order in which locks may be waited for
 	writes   bool
-	arrived  time.Duration
+	arrived  time.Duration // at the earliest: it may have lain unread through a pause
+	began    time.Duration // to be tried
 	deadline time.Duration
 	weight   int64
 	gone     func() bool
@@ -93,7 +94,7 @@ func (co *Coordinator) Run(now time.Duration, tables []*Table, requests []*wire.
 	r := co.r
 	r.now = now
 	defer r.settle()
-	t := &transaction{Coordinator: co, writes: requests[0].Kind == wire.Request_WRITE, deadline: deadline, gone: gone, answer: answer}
+	t := &transaction{Coordinator: co, writes: requests[0].Kind == wire.Request_WRITE, began: now, deadline: deadline, gone: gone, answer: answer}
 	t.arrived = now - r.unread() - time.Duration(requests[0].QueuedMs)*time.Millisecond
 	var hottest float32
 	for i, req := range requests {
