@@ -21,7 +21,7 @@ def go():
         return ({t: describe(c, t).get("TableId") for t in ("gone", "game", "later")}, describe(c, "game").get("ProvisionedThroughput", {}).get("WriteCapacityUnits"),
                 len(c.must("ListBackups", {})["BackupSummaries"]), len(c.must(".ListAccessKeys", {})["AccessKeys"]))
     play(first, "change-")
-    c.must("DeleteTable", {"TableName": "gone"}); c.create("later"); c.create("game"); c.must(".DeleteAccessKey", {"AccessKeyId": first_id}); time.sleep(1)
+    c.must("DeleteTable", {"TableName": "gone"}); c.create("later"); c.create("game"); c.must(".RevokeAccessKey", {"AccessKeyId": first_id}); time.sleep(1)
     before = state(); go_back(c, None); time.sleep(6)
     play(second, "other-" if "--plant" in sys.argv else "change-"); time.sleep(2)
     after = state(); log(before, after)
