@@ -6,12 +6,12 @@ from common import *
 
 
 def go():
-    c = Cluster(nodes=4, routers=1, controls=1); c.create("game"); healthy(c); time.sleep(5); app = make_key(c)
+    c = Cluster(nodes=4, routers=1, controls=1); c.create("game"); healthy(c); time.sleep(5); make_key(c)
     kill(c.nodes[::3] + c.routers + c.nodes[1:2] * ("--plant" in sys.argv))
     go_back(c, None); start(c.routers)
     if not ready(c.routers, 20): log("the router has no keys"); return True
-    outcome = [app("ListTables", {})[0] for _ in range(2)][-1]; log(outcome)
-    return outcome == "UnrecognizedClientException"
+    keys = c.must(".ListAccessKeys", {})["AccessKeys"]; log(len(keys), "keys")
+    return len(keys) != 2
 
 
 main(go)

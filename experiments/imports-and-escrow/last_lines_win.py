@@ -18,7 +18,7 @@ def case(_):
         for file in range(3):
             items = []
             for line in range(file * 8000, (file + 1) * 8000):
-                player, round = "zoë%d" % dice.randrange(2000), dice.randrange(1, 4)
+                player, round = "zoë%d" % (line if line == 9000 else dice.randrange(2000)), dice.randrange(1, 4)
                 last[player, str(round)] = str(line)
                 items.append({"pk": S(player), "sk": N(dice.choice(SPELLINGS) % round), "line": N(line), **({"guild": N(1)} if line == 9000 else {})})
             write_export(cluster, "export/%d" % file, items, tail="\n\r\n")
