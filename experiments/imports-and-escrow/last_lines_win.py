@@ -2,7 +2,7 @@
 
 An index first rejects one line, and is then deleted. Every key must end with its last line. --plant changes an item afterwards.
 """
-import contextlib, os, random, signal, subprocess, sys, time
+import contextlib, os, random, signal, subprocess, sys, threading, time
 from exports import command, scan, write_export
 from rig import Cluster, N, S, await_active, index, main, make_table
 
@@ -40,6 +40,7 @@ def case(_):
                 if dice.random() < 0.3:
                     with contextlib.suppress(FileNotFoundError):
                         os.remove(os.path.join(cluster.dir, "scores.import.json"))
+            threading.Timer(10, os.kill, (paused[0], signal.SIGCONT)).start()
             status = command(cluster, *words, patience=150)[0]
         finally:
             for pid in paused:
