@@ -125,3 +125,21 @@ func TestTheDearestPageIsServedOnATinyBudget(t *testing.T) {
 func TestExpiryDoesNotRestTooLong(t *testing.T) {
 	play(t, "bugs/index/expiry-rests-too-long/run")
 }
+
+func TestAFloodOfBatchesHoldsUpNoPlayer(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "F136", shown) {
+		play(t, "batches-and-expiry/heat.py", "flood-of-batches")
+	}
+}
+
+func TestASalvageKeepsAWriteThatItsSurvivorAcknowledged(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "D257", shown) {
+		play(t, "large-and-late/last-write")
+	}
+}
+
+func TestNoDelayedAttemptOfAMisfitAppliesInItsTablesSuccessor(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "D96", shown) {
+		play(t, "large-and-late/rejected", "misfit")
+	}
+}
