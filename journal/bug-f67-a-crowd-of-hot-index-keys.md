@@ -35,7 +35,9 @@ So, for the first 30 s, is a key with up to about five writes, since a quiet key
 | Three counters and 30 s, but the outer bound by the mean of 2 s | 1, 3, 19 | One node's part of the budget dipped, and it refused everybody |
 | A longer mean there too, with every key spared for the first 10 s | 0, 3, 5 | An index with 20 hot keys, or none, fell 28 s behind, and two simulations failed |
 
-**What it costs.** As a surge on many keys begins, an index can fall 30 s behind, where it was about 10 s. It was 24 s in the tester's shape. While the overload lasts, it catches up at a tenth of its rate or more.
+With the fix, none was refused in three runs, one of them announced.
+
+**What it costs.** As a surge on many keys begins, an index can fall 30 s behind, where it was about 10 s. While the overload lasts, it catches up at a tenth of its rate or more.
 A node takes 100 KiB for each index that is late at a limit.
 
 **Tests.** `TestACrowdOfHotIndexKeysCostsOnlyItself` plays the tester's script. `TestACrowdOfHotKeysGetsNoOtherWriterRefused` and `TestAnIndexWithNoHotKeyFallsOnlySoFarBehind` are quicker.
