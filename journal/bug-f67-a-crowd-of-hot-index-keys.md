@@ -38,6 +38,7 @@ So, for the first 30 s, is a key with up to about five writes, since a quiet key
 With the fix, none was refused in three runs, one of them announced.
 
 **What it costs.** As a surge on many keys begins, an index can fall 30 s behind, where it was about 10 s. While the overload lasts, it catches up at a tenth of its rate or more.
+An independent tester saw that keys with 4 writes a second are therefore refused for longer after a surge: 15 and 27% in the next 9 s, where it was 1 and 11%.
 A node takes 100 KiB for each index that is late at a limit.
 
 **Tests.** `TestACrowdOfHotIndexKeysCostsOnlyItself` plays the tester's script. `TestACrowdOfHotKeysGetsNoOtherWriterRefused` and `TestAnIndexWithNoHotKeyFallsOnlySoFarBehind` are quicker.

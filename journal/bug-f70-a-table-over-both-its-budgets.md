@@ -12,3 +12,4 @@ It fails with three or five game servers, and passes with seven or more.
 `experiments/bugs/heat/a-table-over-both-its-budgets/run` plays it on real processes, with no retries. In one run the quiet table waited up to 1.96 s, just within the script's limit, and 0.5 s if only writes were over their budget. It has not shown the 9 s.
 
 **A likely cause.** A budget takes its queue for stuck once that keeps its length. Reads and writes share the pools, so only their sum does.
+Watching the sum made the test pass, in one run. That is `watch-the-sum.patch` beside the script. It isn't applied, since it has been judged neither on the scorecard nor on real processes.
