@@ -61,3 +61,11 @@ An independent tester of the promises read every change to an existing test, up 
 - The test of clocks that all started behind now needs `trust-clocks`. Its old form is marked for F97.
 
 `TestTimeToLiveStaysOffThoughOnlyFollowersOfAMovedPartitionAreHeard` and `TestTimeToLiveIsNotCalledDisabledWhileItsLeaderIsUnheard` are as strict. Their assertions and waits are the same, and their new set-up only keeps the unheard leader from handing over, which another test covers.
+
+## The tests that changed after 82ef80ec
+
+Independent testers of the fixes read these changes.
+
+- **`TestPiecesAreSalvagedFromAReplicaThatMissedTheirSplit` is less strict than when it was written.** It lets the last write be lost. That is [D257](bug-d257-salvage-drops-an-acknowledged-write.md), which has a marked test.
+- `TestNothingIsSalvagedThatMayBeAlive` wanted the very order refused that K13's test wants obeyed. Its order now names a live neighbour, and it is as strict.
+- `TestWritesAndExpiryFileWhatAGlobalIndexIsOwed` wanted the price that was F62. It now wants none, and is as strict.
