@@ -6,8 +6,10 @@
 
 **Cause.** The heartbeat gave the successor a [grant](minting.md), but the old leader stepped down only as that turn ended. Noting how far it had minted itself, it wiped the grant out.
 
-**Fix.** A resignation leaves a later term's grant alone. That one leaves any further successor at least as much.
+**What was tried.** It is open.
 
-**Cost.** Such a replica keeps its successor for 175 ms, as other followers do.
+- Sparing a grant of a later term than the leader's changed nothing, since that term has moved on by then too. Its unit test passed all the same.
+- Having `resign` do nothing while `grant.leader` is set cures it: the seed's trace is the same until that vote, and it passes.
+  But seed 7 of `TestLeadersLeaveANodeWhoseLinkStaysSlow` then fails, with 21% of requests refused or slow. We haven't traced whether the change causes that, or only leads that seed to [F12](bug-f12-slow-recovery.md), so we undid it.
 
-**Test.** `TestADeposedLeaderKeepsItsGrantToItsSuccessor`.
+**Test.** `TestADeposedLeaderKeepsItsGrantToItsSuccessor` is marked.
