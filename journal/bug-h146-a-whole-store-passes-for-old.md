@@ -1,6 +1,6 @@
 # H146: a whole store that was put back passed for an old copy
 
-It was first listed with [H32](bug-h32-the-way-back-during-a-refill.md).
+**Found** while the fixes of `trust-disks` were being checked, and first listed with [H32](bug-h32-the-way-back-during-a-refill.md).
 
 **How it showed.** Beside a dead peer, a node set its store aside, and the operator put it back whole. `trust-disks --yes` failed, warned that writes would be lost, and asked for `--accept-old`. Nothing was missing.
 

@@ -24,3 +24,21 @@ Each run of `peak` followed one opening of `tournament --preset quick`, and one 
 |---|---|---|
 | `quick`, of 201,624 | 0, 0, 0 | 0, 0, 0 |
 | `quick,packed`, of about 30,000 | 2 (the host starved this run), 0, 0 | 0, 0, 0 |
+
+## All the fixes up to a1711433
+
+0.3 and `a1711433` ran in turn on such a machine, three times each. That commit still had the fix of [F135](bug-f135-a-deposed-leader-forgets-its-grant.md).
+
+| `heatsink bench` | | 0.3 | `a1711433` |
+|---|---|---|---|
+| `peak --runs 1 --parts peak,rate` | requests a second at the peak | 80,357, 62,477, 78,861 | 77,313, 76,336, 76,183 |
+| | CPU for a request there, µs | 116, 142, 117 | 122, 122, 123 |
+| | p99 at 5,000 a second, ms | 6.0, 5.1, 3.7 | 4.5, 4.5, 3.8 |
+| `failover --runs 1 --preset crash --surge 10s --fault-at 6s` | served again, ms | 71, 64, 71 | 80, 107, 95 |
+| `tournament --openings 1 --preset quick,retries` | a bystander's longest wait, ms | 22, 23, 27 | 105, 15, 19 |
+| | seconds that the cores waited for their host, in the whole run | 4, 7, 7 | 41, 2, 3 |
+
+By the medians, the peak is 3% lower, which is within 0.3's range, and **a failover takes 24 ms longer**, which isn't. We haven't traced that. The p99 shows no cost.
+
+No bystander was refused in any run, with the presets `quick`, `packed`, `warm` and `retries`, or in the failover.
+On five busy cores, though, that failover refused 23 to 292 bystanders in four runs of five, where `82ef80ec` refused 8 in one of four. That isn't traced either.

@@ -1,0 +1,26 @@
+# Leads that nobody has settled
+
+Independent testers left these, at `82ef80ec` and just after. None has been repeated with a control, so none is a known issue yet.
+
+**From reading**
+
+- If a copy of a cluster finishes a backup set and the original never does, the set holds the copy's writes.
+- Giving up a set just after control has moved may leave its published backups.
+- In a joint configuration, a salvage may choose a stale survivor over a fresher one.
+- A lock may never be freed if its anchor's table was deleted while the lock's partition was down, and all that table's nodes are then replaced.
+- A strong `Scan` begins its wait for locks again each second, so overlapping large transactions may starve it.
+- `import --from` doesn't wait for the target's own indexes to catch up.
+
+**Seen once or twice**
+
+- With one of three routers paused, an import finished no 5,000 items in a minute. Each call picks a router at random, and waits 30 s.
+- After a false start was undone, with both new nodes dead, a new table wasn't `ACTIVE` within 60 s.
+- Deleting three items of 30 KB in a batch, on a budget of 5, took 41 s for 18 s of units.
+- On full cores, transactions were `unreachable`, and one unknown, with no fault.
+- On busy cores, [a failover refused more bystanders](costs-of-0.4.md#all-the-fixes-up-to-a1711433) than before. A developer saw this and the next.
+- On starved cores, the torture ran `trust-disks` before a node had opened its store, and failed.
+
+**Not tried**
+
+- Backups or restores of 0.2 that are under way at its upgrade, `secrets new-key`, and the runbooks for disks, alerts and a tournament's day.
+- Whether splits stop under a hot key that changes every second. By the code they do, at 1,000 partitions plus four times what the table needs.
