@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"heatsink/internal/node/replica"
+	"heatsink/internal/rpc/liveness"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -215,5 +216,22 @@ func TestAMomentsLatenessMakesNoIdleNodeSlow(t *testing.T) {
 		if c.run(5 * time.Second); !c.nodes[0].Slow() {
 			t.Error("it isn't slow, though it stays late")
 		}
+	}
+}
+
+func TestAPeerThatComesBackWhileSlowIsCaughtUpAtTheSlowestPace(t *testing.T) {
+	c := newTrio()
+	m, leader := c.withholdCores(t), c.nodes[1]
+	c.run(20 * time.Second)
+	if late := leader.LatenessTo("a"); late >= liveness.MaxPace {
+		t.Errorf("it counts as %v late, though it has been following", late)
+	}
+	leader.Refused(c.now, "a")
+	if c.run(time.Second); leader.LatenessTo("a") < liveness.MaxPace {
+		t.Errorf("once it is back, it counts as only %v late", leader.LatenessTo("a"))
+	}
+	m.cores = 4
+	if c.run(longestRest + 2*probeLength); leader.LatenessTo("a") > 0 {
+		t.Errorf("it has recovered, and still counts as %v late", leader.LatenessTo("a"))
 	}
 }

@@ -150,11 +150,6 @@ func (e *election) win(now time.Duration) budget.Takeover {
 	return budget.Takeover{At: now, First: e.firstMoment}
 }
 
-// resign notes up to which moment the replica has minted as the leader.
-func (e *election) resign(minted time.Duration) {
-	e.grant.leader, e.grant.resigned, e.grant.ends = 0, true, minted
-}
-
 // peerChanged takes news of the node of one of the replica's contacts.
 func (e *election) peerChanged(now time.Duration, replica uint64, was, is Peer) {
 	if replica == e.grant.deferredFrom { // nothing may be heard from a run that has ended

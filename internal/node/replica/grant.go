@@ -57,6 +57,13 @@ func (g *grant) release(now time.Duration) {
 	g.resigned = true
 }
 
+// resign notes up to which moment the replica itself has minted as the leader.
+func (g *grant) resign(minted time.Duration) {
+	if g.leader == 0 { // or else it has already accepted a successor, which counts on that
+		g.resigned, g.ends = true, minted
+	}
+}
+
 // left returns how much a successor must leave to the leader, with a tenth added for clocks' rates. In doubt it is the most.
 func (g *grant) left(now time.Duration) time.Duration {
 	if g.leader != 0 || g.ends == 0 {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"heatsink/internal/fairness/budget"
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -67,14 +66,10 @@ func TestASuccessorAllowsForASlowClockToTheEndOfTheHeadStart(t *testing.T) {
 
 // Raft deposes a leader at once, but it steps down only when the turn ends.
 func TestADeposedLeaderKeepsItsGrantToItsSuccessor(t *testing.T) {
-	if knownbug.Fails(t, "F135", "it is free to elect another") {
-		return
-	}
 	const now, successor = time.Minute, 2
-	var e election
-	g := &e.grant
+	var g grant
 	g.renew(now, successor, &wire.RaftMessage{Term: 5, Round: firstRound})
-	if e.resign(now); g.leader != successor || g.left(now) != LeaseTerm || g.keptUntil() <= now {
+	if g.resign(now); g.leader != successor || g.left(now) != LeaseTerm || g.keptUntil() <= now {
 		t.Errorf("it is free to elect another, who would leave the successor %v", g.left(now))
 	}
 }

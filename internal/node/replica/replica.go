@@ -297,7 +297,7 @@ func (r *Replica) becomeLeader(now time.Duration) {
 // stepDown tells the followers. One that the successor can't reach would otherwise
 // sleep on in the belief that this replica leads, and never learn even of its own removal.
 func (r *Replica) stepDown(now time.Duration) {
-	r.election.resign(r.lead.Takeover().Moment(now))
+	r.election.grant.resign(r.lead.Takeover().Moment(now))
 	for _, f := range r.lead.followers.list {
 		if m := r.contacts.find(f.id); m != nil { // or else it has just been told of its removal
 			r.askers = append(r.askers, asker{Member: m})
