@@ -127,9 +127,7 @@ func TestExpiryDoesNotRestTooLong(t *testing.T) {
 }
 
 func TestAFloodOfBatchesHoldsUpNoPlayer(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "F136", shown) {
-		play(t, "batches-and-expiry/heat.py", "flood-of-batches")
-	}
+	play(t, "batches-and-expiry/heat.py", "flood-of-batches")
 }
 
 func TestASalvageKeepsAWriteThatItsSurvivorAcknowledged(t *testing.T) {

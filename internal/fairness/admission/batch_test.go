@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"heatsink/internal/fairness/admission"
 	"heatsink/internal/lab/knownbug"
+	"heatsink/internal/rpc/wire"
 )
 
 func TestThreeBatchesOfWritesMakeNoPlayerHot(t *testing.T) {
@@ -23,5 +25,51 @@ func TestThreeBatchesOfWritesMakeNoPlayerHot(t *testing.T) {
 	}
 	if n.Hot(n.now, 7) {
 		t.Error("the player is hot")
+	}
+}
+
+func TestABatchThatWaitsAtItsRouterMakesNoPlayerHot(t *testing.T) {
+	n := newLone(400, 500)
+	for range 100 {
+		n.Notice(n.now, &wire.Notice{Hash: 7, Units: 1, BatchItems: 100})
+	}
+	if n.Hot(n.now, 7) {
+		t.Error("the player is hot")
+	}
+}
+
+// Every 100 ms another key is read in a batch of 100, which is two and a half times the budget. Five players each come three times in a row, 500 ms apart.
+func TestBatchesThatWaitStayBehindReturningPlayers(t *testing.T) {
+	n := newLone(400, 10000)
+	read := func(hash uint64, items uint32) admission.Verdict {
+		tk, d := n.offer(&wire.Request{Hash: hash, Kind: wire.Request_GET, Units: 1, BatchItems: items})
+		if d.Verdict != admission.Waiting {
+			n.resolved[tk] = d
+		}
+		n.finishResolved()
+		return d.Verdict
+	}
+	for step := range uint64(600) {
+		if step%10 == 0 {
+			for range 100 {
+				read(100+step, 100)
+			}
+		}
+		if step%10 == 5 && step/150%2 == 1 {
+			if verdict := read(1+step/10%5, 0); verdict != admission.Admitted {
+				t.Fatalf("after %d ms a player got verdict %v", 10*step, verdict)
+			}
+		}
+		for range 10 {
+			n.pass(time.Millisecond)
+			n.finishResolved()
+		}
+	}
+}
+
+func (n *lone) finishResolved() {
+	for tk := range n.resolved {
+		n.Finish(n.now, tk, 1)
+		delete(n.resolved, tk)
 	}
 }

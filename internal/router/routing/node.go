@@ -247,7 +247,11 @@ func (n *node) sparePlaces(c *call) int {
 // announce has the next batch tell of a call that must wait, unless it tells of so many already. It causes no batch of its own, and accepts a nil stream.
 func (s *Stream) announce(c *call, most int) {
 	if s != nil && c.waited() == 0 && !c.req.Noticed && c.req.Kind != wire.Request_SCAN && c.req.PageStep == wire.PageStep_FIRST_READ && len(s.notices) < most {
-		s.notices = append(s.notices, notice{&wire.Notice{Table: c.req.Table, Hash: c.req.Hash, Write: c.outcome.write, Units: c.req.Units}, c.arrived})
+		n := &wire.Notice{Table: c.req.Table, Hash: c.req.Hash, Write: c.outcome.write, Units: c.req.Units}
+		if c.req.Kind == wire.Request_GET {
+			n.BatchItems = c.req.BatchItems
+		}
+		s.notices = append(s.notices, notice{n, c.arrived})
 		c.req.Noticed = true
 	}
 }

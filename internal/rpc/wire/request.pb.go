@@ -321,8 +321,9 @@ type Notice struct {
 	Table         uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
 	Hash          uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
 	Write         bool                   `protobuf:"varint,3,opt,name=write,proto3" json:"write,omitempty"`
-	Units         uint32                 `protobuf:"varint,4,opt,name=units,proto3" json:"units,omitempty"`                         // as in the Request
-	QueuedMs      uint32                 `protobuf:"varint,280,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"` // likewise
+	Units         uint32                 `protobuf:"varint,4,opt,name=units,proto3" json:"units,omitempty"`                              // as in the Request
+	QueuedMs      uint32                 `protobuf:"varint,280,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`      // likewise
+	BatchItems    uint32                 `protobuf:"varint,60,opt,name=batch_items,json=batchItems,proto3" json:"batch_items,omitempty"` // likewise, of a read
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,6 +389,13 @@ func (x *Notice) GetUnits() uint32 {
 func (x *Notice) GetQueuedMs() uint32 {
 	if x != nil {
 		return x.QueuedMs
+	}
+	return 0
+}
+
+func (x *Notice) GetBatchItems() uint32 {
+	if x != nil {
+		return x.BatchItems
 	}
 	return 0
 }
@@ -1301,13 +1309,15 @@ const file_request_proto_rawDesc = "" +
 	"\anotices\x18\x06 \x03(\v2\x13.heatsink.v1.NoticeR\anotices\x12\x17\n" +
 	"\aecho_ns\x18\a \x01(\x03R\x06echoNs\x12\"\n" +
 	"\fclients_wait\x18\x98\x02 \x01(\bR\vclientsWait\x12\x17\n" +
-	"\x06losing\x18\x99\x02 \x01(\bR\x06losing\"|\n" +
+	"\x06losing\x18\x99\x02 \x01(\bR\x06losing\"\x9d\x01\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x14\n" +
 	"\x05write\x18\x03 \x01(\bR\x05write\x12\x14\n" +
 	"\x05units\x18\x04 \x01(\rR\x05units\x12\x1c\n" +
-	"\tqueued_ms\x18\x98\x02 \x01(\rR\bqueuedMs\"\x85\x02\n" +
+	"\tqueued_ms\x18\x98\x02 \x01(\rR\bqueuedMs\x12\x1f\n" +
+	"\vbatch_items\x18< \x01(\rR\n" +
+	"batchItems\"\x85\x02\n" +
 	"\n" +
 	"ReplyBatch\x12,\n" +
 	"\areplies\x18\x01 \x03(\v2\x12.heatsink.v1.ReplyR\areplies\x12+\n" +

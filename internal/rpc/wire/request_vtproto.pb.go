@@ -70,6 +70,7 @@ func (m *Notice) CloneVT() *Notice {
 	r.Write = m.Write
 	r.Units = m.Units
 	r.QueuedMs = m.QueuedMs
+	r.BatchItems = m.BatchItems
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -400,6 +401,9 @@ func (this *Notice) EqualVT(that *Notice) bool {
 		return false
 	}
 	if this.Units != that.Units {
+		return false
+	}
+	if this.BatchItems != that.BatchItems {
 		return false
 	}
 	if this.QueuedMs != that.QueuedMs {
@@ -988,6 +992,13 @@ func (m *Notice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x11
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.BatchItems != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BatchItems))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Units != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Units))
@@ -2010,6 +2021,9 @@ func (m *Notice) SizeVT() (n int) {
 	if m.Units != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Units))
 	}
+	if m.BatchItems != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BatchItems))
+	}
 	if m.QueuedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueuedMs))
 	}
@@ -2739,6 +2753,25 @@ func (m *Notice) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Units |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BatchItems", wireType)
+			}
+			m.BatchItems = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BatchItems |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
