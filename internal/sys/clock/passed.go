@@ -227,9 +227,10 @@ func (b *ballots) cast(now Instant, voter string, ms int64) {
 	}
 }
 
-// dates forgets the old votes, and returns what the others say by now.
+// dates forgets the old votes, and returns what the others say by now. This machine's wall clock has no say,
+// or each of its jumps would stop the date for [routersGather]. A sleep only makes the votes early, until they are cast again.
 func (b ballots) dates(now Instant) []time.Time {
-	maps.DeleteFunc(b, func(_ string, s sample) bool { return now.longAfter(s.heard, voteLife) })
+	maps.DeleteFunc(b, func(_ string, s sample) bool { return now.Mono-s.heard.Mono > voteLife })
 	dates := make([]time.Time, 0, len(b))
 	for _, s := range b {
 		dates = append(dates, s.carriedTo(now))

@@ -13,7 +13,8 @@ const month = 30 * 24 * time.Hour
 
 // A process is a node, a router or control, with all that it forgets when it restarts.
 type process struct {
-	off time.Duration // of its wall clock
+	off   time.Duration // of its wall clock
+	slept time.Duration // which its monotonic clock has missed
 	memory
 }
 
@@ -47,7 +48,7 @@ func (f *fleet) all() []*process { return slices.Concat(f.nodes, f.routers, []*p
 func (f *fleet) truth() time.Time {
 	return time.Date(2027, 1, 4, 12, 0, 0, 0, time.UTC).Add(f.elapsed)
 }
-func (f *fleet) now(p *process) Instant { return Instant{f.truth().Add(p.off), f.elapsed} }
+func (f *fleet) now(p *process) Instant { return Instant{f.truth().Add(p.off), f.elapsed - p.slept} }
 
 // lag returns how far a node's date for deleting is behind the true one.
 func (f *fleet) lag(n *process) time.Duration {
@@ -452,5 +453,39 @@ func TestClocksThatAllStartedBehindAreBelievedOnceAllHaveStoppedTogether(t *test
 	f.powerCut(0, 0, f.all()...)
 	if lag := f.lag(f.nodes[0]); lag != 0 {
 		t.Errorf("after it, the date is %v late", lag)
+	}
+}
+
+// A node that has no date leaves its group with none as soon as one other clock goes wrong.
+func TestANodeLearnsTheDateThoughControlsClockKeepsJumping(t *testing.T) {
+	f := newFleet(t, 2)
+	f.run()
+	late := f.nodes[0]
+	*late = process{}
+	for _, off := range []time.Duration{10 * time.Minute, -10 * time.Minute, month, -month, 0} {
+		f.control.off = off
+		for range 2 {
+			f.elapsed += time.Second
+			f.exchange()
+		}
+		if lag := f.lag(late); lag != 0 {
+			t.Errorf("with control %v ahead, the node's date lags by %v", off, lag)
+		}
+	}
+}
+
+// Votes that control carries through a sleep of its machine are as much too early.
+func TestASleepOfControlsMachineLeavesTheDateRight(t *testing.T) {
+	f := newFleet(t, 2)
+	f.run()
+	f.elapsed += time.Hour
+	f.control.slept = time.Hour
+	*f.nodes[0] = process{}
+	f.run()
+	f.set(-month, f.nodes[0], f.routers[0])
+	for i, n := range f.nodes {
+		if lag := f.lag(n); lag != 0 {
+			t.Errorf("node %d's date lags by %v", i, lag)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"maps"
 	"slices"
 	"time"
 )
@@ -49,6 +50,8 @@ func (p *Poll) Date(now Instant, agreedMs int64) int64 {
 }
 
 func (p *Poll) count(now Instant) *sample {
+	// The machine may have slept, and here an early date is as wrong as a late one.
+	maps.DeleteFunc(p.votes, func(_ string, s sample) bool { return now.jumpedSince(s.heard) })
 	times := p.votes.dates(now)
 	majority := max(2, max(p.Voters, len(p.votes))/2+1)
 	if len(p.votes) < majority {
