@@ -25,11 +25,12 @@ func (b *batchiness) observe(o Offer) {
 func (b batchiness) weight() float64 { return min(max(0, 2*float64(b)/fullBatch-3), 1) }
 
 // InBatch returns the class of a request whose call asks so many items of its key.
+// Its Rank stays, or players whose batches nearly fill a limit would lose their wait sooner.
 func (t *Tracker) InBatch(c Class, items uint32) Class {
 	if items <= burstRequests {
 		return c
 	}
 	mark := t.batches.weight() * surplusMark * math.Log(float64(min(items, fullBatch))/batchRequests)
-	c.Rank, c.Ceiling, c.Budget = max(c.Rank, mark), max(c.Ceiling, mark), max(c.Budget, mark)
+	c.Ceiling, c.Budget = max(c.Ceiling, mark), max(c.Budget, mark)
 	return c
 }

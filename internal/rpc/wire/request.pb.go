@@ -517,7 +517,7 @@ type Request struct {
 	// For a probe with an ID: if that has no result, log that its attempts signed up to signed_ms are to get this refusal.
 	Bar         Refusal   `protobuf:"varint,46,opt,name=bar,proto3,enum=heatsink.v1.Refusal" json:"bar,omitempty"`
 	BarAnyDate  bool      `protobuf:"varint,48,opt,name=bar_any_date,json=barAnyDate,proto3" json:"bar_any_date,omitempty"`       // and so are all later ones
-	BatchItems  uint32    `protobuf:"varint,60,opt,name=batch_items,json=batchItems,proto3" json:"batch_items,omitempty"`         // of a batch's write: how many the batch has. Of a bar: it stops batches of so many or more, whatever their dates
+	BatchItems  uint32    `protobuf:"varint,60,opt,name=batch_items,json=batchItems,proto3" json:"batch_items,omitempty"`         // of a batch's write: how many items the batch has. Of its read: how many it has under this key. Of a bar: it stops batches of so many or more, whatever their dates
 	BarUnpaid   bool      `protobuf:"varint,600,opt,name=bar_unpaid,json=barUnpaid,proto3" json:"bar_unpaid,omitempty"`           // no item of its call has been admitted, so no budget bounds such bars
 	BarResult   []byte    `protobuf:"bytes,601,opt,name=bar_result,json=barResult,proto3" json:"bar_result,omitempty"`            // a WriteResult that is to be recorded under the digest, in place of the bar
 	Digest      uint64    `protobuf:"fixed64,52,opt,name=digest,proto3" json:"digest,omitempty"`                                  // with a bar: the WriteDigest of the write to bar, or its transaction's digest. If the ID's result is that write's success, the answer is WRITTEN
