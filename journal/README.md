@@ -467,9 +467,10 @@ These pages number the promises as [the independent check](../experiments/README
 | [D204](bug-d204-a-repeat-from-a-fast-clock.md) | a stored write's repeat can be throttled if its client's clock is fast | **partly open** |
 | [D205](bug-d205-a-held-attempt-of-an-earlier-call.md) | an earlier call's held attempt was stored after a later call was throttled | fixed |
 | [F137](bug-f137-controls-clock-withholds-the-date.md) | jumps of control's clock kept the date from a node, and expiry then stopped | fixed |
-| [F136](bug-f136-a-flood-of-batches.md) | keys that are flooded with batches of reads hold up players | open |
+| [F136](bug-f136-a-flood-of-batches.md) | keys that are flooded with batches of reads hold up players | fixed |
+| [F140](bug-f140-a-batch-that-waits-at-its-router.md) | a batch that waited at its router made its key hot | fixed |
 | [D257](bug-d257-salvage-drops-an-acknowledged-write.md) | a salvage drops the last write that its survivor had acknowledged | open |
-| [F135](bug-f135-a-deposed-leader-forgets-its-grant.md) | two leaders minted one slice of a budget for 93 ms | open |
+| [F135](bug-f135-a-deposed-leader-forgets-its-grant.md) | two leaders minted one slice of a budget for 93 ms | fixed |
 | [D206](bug-d206-a-misfits-token-runs-another.md) | a misfit transaction's token ran another that shared an item | fixed |
 | [D253](bug-d253-prepare-announces-other-keys.md) | `prepare` reported success, and had announced other keys | fixed |
 | [H128](bug-h128-an-item-too-dear-for-its-budget-to-delete.md) | an item in many local indexes couldn't be deleted on a small budget | fixed |

@@ -75,3 +75,25 @@ Nor, over 72 seeds, did moving partitions whose followers were behind.
 ## Measured again
 
 With the scenario at the top, on 16 fresh seeds at `82ef80ec`, under 0.05% were refused or late in any second from the 20th on. But in the first three seconds after the link was back, 46, 60 and 50% were, against 19 to 32% while it was slow. Nothing was changed.
+
+## A slow node that comes back
+
+**Found by** the simulation, once [F135's fix](bug-f135-a-deposed-leader-forgets-its-grant.md) had shifted the timing of `TestLeadersLeaveANodeWhoseLinkStaysSlow`.
+
+**Cause.** The slow node had handed everything over. Its link then stalled, its peers gave it up, and 1.4 s later they took it back. A catch-up is paced by lateness, which had faded meanwhile.
+So each leader sent 4 s of writes within one, and overflowed its own link. Up to 74% of all requests were refused or late, for 4 s.
+
+**Fix.** A peer that comes back while it takes itself for slow is caught up at the slowest pace, until it is well.
+
+| runs that lose over 1% from 10 s after the link turns slow | before both fixes | with F135's | with both |
+|---|--:|--:|--:|
+| that test's scenario, of 240 | 0 | 3 | 0 |
+| with the slow node also cut off for 3.5 s, of 100 | 37 | | 11 |
+
+The second row is still open, as part of F12. We guess that even the slowest pace, 64 KiB a second, is more than those links of 150 KB have to spare. None of this was measured on real processes.
+
+**What lost** (reasoned). Pacing every slow peer so would also hold up the repair of one that only lacks cores. Leaving it behind would cost its partitions a copy, though it can follow.
+
+**Cost.** Such a node gets 64 KiB a second from each shard, and snapshots at 1 MiB. As before, a catch-up isn't paced if the majority needs it, or if it would lose ground.
+
+**Test.** `TestAPeerThatComesBackWhileSlowIsCaughtUpAtTheSlowestPace`.

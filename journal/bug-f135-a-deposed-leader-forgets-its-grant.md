@@ -6,10 +6,11 @@
 
 **Cause.** The heartbeat gave the successor a [grant](minting.md), but the old leader stepped down only as that turn ended. Noting how far it had minted itself, it wiped the grant out.
 
-**What was tried.** It is open.
+**Fix.** A resignation leaves a successor's grant alone. That one leaves any further successor at least as much.
 
-- Sparing a grant of a later term than the leader's changed nothing, since that term has moved on by then too. Its unit test passed all the same.
-- Having `resign` do nothing while `grant.leader` is set cures it: the seed's trace is the same until that vote, and it passes.
-  But seed 7 of `TestLeadersLeaveANodeWhoseLinkStaysSlow` then fails, with 21% of requests refused or slow. We haven't traced whether the change causes that, or only leads that seed to [F12](bug-f12-slow-recovery.md), so we undid it.
+**Cost.** Such a replica keeps its successor for 175 ms, as other followers do.
 
-**Test.** `TestADeposedLeaderKeepsItsGrantToItsSuccessor` is marked.
+**Wrong guesses.** Sparing a grant of a later term than the leader's changed nothing, since that term has moved on by then too. Its unit test passed all the same.
+The fix was also undone once, because seed 7 of `TestLeadersLeaveANodeWhoseLinkStaysSlow` failed with it. It had only shifted that run's timing, and led it to [a case of F12](bug-f12-slow-recovery.md#a-slow-node-that-comes-back) that shows without it too.
+
+**Test.** `TestADeposedLeaderKeepsItsGrantToItsSuccessor`.

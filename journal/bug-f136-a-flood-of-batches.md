@@ -1,13 +1,30 @@
 # F136: keys that are flooded with batches of reads hold up players
 
-**Found by** an independent tester of [the fix of F68](bug-f68-one-batch-makes-a-player-hot.md), which caused it. It is open.
+**Found by** an independent tester of [the fix of F68](bug-f68-one-batch-makes-a-player-hot.md), which caused it.
 
 **How it showed.** On a budget of 400, 15 keys were each read by a batch of 100 items every 1.5 s. For 3 to 6 s, returning players waited up to 2 s. With 40 such keys, 10 of 609 and 26 of 585 of their reads were refused. At `82ef80ec` none was, and none waited 60 ms.
 
-**Cause**, from reading. A batch now counts as at most three visits, so its key isn't hot for its first few batches, whose items queue.
+**Cause.** A batch counts as at most three visits, so its key isn't hot for its first few batches, whose items queue. What speaks against a key fades while it is quiet.
+So after a second, hundreds of waiting items ranked before a player who had just returned.
 
-**What was tried.** At first a batch was one visit, and 15 keys were enough for refusals.
+**Fix** ([`batch.go`](../internal/fairness/heat/batch.go)). A read in a batch of over 16 items of its key has a watermark that rises with that number, and doesn't fade.
+As with large items, that counts only as far as the demand is made of such batches, so one player's batch beside a crowd of slow keys is treated as before.
 
-**Why the fix stays.** F68 refused up to half of a player's batch in any surge. This takes a surge that is itself made of large batches, and ends after seconds.
+On real processes, with 15 keys and with 40, no player was refused and none waited 100 ms. Before, 1 and 14 were refused, and the longest waits were 1.6 and 3 s.
+These are from one node's admission alone, on six seeds, with a budget of 400:
 
-**Test.** `TestAFloodOfBatchesHoldsUpNoPlayer` is marked.
+| | before | the watermark and the rank | **only the watermark** |
+|---|--:|--:|--:|
+| 15 flooded keys: of 2,166 players' reads, refused, and over 300 ms | 3, 47 | 1, 0 | 1, 0 |
+| 40 such keys | 116, 346 | 1, 0 | 2, 0 |
+| 40 keys, in batches of 40 | 43, 159 | 5, 0 | 6, 0 |
+| no flood, but players' batches of 100 at random times fill 85% of the budget: items refused | 1.1% | 1.9% | 1.2% |
+| the same at 95% | 3.3% | 4.5% | 3.7% |
+
+We didn't trace the few players who are still refused there. Those who return quickly can be in any surge ([F9](bug-f9-bystanders-that-wait.md)).
+
+**What lost.** Raising the rank too cost innocent batches their wait. At first one batch and a bit gave the size some weight, and a player's batch beside a crowd of slow keys then waited 3 s and lost 43 items, in one run.
+
+**Cost.** Such batches leave up to 43% of a limit's savings to smaller calls. On a table that serves little else, they wait a few tenths of a second longer near the limit, and slightly more are refused.
+
+**Tests.** `TestAFloodOfBatchesHoldsUpNoPlayer` and `TestBatchesThatWaitStayBehindReturningPlayers`.

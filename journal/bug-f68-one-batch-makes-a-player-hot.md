@@ -21,10 +21,10 @@ On real processes no item was refused, with or without `--announce` or `--calm`.
 
 **Tests.** `TestOneBatchMakesNoPlayerHot` and `TestABatchCountsAsOneCall`.
 
-**Cost** (reasoned). A key that floods in batches is found hot at about its fourth, not its first. While links are full, a router's notices of waiting requests still count one for each item, and so do nodes of 0.3.
+**Cost** (reasoned). A key that floods in batches is found hot at about its fourth, not its first. Nodes of 0.3 still count one for each item. So did a router's notices of waiting requests, which was [F140](bug-f140-a-batch-that-waits-at-its-router.md).
 
 ## What is open
 
 Three `BatchWriteItem`s in a row, of 25 items of one key each, still make it hot. A write's count of its batch serves its bars, and covers all keys, so this needs a field of its own. `TestThreeBatchesOfWritesMakeNoPlayerHot` is marked as expected to fail.
 
-**The fix also made one case worse**, as an independent tester of it found. Fifteen keys were each read in a batch of 100 every 1.5 s, on a budget of 400. No returning player was refused, but some waited 1.1 and 2.1 s in two runs, and the hot keys' calls 3 s. Before the fix, none waited over about 0.1 s. A flood's first batches look like a player's, and so may wait (by reading). We kept the fix, since the bug refused part of every player's batch. No test is marked for this.
+**The fix also made one case worse**, as an independent tester of it found. Fifteen keys were each read in a batch of 100 every 1.5 s, on a budget of 400. No returning player was refused, but some waited 1.1 and 2.1 s in two runs, and the hot keys' calls 3 s. Before the fix, none waited over about 0.1 s. A flood's first batches look like a player's, and so may wait (by reading). That was [F136](bug-f136-a-flood-of-batches.md), which is fixed.
