@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"heatsink/internal/lab/knownbug"
 )
 
 // "A table that stays over its budget refuses the excess at once and serves the rest at its usual speed."
@@ -54,9 +53,6 @@ func TestATableThatPoolsHoldOverItsBudgetServesAtItsUsualSpeed(t *testing.T) {
 
 // The same with reads and writes. They share the pools, so neither's queue keeps its length, though the two together do.
 func TestATableThatPoolsHoldOverBothItsBudgetsServesAtItsUsualSpeed(t *testing.T) {
-	if knownbug.FailsSlowly(t, "F70", "were served slowly") {
-		return
-	}
 	t.Parallel()
 	const budget, from, settled, end = 300, 2 * time.Second, 4500 * ms, 8 * time.Second
 	for seed := range uint64(6) {
