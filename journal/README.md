@@ -466,6 +466,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [D203](bug-d203-a-late-copy-of-a-shed-write.md) | a late copy of a write that a router has shed can be stored | **partly open** |
 | [D204](bug-d204-a-repeat-from-a-fast-clock.md) | a stored write's repeat can be throttled if its client's clock is fast | **partly open** |
 | [D205](bug-d205-a-held-attempt-of-an-earlier-call.md) | an earlier call's held attempt was stored after a later call was throttled | fixed |
+| [F138](bug-f138-expiry-stops-after-restarts.md) | expiry stopped if a partition's nodes restarted while control, or half of the nodes, were down | fixed |
 | [F137](bug-f137-controls-clock-withholds-the-date.md) | jumps of control's clock kept the date from a node, and expiry then stopped | fixed |
 | [F136](bug-f136-a-flood-of-batches.md) | keys that are flooded with batches of reads hold up players | open |
 | [D257](bug-d257-salvage-drops-an-acknowledged-write.md) | a salvage drops the last write that its survivor had acknowledged | open |

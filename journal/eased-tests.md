@@ -18,8 +18,8 @@ Where the earlier test fails, it is back with a mark, and its bug is a known iss
 | `7e72ae5f`, `11bcf41a` | Fewer seeds with transactions, and with pools | They pass. | Restored |
 | `708d7061` | Seven seeds that showed F9 were dropped | They have been reshuffled. | They run in `TestSeedsThatOnceWaitedBehindABacklog`, or among the default seeds. See [below](#the-seeds-of-f9). |
 | `f9febafd`, `aeae58c6`, `9bee5cd5`, `a1160023`, `9b16c8aa`, `6993e1d9`, `a5032231` | Seeds were marked and unmarked as they were reshuffled | They pass. | The default seeds run unmarked, and 5000900026 is in that test. |
-| `be83f7e8` | 120 trades a second at the light size, not 300 | It passed 3 raced runs of 3, overloaded. | Not restored yet: too few runs to call it steady. The full size keeps 300. |
-| `ed8c846c` | The raced tournament example took 8 s, not 2 | It passed 2 runs of 2. | Not restored yet, for the same reason. The plain run keeps 2 s. |
+| `be83f7e8` | 120 trades a second at the light size, not 300 | It passed 3 raced runs of 3, overloaded. On 3 cores, half of what CI gives it, the one raced run had an answer that took over 5 s. | **Not restored**: the raced cluster is overloaded, so it would fail by chance. The full size keeps 300. |
+| `ed8c846c` | The raced tournament example took 8 s, not 2 | It passed 2 runs of 2. On 3 cores it failed 20 of 20, with fees refused as `unreachable`. | **Not restored**, for the same reason. The plain run keeps 2 s. |
 | `6bffd007`, `8c59529f` | Tests got 2.4 cores for each busy one, not 1.6 | Not run | **Not restored.** A test on full cores [fails by chance](ci-as-one-queue.md#more-cores-to-spare-for-five-more-minutes), in ways that no mark could name. So CI doesn't show that a cluster recovers on full cores. |
 | `cf35576b`, `9a07a475` | The race detector takes only a sample of the power cuts | Not run | **Not restored.** That job takes 8 minutes with the sample, and the whole searches have up to 19 times as many cuts. The plain run makes them whole. |
 
@@ -55,7 +55,7 @@ A seed holds only for its own commit, so replaying those proves little. Their no
 
 An independent tester of the promises read every change to an existing test, up to `9ceb035f`. These are less strict than before:
 
-- Ten of the controller's tests now run only without the escrow (`newWorldWithoutEscrow`). They no longer cover a cluster at level 4.
+- Ten of the controller's tests now run only without the escrow (`newWorldWithoutEscrow`). They no longer cover a cluster at level 4. Run with it, eight fail on their expected answers. By reading, in six the escrow knows what the test expects to be unknown or lost, and in two it waits because half of its nodes are down.
 - The scripts of H65 and S14 were no longer run, nor those of 23 other fixed bugs. `.ci/explore` runs them again. Each passed once at `82ef80ec`, D100's after its mock of S3 had learnt to answer `HeadObject`.
 - The scripts of K2 and D161 now let the call be answered after the cut, so only their unit or end-to-end twins test a change that was acknowledged during one.
 - The test of clocks that all started behind now needs `trust-clocks`. Its old form is marked for F97.

@@ -168,3 +168,27 @@ func TestOnlyADateThatTheClusterSharesIsTrusted(t *testing.T) {
 	}
 	Check(t, trust(0))
 }
+
+// Only control can give a node the date, so the node has to keep it.
+func TestItemsExpireThoughEveryNodeRestartsWhileControlIsDown(t *testing.T) {
+	t.Parallel()
+	rig, _ := startWithClocks(t)
+	ms, ctx := rig.Machines, Patiently(t)
+	expires := func(key string) {
+		Check(t, workload.Until(ctx, func() error {
+			return Send(rig.Operator, 0, "PutItem", "", Put(key, fmt.Sprintf(`{"N":"%d"}`, time.Now().Unix()))).Err()
+		}))
+		get := fmt.Sprintf(`{"TableName":%q,"ConsistentRead":true,"Key":{"pk":{"S":%q}}}`, Table, key)
+		Check(t, workload.Until(ctx, func() error {
+			if body := Send(rig.Operator, 0, "GetItem", "", get).Body(); string(body) != "{}" {
+				return fmt.Errorf("an item outlives its time: %s", body)
+			}
+			return nil
+		}))
+	}
+	expires("before")
+	ms.Down(ms.Members(cluster.Control)...)
+	ms.Down(ms.Members(cluster.Node)...)
+	Check(t, ms.Up(ms.Members(cluster.Node)...))
+	expires("after")
+}

@@ -151,9 +151,8 @@ func (n *node) report(control wire.ControlClient, full bool) (*wire.NodeReportAc
 	ack, err := control.Report(ctx, report)
 	now := clock.Now()
 	n.date.Hear(asked, now, ack.GetClusterMs(), ack.GetAgreedMs())
-	n.remembered.hear(now, ack.GetAgreedMs())
+	n.remembered.hear(now, n.date.Read(now), ack)
 	n.steady.Hear(now, ack.GetRoutersReachedMs())
-	n.passed.Hear(now, n.date.Read(now), ack.GetNodesReachedMs(), ack.GetRoutersReachedMs())
 	return ack, err
 }
 

@@ -17,7 +17,7 @@ import (
 //  3. Once the two have agreed, every process keeps that date in a [Memory], and hands it on to those that restart. The Tally
 //     never runs ahead of it. A node also keeps it on its disk. If every machine reboots, nothing has timed the outage, so the
 //     date goes on from where it stopped until an operator says that the clocks are right ([Tally.Trust]).
-//  4. Each node carries the result forward in a [Passed], on its monotonic clock.
+//  4. Each node carries the result forward in a [Passed], on its monotonic clock, and through its disk until the machine reboots.
 //
 // Every doubt makes the date earlier. See journal/bug-d8-clocks-jump.md.
 const (
@@ -256,6 +256,21 @@ func (p *Passed) Hear(now Instant, date Reading, byNodes, byRouters int64) {
 		slog.Warn("time to live goes by an earlier date than the nodes' clocks, which may be ahead: they have jumped, or differ from the routers', or every machine has rebooted. "+
 			"If every clock is right, run heatsink trust-clocks", "earlier_by", lag.Round(time.Second))
 	}
+}
+
+// Known reports whether there is a date.
+func (p *Passed) Known() bool { return p.last.Load() != nil }
+
+// Save returns the date for a later process, so that expiry doesn't need control after a restart.
+func (p *Passed) Save(now Instant, boot Boot) []byte {
+	return (&Memory{date: p.last.Load()}).Save(now, boot)
+}
+
+// Load takes what Save returned, or nil. It leaves the date unknown if the machine has rebooted since.
+func (p *Passed) Load(now Instant, boot Boot, raw []byte) {
+	var saved Memory
+	saved.Load(now, boot, raw)
+	p.last.Store(saved.date)
 }
 
 // Ms returns the date in Unix milliseconds, or zero until one has been heard.

@@ -489,3 +489,17 @@ func TestASleepOfControlsMachineLeavesTheDateRight(t *testing.T) {
 		}
 	}
 }
+
+func TestTheDateThatHasPassedOutlivesARestartButNoReboot(t *testing.T) {
+	for boot, known := range map[string]bool{"first": true, "second": false} {
+		f := newFleet(t, 2)
+		f.run()
+		n := f.nodes[0]
+		saved := n.passed.Save(f.now(n), Boot{"first", f.elapsed})
+		f.controlDown, f.elapsed, *n = true, f.elapsed+time.Hour, process{off: month}
+		n.passed.Load(f.now(n), Boot{boot, f.elapsed}, saved)
+		if f.run(); n.passed.Known() != known || known && f.lag(n) != 0 {
+			t.Errorf("in the %s boot the date is known: %t, and lags by %v", boot, n.passed.Known(), f.lag(n))
+		}
+	}
+}
