@@ -1,10 +1,6 @@
 package scripts
 
-import (
-	"testing"
-
-	"heatsink/internal/lab/knownbug"
-)
+import "testing"
 
 func TestASecondLeaderStillBelievesARunningRouter(t *testing.T) {
 	play(t, "second-look/second-leader-forgets-the-router")
@@ -15,7 +11,9 @@ func TestARebootFollowsNoStaleEscrow(t *testing.T) {
 }
 
 func TestARouterUndoesAFalseStartAfterControlHasRebooted(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "D199", shown) {
-		play(t, "imports-and-escrow/run", "reboot_forgets_the_false_start.py")
-	}
+	play(t, "imports-and-escrow/run", "reboot_forgets_the_false_start.py")
+}
+
+func TestALostCatalogLetsNoRetryApplyAgainToARestoredTable(t *testing.T) {
+	play(t, "runbooks/lost_catalog_forgets_the_bar.py")
 }

@@ -367,7 +367,7 @@ func (s *service) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.
 		request.Cursor = 0
 		l.with(func(st *controller.Controller, now time.Duration) {
 			_, digest := st.NodeAddresses(request.NodesDigest)
-			st.Escrow.HearOfEarlierCatalog(now, request.NodesDigest != 0 && request.NodesDigest != digest)
+			st.Escrow.HearOfEarlierFounding(now, request.Origin, request.NodesDigest != 0 && request.NodesDigest != digest)
 		})
 	}
 	if err := l.awaitCatchUp(ctx); err != nil { // a router must not be given an old catalog's keys
@@ -389,7 +389,7 @@ func (s *service) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.
 	}
 	changes, err := decideIn(ctx, l, l.besidePlan, func(st *controller.Controller, _ time.Duration) (*wire.Changes, error) {
 		changes := st.Changes(request.Cursor)
-		changes.Founding = l.term.Founding()
+		changes.Founding, changes.Origin = l.term.Founding(), st.Escrow.Origin()
 		changes.Nodes, changes.NodesDigest = st.NodeAddresses(request.NodesDigest)
 		s.time.tellRouter(changes)
 		return changes, nil

@@ -15,6 +15,7 @@ import (
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 )
 
 // backupPlaces is how many jobs the access keys share. Nodes keep to one pace for all of them, so more would end no sooner.
@@ -30,6 +31,7 @@ type Backups struct {
 	tables    *tableSet
 	lifecycle *lifecycle
 	earlier   *earlierWrites
+	levels    *Levels
 	log       *slog.Logger
 	out       *outbox
 }
@@ -163,7 +165,7 @@ func (b *Backups) Create(call uint64, by, table string, backup *wire.Backup) (*w
 	}
 	backup.HasRequestIds = true
 	if restore := backup.Table.Restore; restore != nil {
-		restore.AllSettings = false // which has done its work, and would make the previous release refuse the backup
+		restore.AllSettings, restore.UnrecordedListed = false, false // which have done their work, and would make the previous release refuse the backup
 		oneHop := len(restore.FormerNames) == 1 && restore.FormerNames[0].Name == restore.Backup.GetTable()
 		if oneHop && b.earlier.date()-backup.Table.CreatedMs > latecopy.Life.Milliseconds() {
 			restore.FormerNames = nil // likewise, and UnrecordedOrigin now does as well
@@ -243,11 +245,20 @@ func (b *Backups) beginRestore(now time.Duration, table *wire.Table, former *wir
 	job := &wire.BackupJob{Id: table.Id, Stage: wire.BackupJob_RESTORING, Backup: backup, By: table.CreatedBy, KeepsName: backup.Table.Name == table.Name}
 	if job.KeepsName { // a table of another cluster, or of a catalog that was lost, has listed no writes here. Nor has one that release 0.2 deleted
 		job.ForgottenUuidMs = b.barRestoredWrites(now, table, b.tables.tombstones[backup.Table.Id].GetWritesListed())
-		b.earlier.inherit(table, backup.Table)
+		b.earlier.inherit(table, backup.Table, b.levels.allows(level.FormerNames))
 	} else if former != nil {
 		job.ForgottenUuidMs = max(former.ForgottenUuidMs, b.barRestoredWrites(now, table, b.tables.tombstones[former.Table].GetWritesListed()))
 	}
 	b.save(job)
+}
+
+// listedUnrecorded reports whether the name's list has every write that a table is about to be restored with, and without its request ID.
+func (b *Backups) listedUnrecorded(table *wire.Table, former *wire.FormerName) bool {
+	written := former.GetTable()
+	if source := table.Restore.Source.Table; source.Name == table.Name {
+		written = source.Id
+	}
+	return table.Restore.UnrecordedMs != 0 && b.tables.tombstones[written].GetWritesListed() && b.earlier.byName[table.Name].GetCopiesUntilMs() == 0
 }
 
 // barRestoredWrites is for a table that is restored under its own name. It returns the latest date of a UUIDv7 that the table must count as forgotten, or zero.

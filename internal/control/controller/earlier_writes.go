@@ -62,7 +62,7 @@ func (e *earlierWrites) add(now time.Duration, name string, writes *wire.RecentW
 	before := e.byName[name]
 	e.drop(name)
 	next := latecopy.AfterDeletion(before, writes, e.date(), min(maxListedWrites, maxListedInAll-e.listed))
-	next.StampMs = e.uptime.stamp(now)
+	next.StampMs, next.InheritedUntilMs = e.uptime.stamp(now), before.GetInheritedUntilMs()
 	e.load(name, next)
 	e.out.put(earlierWritesPrefix+name, next)
 }
@@ -74,13 +74,30 @@ func (e *earlierWrites) until(name string) int64 {
 
 // assume is for a table that the catalog had missed, and with it perhaps the list of its predecessor's writes. It refuses all their dates.
 func (e *earlierWrites) assume(now time.Duration, meta *wire.Table) {
-	before, until := e.byName[meta.Name], meta.EarlierWritesUntilMs
-	if e.until(meta.Name) == until {
+	if before, until := e.byName[meta.Name], meta.EarlierWritesUntilMs; e.until(meta.Name) != until {
+		e.drop(meta.Name)
+		writes := &wire.EarlierWrites{StampMs: e.uptime.stamp(now), Signed: before.GetSigned(), AllUntilMs: until, ListedUntilMs: until}
+		e.load(meta.Name, writes)
+		e.out.put(earlierWritesPrefix+meta.Name, writes)
+	}
+	if meta.Restore.GetUnrecordedMs() != 0 {
+		e.assumeUnrecorded(now, meta)
+	}
+}
+
+// assumeUnrecorded bars again the retries of the writes whose effects a table was restored with, and whose request IDs it lacks.
+func (e *earlierWrites) assumeUnrecorded(now time.Duration, meta *wire.Table) {
+	r := meta.Restore
+	if !r.UnrecordedListed {
+		e.barUntil(now, meta.Name, r.UnrecordedMs)
+	}
+	if e.byName[meta.Name].GetAllUntilMs() == 0 { // the catalog has the whole list, or there was nothing to list
 		return
 	}
-	e.drop(meta.Name)
-	writes := &wire.EarlierWrites{StampMs: e.uptime.stamp(now), Signed: before.GetSigned(), AllUntilMs: until, ListedUntilMs: until}
-	e.load(meta.Name, writes)
+	writes := latecopy.AfterRestore(e.byName[meta.Name], r.UnrecordedMs, r.UnrecordedListed)
+	lastSignedMs := min(meta.EarlierWritesUntilMs, r.UnrecordedMs+latecopy.MaxSkewMs) // in place of the dates that were lost with the list
+	writes.RetriesUntilMs = max(writes.RetriesUntilMs, lastSignedMs+latecopy.RetrySpanMs)
+	e.byName[meta.Name] = writes
 	e.out.put(earlierWritesPrefix+meta.Name, writes)
 }
 
@@ -162,6 +179,9 @@ func (e *earlierWrites) barredIn(meta *wire.Table) *wire.EarlierWrites {
 	if writes != nil && lacksRecords(meta) {
 		barred.ListedUntilMs += latecopy.RetrySpanMs
 	}
+	if meta.Restore != nil {
+		barred.ListedUntilMs = max(barred.ListedUntilMs, writes.GetInheritedUntilMs())
+	}
 	if meta.Restore.GetUnrecordedMs() != 0 {
 		barred.RetriesUntilMs, barred.CopiesUntilMs = writes.GetRetriesUntilMs(), writes.GetCopiesUntilMs()
 	}
@@ -175,13 +195,22 @@ func lacksRecords(meta *wire.Table) bool {
 }
 
 // inherit has a table that is being restored refuse the same retries as the one that was backed up, since it lacks the same records.
-func (e *earlierWrites) inherit(meta, source *wire.Table) {
-	if writes := e.byName[meta.Name]; writes != nil && lacksRecords(source) && !lacksRecords(meta) {
-		writes = writes.CloneVT()
-		writes.ListedUntilMs += latecopy.RetrySpanMs
-		e.byName[meta.Name] = writes
-		e.out.put(earlierWritesPrefix+meta.Name, writes)
+//
+// A catalog that has lost the list refuses every write up to the list's date. So that date is left alone if the source has no need of it:
+// if it records its former names, by which assume knows whether to bar retries, or was restored before any write that can still come.
+func (e *earlierWrites) inherit(meta, source *wire.Table, mayRecord bool) {
+	writes := e.byName[meta.Name].CloneVT()
+	if writes == nil || !lacksRecords(source) || lacksRecords(meta) {
+		return
 	}
+	until := writes.ListedUntilMs + latecopy.RetrySpanMs
+	if mayRecord && (len(source.Restore.FormerNames) > 0 || e.date()-source.CreatedMs > latecopy.Life.Milliseconds()) {
+		writes.InheritedUntilMs = max(writes.InheritedUntilMs, until)
+	} else {
+		writes.ListedUntilMs = until
+	}
+	e.byName[meta.Name] = writes
+	e.out.put(earlierWritesPrefix+meta.Name, writes)
 }
 
 // holdsBack reports whether a new table of that name would refuse an honest client's first writes.

@@ -16,6 +16,21 @@ type routerWitness struct {
 	at         time.Duration
 }
 
+// Origin tells this escrow from one that a false start has begun, or has missed. Routers repeat it.
+func (e *Escrow) Origin() uint64 { return e.record.Origin }
+
+// HearOfEarlierFounding takes the call of a router that was last answered in one. After a reboot that may have been of this very catalog,
+// so the router is then believed only if it has known an earlier escrow. A later one was itself a false start.
+func (e *Escrow) HearOfEarlierFounding(now time.Duration, origin uint64, otherNodes bool) {
+	if origin != 0 && e.record.Origin != 0 {
+		if origin >= e.record.Origin {
+			return
+		}
+		e.beganEmpty = e.beganEmpty || e.record.PresumedNewFounding != 0
+	}
+	e.HearOfEarlierCatalog(now, otherNodes)
+}
+
 // HearOfEarlierCatalog takes the call of a router that has known one, and whether its list of nodes differs from this catalog's.
 func (e *Escrow) HearOfEarlierCatalog(now time.Duration, otherNodes bool) {
 	for _, n := range e.nodes.byAddress {
@@ -43,8 +58,8 @@ func (e *Escrow) presumeNew() {
 func (e *Escrow) knowsOfPast() {
 	if e.beganEmpty {
 		e.out.put(keyringKey, e.contents.keys.record)
-		e.beganEmpty, e.record.PresumedNewFounding = false, 0
 	}
+	e.beganEmpty, e.record.PresumedNewFounding = false, 0
 }
 
 // catchUpAgain has the nodes show their deposits again, so that what has been acknowledged since the false start is kept.

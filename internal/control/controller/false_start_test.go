@@ -163,6 +163,35 @@ func TestARouterIsBelievedThoughTheCatalogHasLearntItsNodesAddresses(t *testing.
 	wantCode(t, "giving out keys", w.Escrow.CheckCaughtUp(), codes.Unavailable)
 }
 
+func TestAfterARebootOnlyARouterThatHasKnownAnEarlierEscrowIsBelieved(t *testing.T) {
+	w := newWorld(t, 3)
+	was, first := w.activeTable("players", 1), w.Escrow.Origin()
+	w.mustMakeKey("earlier")
+	folder := maps.Clone(w.catalog)
+	veterans := w.startFalsely()
+	second := w.Escrow.Origin()
+	hear := func(origin uint64, want codes.Code) {
+		t.Helper()
+		for range 4 {
+			w.Escrow.HearOfEarlierFounding(w.clock, origin, true)
+			w.run(silence)
+		}
+		wantCode(t, "giving out keys", w.Escrow.CheckCaughtUp(), want)
+	}
+	w.goBack(w.catalog)
+	hear(second, codes.OK)
+	hear(first, codes.Unavailable)
+	w.wantNoWordOn("players")
+	setDown(false, veterans...)
+	hear(first, codes.OK)
+	w.wantSameTable(was)
+	w.wantRoutersToGet("first", "earlier")
+
+	w.goBack(folder) // which was presumed to be a new cluster's too, and rightly
+	hear(second, codes.OK)
+	hear(first, codes.OK)
+}
+
 // D223.
 func TestUndoingAFalseStartSendsTheKeepersNoneOfItsDeposits(t *testing.T) {
 	w := newWorld(t, 5)

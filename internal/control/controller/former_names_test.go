@@ -2,10 +2,10 @@ package controller
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 )
@@ -59,14 +59,67 @@ func TestAnOldTablesBackupLeavesOutOnlyTheNameThatItCameFrom(t *testing.T) {
 
 // A catalog that lost the list of writes would refuse all others until that date.
 func TestATableThatIsRestoredTwiceLeavesNoFutureDateWithTheNodes(t *testing.T) {
-	if knownbug.Fails(t, "H166", "would refuse every write") {
-		return
-	}
 	w := writtenWorld(t, 0)
 	source := w.deleted("players").CloneVT()
 	source.Restore = &wire.Restore{Backup: &wire.BackupName{Table: "other"}, BarsSet: true, FormerNames: []*wire.FormerName{{Name: "other"}}}
 	w.restoreBackup(&wire.Backup{Id: "b", Table: source, HasRequestIds: true})
 	if ahead := w.earlier.until("players") - w.date(); ahead > 0 {
 		t.Errorf("an emptied catalog would refuse every write for %d ms", ahead)
+	}
+}
+
+// The twice-restored table holds no effect of a write to its name without that write's ID, so it has no retry to refuse.
+func TestATableThatIsRestoredTwiceServesAfterItsCatalogIsLost(t *testing.T) {
+	w := writtenWorld(t, 0)
+	source := w.deleted("players").CloneVT()
+	source.Restore = &wire.Restore{Backup: &wire.BackupName{Table: "other"}, BarsSet: true, FormerNames: []*wire.FormerName{{Name: "other"}}}
+	w.restoreBackup(&wire.Backup{Id: "b", Table: source, HasRequestIds: true})
+	w.wantBarred(true, writeAt("lower", 9*time.Minute))
+	w.goBack(map[string][]byte{})
+	w.run(3 * silence)
+	w.wantBarred(true, writeAt("lower", -time.Second))
+	w.wantBarred(false, writeAt("any", 5*time.Second))
+}
+
+// D280.
+func TestATableThatLacksRequestIDsRefusesRetriesThoughTheCatalogIsLost(t *testing.T) {
+	roundTrip := func(w *world, old *wire.Table) *wire.Backup {
+		second := spec("second", 1)
+		second.Restore = &wire.Restore{
+			Backup: &wire.BackupName{Table: "players"}, BarsSet: true, FormerNames: []*wire.FormerName{{Name: "players", Table: old.Id, LastWriteMs: someDateMs}},
+		}
+		return &wire.Backup{Id: "b", Table: second, HasRequestIds: true}
+	}
+	for name, c := range map[string]struct {
+		others     int
+		backup     func(*world, *wire.Table) *wire.Backup
+		fastCopies bool // nothing tells how far ahead its writes were dated
+	}{
+		"back to its first name":               {0, roundTrip, false},
+		"a busy table, back to its first name": {maxListedWrites, roundTrip, false},
+		"a backup without IDs": {0, func(_ *world, old *wire.Table) *wire.Backup {
+			return &wire.Backup{Id: "b", Table: old, EndedMs: someDateMs}
+		}, false},
+		"another cluster's": {0, func(*world, *wire.Table) *wire.Backup {
+			return &wire.Backup{Id: "b", Table: spec("players", 1), EndedMs: someDateMs}
+		}, true},
+	} {
+		for _, copied := range []string{"never", "before the deletion", "after the deletion"} {
+			t.Run(name+", copied "+copied, func(t *testing.T) {
+				w, copies := writtenWorld(t, c.others), map[string]map[string][]byte{"never": {}}
+				copies["before the deletion"] = maps.Clone(w.catalog)
+				old := w.deleted("players")
+				copies["after the deletion"] = maps.Clone(w.catalog)
+				w.restoreBackup(c.backup(w, old))
+				w.goBack(copies[copied])
+				w.run(4 * silence)
+				w.wantBarred(true, writeAt("lower", time.Minute), writeAt("upper", 9*time.Minute))
+				earlier := w.Routes("players").Earlier
+				if latecopy.BarsCopy(earlier, writeAt("a first attempt", time.Minute)) != c.fastCopies {
+					t.Errorf("it refuses a first attempt: %t", !c.fastCopies)
+				}
+				w.wantBarred(false, writeAt("any", 26*time.Minute))
+			})
+		}
 	}
 }

@@ -112,7 +112,7 @@ func (s *Controller) RestoreTable(now time.Duration, call uint64, wallMs int64, 
 		r.UnrecordedMs++
 	}
 	if s.Levels.allows(level.FormerNames) {
-		restored.Restore.FormerNames = names
+		restored.Restore.FormerNames, restored.Restore.UnrecordedListed = names, s.Backups.listedUnrecorded(restored, former)
 	}
 	restored.Billing = s.cfg.noLower(backup.Table.Billing, restored.Billing)
 	table, err := s.CreateTable(now, call, wallMs, restored)

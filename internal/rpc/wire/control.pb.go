@@ -1988,19 +1988,20 @@ func (x *TableRoutes) GetUnsure() string {
 
 // EarlierWrites tells late copies of writes to the deleted tables of one name. Its dates are those of signatures.
 type EarlierWrites struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	AllUntilMs     int64                  `protobuf:"varint,1,opt,name=all_until_ms,json=allUntilMs,proto3" json:"all_until_ms,omitempty"`             // any write that was signed by then may be one
-	ListedUntilMs  int64                  `protobuf:"varint,2,opt,name=listed_until_ms,json=listedUntilMs,proto3" json:"listed_until_ms,omitempty"`    // and so may a listed one that was signed by then
-	Fingerprints   []uint64               `protobuf:"fixed64,3,rep,packed,name=fingerprints,proto3" json:"fingerprints,omitempty"`                     // the list, in order
-	StampMs        int64                  `protobuf:"varint,4,opt,name=stamp_ms,json=stampMs,proto3" json:"stamp_ms,omitempty"`                        // when the last of the tables went, in time elapsed under elected control processes
-	Signed         []*DateRange           `protobuf:"bytes,5,rep,name=signed,proto3" json:"signed,omitempty"`                                          // when their last writes were signed. These dates are barred once the rest has been forgotten
-	Forgotten      []*DateRange           `protobuf:"bytes,6,rep,name=forgotten,proto3" json:"forgotten,omitempty"`                                    // the dates that are barred already: see BarsDate. Some may be of other names
-	RetriesUntilMs int64                  `protobuf:"varint,7,opt,name=retries_until_ms,json=retriesUntilMs,proto3" json:"retries_until_ms,omitempty"` // until then any retry may be of a write whose effect was restored without its request ID
-	CopiesUntilMs  int64                  `protobuf:"varint,8,opt,name=copies_until_ms,json=copiesUntilMs,proto3" json:"copies_until_ms,omitempty"`    // and a first attempt that is signed by then may be a copy of one, from a fast clock
-	NewestUuidMs   uint64                 `protobuf:"varint,9,opt,name=newest_uuid_ms,json=newestUuidMs,proto3" json:"newest_uuid_ms,omitempty"`       // the latest date of a UUIDv7 among their last writes
-	Rejected       *RejectedWrites        `protobuf:"bytes,720,opt,name=rejected,proto3" json:"rejected,omitempty"`                                    // before this table took requests. It is only sent to routers, and never stored
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	AllUntilMs       int64                  `protobuf:"varint,1,opt,name=all_until_ms,json=allUntilMs,proto3" json:"all_until_ms,omitempty"`                    // any write that was signed by then may be one
+	ListedUntilMs    int64                  `protobuf:"varint,2,opt,name=listed_until_ms,json=listedUntilMs,proto3" json:"listed_until_ms,omitempty"`           // and so may a listed one that was signed by then
+	Fingerprints     []uint64               `protobuf:"fixed64,3,rep,packed,name=fingerprints,proto3" json:"fingerprints,omitempty"`                            // the list, in order
+	StampMs          int64                  `protobuf:"varint,4,opt,name=stamp_ms,json=stampMs,proto3" json:"stamp_ms,omitempty"`                               // when the last of the tables went, in time elapsed under elected control processes
+	Signed           []*DateRange           `protobuf:"bytes,5,rep,name=signed,proto3" json:"signed,omitempty"`                                                 // when their last writes were signed. These dates are barred once the rest has been forgotten
+	Forgotten        []*DateRange           `protobuf:"bytes,6,rep,name=forgotten,proto3" json:"forgotten,omitempty"`                                           // the dates that are barred already: see BarsDate. Some may be of other names
+	RetriesUntilMs   int64                  `protobuf:"varint,7,opt,name=retries_until_ms,json=retriesUntilMs,proto3" json:"retries_until_ms,omitempty"`        // until then any retry may be of a write whose effect was restored without its request ID
+	CopiesUntilMs    int64                  `protobuf:"varint,8,opt,name=copies_until_ms,json=copiesUntilMs,proto3" json:"copies_until_ms,omitempty"`           // and a first attempt that is signed by then may be a copy of one, from a fast clock
+	NewestUuidMs     uint64                 `protobuf:"varint,9,opt,name=newest_uuid_ms,json=newestUuidMs,proto3" json:"newest_uuid_ms,omitempty"`              // the latest date of a UUIDv7 among their last writes
+	InheritedUntilMs int64                  `protobuf:"varint,10,opt,name=inherited_until_ms,json=inheritedUntilMs,proto3" json:"inherited_until_ms,omitempty"` // a restored table refuses a listed write that was signed by then. Routers get it as listed_until_ms
+	Rejected         *RejectedWrites        `protobuf:"bytes,720,opt,name=rejected,proto3" json:"rejected,omitempty"`                                           // before this table took requests. It is only sent to routers, and never stored
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *EarlierWrites) Reset() {
@@ -2092,6 +2093,13 @@ func (x *EarlierWrites) GetCopiesUntilMs() int64 {
 func (x *EarlierWrites) GetNewestUuidMs() uint64 {
 	if x != nil {
 		return x.NewestUuidMs
+	}
+	return 0
+}
+
+func (x *EarlierWrites) GetInheritedUntilMs() int64 {
+	if x != nil {
+		return x.InheritedUntilMs
 	}
 	return 0
 }
@@ -2200,6 +2208,7 @@ type WatchRequest struct {
 	RememberedMs  int64                  `protobuf:"varint,43,opt,name=remembered_ms,json=rememberedMs,proto3" json:"remembered_ms,omitempty"` // see clock.Memory
 	NodesDigest   uint64                 `protobuf:"fixed64,42,opt,name=nodes_digest,json=nodesDigest,proto3" json:"nodes_digest,omitempty"`   // from the last Changes
 	Founding      uint64                 `protobuf:"fixed64,44,opt,name=founding,proto3" json:"founding,omitempty"`                            // likewise
+	Origin        uint64                 `protobuf:"varint,47,opt,name=origin,proto3" json:"origin,omitempty"`                                 // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2283,6 +2292,13 @@ func (x *WatchRequest) GetFounding() uint64 {
 	return 0
 }
 
+func (x *WatchRequest) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
 type Changes struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Cursor uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
@@ -2299,7 +2315,8 @@ type Changes struct {
 	AgreedMs       int64          `protobuf:"varint,45,opt,name=agreed_ms,json=agreedMs,proto3" json:"agreed_ms,omitempty"`                     // see clock.Tally.Agreed
 	// Drawn at each founding of the catalog, which may have been on an old copy. Cursors and keys of another count for nothing.
 	Founding      uint64 `protobuf:"fixed64,46,opt,name=founding,proto3" json:"founding,omitempty"`
-	Level         uint32 `protobuf:"varint,370,opt,name=level,proto3" json:"level,omitempty"` // the cluster's
+	Origin        uint64 `protobuf:"varint,47,opt,name=origin,proto3" json:"origin,omitempty"` // the escrow's, which outlasts foundings; zero if there is none
+	Level         uint32 `protobuf:"varint,370,opt,name=level,proto3" json:"level,omitempty"`  // the cluster's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2400,6 +2417,13 @@ func (x *Changes) GetAgreedMs() int64 {
 func (x *Changes) GetFounding() uint64 {
 	if x != nil {
 		return x.Founding
+	}
+	return 0
+}
+
+func (x *Changes) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
 	}
 	return 0
 }
@@ -3022,18 +3046,19 @@ func (x *RestoreRequest) GetBy() string {
 }
 
 type Restore struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stage         Restore_Stage          `protobuf:"varint,1,opt,name=stage,proto3,enum=heatsink.v1.Restore_Stage" json:"stage,omitempty"` // until DONE the table is shown as CREATING, and routers can't find it
-	Backup        *BackupName            `protobuf:"bytes,2,opt,name=backup,proto3" json:"backup,omitempty"`
-	BackupMs      int64                  `protobuf:"varint,3,opt,name=backup_ms,json=backupMs,proto3" json:"backup_ms,omitempty"`
-	Problem       string                 `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`                                // what holds it up, or which writes the restored table has to refuse for now
-	UnrecordedMs  int64                  `protobuf:"varint,5,opt,name=unrecorded_ms,json=unrecordedMs,proto3" json:"unrecorded_ms,omitempty"` // writes to its name that took effect by then may have been restored without their request IDs; zero if none
-	BarsSet       bool                   `protobuf:"varint,6,opt,name=bars_set,json=barsSet,proto3" json:"bars_set,omitempty"`                // on late copies of the writes that it restores. False if release 0.2 began it
-	Source        *Backup                `protobuf:"bytes,100,opt,name=source,proto3" json:"source,omitempty"`                                // while it is LOADING, so that a catalog which has missed the job can carry it on
-	AllSettings   bool                   `protobuf:"varint,470,opt,name=all_settings,json=allSettings,proto3" json:"all_settings,omitempty"`  // it has all of the backup's tags, and gets its time to live and deletion protection once it is loaded
-	FormerNames   []*FormerName          `protobuf:"bytes,7,rep,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"`     // the oldest first
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Stage            Restore_Stage          `protobuf:"varint,1,opt,name=stage,proto3,enum=heatsink.v1.Restore_Stage" json:"stage,omitempty"` // until DONE the table is shown as CREATING, and routers can't find it
+	Backup           *BackupName            `protobuf:"bytes,2,opt,name=backup,proto3" json:"backup,omitempty"`
+	BackupMs         int64                  `protobuf:"varint,3,opt,name=backup_ms,json=backupMs,proto3" json:"backup_ms,omitempty"`
+	Problem          string                 `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`                                            // what holds it up, or which writes the restored table has to refuse for now
+	UnrecordedMs     int64                  `protobuf:"varint,5,opt,name=unrecorded_ms,json=unrecordedMs,proto3" json:"unrecorded_ms,omitempty"`             // writes to its name that took effect by then may have been restored without their request IDs; zero if none
+	BarsSet          bool                   `protobuf:"varint,6,opt,name=bars_set,json=barsSet,proto3" json:"bars_set,omitempty"`                            // on late copies of the writes that it restores. False if release 0.2 began it
+	Source           *Backup                `protobuf:"bytes,100,opt,name=source,proto3" json:"source,omitempty"`                                            // while it is LOADING, so that a catalog which has missed the job can carry it on
+	AllSettings      bool                   `protobuf:"varint,470,opt,name=all_settings,json=allSettings,proto3" json:"all_settings,omitempty"`              // it has all of the backup's tags, and gets its time to live and deletion protection once it is loaded
+	FormerNames      []*FormerName          `protobuf:"bytes,7,rep,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"`                 // the oldest first
+	UnrecordedListed bool                   `protobuf:"varint,8,opt,name=unrecorded_listed,json=unrecordedListed,proto3" json:"unrecorded_listed,omitempty"` // control had listed the writes of unrecorded_ms, so none is signed after the table's earlier_writes_until_ms
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Restore) Reset() {
@@ -3127,6 +3152,13 @@ func (x *Restore) GetFormerNames() []*FormerName {
 		return x.FormerNames
 	}
 	return nil
+}
+
+func (x *Restore) GetUnrecordedListed() bool {
+	if x != nil {
+		return x.UnrecordedListed
+	}
+	return false
 }
 
 // A FormerName is one under which a restored table's items were once written. The IDs of those writes were left behind.
@@ -4398,7 +4430,7 @@ const file_control_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\v2\x12.heatsink.v1.TableR\x05table\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.heatsink.v1.RouteR\x06routes\x124\n" +
 	"\aearlier\x18\x03 \x01(\v2\x1a.heatsink.v1.EarlierWritesR\aearlier\x12\x16\n" +
-	"\x06unsure\x18d \x01(\tR\x06unsure\"\xb0\x03\n" +
+	"\x06unsure\x18d \x01(\tR\x06unsure\"\xde\x03\n" +
 	"\rEarlierWrites\x12 \n" +
 	"\fall_until_ms\x18\x01 \x01(\x03R\n" +
 	"allUntilMs\x12&\n" +
@@ -4409,14 +4441,16 @@ const file_control_proto_rawDesc = "" +
 	"\tforgotten\x18\x06 \x03(\v2\x16.heatsink.v1.DateRangeR\tforgotten\x12(\n" +
 	"\x10retries_until_ms\x18\a \x01(\x03R\x0eretriesUntilMs\x12&\n" +
 	"\x0fcopies_until_ms\x18\b \x01(\x03R\rcopiesUntilMs\x12$\n" +
-	"\x0enewest_uuid_ms\x18\t \x01(\x04R\fnewestUuidMs\x128\n" +
+	"\x0enewest_uuid_ms\x18\t \x01(\x04R\fnewestUuidMs\x12,\n" +
+	"\x12inherited_until_ms\x18\n" +
+	" \x01(\x03R\x10inheritedUntilMs\x128\n" +
 	"\brejected\x18\xd0\x05 \x01(\v2\x1b.heatsink.v1.RejectedWritesR\brejected\"M\n" +
 	"\rPartitionList\x12<\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1c.heatsink.v1.PartitionStatusR\n" +
 	"partitions\"0\n" +
 	"\vTrustedDate\x12!\n" +
-	"\funix_seconds\x18\x01 \x01(\x03R\vunixSeconds\"\xdc\x01\n" +
+	"\funix_seconds\x18\x01 \x01(\x03R\vunixSeconds\"\xf4\x01\n" +
 	"\fWatchRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x1d\n" +
 	"\n" +
@@ -4425,7 +4459,8 @@ const file_control_proto_rawDesc = "" +
 	"\tsteady_ms\x18) \x01(\x03R\bsteadyMs\x12#\n" +
 	"\rremembered_ms\x18+ \x01(\x03R\frememberedMs\x12!\n" +
 	"\fnodes_digest\x18* \x01(\x06R\vnodesDigest\x12\x1a\n" +
-	"\bfounding\x18, \x01(\x06R\bfounding\"\xf4\x02\n" +
+	"\bfounding\x18, \x01(\x06R\bfounding\x12\x16\n" +
+	"\x06origin\x18/ \x01(\x04R\x06origin\"\x8c\x03\n" +
 	"\aChanges\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x1d\n" +
 	"\n" +
@@ -4438,7 +4473,8 @@ const file_control_proto_rawDesc = "" +
 	"\fnodes_digest\x18* \x01(\x06R\vnodesDigest\x12(\n" +
 	"\x10nodes_reached_ms\x18( \x01(\x03R\x0enodesReachedMs\x12\x1b\n" +
 	"\tagreed_ms\x18- \x01(\x03R\bagreedMs\x12\x1a\n" +
-	"\bfounding\x18. \x01(\x06R\bfounding\x12\x15\n" +
+	"\bfounding\x18. \x01(\x06R\bfounding\x12\x16\n" +
+	"\x06origin\x18/ \x01(\x04R\x06origin\x12\x15\n" +
 	"\x05level\x18\xf2\x02 \x01(\rR\x05level\"\xb7\x01\n" +
 	"\vTableChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
@@ -4497,7 +4533,7 @@ const file_control_proto_rawDesc = "" +
 	"\aindexes\x18\x96\x01 \x01(\v2\x18.heatsink.v1.IndexChoiceR\aindexes\x12@\n" +
 	"\x0eglobal_indexes\x18\xfa\x01 \x03(\v2\x18.heatsink.v1.GlobalIndexR\rglobalIndexes\x12\"\n" +
 	"\fall_settings\x18\xd6\x03 \x01(\bR\vallSettings\x12\x0e\n" +
-	"\x02by\x18P \x01(\tR\x02by\"\x9d\x03\n" +
+	"\x02by\x18P \x01(\tR\x02by\"\xca\x03\n" +
 	"\aRestore\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.heatsink.v1.Restore.StageR\x05stage\x12/\n" +
 	"\x06backup\x18\x02 \x01(\v2\x17.heatsink.v1.BackupNameR\x06backup\x12\x1b\n" +
@@ -4507,7 +4543,8 @@ const file_control_proto_rawDesc = "" +
 	"\bbars_set\x18\x06 \x01(\bR\abarsSet\x12+\n" +
 	"\x06source\x18d \x01(\v2\x13.heatsink.v1.BackupR\x06source\x12\"\n" +
 	"\fall_settings\x18\xd6\x03 \x01(\bR\vallSettings\x12:\n" +
-	"\fformer_names\x18\a \x03(\v2\x17.heatsink.v1.FormerNameR\vformerNames\"+\n" +
+	"\fformer_names\x18\a \x03(\v2\x17.heatsink.v1.FormerNameR\vformerNames\x12+\n" +
+	"\x11unrecorded_listed\x18\b \x01(\bR\x10unrecordedListed\"+\n" +
 	"\x05Stage\x12\v\n" +
 	"\aLOADING\x10\x00\x12\v\n" +
 	"\aOPENING\x10\x01\x12\b\n" +

@@ -594,6 +594,7 @@ func (m *EarlierWrites) CloneVT() *EarlierWrites {
 	r.RetriesUntilMs = m.RetriesUntilMs
 	r.CopiesUntilMs = m.CopiesUntilMs
 	r.NewestUuidMs = m.NewestUuidMs
+	r.InheritedUntilMs = m.InheritedUntilMs
 	r.Rejected = m.Rejected.CloneVT()
 	if rhs := m.Fingerprints; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -677,6 +678,7 @@ func (m *WatchRequest) CloneVT() *WatchRequest {
 	r.RememberedMs = m.RememberedMs
 	r.NodesDigest = m.NodesDigest
 	r.Founding = m.Founding
+	r.Origin = m.Origin
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -701,6 +703,7 @@ func (m *Changes) CloneVT() *Changes {
 	r.NodesReachedMs = m.NodesReachedMs
 	r.AgreedMs = m.AgreedMs
 	r.Founding = m.Founding
+	r.Origin = m.Origin
 	r.Level = m.Level
 	if rhs := m.Tables; rhs != nil {
 		tmpContainer := make([]*TableChange, len(rhs))
@@ -922,6 +925,7 @@ func (m *Restore) CloneVT() *Restore {
 	r.BarsSet = m.BarsSet
 	r.Source = m.Source.CloneVT()
 	r.AllSettings = m.AllSettings
+	r.UnrecordedListed = m.UnrecordedListed
 	if rhs := m.FormerNames; rhs != nil {
 		tmpContainer := make([]*FormerName, len(rhs))
 		for k, v := range rhs {
@@ -2229,6 +2233,9 @@ func (this *EarlierWrites) EqualVT(that *EarlierWrites) bool {
 	if this.NewestUuidMs != that.NewestUuidMs {
 		return false
 	}
+	if this.InheritedUntilMs != that.InheritedUntilMs {
+		return false
+	}
 	if !this.Rejected.EqualVT(that.Rejected) {
 		return false
 	}
@@ -2321,6 +2328,9 @@ func (this *WatchRequest) EqualVT(that *WatchRequest) bool {
 	if this.Founding != that.Founding {
 		return false
 	}
+	if this.Origin != that.Origin {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2385,6 +2395,9 @@ func (this *Changes) EqualVT(that *Changes) bool {
 		return false
 	}
 	if this.Founding != that.Founding {
+		return false
+	}
+	if this.Origin != that.Origin {
 		return false
 	}
 	if this.Level != that.Level {
@@ -2722,6 +2735,9 @@ func (this *Restore) EqualVT(that *Restore) bool {
 				return false
 			}
 		}
+	}
+	if this.UnrecordedListed != that.UnrecordedListed {
+		return false
 	}
 	if !this.Source.EqualVT(that.Source) {
 		return false
@@ -5005,6 +5021,11 @@ func (m *EarlierWrites) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.InheritedUntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InheritedUntilMs))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.NewestUuidMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestUuidMs))
 		i--
@@ -5184,6 +5205,13 @@ func (m *WatchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Origin != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Origin))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.Founding != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Founding))
@@ -5276,6 +5304,13 @@ func (m *Changes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x17
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.Origin != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Origin))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.Founding != 0 {
 		i -= 8
@@ -5995,6 +6030,16 @@ func (m *Restore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.UnrecordedListed {
+		i--
+		if m.UnrecordedListed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if len(m.FormerNames) > 0 {
 		for iNdEx := len(m.FormerNames) - 1; iNdEx >= 0; iNdEx-- {
@@ -7777,6 +7822,9 @@ func (m *EarlierWrites) SizeVT() (n int) {
 	if m.NewestUuidMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewestUuidMs))
 	}
+	if m.InheritedUntilMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.InheritedUntilMs))
+	}
 	if m.Rejected != nil {
 		l = m.Rejected.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -7841,6 +7889,9 @@ func (m *WatchRequest) SizeVT() (n int) {
 	if m.Founding != 0 {
 		n += 10
 	}
+	if m.Origin != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Origin))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7887,6 +7938,9 @@ func (m *Changes) SizeVT() (n int) {
 	}
 	if m.Founding != 0 {
 		n += 10
+	}
+	if m.Origin != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Origin))
 	}
 	if m.Level != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Level))
@@ -8157,6 +8211,9 @@ func (m *Restore) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.UnrecordedListed {
+		n += 2
 	}
 	if m.Source != nil {
 		l = m.Source.SizeVT()
@@ -13389,6 +13446,25 @@ func (m *EarlierWrites) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedUntilMs", wireType)
+			}
+			m.InheritedUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InheritedUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 720:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Rejected", wireType)
@@ -13738,6 +13814,25 @@ func (m *WatchRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Founding = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 47:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
+			}
+			m.Origin = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Origin |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14007,6 +14102,25 @@ func (m *Changes) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Founding = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 47:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
+			}
+			m.Origin = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Origin |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 370:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Level", wireType)
@@ -15754,6 +15868,26 @@ func (m *Restore) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnrecordedListed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UnrecordedListed = bool(v != 0)
 		case 100:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Source", wireType)

@@ -135,7 +135,7 @@ var introduced = map[Level][]string{
 
 		// What control remembers of restores, schedules and deletions.
 		"Restore.former_names", "BackupSchedule.controls", "BackupSetRecord.owed_tombstones", "Decision.deleted", "TableRecord.expiry_changed_at_cut",
-		"BackupSetRecord.controls", "BackupSetRecord.moved", "Decision.shared_name",
+		"BackupSetRecord.controls", "BackupSetRecord.moved", "Decision.shared_name", "Restore.unrecorded_listed", "EarlierWrites.inherited_until_ms",
 
 		// Backups that hold whole transactions.
 		"ExportRequest.cut", "BackupJob.cut", "BackupSetRecord.cut", "BackupSetRecord.last_started", "AdminOp.release_cut", "PartitionStatus.cuts",
