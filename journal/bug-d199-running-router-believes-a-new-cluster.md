@@ -15,8 +15,46 @@ If the empty nodes have reported first, the call takes the conclusion back: cont
 
 **Cost.** If you wipe a whole cluster and give its nodes new addresses, restart its routers too.
 
-**Tests.** `TestARunningRouterShowsThatAClusterIsNotNew` and `TestARouterThatCallsAfterTwoEmptyNodesStillShowsThatAClusterIsNotNew`.
+**Tests.** `TestARunningRouterShowsThatAClusterIsNotNew` and `TestARouterThatCallsAfterThreeEmptyNodesStillShowsThatAClusterIsNotNew`.
 
-**What is open.** Until such a router calls, control has heard [just what a new cluster's hears](escrow.md#what-it-doesnt-reach): `TestTwoEmptyNodesDoNotPassForANewClusterThoughNoRouterIsRunning`. A step that a new cluster must take, such as a flag, would close that, but the documented commands that start a cluster have none.
+## After a reboot
 
-A router that first calls after control has rebooted isn't believed either, as a tester of this fix showed: `TestARouterUndoesAFalseStartAfterControlHasRebooted`. We tried believing a router whose founding has a lower number than the catalog's first. That passed on the controller, and did nothing on real processes, since routers name a founding by a random ID. It was undone. The catalog would have to list its own foundings' IDs.
+**Found by** a tester of that fix. A router that first called after control had rebooted wasn't believed, since it might only have known an earlier founding of the same catalog.
+
+**Fix.** Routers now repeat the escrow's origin, which outlasts foundings. One that has known an earlier origin is believed at any time, until a node has shown that the cluster has a past. One that has known the same is no witness.
+Nor is one with a later origin: it has met a false start, and would keep the true catalog waiting for good.
+
+**Wrong turns.** Comparing the numbers of foundings passed on the controller, and did nothing on real processes, since routers name a founding by a random ID.
+A list of the catalog's own foundings would be wrong on an old copy, which lacks the later ones (reasoned).
+
+**Cost.** One field in each of a router's polls, and in its answer. Origins are ordered by a clock, so a false start on a clock that is set back to before the cluster's first day is still not undone after a reboot.
+
+**Tests.** `TestAfterARebootOnlyARouterThatHasKnownAnEarlierEscrowIsBelieved`, and on real processes `TestARouterUndoesAFalseStartAfterControlHasRebooted`.
+
+## Two empty nodes
+
+A table needs three nodes, so a new cluster loses nothing if control waits for a third. It now does, with or without a router. That covers the first report, in which one zone of a cluster of six nodes was replaced.
+
+**Cost.** A new cluster's routers aren't ready, and no access key can be made, until its third node has reported. `status` says so.
+
+**Tests.** `TestTwoEmptyNodesDoNotPassForANewClusterThoughNoRouterIsRunning`. The tests and scripts that need a false start now make it with three empty nodes, since with two they would have none. The script of the reboot still fails on the earlier build.
+
+## What is open
+
+Three empty nodes still pass for a new cluster until an old node or a running router calls. `TestThreeEmptyNodesDoNotPassForANewClusterThoughNoRouterIsRunning` is marked for it. No rule for control can mend that. Take two histories:
+
+- **New.** An operator runs `init`, and copies the folder to some new machines. At noon, control, three nodes and a router start there, with empty folders. A client with the first key asks for the table `players`.
+- **Old.** The same `init` made a cluster that has `players`. The machines of control, three nodes and the router are replaced by new ones, which get the same copies, addresses and command lines, and start at noon. The other nodes are down or cut off. The client asks the same.
+
+A node names control, and nothing names the nodes, so the command lines are alike. So are the disks, the marks, the clocks and every message, for as long as the other nodes are silent.
+In the first history the cluster must say within some time that there is no such table, and let the client create it (`TestANewClusterServesOnceItsThirdNodeHasReported`). In the second it then says the same, which is wrong. A key that it doesn't know is rejected alike.
+
+| what might tell them apart | why it doesn't |
+|---|---|
+| Waiting for more nodes, or for longer | A cluster of three is allowed, and the other nodes can be silent for longer than any wait |
+| A note in the secrets' folder, or a mark, at the first start | The new machines get the copy that `init` wrote, which may also be read-only |
+| The age of the certificates | A new cluster may be started from secrets of any age |
+| A note in the store of backups | There need be none, and it can be out of reach with the other nodes |
+| A step that only a new cluster takes | **This would.** But `init` and the three roles' command lines must start a cluster, and the same lines must restart a process whatever became of its folder. A flag that stays in them says nothing |
+
+So the proof rests on that interface. A command that is run once, after the processes have started, would close the bug, and break every script that starts a cluster today.

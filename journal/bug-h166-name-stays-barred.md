@@ -6,8 +6,13 @@
 
 **Cause.** A table that lacks some request IDs refuses retries of its predecessor's listed writes for ten minutes, and `inherit` passes that on by moving the list's date ahead. A catalog that has lost the list refuses every write until that date.
 
-**It is open.** We had `inherit` leave out a source that records its former names, or is 41 minutes old. The script then passed, in one run. But `TestOnlyATableThatWasRestoredWithoutRequestIDsRefusesRetries` demands that bar for just such a table, so the change was undone. The former names may make the bar needless, but a mistake in that would let a write apply twice, and nobody else has checked it.
+**Fix.** The ten minutes are now a date of their own in the name's record (level 4). While the catalog has the list, a restored table refuses the listed writes for just as long as before. The nodes are left only the list's true date.
+A catalog that has lost the list goes by the table's own record, which says whether it holds any write to that name without its ID. Reading that path showed that it [didn't, for any table](bug-d280-lost-catalog-lets-a-retry-apply-again.md).
 
-Leaving the ten minutes out of the date that the nodes keep has the same risk. They could keep both dates, so that an emptied catalog refuses only retries until the later one. That was not tried.
+The record can say so only if the source knew its former names, or is too old for them to matter. For a source that was restored under another name below level 4, in the last 41 minutes, the date is still moved ahead, since it may hold such writes.
 
-**Test.** `TestATableThatIsRestoredTwiceLeavesNoFutureDateWithTheNodes` is marked. The script is `experiments/runbooks/name_stays_barred.py`.
+**Cost.** One more field in the catalog.
+
+**Wrong turn.** We first had `inherit` leave such a source out altogether. `TestOnlyATableThatWasRestoredWithoutRequestIDsRefusesRetries` demands the bar on its listed writes, so that was undone.
+
+**Tests.** `TestATableThatIsRestoredTwiceLeavesNoFutureDateWithTheNodes` and `TestATableThatIsRestoredTwiceServesAfterItsCatalogIsLost`. The script, `experiments/runbooks/name_stays_barred.py`, now passes.

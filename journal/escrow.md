@@ -52,7 +52,7 @@ With an even number of keepers, exactly half can't serve both to write and to ca
 
 ## What it doesn't reach
 
-**An empty catalog that hears only new nodes takes them for a new cluster.** It has the same folders, flags and messages as a new cluster's control, which must serve with no further step. A running router [tells the two apart](bug-d199-running-router-believes-a-new-cluster.md) as soon as it calls.
+**An empty catalog that hears only new nodes, three or more, takes them for a new cluster.** It has the same folders, flags and messages as a new cluster's control, which must serve with no further step. A running router [tells the two apart](bug-d199-running-router-believes-a-new-cluster.md) as soon as it calls.
 Once an old node reports, the earlier keys come back, and its tables are [listed](../docs/runbooks/old-catalog.md#tables-that-control-has-not-taken-back).
 
 A deposit that turns up after the catch-up adds keys and bars copies of its calls, but changes no table. Unless the catch-up was cut short, it was never acknowledged, and a deletion must not take effect after its owner has seen the table alive.

@@ -1,6 +1,6 @@
 """If control reboots after a false start, a running router no longer undoes it, and rejects a valid key (P13, P104).
 
-A zone with two nodes and control gets new disks while it is cut off. Control reboots, and the router reaches it before the other nodes do.
+A zone with three nodes and control gets new disks while it is cut off. Control reboots, and the router reaches it before the other nodes do.
 --control leaves the reboot out.
 """
 from common import *
@@ -8,7 +8,7 @@ import collections
 
 
 def go():
-    c = Cluster(nodes=6, routers=1, controls=1); c.create("game"); app = make_key(c); healthy(c)
+    c = Cluster(nodes=9, routers=1, controls=1); c.create("game"); app = make_key(c); healthy(c)
     zone, seen = c.nodes[::3], collections.Counter(); others = [n for n in c.nodes if n not in zone]
     def load():
         while True: seen[app("PutItem", {"TableName": "game", "Item": key("ann")})[0]] += 1; time.sleep(.01)

@@ -1,8 +1,8 @@
 """After a router has undone a false start, control gives the keepers the false start's keys in place of the cluster's (P62).
 
-An empty catalog meets two new nodes, while it is cut off from the old ones and the router. The operator stops the two, and mends
+An empty catalog meets three new nodes, while it is cut off from the old ones and the router. The operator stops the three, and mends
 the network. The cluster recovers, and is healthy. When control next loses its folder, every access key but the first is gone.
---control leaves the two running.
+--control leaves the three running.
 """
 from common import *
 
@@ -10,7 +10,7 @@ from common import *
 def go():
     c = Cluster(nodes=4, routers=1, controls=1); c.create("game"); app = make_key(c); healthy(c); time.sleep(3)
     read = lambda: app("GetItem", {"TableName": "game", "Key": key("ann")})[0]
-    veterans, fresh = c.nodes[:], [c.add_node() for _ in range(2)]
+    veterans, fresh = c.nodes[:], [c.add_node() for _ in range(3)]
     kill(c.controls); c.cut(c.controls, veterans + c.routers)
     go_back(c, None); start(fresh); time.sleep(6)
     if not CONTROL: kill(fresh)

@@ -231,7 +231,7 @@ func (e *Escrow) receipt() (check func() error) {
 			return nil
 		}
 		anyLeft := e.nodes.countKeepers(e.record.Keepers.Present, func(*node) bool { return true }).yes > 0
-		// An empty catalog takes two nodes that know of no keepers for a new cluster.
+		// An empty catalog takes a few nodes that know of no keepers for a new cluster.
 		if *r == (round{}) || !anyLeft || e.unaware > 1 || len(e.lacking(*r)) > 0 {
 			return status.Error(codes.Unavailable, "the call has been decided, but too few nodes have recorded that for it to outlast the catalog")
 		}

@@ -138,7 +138,7 @@ func (e *Escrow) heardEnough(now time.Duration) bool {
 	switch unheard, short := e.unheard(); {
 	case e.trusted && waited:
 		return true
-	case e.routerKnowsBetter(now):
+	case e.routerKnowsBetter(now) || e.tooFewToBeNew():
 		return false
 	case len(e.record.Keepers.Present) == 0: // a new cluster, or one below level.Escrow, in which all nodes are told of revocations
 		return !e.lacksKey() && (e.roll.allButOne && !e.roll.forgetful || waited && e.roll.half)
@@ -205,6 +205,9 @@ func (e *Escrow) CheckCaughtUp() error {
 	}
 	if e.lacksKey() {
 		return status.Error(codes.Unavailable, "control can't decrypt what the nodes keep for its catalog. Restart it with its latest secrets, or if they are lost, run heatsink trust-disks")
+	}
+	if e.tooFewToBeNew() {
+		return status.Error(codes.Unavailable, "the catalog is empty, and fewer than three nodes have reported. A new cluster needs three. If this one isn't new, bring back its other nodes")
 	}
 	whom := "half of the nodes"
 	if e.beganEmpty && e.witness.otherNodes {

@@ -518,9 +518,9 @@ func TestAFalseStartOnAnEmptyFolderReplacesNoKey(t *testing.T) {
 		missing(func() {
 			setDown(true, w.hosts...)
 			w.goBack(map[string][]byte{})
-			w.join(2)
+			w.join(3)
 			w.mustMakeKey("later")
-			slices.Reverse(w.hosts) // so that those two report first
+			slices.Reverse(w.hosts) // so that those three report first
 			setDown(false, w.hosts...)
 		})
 		w.run(2 * silence)
@@ -537,7 +537,7 @@ func TestARunningRouterShowsThatAClusterIsNotNew(t *testing.T) {
 	setDown(true, w.hosts...)
 	w.goBack(map[string][]byte{})
 	w.Escrow.HearOfEarlierCatalog(w.clock, true)
-	w.join(2)
+	w.join(3)
 	for range 20 {
 		w.Escrow.HearOfEarlierCatalog(w.clock, true)
 		w.run(silence)
@@ -576,12 +576,12 @@ func TestAnEmptyCatalogHasItsLevelBeforeRoutersGetKeys(t *testing.T) {
 	}
 }
 
-func TestARouterThatCallsAfterTwoEmptyNodesStillShowsThatAClusterIsNotNew(t *testing.T) {
+func TestARouterThatCallsAfterThreeEmptyNodesStillShowsThatAClusterIsNotNew(t *testing.T) {
 	w := newWorld(t, 3)
 	w.activeTable("players", 1)
 	setDown(true, w.hosts...)
 	w.goBack(map[string][]byte{})
-	w.join(2)
+	w.join(3)
 	w.Escrow.HearOfEarlierCatalog(w.clock, true)
 	_, err := w.DescribeTable("players")
 	wantCode(t, "describing it", err, codes.Unavailable)

@@ -4,10 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"heatsink/internal/control/placement"
 	"heatsink/internal/rpc/wire"
 )
 
-// An empty catalog that hears only new nodes takes them for a new cluster, and begins a second escrow. That is a false start.
+// An empty catalog that hears only new nodes, three or more, takes them for a new cluster, and begins a second escrow. That is a false start.
 // A running router prevents or undoes it. Without one, the catalog goes on, and merges the earlier escrow into its own as it meets it.
 
 // A routerWitness is what a router that has known an earlier catalog last showed of that.
@@ -45,6 +46,11 @@ func (e *Escrow) HearOfEarlierCatalog(now time.Duration, otherNodes bool) {
 // routerKnowsBetter reports whether the cluster looks new by its catalog and nodes, and a router that is still calling shows that it isn't.
 func (e *Escrow) routerKnowsBetter(now time.Duration) bool {
 	return e.beganEmpty && e.witness.otherNodes && now-e.witness.at < 3*silence
+}
+
+// tooFewToBeNew reports whether the nodes that look new are too few for a table. A new cluster loses nothing by waiting for more.
+func (e *Escrow) tooFewToBeNew() bool {
+	return e.beganEmpty && len(e.record.Keepers.Present) == 0 && len(e.held) < placement.Replicas
 }
 
 // presumeNew ends the catch-up of an empty catalog that has met no sign of a past.

@@ -12,12 +12,14 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// startFalsely has an empty catalog hear two new nodes and no others, and returns those others.
-func (w *world) startFalsely() (veterans []*host) {
+// startFalsely has an empty catalog hear three new nodes and no others, and returns those others.
+func (w *world) startFalsely() (veterans []*host) { return w.emptyBeside(3) }
+
+func (w *world) emptyBeside(newNodes int) (veterans []*host) {
 	veterans = slices.Clone(w.hosts)
 	setDown(true, veterans...)
 	w.goBack(map[string][]byte{})
-	w.join(2)
+	w.join(newNodes)
 	w.run(silence)
 	return veterans
 }
@@ -129,7 +131,7 @@ func TestARunningRouterIsBelievedByALaterControllerAndAfterAFalseStart(t *testin
 			setDown(true, veterans...)
 			w.goBack(map[string][]byte{})
 			w.Escrow.HearOfEarlierCatalog(w.clock, c.callsFirst)
-			w.join(2)
+			w.join(3)
 			c.then(w)
 			w.run(2 * silence)
 			for range 5 {
@@ -208,6 +210,30 @@ func TestUndoingAFalseStartSendsTheKeepersNoneOfItsDeposits(t *testing.T) {
 }
 
 func TestTwoEmptyNodesDoNotPassForANewClusterThoughNoRouterIsRunning(t *testing.T) {
+	w := newWorld(t, 3)
+	was := w.activeTable("players", 1)
+	w.mustMakeKey("earlier")
+	veterans := w.emptyBeside(2)
+	w.run(time.Minute)
+	_, err := w.DescribeTable("players")
+	wantCode(t, "describing it", err, codes.Unavailable)
+	wantCode(t, "giving out keys", w.Escrow.CheckCaughtUp(), codes.Unavailable)
+	setDown(false, veterans...)
+	w.run(2 * silence)
+	w.wantSameTable(was)
+	w.wantRoutersToGet("first", "earlier")
+}
+
+// The twin of the next test: its control has the same folder and flags, and hears the same.
+func TestANewClusterServesOnceItsThirdNodeHasReported(t *testing.T) {
+	w := newWorld(t, 0)
+	w.emptyBeside(2)
+	w.join(1)
+	w.wantRoutersToGet("first")
+	w.activeTable("players", 1)
+}
+
+func TestThreeEmptyNodesDoNotPassForANewClusterThoughNoRouterIsRunning(t *testing.T) {
 	if knownbug.Fails(t, "D199", "describing it") {
 		return
 	}
