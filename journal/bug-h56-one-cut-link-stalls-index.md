@@ -19,3 +19,15 @@
 **Cost.** The index falls behind by about 0.7 s as the cut begins, and then each batch takes one more hop. It needs level 4.
 
 **Tests.** `TestBatchesTakeADetourForJustAsLongAsTheLinkIsCut`, `TestAQuietKeyIsNotCalledHotBecauseItsIndexHasNoLeader` and `TestEveryFeatureWorksAcrossAnyOneCutLink`. In the tester's script, which `TestOneCutLinkStallsNoIndex` runs, all 500 writes are served, and the index is whole.
+
+## Every node of the index
+
+That fix needed a follower of the index within reach, as its author noted. With the table's leader cut off from all three nodes of the index's partition, the index had 6 of 51 entries after 20 s, on real processes.
+
+**Fix.** From its ninth search for a partition's leader, after about 2 s, a feeder also asks that partition's members by way of a node of its own table, chosen at random each time. Whichever way the leader's own answer comes, the batches take, as before.
+Asking that way only if no member answers was rejected: the feeder's own node may be a member, and answers that nobody leads. Asking from the first search would add messages to every election.
+
+**Cost.** While a partition of an index has been without a leader for over 2 s, each node with changes for it sends four more questions twice a second, over two hops.
+
+**Tests.** `TestBatchesTakeADetourThoughEveryNodeOfTheIndexIsOutOfReach`, whose rig now names a node of the table that isn't the index's too. Without one no fix could have passed it.
+Also `TestAFeederFindsAnIndexThatItHasNeverReachedAndGoesStraightOnceItCan`, and on real processes `TestALeaderFeedsAnIndexThoughItReachesNoneOfItsNodes`, in which the index was whole after 2.5 to 2.8 s (three runs).

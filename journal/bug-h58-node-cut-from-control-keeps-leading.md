@@ -26,3 +26,11 @@ It all ends only with the cut. Any table with one leader on that node is affecte
 **Cost.** One planned handover for each partition that the node led. Changes to its tables wait about 6 s for that, and until then it goes by their old settings. It needs level 4.
 
 **Tests.** `TestEveryFeatureWorksAcrossAnyOneCutLink`, `TestANodeIsCutFromControlOnlyIfItsPeerHasLongHeardFromThat`, `TestALeaderThatControlMissesHandsOverToAVoterThatItReaches` and `TestANodeThatCannotBeCalledReportsInVain`. In the tester's script, which `TestANodeThatIsCutFromControlStopsLeading` runs, all three changes complete, and all 120 items stay.
+
+## What is open
+
+Both cases take several cut links. No fix was built, for these reasons.
+
+- **All of a partition's nodes miss all of control.** Only another node could pass orders on, and [any node's certificate could then drop a table on any other](cut-links.md#what-we-rejected). Control would have to sign each order.
+- **A leader that routers asked for misses control.** It keeps the partition for a minute. It could offer it to the third replica, but it doesn't know whether those routers reach that one. If they don't, they ask for it back, and requests pay for each handover.
+  `TestALeaderThatRoutersAskedForHandsOverSoonIfControlMissesIt` is marked for it.

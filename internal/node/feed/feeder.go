@@ -41,7 +41,7 @@ const Period = 10 * time.Millisecond
 type Host interface {
 	// Send queues a batch for a node. It may be lost or late, but not repeated.
 	Send(address string, index uint64, b *wire.FeedBatch)
-	// Hosts returns the nodes that may know where an index's partitions are.
+	// Hosts returns the nodes that may know where an index's partitions are, or those that hold the table itself.
 	Hosts(index uint64) []string
 	// Wake asks for calls of Turn, until one returns false.
 	Wake()

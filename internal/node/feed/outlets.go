@@ -17,6 +17,8 @@ const (
 	hostsPerTurn = 16
 	// Once the pauses are this long, a leader that its followers still name is also looked for by way of one of them.
 	detourFrom = 4 * firstPause
+	// After so many searches, which outlast an election at about 2 s, all of a partition's nodes may be out of reach.
+	farDetourFrom = 8
 )
 
 // An outlet is one partition of an index, as far as is known. Where only some pieces of a split have been heard of, their parent stands in for the rest.
@@ -139,8 +141,8 @@ func (o *outlet) hearOf(leader, from, via string) {
 
 func (o *outlet) namedLeader() string { return o.route.Desc.Member(o.route.Leader).GetAddress() }
 
-// seekLeaders asks for the routes of the outlets that have lanes and no leader.
-func (os *outlets) seekLeaders(now time.Duration, hosts []string, ask func(via, address string, hashes keyspace.Range)) {
+// seekLeaders asks for the routes of the outlets that have lanes and no leader. It calls askAround for each whose search drags on.
+func (os *outlets) seekLeaders(now time.Duration, hosts []string, ask func(via, address string, hashes keyspace.Range), askAround func(*outlet)) {
 	lost := keyspace.Range{First: keyspace.All.Last} // empty
 	for _, o := range os.withLanes() {
 		if o.leader != "" {
@@ -159,6 +161,9 @@ func (os *outlets) seekLeaders(now time.Duration, hosts []string, ask func(via, 
 					ask(via, o.namedLeader(), o.hashes())
 				}
 			}
+			if o.search.tries > farDetourFrom {
+				askAround(o)
+			}
 		}
 	}
 	if lost.First > lost.Last {
@@ -174,9 +179,13 @@ func (os *outlets) seekLeaders(now time.Duration, hosts []string, ask func(via, 
 	}
 }
 
-type backoff struct{ until, pause time.Duration }
+type backoff struct {
+	until, pause time.Duration
+	tries        int
+}
 
 func (b *backoff) wait(now time.Duration) {
+	b.tries++
 	b.pause = longer(b.pause)
 	b.until = now + b.pause
 }

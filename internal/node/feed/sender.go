@@ -70,12 +70,25 @@ func (x *sender) turn(now time.Duration) {
 		for o.takesMore(now) && x.send(now, o) {
 		}
 	}
-	x.outlets.seekLeaders(now, x.f.host.Hosts(x.feed.Table), x.askForRoutes)
+	x.outlets.seekLeaders(now, x.f.host.Hosts(x.feed.Table), x.askForRoutes, x.askAround)
 	x.limits.review(now, x.feed.Table, &x.backlog, len(x.f.senders))
 }
 
 func (x *sender) askForRoutes(via, address string, hashes keyspace.Range) {
 	x.f.host.Send(address, x.feed.Table, &wire.FeedBatch{Source: x.f.table, First: hashes.First, Last: hashes.Last, Via: via})
+}
+
+// askAround asks a partition's members by way of one of the table's own nodes. They may all have changed, so it asks one more of the index's nodes too.
+func (x *sender) askAround(o *outlet) {
+	own, theirs := x.f.host.Hosts(x.f.table), x.f.host.Hosts(x.feed.Table)
+	if len(own) == 0 || len(theirs) == 0 {
+		return
+	}
+	via := own[x.f.random.IntN(len(own))]
+	for _, m := range o.route.GetDesc().GetMembers() {
+		x.askForRoutes(via, m.Address, o.hashes())
+	}
+	x.askForRoutes(via, theirs[x.f.random.IntN(len(theirs))], o.hashes())
 }
 
 func (o *outlet) takesMore(now time.Duration) bool {

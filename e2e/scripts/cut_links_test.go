@@ -1,0 +1,7 @@
+package scripts
+
+import "testing"
+
+func TestALeaderFeedsAnIndexThoughItReachesNoneOfItsNodes(t *testing.T) {
+	play(t, "bugs/index/cut-from-all-of-an-index/run")
+}
