@@ -375,7 +375,8 @@ These pages number the promises as [the independent check](../experiments/README
 | [D222](bug-d222-change-pending-at-the-upgrade.md) | a change that is pending as the upgrade is finished never reaches the escrow | fixed |
 | [H141](bug-h141-a-zone-holds-half-of-the-keepers.md) | with uneven zones, a catch-up needs the largest | fixed |
 | [D223](bug-d223-undone-false-start-destroys-keys.md) | undoing a false start overwrites the cluster's keys in the escrow | fixed |
-| [H166](bug-h166-name-stays-barred.md) | after a lost catalog, a twice-restored table refuses new writes | open |
+| [H166](bug-h166-name-stays-barred.md) | after a lost catalog, a twice-restored table refuses new writes | fixed |
+| [D280](bug-d280-lost-catalog-lets-a-retry-apply-again.md) | after a lost catalog, a retry applies again in a table that was restored without its request IDs | fixed |
 | [D254](bug-d254-retry-under-a-new-key.md) | a change applies twice if its retry is signed with another access key | fixed |
 | [D250](bug-d250-resumed-copy-goes-by-old-settings.md) | a resumed copy leaves out an index, and undoes a change of budget | fixed |
 | [D252](bug-d252-import-keeps-an-earlier-line.md) | an import keeps a random one of a key's lines | fixed |
@@ -441,7 +442,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [D131](bug-d131-repeated-delete-table-is-dated-1970.md) | a repeated `DeleteTable` describes a table of 1970, with no keys | fixed |
 | [H58](bug-h58-node-cut-from-control-keeps-leading.md) | a node that is cut off from control keeps leading | **partly open** |
 | [H55](bug-h55-large-transaction-voids-itself.md) | a large transaction can keep failing while others write or strongly read its items | fixed |
-| [H56](bug-h56-one-cut-link-stalls-index.md) | one cut link stops a global index, and then its table's writes | **partly open** |
+| [H56](bug-h56-one-cut-link-stalls-index.md) | one cut link stops a global index, and then its table's writes | fixed |
 | [H57](bug-h57-lock-outlives-router-across-one-cut-link.md) | one cut link keeps a dead router's lock | fixed |
 | [H59](bug-h59-node-cut-from-peers-is-never-replaced.md) | a node that its peers can't reach is never replaced, and stops other repairs | fixed |
 | [H60](bug-h60-one-control-process-empties-a-healthy-zone.md) | a control process that can't reach a healthy zone empties it | fixed |
