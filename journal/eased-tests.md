@@ -55,7 +55,7 @@ A seed holds only for its own commit, so replaying those proves little. Their no
 
 An independent tester of the promises read every change to an existing test, up to `9ceb035f`. These are less strict than before:
 
-- Ten of the controller's tests now run only without the escrow (`newWorldWithoutEscrow`). They no longer cover a cluster at level 4. Run with it, eight fail on their expected answers. By reading, in six the escrow knows what the test expects to be unknown or lost, and in two it waits because half of its nodes are down.
+- Ten of the controller's tests now run only without the escrow (`newWorldWithoutEscrow`). They no longer cover a cluster at level 4. Run with it, eight fail on their expected answers. By reading, in five the escrow knows what the test expects to be unknown or lost, and in three it waits because half of its nodes are down.
 - The scripts of H65 and S14 were no longer run, nor those of 23 other fixed bugs. `.ci/explore` runs them again. Each passed once at `82ef80ec`, D100's after its mock of S3 had learnt to answer `HeadObject`.
 - The scripts of K2 and D161 now let the call be answered after the cut, so only their unit or end-to-end twins test a change that was acknowledged during one.
 - The test of clocks that all started behind now needs `trust-clocks`. Its old form is marked for F97.
