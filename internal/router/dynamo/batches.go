@@ -78,7 +78,7 @@ func (c *multiCall) compilePart(p *part, right Right) (err error) {
 	requests, err := p.Compile(t.schema, t.indexes())
 	if err != nil {
 		_, err = p.Compile(t.schema, t.indexesToBlame())
-		return c.misfit(t, err)
+		return c.misfit(right, t, err)
 	}
 	for i, compiled := range requests {
 		compiled.Hash, p.entries[i].compiled = t.hash(compiled.Key), compiled

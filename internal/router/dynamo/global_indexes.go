@@ -49,7 +49,7 @@ func (p *pager) openIndex() (err error) {
 		}
 		p.leaveLane()
 		if found, err = p.server.loadTable(p.caller.Id, hiddenName, nil, p.deadline()); status.Code(err) == codes.NotFound {
-			return p.misfit(&p.table, request.NoSuchIndex(name))
+			return p.misfit(Read, &p.table, request.NoSuchIndex(name))
 		} else if err != nil {
 			return err
 		}

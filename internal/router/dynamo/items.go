@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
-	mathrand "math/rand/v2"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -140,15 +139,14 @@ func (c *call) opened(invalid error) error {
 
 // misfit is for a request that doesn't fit the table's key schema. The router may not yet have heard that the table was
 // deleted, and made again with another. Any other request would learn that from the old table's nodes, so this one asks them too.
-func (c *call) misfit(t *table, invalid error) error {
+func (c *call) misfit(right Right, t *table, invalid error) error {
 	if !c.mayWait {
 		return errMustWait
 	}
 	c.leaveLane()
 	replies := make(chan *wire.Reply, 1)
-	probe := &wire.Request{Kind: wire.Request_PROBE, Hash: mathrand.Uint64()} // any partition knows
-	t.Send(probe, c.deadline(), nil, func(reply *wire.Reply) { replies <- reply })
-	return cmp.Or(c.undone(t, <-replies, false), invalid)
+	t.Send(misfitProbe(c, right), c.deadline(), nil, func(reply *wire.Reply) { replies <- reply })
+	return cmp.Or(unthrottled(c.undone(t, <-replies, false)), invalid)
 }
 
 // undone returns the error for a reply that isn't DONE, and otherwise nil.
@@ -233,7 +231,7 @@ func (c *call) getItem() error {
 	}
 	compiled, err := get.Compile(c.table.schema, get.Key)
 	if err != nil {
-		return c.misfit(&c.table, err)
+		return c.misfit(Read, &c.table, err)
 	}
 	c.capacity, c.projection = get.Capacity, get.Projection
 	return c.send(compiled, (*call).gotItem)
@@ -271,7 +269,7 @@ func (c *call) writeItem(kind wire.Write_Kind) error {
 	compiled, err := write.Compile(c.table.schema, indexes)
 	if err != nil {
 		_, err = write.Compile(c.table.schema, c.table.indexesToBlame())
-		return c.misfit(&c.table, err)
+		return c.misfit(Write, &c.table, err)
 	}
 	id, err := c.requestID()
 	if err != nil {

@@ -2,6 +2,7 @@ package dynamo
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -108,14 +109,33 @@ func isObstacle(err error) bool {
 	return misfit
 }
 
-// asRejected returns what a later table must refuse, if the call is told that there is none. It is nil if no other attempt could write.
-func asRejected(c *call, right Right) *wire.RejectedWrites {
+// sharedID returns the ID under which another attempt of the call could write, or nil if none could.
+func sharedID(c *call, right Right) []byte {
 	if right != Write || !mayRepeat(c) {
 		return nil
+	} else if c.token != nil {
+		return c.token
 	}
-	id := c.token
+	id, _ := c.requestID() // without one, no attempt is valid
+	return id
+}
+
+// misfitProbe asks any partition whether its table is still there. A write that doesn't fit that table may fit the next of its name,
+// so it also has its ID put on record, under no key. The next table then refuses its late attempts, as it does those of stored writes.
+func misfitProbe(c *call, right Right) *wire.Request {
+	probe := &wire.Request{Kind: wire.Request_PROBE, Hash: rand.Uint64()}
+	if id := sharedID(c, right); id != nil {
+		probe.RequestId, probe.SignedMs, probe.Bar, probe.BarUnpaid = id, c.signedMs, wire.Refusal_BUSY, true
+		probe.RandomId = true // a UUIDv7 that this table has forgotten would get no record, and be new to the next
+	}
+	return probe
+}
+
+// asRejected returns what a later table must refuse, if the call is told that there is none. It is nil if no other attempt could write.
+func asRejected(c *call, right Right) *wire.RejectedWrites {
+	id := sharedID(c, right)
 	if id == nil {
-		id, _ = c.requestID() // without one, no attempt is valid
+		return nil
 	}
 	until := c.signedMs
 	if c.attempt() == laterAttempt { // an SDK sets its clock by the answers to its earlier ones
@@ -203,13 +223,19 @@ func (c *multiCall) ruleOut() error {
 		case q.table != gone:
 			gone, err = q.table, c.ruleOutSuccessor(q.table)
 		}
-		if refused, ok := err.(*refusal); ok && refused.reason.OverALimit() { // which would say that nothing was written
-			return &refusal{reason: wire.Refusal_BUSY}
-		} else if err != nil {
-			return err
+		if err != nil {
+			return unthrottled(err)
 		}
 	}
 	return nil
+}
+
+// unthrottled takes the error of a bar. A refusal over a limit would say that no attempt has written anything.
+func unthrottled(err error) error {
+	if refused, ok := err.(*refusal); ok && refused.reason.OverALimit() {
+		return &refusal{reason: wire.Refusal_BUSY}
+	}
+	return err
 }
 
 // bar returns the probe that stops an entry's attempts up to this one's date. An SDK's dates can go back, since it sets

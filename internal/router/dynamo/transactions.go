@@ -150,7 +150,7 @@ func (t *transaction) compile() error {
 		reasons[i] = reason{code: codeInvalid, message: err.Error()}
 	}
 	for _, p := range unfit {
-		err := t.misfit(&p.table, cmp.Or(invalid, error(reasons.failure())))
+		err := t.misfit(t.right, &p.table, cmp.Or(invalid, error(reasons.failure())))
 		if t.right == Read || !isObstacle(err) {
 			return err
 		}
