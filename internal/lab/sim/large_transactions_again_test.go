@@ -8,12 +8,21 @@ import (
 	"time"
 
 	"heatsink/internal/data/item"
+	"heatsink/internal/data/keyspace"
 	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
 // putAll sends one attempt of a transaction that puts so many KiB into each holding, and waits for the answer.
 func (m market) putAll(token string, kib int, holdings []holding) (reply *wire.Reply) {
+	m.beginPuts(token, kib, holdings, func(r *wire.Reply) { reply = r })
+	for reply == nil {
+		m.w.runFor(ms)
+	}
+	return reply
+}
+
+func (m market) beginPuts(token string, kib int, holdings []holding, answer func(*wire.Reply)) {
 	var tables []*table
 	var requests []*wire.Request
 	for _, h := range holdings {
@@ -25,11 +34,7 @@ func (m market) putAll(token string, kib int, holdings []holding) (reply *wire.R
 			RequestId: []byte(token), SignedMs: m.w.wallMs(), MayRepeat: true,
 		})
 	}
-	caller{router: pick(m.w, m.w.routers...)}.transact(tables, requests, func(r *wire.Reply) { reply = r })
-	for reply == nil {
-		m.w.runFor(ms)
-	}
-	return reply
+	caller{router: pick(m.w, m.w.routers...)}.transact(tables, requests, answer)
 }
 
 // idleTables makes tables of one partition each, and returns so many holdings in each.
@@ -111,5 +116,26 @@ func TestLargeWritesThatMeetALockPayTheCeilingOnce(t *testing.T) {
 		if m.wantAllDone("puts", puts, 4); puts.quantile(1) > 1200*ms {
 			t.Errorf("they should end as the lock goes, after a second: %v", puts)
 		}
+	})
+}
+
+// Each transaction locks an item of the first table for about two seconds, while its others wait for their own table's ceiling.
+func TestAStrongScanIsServedThoughLongLocksOverlap(t *testing.T) {
+	playMarket(t, 1000, func(m market) {
+		const transactions, items, gap = 14, 24, 500 * ms
+		w, holdings := m.w, m.idleTables(1+transactions, items, 4000)
+		puts, scans := new(tab), new(tab)
+		for i := range transactions {
+			own := append([]holding{holdings[i]}, holdings[(1+i)*items:][:items]...)
+			w.after(time.Duration(i)*gap, func() { m.beginPuts(fmt.Sprint("save", i), 25, own, puts.answer(w)) })
+		}
+		w.runFor(2*gap + 100*ms)
+		body, err := (&wire.RangeRead{LastHash: keyspace.All.Last, Limit: 1}).MarshalVT()
+		must(err)
+		scan := &wire.Request{Kind: wire.Request_SCAN, Body: body, Strong: true, Units: 1}
+		caller{router: w.routers[0]}.send(w.control.named(holdings[0].table), scan, scans.answer(w))
+		w.runFor(transactions*gap + requestTimeout)
+		m.wantAllDone("transactions", puts, transactions)
+		m.wantAllDone("scans", scans, 1)
 	})
 }

@@ -303,7 +303,8 @@ func (t *locks) delays(c *call, place []byte) bool {
 	if len(t.current()) == 0 {
 		return false
 	}
-	s, hashes, until := t.l.s, keyspace.Range{First: c.req.Hash, Last: c.req.Hash}, earliest(c.logBy(), t.l.s.now+time.Second)
+	// A read that began its wait again would also wait for the locks that had been taken meanwhile, and so perhaps for ever.
+	s, hashes, until := t.l.s, keyspace.Range{First: c.req.Hash, Last: c.req.Hash}, cmp.Or(c.logBy(), t.l.s.now+time.Second)
 	if c.req.Kind == wire.Request_SCAN {
 		hashes.Last = keyspace.All.Last
 	}
