@@ -115,6 +115,7 @@ func (s *Controller) reconcile(now time.Duration, report *wire.NodeReport) (unkn
 // collectTombstones shows a node the partitions that have replaced those which it keeps tombstones of.
 // Each must be healthy: a member that is away will want the tombstones, to hear of the merge without control.
 // One with no ID is no tombstone. It asks what became of a split that 0.2 proposed, and a majority may be waiting for the answer.
+// Or it asks whether a table has been deleted, since a lock waits for that table's word.
 func (s *Controller) collectTombstones(now time.Duration, report *wire.NodeReport) {
 	told := map[*partition]bool{}
 	for _, dead := range report.Tombstones {
@@ -123,6 +124,8 @@ func (s *Controller) collectTombstones(now time.Duration, report *wire.NodeRepor
 				told[p] = true
 				s.nodes.tell(now, report.Node.Address, collect(p.route.Desc))
 			}
+		} else if dead.Id == 0 && s.tables.deleted(dead.Table) {
+			s.nodes.tell(now, report.Node.Address, s.tables.dropOrder(dead.Table))
 		}
 	}
 }

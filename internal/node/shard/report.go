@@ -30,6 +30,14 @@ type reports struct {
 	leaderless map[*group]time.Duration // since when
 	inquirers  []*group                 // whose replicas must hear what became of the pieces of a split that 0.2 proposed
 	orphan     lastOrphan
+	silent     []*wire.Descriptor // see askAbout
+}
+
+// askAbout has the next report ask whether a table has been deleted. That is put as the tombstone of a partition that none can have replaced.
+func (r *reports) askAbout(table uint64) {
+	if len(r.silent) < maxTombstonesReported && !slices.ContainsFunc(r.silent, func(d *wire.Descriptor) bool { return d.Table == table }) {
+		r.silent = append(r.silent, &wire.Descriptor{Table: table, Generation: math.MaxUint64})
+	}
 }
 
 // A reportEntry is a group's place in the reports.
@@ -89,6 +97,7 @@ func (s *Shard) Report(now time.Duration, report *wire.NodeReport) {
 	report.Leaderless = append(report.Leaderless, s.reports.stuck(now, s.cfg.Rand)...)
 	report.Tombstones = append(report.Tombstones, s.collector.report(now, s.cfg.Rand)...)
 	report.Tombstones = append(report.Tombstones, s.reports.inquiries()...)
+	report.Tombstones, s.reports.silent = append(report.Tombstones, s.reports.silent...), nil
 	if orphan := s.reports.orphan; now < orphan.until {
 		report.OrphanedLocks = append(report.OrphanedLocks, orphan.table)
 	}

@@ -22,6 +22,8 @@ const (
 	questionsPerRound, strangersPerRound = 256, 16
 	// After so many tries, a question also takes a detour.
 	straightTries = 2
+	// Each time that so many tries have gone unnoticed, which takes over 10 s, control is asked whether the table still exists.
+	unnoticedTries = 16
 )
 
 // A settler finishes the transactions that routers have left unfinished in a leader's partition. It asks the anchor of each stale lock
@@ -210,6 +212,12 @@ func (r *round) ask(q dueQuestion) {
 	s, hosts := r.l.s, q.hosts
 	if len(hosts) == 0 || q.quiet > 1 {
 		hosts = slices.Concat(hosts, r.someNodes())
+	}
+	if q.quiet >= unnoticedTries { // only a deleted table's own nodes know of that, and they may all have gone since
+		if q.quiet%unnoticedTries == 0 {
+			r.l.g.s.reports.askAbout(q.of.Table)
+		}
+		hosts = append(hosts, s.host.Self().Address) // which control's order to drop the table enables to answer
 	}
 	asking := &wire.Settlement{
 		Kind: q.kind, Attempt: q.at.attempt, Epoch: q.epoch,
