@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -38,17 +39,20 @@ const (
 
 	callAttempts = 10
 	retryPause   = 200 * time.Millisecond
+	// silenceMemory is how long calls avoid a router that has left one waiting. Trying it again may cost a callTimeout, so this is far longer.
+	silenceMemory = 10 * callTimeout
 )
 
 // A Client has its own connections to each of a set of routers. It is safe for concurrent use.
 type Client struct {
 	routers []*fasthttp.HostClient
+	silent  []atomic.Pointer[time.Time] // for each router, when a call last timed out there, unless it has answered since
 	signer  *sigv4.Signer
 }
 
 // New returns a client of the routers, each given as HOST:PORT or as an http or https URL.
 func New(endpoints []string, accessKey, secretKey string) *Client {
-	c := &Client{signer: sigv4.NewSigner(accessKey, secretKey)}
+	c := &Client{signer: sigv4.NewSigner(accessKey, secretKey), silent: make([]atomic.Pointer[time.Time], len(endpoints))}
 	for _, endpoint := range endpoints {
 		address, secure := strings.CutPrefix(strings.TrimSuffix(endpoint, "/"), "https://")
 		c.routers = append(c.routers, &fasthttp.HostClient{
@@ -134,7 +138,7 @@ func (c *Client) CallAs(ctx context.Context, id, target string, in, out any) err
 		return err
 	}
 	var answer Answer
-	first := rand.IntN(len(c.routers))
+	router := rand.IntN(len(c.routers))
 	for attempt := 1; ; attempt++ {
 		if err := ctx.Err(); err != nil {
 			return err
@@ -143,9 +147,18 @@ func (c *Client) CallAs(ctx context.Context, id, target string, in, out any) err
 		if deadline, ok := ctx.Deadline(); ok {
 			timeout = min(timeout, time.Until(deadline)/time.Duration(min(len(c.routers), 2))) // a silent router must leave time for another
 		}
-		c.send(Request{Router: first + attempt, Target: target, ID: []byte(id), Body: body}, &answer, timeout)
+		if router = (router + 1) % len(c.routers); attempt == 1 || answer.Outcome.OverLimit() { // after a failure, the silent one may be the best that is left
+			router = c.avoidSilent(router)
+		}
+		began := time.Now()
+		c.send(Request{Router: router, Target: target, ID: []byte(id), Body: body}, &answer, timeout)
 		if answer.fromBalancer() {
 			answer.Outcome = NoAnswer
+		}
+		if answer.Outcome != NoAnswer {
+			c.silent[router].Store(nil)
+		} else if time.Since(began) > min(timeout, itemTimeout)/2 {
+			c.silent[router].Store(new(time.Now()))
 		}
 		if !answer.Outcome.Retryable() || attempt == callAttempts {
 			break
@@ -156,6 +169,17 @@ func (c *Client) CallAs(ctx context.Context, id, target string, in, out any) err
 		return err
 	}
 	return json.Unmarshal(answer.Body(), out)
+}
+
+// avoidSilent returns the first router from this one on that hasn't lately left a call waiting, or this one if all have.
+func (c *Client) avoidSilent(router int) int {
+	for i := range c.routers {
+		next := (router + i) % len(c.routers)
+		if at := c.silent[next].Load(); at == nil || time.Since(*at) > silenceMemory {
+			return next
+		}
+	}
+	return router
 }
 
 // IsType reports whether the error is a router's, of the given DynamoDB type.

@@ -2,10 +2,12 @@ package client
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -28,6 +30,37 @@ func TestACallWithADeadlineGetsPastASilentRouter(t *testing.T) {
 		})
 	}
 	calls.Wait()
+}
+
+func TestCallsAvoidARouterThatHasLeftOneWaiting(t *testing.T) {
+	var unanswered atomic.Int32
+	var soundIsGone atomic.Bool
+	paused := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if io.Copy(io.Discard, r.Body); !soundIsGone.Load() {
+			unanswered.Add(1)
+			<-r.Context().Done()
+		}
+	}))
+	defer paused.Close()
+	sound := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer sound.Close()
+	c := New([]string{paused.URL, sound.URL}, "key", "secret")
+	defer c.Close()
+	call := func() {
+		ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
+		defer cancel()
+		if err := c.Call(ctx, Dynamo+"ListTables", nil, nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for range 40 {
+		if call(); unanswered.Load() > 1 {
+			t.Fatal("a second call has waited for the paused router")
+		}
+	}
+	soundIsGone.Store(true)
+	sound.Close()
+	call()
 }
 
 func TestTheDefaultPortIsNotSigned(t *testing.T) {
