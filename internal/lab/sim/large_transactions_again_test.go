@@ -67,9 +67,68 @@ func TestALargeTransactionsPromptRetryGetsItsOutcome(t *testing.T) {
 }
 
 func TestALargeTransactionIsServedRightAfterAnother(t *testing.T) {
-	if !knownbug.Fails(t, "H165", "refused at every attempt") {
-		followALargeTransaction(t, "second")
+	followALargeTransaction(t, "second")
+}
+
+// wantServed makes as many attempts as an SDK does by default.
+func (m market) wantServed(kib int, holdings []holding) {
+	for range 3 {
+		if m.w.runFor(100 * ms); m.putAll("all", kib, holdings).Status == wire.Reply_DONE {
+			return
+		}
 	}
+	m.t.Error("it was refused at every attempt")
+}
+
+func TestALargeTransactionsRetryGoesOnFromWhatItHasPaid(t *testing.T) {
+	for _, c := range []struct{ tables, items, kib int }{{1, 3, 300}, {1, 60, 25}, {2, 2, 300}, {2, 24, 25}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			playMarket(t, 1000, func(m market) { m.wantServed(c.kib, m.idleTables(c.tables, c.items, 4000)) })
+		})
+	}
+}
+
+func TestATransactionOfAMegabyteInEachOfTwoPartitionsIsServed(t *testing.T) {
+	if !knownbug.Fails(t, "H165", "refused at every attempt") {
+		playMarket(t, 1000, func(m market) { m.wantServed(25, m.idleTables(2, 40, 4000)) })
+	}
+}
+
+// Each client gives a transaction ten attempts, and then begins another.
+func TestRetriesOfLargeTransactionsGetNoMoreThanTheCeiling(t *testing.T) {
+	playMarket(t, 1000, func(m market) {
+		const clients, items, kib, seconds, ceiling = 3, 20, 50, 60, 500
+		w, table, served := m.w, m.idleTables(1, 1, 4000)[0].table, 0
+		end := w.now + seconds*time.Second
+		var try func(token string, attempt int)
+		try = func(token string, attempt int) {
+			var holdings []holding
+			for i := range items {
+				holdings = append(holdings, holding{table, fmt.Sprint(token, "/", i)})
+			}
+			m.beginPuts(token, kib, holdings, func(reply *wire.Reply) {
+				if w.now >= end {
+					return
+				} else if reply.Status == wire.Reply_DONE {
+					served++
+				}
+				if attempt++; reply.Status == wire.Reply_DONE || attempt == 10 {
+					token, attempt = fmt.Sprint(w.id()), 0
+				}
+				w.after(100*ms, func() { try(token, attempt) })
+			})
+		}
+		for range clients {
+			try(fmt.Sprint(w.id()), 0)
+		}
+		bystanders := m.over(seconds*time.Second, 10*seconds, func(b *tab, r *router, i int) { m.pay(b, r, holding{table, fmt.Sprint("player", i)}) })
+		w.runFor(seconds*time.Second + requestTimeout)
+		m.wantAllDone("bystanders", bystanders, 10*seconds)
+		units := served * items * kib * wire.TransactionPrice
+		if fmt.Fprintln(t.Output(), units, "units"); units > ceiling*(seconds+1) || units < ceiling*seconds/2 {
+			t.Errorf("%d units were served in %d s", units, seconds)
+		}
+	})
 }
 
 func followALargeTransaction(t *testing.T, token string) {

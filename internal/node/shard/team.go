@@ -27,6 +27,7 @@ type team struct {
 	result   wire.StepResult
 	answered int // members
 	over     bool
+	large    bool // it writes, and costs more than a second of the ceiling: see instalments
 }
 
 // formTeam takes a step that has other items, at the leader of its own.
@@ -37,6 +38,11 @@ func formTeam(s *server, g *group, from Client, req *wire.Request) {
 		return
 	}
 	t := &team{s: s, client: from, id: req.Id}
+	price := uint64(req.Units)
+	for _, it := range step.Others {
+		price += uint64(it.Units)
+	}
+	t.large = !step.Reads && price > g.replica.State().Settings.Ceiling
 	t.result.Parts = make([]*wire.TransactionResult_Part, 1+len(step.Others))
 	shared := &wire.Step{Role: step.Role, Attempt: step.Attempt, Epoch: step.Epoch, Digest: step.Digest, OtherDigest: step.OtherDigest, PlainDigest: step.PlainDigest, Unquoted: step.Unquoted, Reads: step.Reads, PatienceMs: step.PatienceMs, Insists: step.Insists}
 	if len(step.Locked) > 0 { // the members must all be void or none, even if the step names no cut
@@ -83,6 +89,9 @@ func (t *team) arrive(w *writeQueues, c *call) {
 	if t.over {
 		t.s.reply(c, &wire.Reply{Status: wire.Reply_MISADDRESSED}, 0)
 		return
+	}
+	if t.large {
+		w.l.paid.note(t.s.now, c)
 	}
 	c.rest(t.s)
 	t.ready = append(t.ready, c)
@@ -183,9 +192,12 @@ type teamJob struct{ *writeJob }
 func (j teamJob) evaluate() {
 	if slices.ContainsFunc(j.items, func(it itemWrites) bool { return !j.l.writes.mayLog(it.calls[0]) }) {
 		j.discard()
-	} else {
-		j.handOut()
+		return
 	}
+	for _, it := range j.items {
+		j.l.paid.spend(it.calls[0])
+	}
+	j.handOut()
 }
 
 func (j teamJob) run(disk store.Reader, effort int) bool {
