@@ -269,3 +269,15 @@ func TestNoDelayedAttemptOfAMisfitAppliesOnceItsTableIsMadeAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestATransactionThatIsCancelledForAMisfitClaimsItsToken(t *testing.T) {
+	d := openDoor(t)
+	misfit := func(token, pk string) answer {
+		return d.call("TransactWriteItems", `{'ClientRequestToken':'`+token+`','TransactItems':[{'Put':{'TableName':'bags','Item':{'pk':{'S':'`+pk+`'}}}}]}`)
+	}
+	for range 2 {
+		misfit("first", "ann").fails(400, "TransactionCanceledException", "[ValidationError]")
+	}
+	misfit("first", "bob").fails(400, "IdempotentParameterMismatchException", "")
+	misfit("second", "bob").fails(400, "TransactionCanceledException", "[ValidationError]")
+}

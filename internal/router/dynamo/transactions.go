@@ -3,6 +3,7 @@ package dynamo
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"heatsink/internal/data/item"
 	"heatsink/internal/router/dynamo/request"
@@ -226,6 +227,9 @@ func (t *transaction) recall() error {
 	misfits, err := t.misfits(), t.rejectUnlessDecided()
 	// A cancellation goes on record, but only now that no item is known to have another outcome.
 	if err == t.obstacle && misfits != nil && t.server.backend.Allows(level.WholeOutcomes) {
+		if t.tokenIsTaken() {
+			return rejection(kindMismatch, wire.TokenReused)
+		}
 		t.record = misfits.Record(nil)
 		err = t.rejectUnlessDecided()
 	}
@@ -255,6 +259,31 @@ func (t *transaction) recall() error {
 		return cmp.Or(t.prepareResponse(decided.part.table.writtenFlow(), result.SizeVT()), whyCancelled(result, true))
 	}
 	return errOtherRecord
+}
+
+// tokenIsTaken claims the token of a transaction that won't be sent, in each of its tables. Like the claim of one that is, it goes without an answer that comes late.
+func (t *transaction) tokenIsTaken() (taken bool) {
+	if t.Token == nil {
+		return false
+	}
+	t.leaveLane()
+	write := &wire.Request{RequestId: t.Token, SignedMs: t.signedMs, RandomId: isRandomID(t.call, t.Token)}
+	replies, awaited := make(chan *wire.Reply, len(t.parts)), 0
+	for _, p := range t.parts {
+		if !p.obstructed() { // keepFitting has left such a part for each table
+			awaited++
+			p.table.Send(wire.TokenClaim(write, t.digest), t.deadline(), nil, func(reply *wire.Reply) { replies <- reply })
+		}
+	}
+	for late := time.After(wire.ClaimPatience); awaited > 0 && !taken; awaited-- {
+		select {
+		case reply := <-replies:
+			taken = reply.TokenIsTaken()
+		case <-late:
+			return false
+		}
+	}
+	return taken
 }
 
 func (t *transaction) send() error {

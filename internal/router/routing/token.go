@@ -2,9 +2,6 @@ package routing
 
 import (
 	"slices"
-	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"heatsink/internal/rpc/wire"
 )
@@ -20,39 +17,28 @@ type claim struct {
 	then    func() // what waits for it
 }
 
-// claimPatience is well under the age at which nodes take a lock for abandoned.
-const claimPatience = 250 * time.Millisecond
-
-// claimed is what a claim records. Any result would do but an empty one.
-var claimed, _ = (&wire.WriteResult{Status: wire.WriteResult_BLAMELESS}).MarshalVT()
-
 func (c *claim) begin(t *transaction) {
 	given := t.parts[0].req
 	contested := func(p *part) bool { return t.heat(p) > 0 || t.short(p) }
 	if !t.whole || !wire.AttemptOf(given).HasToken() || slices.ContainsFunc(t.parts, contested) {
 		return
 	}
-	hash := xxhash.Sum64(given.RequestId)
 	for parts := t.parts; len(parts) > 0; parts = parts[inFirstTable(parts):] {
-		if leader := parts[0].table.routes.at(hash).leader; leader == nil || leader.silent(t.r.now, false) {
+		probe := wire.TokenClaim(given, t.digest)
+		if leader := parts[0].table.routes.at(probe.Hash).leader; leader == nil || leader.silent(t.r.now, false) {
 			continue
 		}
 		c.awaited++
-		probe := &wire.Request{
-			Kind: wire.Request_PROBE, Hash: hash, RequestId: given.RequestId, SignedMs: given.SignedMs, RandomId: given.RandomId,
-			Bar: wire.Refusal_BUSY, BarResult: claimed, Digest: t.digest,
-		}
 		t.send(parts[0], probe, t.deadline, c.hear)
 	}
-	t.r.at(t.r.now+claimPatience, c.end)
+	t.r.at(t.r.now+wire.ClaimPatience, c.end)
 }
 
 func (c *claim) hear(reply *wire.Reply) {
 	if c.awaited == 0 { // too late: the transaction may have been decided
 		return
 	}
-	var result wire.WriteResult
-	c.taken = c.taken || result.UnmarshalVT(reply.Body) == nil && result.Message == wire.TokenReused
+	c.taken = c.taken || reply.TokenIsTaken()
 	if c.awaited--; c.awaited == 0 {
 		c.end()
 	}
