@@ -9,9 +9,19 @@ import (
 const (
 	// An instalment outlasts the attempt that paid it, and a prompt retry. One that comes later finds the ceiling rested.
 	instalmentLife = 10 * time.Second
-	// A leader keeps the price of one transaction of the largest size, which bounds the work that can have been paid for long before it is done.
-	maxInstalmentUnits = wire.TransactionPrice * (4<<10 + 100)
+	// A team does all its work at once, however slowly it has paid. So it may pay by instalments only for so many seconds of the ceiling,
+	// which is about what one attempt can pay in an idle partition. A leader keeps enough for four such teams.
+	mostTeamSeconds, mostKeptSeconds = 4, 4 * mostTeamSeconds
 )
+
+// paysByInstalments takes a step that has other items.
+func paysByInstalments(req *wire.Request, ceiling uint64) bool {
+	price := uint64(req.Units)
+	for _, it := range req.Step.Others {
+		price += uint64(it.Units)
+	}
+	return !req.Step.Reads && ceiling < price && price <= mostTeamSeconds*ceiling
+}
 
 // instalments are what a leader's ceiling has been paid for the items of large transactions that have yet to be evaluated.
 //
@@ -32,7 +42,7 @@ type instalment struct {
 func nameOf(c *call) [16]byte { return wire.WriteName(c.req.Key, c.req.RequestId) }
 
 // note takes a member that has been admitted.
-func (all *instalments) note(now time.Duration, c *call) {
+func (all *instalments) note(now time.Duration, c *call, ceiling uint64) {
 	if all.byName == nil {
 		all.byName = map[[16]byte]instalment{}
 	}
@@ -45,7 +55,7 @@ func (all *instalments) note(now time.Duration, c *call) {
 		}
 	}
 	name := nameOf(c)
-	if all.remove(name); all.units+c.req.Units <= maxInstalmentUnits {
+	if all.remove(name); uint64(all.units+c.req.Units) <= mostKeptSeconds*ceiling {
 		all.byName[name], all.units = instalment{c.req.Units, now + instalmentLife}, all.units+c.req.Units
 	}
 }

@@ -27,7 +27,7 @@ type team struct {
 	result   wire.StepResult
 	answered int // members
 	over     bool
-	large    bool // it writes, and costs more than a second of the ceiling: see instalments
+	large    bool // it pays by instalments
 }
 
 // formTeam takes a step that has other items, at the leader of its own.
@@ -37,12 +37,7 @@ func formTeam(s *server, g *group, from Client, req *wire.Request) {
 		disband(s, g, from, req)
 		return
 	}
-	t := &team{s: s, client: from, id: req.Id}
-	price := uint64(req.Units)
-	for _, it := range step.Others {
-		price += uint64(it.Units)
-	}
-	t.large = !step.Reads && price > g.replica.State().Settings.Ceiling
+	t := &team{s: s, client: from, id: req.Id, large: paysByInstalments(req, g.replica.State().Settings.Ceiling)}
 	t.result.Parts = make([]*wire.TransactionResult_Part, 1+len(step.Others))
 	shared := &wire.Step{Role: step.Role, Attempt: step.Attempt, Epoch: step.Epoch, Digest: step.Digest, OtherDigest: step.OtherDigest, PlainDigest: step.PlainDigest, Unquoted: step.Unquoted, Reads: step.Reads, PatienceMs: step.PatienceMs, Insists: step.Insists}
 	if len(step.Locked) > 0 { // the members must all be void or none, even if the step names no cut
@@ -91,7 +86,7 @@ func (t *team) arrive(w *writeQueues, c *call) {
 		return
 	}
 	if t.large {
-		w.l.paid.note(t.s.now, c)
+		w.l.paid.note(t.s.now, c, w.l.g.replica.State().Settings.Ceiling)
 	}
 	c.rest(t.s)
 	t.ready = append(t.ready, c)
