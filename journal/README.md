@@ -497,6 +497,9 @@ These pages number the promises as [the independent check](../experiments/README
 | [H163](bug-h163-a-transaction-over-several-tables.md) | a large transaction over several idle tables was never served | fixed |
 | [H164](bug-h164-the-largest-item-in-a-transaction.md) | under the default ceiling, no transaction can write an item of over 360 KB | open |
 | [H165](bug-h165-retries-keep-the-ceiling-empty.md) | a large transaction's own retries kept it from being served | **partly open** |
+| [H175](bug-h175-overlapping-locks-starve-a-scan.md) | overlapping large transactions starved a strong `Scan` | fixed |
+| [H176](bug-h176-a-lock-outlives-all-who-knew-its-anchor.md) | a lock was never freed once its anchor's table and nodes had gone | fixed |
+| [H177](bug-h177-a-paused-router-stalls-an-import.md) | one paused router stalled an import | fixed |
 | [D235](bug-d235-a-new-restore-passes-for-0.2s.md) | a restored table could reject new UUIDv7s for five minutes | fixed |
 | [F65](bug-f65-dearest-page-starves-on-a-tiny-budget.md) | on a tiny budget, a large page can be throttled for over a minute | open |
 | [H84](bug-h84-old-rows-outgrow-a-link.md) | a transaction on over 16 MiB of items in one partition can be throttled during a backup | **partly open** |

@@ -39,8 +39,24 @@ It can't record a bar, so an attempt that was held up could write to it once it 
 
 **Tests.** `TestNoDelayedAttemptAppliesOnceItsMissingTableIsCreated`, and `rejected_writes_test.go` in the controller. In `experiments/refusals/rejected_before_its_table.py` a put, a batch and a transaction were all stored before, and none is now.
 
+## A key that doesn't fit
+
+**Found by** an independent tester of the last fix. Of 12 delayed attempts whose retries had been rejected for their keys, all were stored once the table had been made again with keys that fit.
+
+**Cause.** Such a write has no key in its table, so no item could record a bar. Control wasn't told either, since the table existed.
+
+**Fix.** The router already asked one partition whether the table was still there. That probe now also puts the write's ID on record, under no key.
+A deleted table [lists its records for its successor](bug-d10-a-late-copy-of-a-write.md), whose routers now look for that kind too. None of the 12 is stored. Telling control instead would have made the answer to bad input depend on control (reasoned).
+
+**Cost.** Such a rejection takes a log entry, which no budget pays for. So it shares a leader's 256 unpaid bars a second, and beyond those it gets a 503. So it does if the partition can log nothing.
+
+**Tests.** `TestNoDelayedAttemptOfAMisfitAppliesOnceItsTableIsMadeAgain`, and on real processes `TestNoDelayedAttemptOfAMisfitAppliesInItsTablesSuccessor`.
+
 ## What is open
 
-- The list is only in the memory of control's leader, for the latest 1,024 names, and a control process of 0.3 keeps none. `TestARejectedWriteStaysBarredThoughControlChangesLeaders` shows it. A flood from fast clocks can also push out its own writes.
-- A write that is rejected because its key doesn't fit is not noted. An independent tester of the fix found 12 of 12 such delayed attempts stored, once the table had been made again with keys that do.
+- The list for missing tables is only in the memory of control's leader, for the latest 1,024 names, and a control process of 0.3 keeps none. `TestARejectedWriteStaysBarredThoughControlChangesLeaders` shows it. A flood from fast clocks can also push out its own writes.
 - A retry whose access key has been revoked is rejected without a question to any item.
+
+**An attempt, which was undone.** A new leader had its tables refuse every write that was signed before it took over. The marked test then passed.
+But `TestANewTableRefusesOnlyTheWritesThatWereRejectedForIt` and `TestAFloodOfRejectedWritesIsBoundedAndBarsNoLaterDate` failed, and so did two further checks: a new write from a clock that was 10 s slow was refused, and a rejected one from a clock that was a minute fast still got in.
+Dates can't do it, so the IDs must be in the catalog. That is left to try. It needs a new kind of record, and a bound on control's syncs, past which a write to a missing table would get a 503.

@@ -8,3 +8,6 @@
 
 **It is open**, and no fix was built. The interface says both that a transaction costs twice as much, and that no item is an exception to the ceiling. A fix must change one of those, or the default.
 `TestATransactionOfTheLargestItemIsServedUnderTheDefaultCeiling` is marked for it.
+
+**Why none can keep both.** The transaction is admitted at one moment, so any second that holds that moment has its 780 units, however long the partition had rested. Paying beforehand or afterwards changes nothing in that count.
+It is refused at once, and told the least ceiling that would serve it. A default of 552 would serve every item, but the interface gives 500.

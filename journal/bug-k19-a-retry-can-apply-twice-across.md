@@ -15,3 +15,14 @@ Wrong answer; operator's action. Source: `docs/upgrading.md`, `docs/backups.md`.
 The end of a backup of 0.2 is still taken from its file's date, since nothing else has it. A copy makes that later, which only prolongs the bars. A store whose clock was slow shortens them by as much.
 
 **Tests.** `TestARestoreThatRelease02FinishedBarsRetriesIfItIsRecent` and `TestATableThatRelease02RestoredRejectsEarlierUUIDs`. `TestABackupsEndIsKnownThoughTheStoresClockWasSlow` is marked, and shows the date that a slow store gives.
+
+## Why the rest stays open
+
+Take two backups of 0.2 that began at one time. One ended after 4 minutes, on a store whose clock was right. The other ended after 30, on a store that was 26 minutes slow, and has been corrected since.
+They have the same files with the same dates, since 0.2 records no end. A restore in minute 31 must bar retries for the second, so it must for the first too. The same holds for any age, with a slower clock.
+So the only complete fix is to believe no date, and to bar from the moment of the restore.
+
+**An attempt, which was undone.** We did that, and the marked test passed. But then every backup of 0.2 that is restored under its name in another cluster, however old, refuses all writes for 15 minutes, and retries for 25.
+`TestAnOlderBackupOfRelease02RejectsOnlyTheUUIDv7sThatItMayHold` demands that one which is an hour old takes writes at once. So the choice is between that outage after each such restore, and this bug.
+
+A store that is still slow could be found out, by the date that it gives a new file. That is not built. It would do nothing for a store that is read-only, or has been corrected.

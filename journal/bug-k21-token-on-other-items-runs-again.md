@@ -33,8 +33,26 @@ Looking the token up first, and logging the claim beside the decision, would hid
 
 **Test.** `TestATokenIsAMismatchOnOtherItemsOfItsTables`.
 
+## A transaction that is cancelled for its keys
+
+**Found by** an independent tester of earlier fixes. A transaction was cancelled because a key didn't fit. Its token, with that key mended or on another item of the table, then committed: three cases of five.
+
+**Cause.** The claim went only with a transaction's prepares, and such a transaction has none.
+
+**Fix.** The router now sends its claims before it records that cancellation, and answers with a mismatch if one is taken. All five cases are now mismatches.
+
+**Cost.** One more log entry for each table, and a wait of up to 250 ms for it.
+
+**Test.** `TestATransactionThatIsCancelledForAMisfitClaimsItsToken`.
+
 ## What is open
 
 - Two transactions that share no table have no place in common. That would take a table of the cluster's own. `TestATokenIsAMismatchInAnotherTable` shows it.
 - A transaction goes without its claim if it has a hot key, if its table is over its budget, or if the token's partition is full, has had its ration, or doesn't answer in 250 ms.
   That is a choice: to refuse it would let one partition's fault, or one hot key, cost all of a table's sound transactions.
+
+**No fix is possible for a fault.** Cut the network in two, with a router on each side, and give two transactions one token and items whose partitions have their majorities on different sides.
+Each side sees just what it would if the other transaction didn't exist. A transaction whose partitions have majorities must be served, so both commit. Any home for the token is out of one side's reach.
+
+**With no fault, a fix is possible, and has not been built.** The token needs a home that depends on no table: a table of the cluster's own, which control would create, size and repair, and which backups, listings and limits would leave out.
+It would have to take a write for every transaction in the cluster, those of hot keys too. Nothing smaller would do: claiming in some other table that both routers happen to know would pass the marked test, and mend nothing.

@@ -7,13 +7,10 @@ Independent testers left these, at `82ef80ec` and just after. None has been repe
 - If a copy of a cluster finishes a backup set and the original never does, the set holds the copy's writes.
 - Giving up a set just after control has moved may leave its published backups.
 - In a joint configuration, a salvage may choose a stale survivor over a fresher one.
-- A lock may never be freed if its anchor's table was deleted while the lock's partition was down, and all that table's nodes are then replaced.
-- A strong `Scan` begins its wait for locks again each second, so overlapping large transactions may starve it.
-- `import --from` doesn't wait for the target's own indexes to catch up.
+- `import --from` doesn't wait for the target's own indexes to catch up. That is so, but no promise seems to ask it: a global index may lag after any write.
 
 **Seen once or twice**
 
-- With one of three routers paused, an import finished no 5,000 items in a minute. Each call picks a router at random, and waits 30 s.
 - After a false start was undone, with both new nodes dead, a new table wasn't `ACTIVE` within 60 s.
 - Deleting three items of 30 KB in a batch, on a budget of 5, took 41 s for 18 s of units.
 - On full cores, transactions were `unreachable`, and one unknown, with no fault.
