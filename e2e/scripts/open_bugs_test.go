@@ -139,7 +139,5 @@ func TestASalvageKeepsAWriteThatItsSurvivorAcknowledged(t *testing.T) {
 }
 
 func TestNoDelayedAttemptOfAMisfitAppliesInItsTablesSuccessor(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "D96", shown) {
-		play(t, "large-and-late/rejected", "misfit")
-	}
+	play(t, "large-and-late/rejected", "misfit")
 }
