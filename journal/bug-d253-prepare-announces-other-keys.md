@@ -11,3 +11,8 @@
 **Cost.** A key that really holds U+0000, U+FEFF or U+FFFD can't be listed in a file.
 
 **Test.** `TestPrepareAnnouncesTheKeysThatWereMeantOrNone`, and `experiments/connectors/prepare_announces_other_keys.py`.
+
+## Arguments
+
+An independent tester of this fix found that `--key` and `--prefix` in Latin-1 still announced another key. The parser of the command line replaces such bytes in every argument.
+So every command now rejects an argument that isn't UTF-8, which costs nothing that worked. The test is `TestAnArgumentThatIsNotUTF8IsRejected`.

@@ -1,6 +1,6 @@
 # H175: overlapping large transactions starved a strong `Scan`
 
-**Found by** an independent tester of transactions, who read it in the code. A developer then showed it on real processes.
+**Found by** an independent tester of transactions, who read it in the code. A developer and an independent tester of the core then each showed it on real processes.
 
 **How it showed.** A transaction began every half second, and each locked one item of a table for 2 s. A strong `Scan` of that table got a 503 after 3.8 s (`experiments/large-and-late/waits scan`).
 

@@ -3,10 +3,12 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
 	"syscall"
+	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 
@@ -52,10 +54,21 @@ func main() {
 	slog.SetDefault(commands.Logger(stderr.Log))
 	command.Stderr, command.Exit = stderr.Log, stderr.Exit
 	defer stderr.Log.Flush()
+	command.FatalIfErrorf(checkEncoding(command.Args))
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal asks for a graceful stop. After it, a second one ends the process at once.
 	context.AfterFunc(ctx, stop)
 	command.BindTo(ctx, (*context.Context)(nil))
 	command.FatalIfErrorf(command.Run())
+}
+
+// checkEncoding rejects what the parser would silently alter. It replaces bytes that aren't UTF-8, so a command would act on another key or file.
+func checkEncoding(args []string) error {
+	for i, arg := range args {
+		if !utf8.ValidString(arg) {
+			return fmt.Errorf("argument %d isn't UTF-8: check the encoding of your terminal or script", i+1) // not quoted, since it may be a secret
+		}
+	}
+	return nil
 }
