@@ -8,12 +8,21 @@ import (
 	"time"
 
 	"heatsink/internal/data/item"
+	"heatsink/internal/data/keyspace"
 	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
 // putAll sends one attempt of a transaction that puts so many KiB into each holding, and waits for the answer.
 func (m market) putAll(token string, kib int, holdings []holding) (reply *wire.Reply) {
+	m.beginPuts(token, kib, holdings, func(r *wire.Reply) { reply = r })
+	for reply == nil {
+		m.w.runFor(ms)
+	}
+	return reply
+}
+
+func (m market) beginPuts(token string, kib int, holdings []holding, answer func(*wire.Reply)) {
 	var tables []*table
 	var requests []*wire.Request
 	for _, h := range holdings {
@@ -25,11 +34,7 @@ func (m market) putAll(token string, kib int, holdings []holding) (reply *wire.R
 			RequestId: []byte(token), SignedMs: m.w.wallMs(), MayRepeat: true,
 		})
 	}
-	caller{router: pick(m.w, m.w.routers...)}.transact(tables, requests, func(r *wire.Reply) { reply = r })
-	for reply == nil {
-		m.w.runFor(ms)
-	}
-	return reply
+	caller{router: pick(m.w, m.w.routers...)}.transact(tables, requests, answer)
 }
 
 // idleTables makes tables of one partition each, and returns so many holdings in each.
@@ -62,9 +67,68 @@ func TestALargeTransactionsPromptRetryGetsItsOutcome(t *testing.T) {
 }
 
 func TestALargeTransactionIsServedRightAfterAnother(t *testing.T) {
-	if !knownbug.Fails(t, "H165", "refused at every attempt") {
-		followALargeTransaction(t, "second")
+	followALargeTransaction(t, "second")
+}
+
+// wantServed makes as many attempts as an SDK does by default.
+func (m market) wantServed(kib int, holdings []holding) {
+	for range 3 {
+		if m.w.runFor(100 * ms); m.putAll("all", kib, holdings).Status == wire.Reply_DONE {
+			return
+		}
 	}
+	m.t.Error("it was refused at every attempt")
+}
+
+func TestALargeTransactionsRetryGoesOnFromWhatItHasPaid(t *testing.T) {
+	for _, c := range []struct{ tables, items, kib int }{{1, 3, 300}, {1, 40, 25}, {2, 2, 300}, {2, 24, 25}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			playMarket(t, 1000, func(m market) { m.wantServed(c.kib, m.idleTables(c.tables, c.items, 4000)) })
+		})
+	}
+}
+
+func TestATransactionOfOverAMegabyteInOnePartitionIsServed(t *testing.T) {
+	if !knownbug.Fails(t, "H165", "refused at every attempt") {
+		playMarket(t, 1000, func(m market) { m.wantServed(25, m.idleTables(1, 60, 4000)) })
+	}
+}
+
+// Each client gives a transaction ten attempts, and then begins another.
+func TestRetriesOfLargeTransactionsGetNoMoreThanTheCeiling(t *testing.T) {
+	playMarket(t, 1000, func(m market) {
+		const clients, items, kib, seconds, ceiling = 3, 20, 50, 60, 500
+		w, table, served := m.w, m.idleTables(1, 1, 4000)[0].table, 0
+		end := w.now + seconds*time.Second
+		var try func(token string, attempt int)
+		try = func(token string, attempt int) {
+			var holdings []holding
+			for i := range items {
+				holdings = append(holdings, holding{table, fmt.Sprint(token, "/", i)})
+			}
+			m.beginPuts(token, kib, holdings, func(reply *wire.Reply) {
+				if w.now >= end {
+					return
+				} else if reply.Status == wire.Reply_DONE {
+					served++
+				}
+				if attempt++; reply.Status == wire.Reply_DONE || attempt == 10 {
+					token, attempt = fmt.Sprint(w.id()), 0
+				}
+				w.after(100*ms, func() { try(token, attempt) })
+			})
+		}
+		for range clients {
+			try(fmt.Sprint(w.id()), 0)
+		}
+		bystanders := m.over(seconds*time.Second, 10*seconds, func(b *tab, r *router, i int) { m.pay(b, r, holding{table, fmt.Sprint("player", i)}) })
+		w.runFor(seconds*time.Second + requestTimeout)
+		m.wantAllDone("bystanders", bystanders, 10*seconds)
+		units := served * items * kib * wire.TransactionPrice
+		if fmt.Fprintln(t.Output(), units, "units"); units > ceiling*(seconds+1) || units < ceiling*seconds/2 {
+			t.Errorf("%d units were served in %d s", units, seconds)
+		}
+	})
 }
 
 func followALargeTransaction(t *testing.T, token string) {
@@ -111,5 +175,26 @@ func TestLargeWritesThatMeetALockPayTheCeilingOnce(t *testing.T) {
 		if m.wantAllDone("puts", puts, 4); puts.quantile(1) > 1200*ms {
 			t.Errorf("they should end as the lock goes, after a second: %v", puts)
 		}
+	})
+}
+
+// Each transaction locks an item of the first table for about two seconds, while its others wait for their own table's ceiling.
+func TestAStrongScanIsServedThoughLongLocksOverlap(t *testing.T) {
+	playMarket(t, 1000, func(m market) {
+		const transactions, items, gap = 14, 24, 500 * ms
+		w, holdings := m.w, m.idleTables(1+transactions, items, 4000)
+		puts, scans := new(tab), new(tab)
+		for i := range transactions {
+			own := append([]holding{holdings[i]}, holdings[(1+i)*items:][:items]...)
+			w.after(time.Duration(i)*gap, func() { m.beginPuts(fmt.Sprint("save", i), 25, own, puts.answer(w)) })
+		}
+		w.runFor(2*gap + 100*ms)
+		body, err := (&wire.RangeRead{LastHash: keyspace.All.Last, Limit: 1}).MarshalVT()
+		must(err)
+		scan := &wire.Request{Kind: wire.Request_SCAN, Body: body, Strong: true, Units: 1}
+		caller{router: w.routers[0]}.send(w.control.named(holdings[0].table), scan, scans.answer(w))
+		w.runFor(transactions*gap + requestTimeout)
+		m.wantAllDone("transactions", puts, transactions)
+		m.wantAllDone("scans", scans, 1)
 	})
 }
