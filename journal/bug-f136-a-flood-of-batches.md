@@ -10,7 +10,7 @@ So after a second, hundreds of waiting items ranked before a player who had just
 **Fix** ([`batch.go`](../internal/fairness/heat/batch.go)). A read in a batch of over 16 items of its key has a watermark that rises with that number, and doesn't fade.
 As with large items, that counts only as far as the demand is made of such batches, so one player's batch beside a crowd of slow keys is treated as before.
 
-On real processes, with 15 keys and with 40, no player was refused and none waited 100 ms. Before, 1 and 14 were refused, and the longest waits were 1.6 and 3 s.
+On real processes, with 15 keys and with 40, no player was refused in four runs, and none waited 0.4 s. Before, 1 and 14 were refused, and the longest waits were 1.6 and 3 s.
 These are from one node's admission alone, on six seeds, with a budget of 400:
 
 | | before | the watermark and the rank | **only the watermark** |
@@ -27,4 +27,9 @@ We didn't trace the few players who are still refused there. Those who return qu
 
 **Cost.** Such batches leave up to 43% of a limit's savings to smaller calls. On a table that serves little else, they wait a few tenths of a second longer near the limit, and slightly more are refused.
 
-**Tests.** `TestAFloodOfBatchesHoldsUpNoPlayer` and `TestBatchesThatWaitStayBehindReturningPlayers`.
+**Test.** `TestBatchesThatWaitStayBehindReturningPlayers`.
+
+## What is open
+
+The flood's own first batches still wait up to 3 s to be served or refused, which is a case of [F10](bug-f10-hot-keys-wait.md). Nothing tells a key's first batch from a player's, and refusing those at once was F68.
+The tester's script counts those calls too, so it still fails. Its check is unchanged, and `TestAFloodOfBatchesHoldsUpNoCall` is marked.

@@ -4,12 +4,13 @@
 
 **How it showed.** Game servers with pools of connections sent a table three times its budget, half reads and half writes. In two runs of three the store queued for about 12 s before it refused at once. Their other, quiet table's p99 was 9 to 12 s.
 
-**Cause**, from reading. It is unknown. With only puts the longest wait was 0.4 s, so passing two budgets together may be the trigger. It resembles F24.
+**Cause.** When clients' pools are full, a budget sees an overload only by [a queue that keeps its length](bug-f24-pools-hide-an-overload.md). Reads and writes share the pools, so only their sum does.
 
-**It is open.** `TestATableThatPoolsHoldOverBothItsBudgetsServesAtItsUsualSpeed` is marked as expected to fail.
-It fails with three or five game servers, and passes with seven or more.
+**Fix.** While requests wait on a node for both budgets, each budget watches the sum.
 
-`experiments/bugs/heat/a-table-over-both-its-budgets/run` plays it on real processes, with no retries. In one run the quiet table waited up to 1.96 s, just within the script's limit, and 0.5 s if only writes were over their budget. It has not shown the 9 s.
+`experiments/bugs/heat/a-table-over-both-its-budgets/run` plays it on real processes, with no retries. The quiet table's longest wait fell from 1.8 and 2.2 s to 0.56 and 0.57 s, which is what it is with only writes over their budget.
+That script never showed the tester's 9 s. No cell of the scorecard changed, on five seeds.
 
-**A likely cause.** A budget takes its queue for stuck once that keeps its length. Reads and writes share the pools, so only their sum does.
-Watching the sum made the test pass, in one run. That is `watch-the-sum.patch` beside the script. It isn't applied, since it has been judged neither on the scorecard nor on real processes.
+**Cost** (reasoned). A budget that is only just full, beside one that is overloaded, may be taken for overloaded too, and refuse what could have waited. With reads at 90% of theirs, none was refused in two runs.
+
+**Test.** `TestATableThatPoolsHoldOverBothItsBudgetsServesAtItsUsualSpeed`.

@@ -38,7 +38,22 @@ Each run of `peak` followed one opening of `tournament --preset quick`, and one 
 | `tournament --openings 1 --preset quick,retries` | a bystander's longest wait, ms | 22, 23, 27 | 105, 15, 19 |
 | | seconds that the cores waited for their host, in the whole run | 4, 7, 7 | 41, 2, 3 |
 
-By the medians, the peak is 3% lower, which is within 0.3's range, and **a failover takes 24 ms longer**, which isn't. We haven't traced that. The p99 shows no cost.
+By the medians, the peak is 3% lower, which is within 0.3's range, and **a failover takes 24 ms longer**, which isn't. [More runs](#the-failover-again) didn't bear that out. The p99 shows no cost.
 
 No bystander was refused in any run, with the presets `quick`, `packed`, `warm` and `retries`, or in the failover.
-On five busy cores, though, that failover refused 23 to 292 bystanders in four runs of five, where `82ef80ec` refused 8 in one of four. That isn't traced either.
+On five busy cores, though, that failover refused 23 to 292 bystanders in four runs of five, where `82ef80ec` refused 8 in one of four.
+
+## The failover again
+
+We had guessed that [F15's change](bug-f15-onset-of-a-plateau.md) made failovers slower. So 0.3 and `7c52815d` ran that failover in turn, seven times each, on such a machine.
+Each time four clusters ran side by side, on cores of their own. The host starved the machine in over half of the runs of each, by up to 70 s in all.
+
+| 14 runs each | | 0.3 | `7c52815d` |
+|---|---|---|---|
+| on 11 cores | served again, ms: least, median, most | 66, 89, 182 | 67, 103, 194 |
+| | runs that refused a bystander | 0 | 0 |
+| on 5 cores | served again, ms | 117, 208, 4,601 | 135, 278, 1,907 |
+| | bystanders refused, in the runs that refused any | 1, 2, 2, 3, 2,237 | 1, 2, 74 |
+
+**These show no regression.** Both take about 70 ms in some runs and over 100 in others, so three runs could fall either way. The medians are higher, but by far less than the runs differ, so a cost of tens of milliseconds is neither shown nor ruled out.
+On too few cores both refuse bystanders now and then, which is [F9](bug-f9-bystanders-that-wait.md). Nothing was changed.
