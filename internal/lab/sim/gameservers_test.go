@@ -7,7 +7,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
 )
 
 // "A table that stays over its budget refuses the excess at once and serves the rest at its usual speed."
