@@ -1,7 +1,17 @@
 package scripts
 
-import "testing"
+import (
+	"testing"
+
+	"heatsink/internal/lab/knownbug"
+)
 
 func TestALeaderFeedsAnIndexThoughItReachesNoneOfItsNodes(t *testing.T) {
 	play(t, "bugs/index/cut-from-all-of-an-index/run")
+}
+
+func TestNoWriteWaitsLongForADeafLeaderAfterAnotherCut(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "F139", shown) {
+		play(t, "third-look/waits.py", "deaf")
+	}
 }

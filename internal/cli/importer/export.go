@@ -11,6 +11,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -35,7 +36,7 @@ type Export struct {
 
 // Open finds the export in or under the folder, and reads it through once to check it.
 func Open(dir string) (*Export, error) {
-	var manifests []string
+	var manifests, others []string
 	export := new(Export)
 	err := filepath.WalkDir(filepath.Clean(dir)+"/", func(path string, entry fs.DirEntry, err error) error {
 		switch {
@@ -46,9 +47,12 @@ func Open(dir string) (*Export, error) {
 			var f file
 			f, err = measure(path)
 			export.files, export.Bytes = append(export.files, f), export.Bytes+f.size
+		case !entry.IsDir():
+			others = append(others, path)
 		}
 		return err
 	})
+	slices.SortFunc(export.files, func(a, b file) int { return strings.Compare(a.path, b.path) }) // a walk takes day/x before day-2/x
 	switch {
 	case err != nil:
 		return nil, err
@@ -57,10 +61,42 @@ func Open(dir string) (*Export, error) {
 	case len(export.files) == 0:
 		return nil, fmt.Errorf("%s holds no .json.gz file: export the whole table, as DynamoDB JSON", dir)
 	case len(manifests) == 0:
-		return export, nil
+		return export, checkHoldNoItems(others)
 	}
 	export.Checked = true
 	return export, export.check(manifests[0])
+}
+
+// itemsBegin matches the start of a gzipped file, or of a line of an export.
+var itemsBegin = regexp.MustCompile(`^\x1f|^\x{feff}?\s*\{\s*"Item"\s*:`)
+
+// checkHoldNoItems takes the files that an import passes over. With no manifest, nothing else would show that items were left out.
+func checkHoldNoItems(paths []string) error {
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		switch {
+		case errors.Is(err, fs.ErrNotExist): // a link to nothing, such as an editor's lock
+			continue
+		case err != nil:
+			return err
+		case info.IsDir():
+			return fmt.Errorf("%s is a link to a folder, which an import doesn't follow: put the folder there, or remove the link", path)
+		case !info.Mode().IsRegular():
+			continue
+		}
+		f, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		start, err := io.ReadAll(io.LimitReader(f, 512))
+		f.Close()
+		if err != nil {
+			return err
+		} else if itemsBegin.Match(start) {
+			return fmt.Errorf("%s may hold items, but only files that end in .json.gz are read: gzip or rename it, or move it out of the folder", path)
+		}
+	}
+	return nil
 }
 
 // digest tells the export from others, wherever its folder is.
