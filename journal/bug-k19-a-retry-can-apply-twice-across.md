@@ -23,6 +23,6 @@ They have the same files with the same dates, since 0.2 records no end. A restor
 So the only complete fix is to believe no date, and to bar from the moment of the restore.
 
 **An attempt, which was undone.** We did that, and the marked test passed. But then every backup of 0.2 that is restored under its name in another cluster, however old, refuses all writes for 15 minutes, and retries for 25.
-`TestAnOlderBackupOfRelease02RejectsOnlyTheUUIDv7sThatItMayHold` demands that one which is an hour old takes writes at once. So the choice is between that outage after each such restore, and this bug.
+`TestAnOlderBackupOfRelease02RejectsOnlyTheUUIDv7sThatItMayHold` demands that one which is an hour old takes writes at once, and failed. So the choice is between that outage after each such restore, and this bug.
 
 A store that is still slow could be found out, by the date that it gives a new file. That is not built. It would do nothing for a store that is read-only, or has been corrected.
