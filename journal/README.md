@@ -375,7 +375,8 @@ These pages number the promises as [the independent check](../experiments/README
 | [D222](bug-d222-change-pending-at-the-upgrade.md) | a change that is pending as the upgrade is finished never reaches the escrow | fixed |
 | [H141](bug-h141-a-zone-holds-half-of-the-keepers.md) | with uneven zones, a catch-up needs the largest | fixed |
 | [D223](bug-d223-undone-false-start-destroys-keys.md) | undoing a false start overwrites the cluster's keys in the escrow | fixed |
-| [H166](bug-h166-name-stays-barred.md) | after a lost catalog, a twice-restored table refuses new writes | open |
+| [H166](bug-h166-name-stays-barred.md) | after a lost catalog, a twice-restored table refuses new writes | fixed |
+| [D280](bug-d280-lost-catalog-lets-a-retry-apply-again.md) | after a lost catalog, a retry applies again in a table that was restored without its request IDs | fixed |
 | [D254](bug-d254-retry-under-a-new-key.md) | a change applies twice if its retry is signed with another access key | fixed |
 | [D250](bug-d250-resumed-copy-goes-by-old-settings.md) | a resumed copy leaves out an index, and undoes a change of budget | fixed |
 | [D252](bug-d252-import-keeps-an-earlier-line.md) | an import keeps a random one of a key's lines | fixed |
@@ -441,7 +442,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [D131](bug-d131-repeated-delete-table-is-dated-1970.md) | a repeated `DeleteTable` describes a table of 1970, with no keys | fixed |
 | [H58](bug-h58-node-cut-from-control-keeps-leading.md) | a node that is cut off from control keeps leading | **partly open** |
 | [H55](bug-h55-large-transaction-voids-itself.md) | a large transaction can keep failing while others write or strongly read its items | fixed |
-| [H56](bug-h56-one-cut-link-stalls-index.md) | one cut link stops a global index, and then its table's writes | **partly open** |
+| [H56](bug-h56-one-cut-link-stalls-index.md) | one cut link stops a global index, and then its table's writes | fixed |
 | [H57](bug-h57-lock-outlives-router-across-one-cut-link.md) | one cut link keeps a dead router's lock | fixed |
 | [H59](bug-h59-node-cut-from-peers-is-never-replaced.md) | a node that its peers can't reach is never replaced, and stops other repairs | fixed |
 | [H60](bug-h60-one-control-process-empties-a-healthy-zone.md) | a control process that can't reach a healthy zone empties it | fixed |
@@ -466,6 +467,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [D203](bug-d203-a-late-copy-of-a-shed-write.md) | a late copy of a write that a router has shed can be stored | **partly open** |
 | [D204](bug-d204-a-repeat-from-a-fast-clock.md) | a stored write's repeat can be throttled if its client's clock is fast | **partly open** |
 | [D205](bug-d205-a-held-attempt-of-an-earlier-call.md) | an earlier call's held attempt was stored after a later call was throttled | fixed |
+| [F138](bug-f138-expiry-stops-after-restarts.md) | expiry stopped if a partition's nodes restarted while control, or half of the nodes, were down | fixed |
 | [F137](bug-f137-controls-clock-withholds-the-date.md) | jumps of control's clock kept the date from a node, and expiry then stopped | fixed |
 | [F136](bug-f136-a-flood-of-batches.md) | keys that are flooded with batches of reads hold up players | open |
 | [D257](bug-d257-salvage-drops-an-acknowledged-write.md) | a salvage drops the last write that its survivor had acknowledged | open |
