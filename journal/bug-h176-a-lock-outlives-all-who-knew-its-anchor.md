@@ -1,6 +1,6 @@
 # H176: a lock was never freed once its anchor's table, and that table's nodes, had gone
 
-**Found by** an independent tester of transactions, who read it in the code. A developer then showed it on real processes.
+**Found by** an independent tester of transactions, who read it in the code. A developer and an independent tester of the core then each showed it on real processes.
 
 **How it showed.** A router died between a transaction's lock and its decision. While the lock's partition was down, the anchor's table was deleted, and its three nodes then went for good.
 Strong reads of the item still got a 503 after 40 s (`experiments/large-and-late/waits lock`).

@@ -34,3 +34,7 @@ An independent tester of refusals judged this unproven: a retry could ask the le
 **An attempt.** We had every strong page read afresh, and ran `experiments/clients/strong_page_under_a_busy_ceiling.py` once with each build. Other keys there use about half of a ceiling of 100.
 boto3 got its page of 1 MB in 2 attempts and 5.9 s before. With the change it was throttled after 5 attempts and 25.7 s, so that was undone. Reading only what has changed would starve in the same way on a table that is being written (reasoned).
 What is left to try is to read all again, and credit the retry with what its earlier attempts paid the ceiling. That lets a partition do more work than its ceiling.
+
+**Why any complete fix starves some page** (reasoned). An attempt can't be told from a new call's, so each item that it returns must have been current at some time within that attempt.
+If every item is rewritten between attempts, all must be read within one. A page of 1 MB costs 256 units, so a ceiling that has under 64 a second to spare can't pay for it in 4 s.
+The fix must then pass the ceiling, or never serve that page to a stock SDK, for the sake of a client that reuses its IDs. Reading only what has changed would still narrow the bug, and is not built.
