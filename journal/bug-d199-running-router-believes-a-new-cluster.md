@@ -35,7 +35,7 @@ A list of the catalog's own foundings would be wrong on an old copy, which lacks
 
 A table needs three nodes, so a new cluster loses nothing if control waits for a third. It now does, with or without a router. That covers the first report, in which one zone of a cluster of six nodes was replaced.
 
-**Cost.** A new cluster's routers aren't ready, and no access key can be made, until its third node has reported. `status` says so.
+**Cost.** A new cluster's routers aren't ready, and no access key can be made, until its third node has reported. The routers' logs say so.
 
 **Tests.** `TestTwoEmptyNodesDoNotPassForANewClusterThoughNoRouterIsRunning`. The tests and scripts that need a false start now make it with three empty nodes, since with two they would have none. The script of the reboot still fails on the earlier build.
 

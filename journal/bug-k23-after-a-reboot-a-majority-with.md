@@ -23,4 +23,8 @@ The proof assumes that A and C may commit without B, as they must if any majorit
 
 An independent tester of old catalogs, who read this, judges that the twins prove the four waits in the table, but not that of `CreateTable` and `ListTables`, which a catalog could skip once the [escrow](escrow.md) has shown that it missed nothing.
 
+**That was tried, and undone.** The roll call counted as over once the escrow had shown no missed call. But the keepers' disks can go back with the catalog, as when most machines return from one set of snapshots, and the escrow then shows just the same.
+With the three nodes of a later table down, control gave that table's name to another (`TestNoNameIsFreeBesideAbsentNodesThoughTheKeepersHaveGoneBackWithTheCatalog`, which is kept). `TestNoNameIsGivenOutWhileTwoNodesAreUnheard` failed too.
+So the wait is needed wherever the keepers have rebooted too. Where only control has, keepers that have proved their disks could end it. That was not tried: a node proves each replica to its peers, and nothing proves its deposits.
+
 **It stays open.** `TestARebootedNodeCountsBesideADeadOne` is marked for it, and `TestOldDiskWaitsForTheOnlyWitness` is its twin.

@@ -175,3 +175,28 @@ func TestAQuestionThatFailedBringsNoDeletedTableBack(t *testing.T) {
 	_, err = w.DescribeTable("players")
 	wantCode(t, "describing it", err, codes.NotFound)
 }
+
+// K23. The escrow shows that the catalog has missed nothing, just as it does after a plain reboot.
+func TestNoNameIsFreeBesideAbsentNodesThoughTheKeepersHaveGoneBackWithTheCatalog(t *testing.T) {
+	w := newWorld(t, 9)
+	w.run(2 * silence)
+	copies := map[*host]*wire.Deposits{}
+	for _, h := range w.hosts {
+		copies[h] = h.deposits.CloneVT()
+	}
+	var was *wire.Table
+	w.losing(func() {
+		was = w.activeTable("players", 1)
+		setDown(true, w.holders(w.groups[0])...)
+		for _, h := range w.hosts {
+			if !h.down {
+				h.deposits = copies[h]
+			}
+		}
+	})
+	wantCode(t, "giving out keys", w.Escrow.CheckCaughtUp(), codes.OK)
+	w.wantNoWordOn("players")
+	setDown(false, w.hosts...)
+	w.run(2 * silence)
+	w.wantSameTable(was)
+}
