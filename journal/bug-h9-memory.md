@@ -85,6 +85,15 @@ The peaks don't all coincide. It allocated over 2 GiB a second, nine tenths of t
 The leaders, at 600 to 630 MiB, had about 60 MiB of entries in the one profile that was read. Nothing was changed. What could still be saved is garbage, at the price of collections that already come many times a second.
 The sum of a leader's queues still has no bound of its own, and no run had more than one peer catching up.
 
+**A memory limit that follows the heap was tried, and not kept.** Every 50 ms a node set Go's limit to 1.2 times its live heap and 64 MiB, so that freed pages would be returned sooner. Runs of the marked test alternated, on three cores:
+
+| | the follower's peak, MiB | the larger of the others |
+|---|---|---|
+| as it is | 567, 543 | 575, 589 |
+| with the limit | 685, 604 | 591, 588 |
+
+It saved nothing, presumably since the peak comes when the live heap is largest, and the limit is then highest too. All four runs passed. They ran on fewer cores than those above, and so don't show that the test can be relied on.
+
 ## Compactions' debt
 
 **How it showed.** Once 200 flushes wait for a compaction, Pebble stalls every write of every partition, and nothing was refused before that.

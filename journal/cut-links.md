@@ -40,4 +40,4 @@ Nothing while links work, apart from three bytes in each ping and a few in each 
 
 With a firewall that dropped only the elected process's calls to one node, a change to a table took 7 s with three control processes, and 19 s with one (one run each). Loans of tokens needed no detour: keys at five times their partitions' shares were served in full across each link of three nodes.
 
-**What is left** takes several faults: a leader that routers asked for keeps control waiting for up to a minute, and a partition all of whose nodes miss all of control takes no orders. A leader that misses every node of another partition [feeds it by way of its own table's nodes](bug-h56-one-cut-link-stalls-index.md#every-node-of-the-index), but can't settle a lock with it (reasoned).
+**What is left** takes several faults: a leader that routers asked for keeps control waiting for up to a minute, and a partition all of whose nodes miss all of control takes no orders. A leader that misses every node of another partition [feeds it](bug-h56-one-cut-link-stalls-index.md#every-node-of-the-index), and [settles locks with it](bug-h180-a-lock-is-cut-from-its-anchor.md), by way of its own table's nodes.

@@ -22,6 +22,8 @@ const (
 	questionsPerRound, strangersPerRound = 256, 16
 	// After so many tries, a question also takes a detour.
 	straightTries = 2
+	// After so many that have gone unnoticed, which outlast an election, all the other partition's nodes may be out of reach.
+	farTries = 8
 	// Each time that so many tries have gone unnoticed, which takes over 10 s, control is asked whether the table still exists.
 	unnoticedTries = 16
 )
@@ -226,9 +228,13 @@ func (r *round) ask(q dueQuestion) {
 	for _, address := range hosts {
 		sendSettlement(s, address, q.of.Table, asking)
 	}
-	if q.tries >= straightTries && q.answerer != "" {
+	via := q.answerer
+	if members := r.l.g.applied().Members; q.quiet >= farTries {
+		via = members[q.tries%len(members)].Address
+	}
+	if q.tries >= straightTries && via != "" {
 		around := asking.CloneVT()
-		around.Via = q.answerer
+		around.Via = via
 		for _, address := range q.hosts {
 			sendSettlement(s, address, q.of.Table, around)
 		}
