@@ -7,7 +7,7 @@
 **Cause.** Reads that find no room in a router's window are announced to their leader by notices. Those didn't say that they were one batch, so each counted as a call, and the key was hot before its first read arrived.
 [F68's fix](bug-f68-one-batch-makes-a-player-hot.md) had left this, in the belief that it takes full links. One batch can fill a window.
 
-**Fix.** A notice carries its read's count of items. A node of 0.3 ignores that. No batch was then refused as a hot key in six runs, where some had been in five of eight.
+**Fix.** A notice carries its read's count of items. A node of 0.3 ignores that. No batch was then refused as a hot key in six runs, where some had been in six of ten.
 
 **Cost.** Two bytes in such a notice. While links are full, a flood of batches is found a few batches later, as it is otherwise (reasoned).
 
