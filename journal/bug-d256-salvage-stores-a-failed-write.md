@@ -8,10 +8,9 @@
 
 **Fix.** It drops the entries that it doesn't know to be committed if it proposed them itself, or if it or control knows of a later term, or of a later piece with those hashes (`soundUpTo` in `replica/salvage.go`).
 
-**Cost.** Some of those may have been acknowledged, so a salvage can lose the last few writes that its survivor had logged. A leader's record of a commit isn't synced, so after a crash that goes for its own too.
+**Cost.** Some of those may have been acknowledged, so a salvage can lose the last few writes that its survivor had logged. [D257](bug-d257-salvage-drops-an-acknowledged-write.md) has narrowed that.
 
 **Tests.** `TestASalvageStoresNoWriteThatMayHaveBeenOverwritten`, and `TestASalvageRevivesNoCancelledTransaction`, which runs the tester's script.
-`TestPiecesAreSalvagedFromAReplicaThatMissedTheirSplit` now ends its writes with one spare item, which alone may be lost.
 
 ## What is open
 

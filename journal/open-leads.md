@@ -6,7 +6,6 @@ Independent testers left these, at `82ef80ec` and just after. None has been repe
 
 - If a copy of a cluster finishes a backup set and the original never does, the set holds the copy's writes.
 - Giving up a set just after control has moved may leave its published backups.
-- In a joint configuration, a salvage may choose a stale survivor over a fresher one.
 - A lock may never be freed if its anchor's table was deleted while the lock's partition was down, and all that table's nodes are then replaced.
 - A strong `Scan` begins its wait for locks again each second, so overlapping large transactions may starve it.
 - `import --from` doesn't wait for the target's own indexes to catch up.
@@ -17,8 +16,7 @@ Independent testers left these, at `82ef80ec` and just after. None has been repe
 - After a false start was undone, with both new nodes dead, a new table wasn't `ACTIVE` within 60 s.
 - Deleting three items of 30 KB in a batch, on a budget of 5, took 41 s for 18 s of units.
 - On full cores, transactions were `unreachable`, and one unknown, with no fault.
-- On busy cores, [a failover refused more bystanders](costs-of-0.4.md#all-the-fixes-up-to-a1711433) than before. A developer saw this and the next.
-- On starved cores, the torture ran `trust-disks` before a node had opened its store, and failed.
+- On busy cores, [a failover refused more bystanders](costs-of-0.4.md#all-the-fixes-up-to-a1711433) than before. A developer saw this.
 
 **Not tried**
 

@@ -161,8 +161,8 @@ func TestPiecesAreSalvagedFromAReplicaThatMissedTheirSplit(t *testing.T) {
 		put := fields{"TableName": "players", "Item": fields{"pk": fields{"S": fmt.Sprint(i)}}}
 		eventually(t, func() error { return s.client.Call(t.Context(), client.Dynamo+"PutItem", put, nil) })
 	}
-	s.setCounter("players", 1) // a salvage may drop the one write that its survivor doesn't know to be committed (D256)
 	s.awaitHealth()
+	time.Sleep(2 * time.Second) // a salvage may lose the writes of its survivor's last moment, and no others
 	nodes := s.Members(cluster.Node)
 	survivor, lost := nodes[0], nodes[1:]
 	survivor.Kill()
@@ -191,7 +191,7 @@ func TestPiecesAreSalvagedFromAReplicaThatMissedTheirSplit(t *testing.T) {
 	s.awaitHealth()
 	var found struct{ Count int }
 	eventually(t, func() error {
-		return s.client.Call(t.Context(), client.Dynamo+"Scan", fields{"TableName": "players", "ConsistentRead": true, "FilterExpression": "attribute_not_exists(n)"}, &found)
+		return s.client.Call(t.Context(), client.Dynamo+"Scan", fields{"TableName": "players", "ConsistentRead": true}, &found)
 	})
 	if found.Count != items {
 		t.Errorf("it has %d of its %d items", found.Count, items)

@@ -132,12 +132,6 @@ func TestAFloodOfBatchesHoldsUpNoPlayer(t *testing.T) {
 	}
 }
 
-func TestASalvageKeepsAWriteThatItsSurvivorAcknowledged(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "D257", shown) {
-		play(t, "large-and-late/last-write")
-	}
-}
-
 func TestNoDelayedAttemptOfAMisfitAppliesInItsTablesSuccessor(t *testing.T) {
 	if !knownbug.FailsSlowly(t, "D96", shown) {
 		play(t, "large-and-late/rejected", "misfit")

@@ -9,3 +9,7 @@ func TestAServedTableIsNotTakenForUnopened(t *testing.T) {
 func TestASalvageRevivesNoCancelledTransaction(t *testing.T) {
 	play(t, "runbooks/salvage_revives_a_cancelled_transaction.py")
 }
+
+func TestASalvageKeepsAWriteThatItsSurvivorAcknowledged(t *testing.T) {
+	play(t, "large-and-late/last-write")
+}

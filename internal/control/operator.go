@@ -11,7 +11,7 @@ import (
 
 // AssessDisk needs no elected process. One that is elected also names the nodes.
 func (s *service) AssessDisk(ctx context.Context, _ *wire.Empty) (*wire.DiskTrusted, error) {
-	answer := &wire.DiskTrusted{CatalogAtRisk: !s.member.Serving(), Old: s.member.Old(), Others: slices.Clone(s.cfg.Control)}
+	answer := &wire.DiskTrusted{CatalogAtRisk: !s.member.Serving(), Old: s.member.Old(), Others: slices.Clone(s.cfg.Control), Controls: s.cfg.Control}
 	if l := s.leader.Load(); l != nil {
 		l.with(func(st *controller.Controller, _ time.Duration) {
 			answer.CatalogAtRisk = st.Escrow.CheckCaughtUp() != nil

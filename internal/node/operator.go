@@ -22,7 +22,7 @@ type operatorService struct {
 func (n operatorService) AssessDisk(ctx context.Context, _ *wire.Empty) (*wire.DiskTrusted, error) {
 	alive, _ := n.mesh.census()
 	listed, c := n.allNodes.latest.Load().GetAddresses(), n.currentConditions()
-	answer := &wire.DiskTrusted{Others: slices.Concat(alive, listed, n.cfg.Control), Running: alive, Partial: len(listed) == 0, Old: c.OldDisk && !c.TrustDisk}
+	answer := &wire.DiskTrusted{Others: slices.Concat(alive, listed, n.cfg.Control), Controls: n.cfg.Control, Running: alive, Partial: len(listed) == 0, Old: c.OldDisk && !c.TrustDisk}
 	for _, w := range n.workers {
 		if _, err := ask(ctx, w, func(now time.Duration) any { w.shard.AssessDisk(now, answer); return nil }); err != nil {
 			return nil, err

@@ -77,8 +77,13 @@ func (d *Direct) assessor(ctx context.Context) asker {
 
 // searchAll asks the given processes, and then all that their answers name.
 func searchAll(ctx context.Context, out io.Writer, round []string, ask asker) (*search, error) {
-	s := &search{out: out, known: slices.Clone(round), told: map[string]*wire.DiskTrusted{}, failed: map[string]bool{}}
+	return (&search{out: out}).run(ctx, round, ask)
+}
+
+func (s *search) run(ctx context.Context, round []string, ask asker) (*search, error) {
+	s.known, s.told, s.failed = slices.Clone(round), map[string]*wire.DiskTrusted{}, map[string]error{}
 	var waitingSince time.Time
+	announced := false
 	for len(round) > 0 {
 		began, asked := time.Now(), len(s.known)
 		s.askAll(round, ask)
@@ -86,6 +91,10 @@ func searchAll(ctx context.Context, out io.Writer, round []string, ask asker) (*
 		again := s.worthAskingAgain()
 		if len(again) > 0 && waitingSince.IsZero() {
 			waitingSince = time.Now()
+		}
+		if starting := s.starting(); len(starting) > 0 && !announced {
+			fmt.Fprintf(s.out, "Waiting up to %v for any of these that is only starting: %s\n", longPatience, strings.Join(starting, ", "))
+			announced = true
 		}
 		if len(again) > 0 && began.Sub(waitingSince) < s.patience() && wait.For(ctx, askAgainAfter) {
 			round = append(round, again...)
@@ -102,7 +111,10 @@ type search struct {
 	out    io.Writer
 	known  []string                     // in the order of their discovery
 	told   map[string]*wire.DiskTrusted // the latest answer of each
-	failed map[string]bool
+	failed map[string]error             // the latest failure of each
+
+	// awaited, if set, returns silent processes that may only be starting, and are worth longPatience.
+	awaited func(*search) []string
 }
 
 func (s *search) askAll(round []string, ask asker) {
@@ -114,10 +126,10 @@ func (s *search) askAll(round []string, ask asker) {
 	asking.Wait()
 	for i, address := range round {
 		if failures[i] != nil {
-			if !s.failed[address] {
+			if s.failed[address] == nil {
 				fmt.Fprintf(s.out, "%s didn't answer: %v\n", address, failures[i])
 			}
-			s.failed[address] = true
+			s.failed[address] = failures[i]
 			continue
 		}
 		answers[i].WasWaiting = answers[i].WasWaiting || s.told[address].GetWasWaiting()
@@ -130,11 +142,15 @@ func (s *search) askAll(round []string, ask asker) {
 	}
 }
 
+func (s *search) silent(address string) bool {
+	return s.failed[address] != nil && s.told[address] == nil
+}
+
 // missed returns the nodes that haven't answered though others hear from them, and those others.
 func (s *search) missed() (nodes, witnesses []string) {
 	for address, answer := range s.told {
 		for _, running := range answer.Running {
-			if s.failed[running] && s.told[running] == nil {
+			if s.silent(running) {
 				nodes, witnesses = append(nodes, running), append(witnesses, address)
 			}
 		}
@@ -148,7 +164,7 @@ func distinct(addresses []string) []string {
 
 // worthAskingAgain returns those whose answers may soon be better. A node that has just died is taken for running for a few seconds.
 func (s *search) worthAskingAgain() []string {
-	again := slices.Concat(s.missed())
+	again := append(slices.Concat(s.missed()), s.starting()...)
 	for address, answer := range s.told {
 		if answer.AskAgain && !s.electedAnswered() {
 			again = append(again, address)
@@ -158,6 +174,13 @@ func (s *search) worthAskingAgain() []string {
 	return distinct(again)
 }
 
+func (s *search) starting() []string {
+	if s.awaited == nil {
+		return nil
+	}
+	return s.awaited(s)
+}
+
 func (s *search) anyAnswer(is func(*wire.DiskTrusted) bool) bool {
 	return len(s.those(is)) > 0
 }
@@ -165,7 +188,7 @@ func (s *search) anyAnswer(is func(*wire.DiskTrusted) bool) bool {
 func (s *search) electedAnswered() bool { return s.anyAnswer((*wire.DiskTrusted).GetElected) }
 
 func (s *search) patience() time.Duration {
-	if s.checkComplete() != nil {
+	if s.checkComplete() != nil || len(s.starting()) > 0 {
 		return longPatience
 	}
 	return shortPatience

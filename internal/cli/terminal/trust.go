@@ -79,7 +79,7 @@ func tablesAtRisk(names []string) string {
 
 // trustAll tells all the processes that it can find, and then fails if it may have missed one.
 func trustAll(ctx context.Context, out io.Writer, first []string, tell asker) error {
-	s, err := searchAll(ctx, out, first, withControl(tell))
+	s, err := (&search{out: out, awaited: mayBeStarting}).run(ctx, first, withControl(tell))
 	if err != nil {
 		return err
 	}
@@ -95,6 +95,27 @@ func trustAll(ctx context.Context, out io.Writer, first []string, tell asker) er
 	}
 	fmt.Fprintf(out, "%d processes trust their disks.\n", len(trusting))
 	return errors.Join(checkNoneOld(s), s.checkComplete())
+}
+
+// mayBeStarting returns the silent processes without which the command may end no wait. One that is still opening its
+// store refuses connections like one that is down, and would then wait for a word that has come and gone.
+// A lone silent one isn't among them: all its peers are there for it to ask.
+func mayBeStarting(s *search) (all []string) {
+	if len(s.told) == 0 {
+		return slices.DeleteFunc(slices.Clone(s.known), func(address string) bool { return !strings.Contains(s.failed[address].Error(), "connection refused") })
+	}
+	var controls []string
+	for _, answer := range s.told {
+		controls = append(controls, answer.Controls...)
+	}
+	for _, control := range []bool{false, true} {
+		alike := slices.DeleteFunc(slices.Clone(s.known), func(address string) bool { return slices.Contains(controls, address) != control })
+		waiting := slices.ContainsFunc(alike, func(address string) bool { return s.told[address] != nil && waits(s.told[address]) })
+		if silent := slices.DeleteFunc(alike, func(address string) bool { return !s.silent(address) }); waiting && len(silent) > 1 {
+			all = append(all, silent...)
+		}
+	}
+	return all
 }
 
 // checkNoneOld fails if a process waits that takes no word for its disk.

@@ -124,3 +124,36 @@ func TestTrustDisksFailsIfItHasMissedAControlProcess(t *testing.T) {
 		}
 	})
 }
+
+// After a power cut one node and one control process stay down, and another is slow to open its store.
+func TestTrustDisksWaitsForAProcessThatIsStillOpeningItsStore(t *testing.T) {
+	controls := []string{"control", "slow control", "dead control"}
+	others := append([]string{"named node", "slow node", "dead node"}, controls...)
+	for _, slow := range []string{"named node", "slow node", "slow control", "nobody"} {
+		synctest.Test(t, func(t *testing.T) {
+			const opening = 12 * time.Second
+			var out strings.Builder
+			began := time.Now()
+			err := trustAll(t.Context(), &out, others[:1], func(address string) (*wire.DiskTrusted, error) {
+				if strings.HasPrefix(address, "dead") || address == slow && time.Since(began) < opening {
+					return nil, errors.New("connect: connection refused")
+				}
+				return &wire.DiskTrusted{WasWaiting: true, Others: others, Controls: controls}, nil
+			})
+			took := time.Since(began)
+			if err != nil || !strings.Contains(out.String(), "4 processes trust") || took > opening+time.Second || slow == "nobody" && took > 0 {
+				t.Errorf("%s is slow: %v, after %v and %q", slow, err, took, out.String())
+			}
+		})
+	}
+}
+
+func TestTrustDisksFailsAtOnceWithTheWrongSecrets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		err := trustAll(t.Context(), new(strings.Builder), []string{"node"}, func(string) (*wire.DiskTrusted, error) { return nil, errors.New("tls: bad certificate") })
+		if err == nil || time.Since(began) > 0 {
+			t.Errorf("%v, after %v", err, time.Since(began))
+		}
+	})
+}

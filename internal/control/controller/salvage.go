@@ -37,7 +37,8 @@ func (s *Losses) Salvage(now time.Duration, orders *wire.SalvageOrders) (*wire.L
 			if !s.nodes.beyondRepair(p.route.Desc) {
 				continue
 			}
-			lost := &wire.LostPartition{Table: name, First: p.span.First, Last: p.span.Last, Survivor: s.survivor(p).GetAddress(), Obstacle: p.unsalvaged}
+			survivor, _ := s.survivor(p)
+			lost := &wire.LostPartition{Table: name, First: p.span.First, Last: p.span.Last, Survivor: survivor.GetAddress(), Obstacle: p.unsalvaged}
 			err := s.checkSalvage(now, p)
 			if err == nil && slices.Contains(orders.Tables, name) {
 				lost.Obstacle, err = "", s.salvage(now, p)
@@ -70,28 +71,96 @@ func (s *Losses) reroute(names []string) *wire.LostPartitions {
 	return answer
 }
 
-// survivor returns the member to salvage, or nil. It is the same whichever nodes are up, so that no partition is salvaged twice.
-// Members are in the order in which they joined, so a newcomer is chosen last.
-func (s *Losses) survivor(p *partition) *wire.Member {
-	for _, m := range p.route.Desc.Members {
-		if !s.nodes.gone(m) {
-			return m
+// survivors returns the members whose disks are left, in the order in which they joined. There can be two if a replica was moving.
+func (s *Losses) survivors(p *partition) []*wire.Member {
+	return slices.DeleteFunc(slices.Clone(p.route.Desc.Members), s.nodes.gone)
+}
+
+// survivor returns the member to salvage, or nil, and whether that is settled.
+// It is the same whichever nodes are up, so that no partition is salvaged twice.
+func (s *Losses) survivor(p *partition) (_ *wire.Member, settled bool) {
+	all := s.survivors(p)
+	if len(all) == 0 {
+		return nil, true
+	}
+	i := slices.IndexFunc(all, func(m *wire.Member) bool { return m.Store == p.toSalvage })
+	return all[max(i, 0)], i >= 0 || len(all) == 1
+}
+
+// chooseSurvivor asks two survivors what they hold, and then salvages one. A new control process
+// would choose the same, since a salvaged replica is far ahead of any other.
+func (s *Losses) chooseSurvivor(p *partition) {
+	all, route := s.survivors(p), p.route
+	older, newer := all[0], all[len(all)-1]
+	ask := func(m *wire.Member, then func(time.Duration, *wire.HeldLog)) {
+		op := &wire.AdminOp{Table: p.table.Table.Id, Hash: p.span.First, Kind: &wire.AdminOp_DescribeLog{DescribeLog: &wire.Empty{}}}
+		s.out.send(m.Address, op, func(now time.Duration, result *wire.AdminResult) {
+			if succeeded(result) {
+				then(now, result.Log)
+			} else {
+				p.unsalvaged = cmp.Or(result.GetError(), m.Address+" didn't answer")
+			}
+		})
+	}
+	p.unsalvaged = ""
+	ask(older, func(_ time.Duration, ofOlder *wire.HeldLog) {
+		ask(newer, func(now time.Duration, ofNewer *wire.HeldLog) {
+			if !slices.Contains(slices.Collect(p.table.all()), p) || !p.route.Desc.EqualVT(route.Desc) {
+				return // it has been salvaged meanwhile, or has come back to life
+			}
+			if _, settled := s.survivor(p); !settled {
+				p.toSalvage = older.Store
+				if ofNewer != nil && ofNewer.Applied.Range() == p.span && behind(ofOlder, ofNewer) && !s.neededWhole(p, older, ofOlder) {
+					p.toSalvage = newer.Store
+				}
+			}
+			err := s.checkSalvage(now, p)
+			if err == nil {
+				err = s.salvage(now, p)
+			}
+			if err != nil {
+				p.unsalvaged = status.Convert(err).Message()
+			}
+		})
+	})
+}
+
+// behind reports whether one replica, which may have no data, has less of some hashes' history than another.
+func behind(a, b *wire.HeldLog) bool {
+	switch {
+	case a == nil:
+		return true
+	case a.Applied.Id != b.Applied.Id:
+		return a.Applied.Generation < b.Applied.Generation
+	}
+	return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex)) < 0
+}
+
+// neededWhole reports whether a member has missed a split, and has the only copy of another piece. It would delete that, were it sent this one.
+func (s *Losses) neededWhole(p *partition, m *wire.Member, held *wire.HeldLog) bool {
+	for other := range p.table.all() {
+		if held != nil && other != p && other.span.Overlaps(held.Applied.Range()) && s.onlyOn(other, m.Store) {
+			return true
 		}
 	}
-	return nil
+	return false
 }
 
 func (s *Losses) checkSalvage(now time.Duration, p *partition) error {
-	survivor := s.survivor(p)
+	survivors := s.survivors(p)
 	switch {
 	case p.table.Table.Hidden():
 		return errors.New("it is a global index's, which would stay behind its table: delete the index, and create it again")
-	case survivor == nil:
+	case len(survivors) == 0:
 		return errors.New("no replica is left: restore a backup")
 	case p.table.Table.Restoring(): // one that is only being created may have served, unknown to an old catalog
 		return errors.New("its table never opened: delete it, and begin again")
 	}
-	for _, address := range append(p.newcomers(), survivor.Address) {
+	addresses := p.newcomers()
+	for _, m := range survivors {
+		addresses = append(addresses, m.Address)
+	}
+	for _, address := range addresses {
 		if n := s.nodes.byAddress[address]; n != nil && !s.nodes.isLost(n) && !(n.up(now) && n.synced) {
 			return fmt.Errorf("%s may have a replica, and is down", address)
 		}
@@ -106,7 +175,11 @@ func (s *Losses) checkSalvage(now time.Duration, p *partition) error {
 
 // salvage sends the order. The answer brings the new descriptor into the map.
 func (s *Losses) salvage(now time.Duration, p *partition) error {
-	survivor := s.survivor(p)
+	survivor, settled := s.survivor(p)
+	if !settled {
+		s.chooseSurvivor(p)
+		return nil
+	}
 	newcomers, err := s.nodes.placement.Fellows(survivor.Address)
 	if err != nil {
 		return err
@@ -115,7 +188,7 @@ func (s *Losses) salvage(now time.Duration, p *partition) error {
 	neighbours, theirs := s.neighbours(now, p, survivor.Store)
 	order := &wire.Salvage{
 		Last: p.span.Last, LostFirst: lost.First, LostLast: lost.Last, Generation: max(generation, theirs) + salvageLeap,
-		Slice: sliceOf(p), Neighbours: neighbours, Partition: p.route.Desc.Id, Term: p.route.Term,
+		Slice: sliceOf(p), Neighbours: neighbours, Partition: p.route.Desc.Id, Term: p.route.Term, Lineage: p.route.Desc.Lineage,
 		Voters: []*wire.Identity{s.nodes.byAddress[survivor.Address].identity()}, DateMs: s.date(), Settings: p.table.Settings,
 	}
 	for _, address := range newcomers {
@@ -151,7 +224,8 @@ func (s *Losses) lostAround(p *partition, store uint64) (lost keyspace.Range, ge
 }
 
 func (s *Losses) onlyOn(p *partition, store uint64) bool {
-	return s.nodes.beyondRepair(p.route.Desc) && s.survivor(p).GetStore() == store
+	survivor, settled := s.survivor(p)
+	return s.nodes.beyondRepair(p.route.Desc) && settled && survivor.GetStore() == store
 }
 
 // salvageReach is how many of a store's partitions an order names on each side. Without a limit, a table's orders would grow with the square of its size.

@@ -30,11 +30,16 @@ func Salvage(now time.Duration, old *Replica, owner Owner, order *wire.Salvage) 
 	return StartSalvaged(now, host, owner, Stored{old.name, record, state})
 }
 
+// Held says how far a replica with data has got.
+func Held(r *Replica) *wire.HeldLog {
+	return &wire.HeldLog{Applied: r.state.Desc, LastTerm: r.log.last.term, LastIndex: r.log.last.index}
+}
+
 // soundUpTo returns how much of its log a survivor keeps. An entry that it doesn't know to be committed may have been acknowledged.
 // But a later leader may have overwritten it, and told its client that the write had failed. The operator has accepted
 // that writes are lost, and not that such a one appears. So those entries go if the group may well have gone on without them.
 func soundUpTo(r *Replica, order *wire.Salvage) uint64 {
-	last, record, committed := r.log.last, r.log.record, min(r.commit, r.log.last.index)
+	last, record, committed := r.log.last, r.log.record, knownCommitted(r, order)
 	if record.Term > last.term || order.Term > last.term || order.Partition != 0 && order.Partition != r.name.Partition {
 		return committed
 	}
@@ -45,6 +50,18 @@ func soundUpTo(r *Replica, order *wire.Salvage) uint64 {
 		last.index--
 	}
 	return last.index
+}
+
+// knownCommitted returns how much of a survivor's log is committed, by its own record or by a later split or merge.
+// An entry of that one's term, and no later, comes from the same leader's log.
+func knownCommitted(r *Replica, order *wire.Salvage) uint64 {
+	committed := min(r.commit, r.log.last.index)
+	for _, proof := range lineage.Committed(&wire.Descriptor{Id: order.Partition, Lineage: order.Lineage}, r.name.Partition) {
+		if p := (position{proof.Term, min(proof.Index, r.log.last.index)}); r.awaitsCommit(p) {
+			committed = max(committed, p.index)
+		}
+	}
+	return committed
 }
 
 // decree returns a replica's state and record, with the order's voters.

@@ -39,6 +39,8 @@ func (s *Shard) Admin(now time.Duration, op *wire.AdminOp, done func(*wire.Admin
 	case *wire.AdminOp_Salvage:
 		err := salvage(s, op)
 		s.host.afterSync(func() { c.conclude(err) })
+	case *wire.AdminOp_DescribeLog:
+		done(&wire.AdminResult{Status: wire.AdminResult_OK, Log: heldLog(s.tables.holder(op.Table, op.Hash))})
 	case *wire.AdminOp_Recall:
 		done(s.tables.recall(op.Table, kind.Recall.KnownVersion))
 	case *wire.AdminOp_Describe:

@@ -25,7 +25,8 @@ type host struct {
 	reclaim    []store.Span
 	ticket     uint64 // of the latest sync asked for
 	syncWanted bool
-	waiters    []syncWaiter // in ticket order
+	syncDue    time.Duration // for writes that nobody waits for, or zero
+	waiters    []syncWaiter  // in ticket order
 }
 
 // A syncWaiter is a group, or else a function.
@@ -96,10 +97,19 @@ func (h *host) afterSync(then func()) {
 	h.waiters = append(h.waiters, syncWaiter{ticket: h.Sync(), then: then})
 }
 
-func (h *host) commit() {
+// write ends the batch. If it has applied entries, it is the only record that they are committed, and a salvage may drop those that
+// have none (replica/salvage.go). So it is synced soon, even if the group falls quiet. A spent disk keeps its room for entries and votes.
+func (h *host) write(now time.Duration) {
+	if h.disk.Unwritten() > 0 && h.syncDue == 0 && h.cfg.SyncWithin > 0 && h.conditions.Disk < wire.Fullness_SPENT {
+		h.syncDue = now + h.cfg.SyncWithin
+	}
 	h.disk.Commit()
-	if h.syncWanted {
-		h.syncWanted = false
+}
+
+func (h *host) commit(now time.Duration) {
+	h.write(now)
+	if h.syncWanted || h.syncDue != 0 && h.syncDue <= now {
+		h.syncWanted, h.syncDue = false, 0
 		h.ticket++
 		h.cfg.Env.Sync(h.ticket)
 	}

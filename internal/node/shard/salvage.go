@@ -49,6 +49,14 @@ func salvage(s *Shard, op *wire.AdminOp) error {
 	return nil
 }
 
+// heldLog accepts nil.
+func heldLog(g *group) *wire.HeldLog {
+	if g == nil {
+		return nil
+	}
+	return replica.Held(g.replica)
+}
+
 func allLost(held *wire.Descriptor, order *wire.Salvage) bool {
 	return order.LostFirst <= held.First && held.Last <= order.LostLast
 }

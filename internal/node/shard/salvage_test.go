@@ -290,3 +290,96 @@ func TestASalvageStoresNoOverwrittenWriteThoughControlMissedTheElection(t *testi
 	st.orderAt("b", st.logAlone("b"))
 	st.wantCount(1, 1)
 }
+
+// Only what a has applied shows that the last entry which it proposed was committed, and no later write comes to sync that.
+func TestALeaderThatCrashesWhenQuietIsSalvagedWithItsLastWrite(t *testing.T) {
+	st := newStage(t, "a", "b", "c", "d", "e")
+	const within = 20 * time.Millisecond
+	st.actors["a"].shard.cfg.SyncWithin = within
+	st.do(st.increment(1))
+	st.run(within)
+	synced := st.actors["a"].shard.host.ticket
+	if st.run(time.Minute); st.actors["a"].shard.host.ticket != synced {
+		t.Error("an idle shard goes on syncing")
+	}
+	st.do(st.increment(1))
+	st.run(within)
+	st.kill("b")
+	st.kill("c")
+	st.resume("a")
+	st.salvage("a", "d", "e")
+	st.wantCount(1, 2)
+}
+
+// a's disk is then the same as if nobody else had logged the write.
+func TestALeaderThatCrashesAsItAnswersIsSalvagedWithThatWrite(t *testing.T) {
+	if knownbug.Fails(t, "D257", `is 1, want 2`) {
+		return
+	}
+	st := newStage(t, "a", "b", "c", "d", "e")
+	st.actors["a"].shard.cfg.SyncWithin = 20 * time.Millisecond
+	st.do(st.increment(1))
+	st.do(st.increment(1))
+	st.kill("b")
+	st.kill("c")
+	st.resume("a")
+	st.salvage("a", "d", "e")
+	st.wantCount(1, 2)
+}
+
+// b never heard that its last entry was committed. The leader that proposed it went on to commit a split.
+func TestASplitShowsThatItsLeadersEarlierWritesWereCommitted(t *testing.T) {
+	st := newStage(t, "a", "b", "c", "d", "e")
+	st.missSplit(loggedSplitAt)
+	piece := st.holder("a", loggedSplitAt).applied()
+	st.kill("a")
+	st.kill("c")
+	st.resume("b")
+	op := st.salvageOp("b", "d", "e")
+	op.GetSalvage().Partition, op.GetSalvage().Lineage = piece.Id, piece.Lineage
+	st.orderAt("b", op)
+	st.wantCount(loggedSplitAt, 1)
+}
+
+func TestASplitOfALaterTermVouchesForNoWrite(t *testing.T) {
+	st := newStage(t, "a", "b", "c", "d", "e")
+	op := st.logAlone("b")
+	held := heldLog(st.holder("b", 1))
+	op.GetSalvage().Partition = firstPartition + 1
+	op.GetSalvage().Lineage = []*wire.Reshaping{{Partition: firstPartition, Term: held.LastTerm + 1, Index: held.LastIndex + 1}}
+	st.orderAt("b", op)
+	st.wantCount(1, 1)
+}
+
+// c is down, and d is taking its place.
+func TestAPartitionIsSalvagedFromItsNewcomer(t *testing.T) {
+	for name, arrived := range map[string]func(*wire.Member) bool{
+		"a learner": func(m *wire.Member) bool { return m != nil },
+		"a voter":   (*wire.Member).Votes,
+	} {
+		t.Run(name, func(t *testing.T) {
+			st := newStage(t, "a", "b", "c", "d", "e")
+			st.kill("c")
+			st.do(st.increment(1))
+			st.drop = func(_, _ string, _ *wire.PeerMessage) bool {
+				return arrived(st.holder("d", 1).applied().MemberOn(st.actors["d"].self.Store))
+			}
+			st.order(1, st.moveOp("c", "d"))
+			st.run(time.Second)
+			st.kill("a")
+			st.kill("b")
+			st.drop = nil
+			st.resume("c")
+			ask := &wire.AdminOp{Table: testTable, Kind: &wire.AdminOp_DescribeLog{}}
+			if stale, fresh := st.orderAt("c", ask).Log, st.orderAt("d", ask).Log; len(fresh.Applied.Members) != 4 || stale.LastIndex >= fresh.LastIndex {
+				t.Fatalf("c holds %v, and d %v", stale, fresh)
+			}
+			st.salvage("d", "c", "e")
+			st.wantCount(1, 1)
+			st.do(st.increment(1))
+			st.wantSettled(1, "c", "d", "e")
+			st.kill("d")
+			st.wantCount(1, 2)
+		})
+	}
+}

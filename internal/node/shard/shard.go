@@ -69,6 +69,7 @@ type Config struct {
 	ItemCache       int                // bytes for the items read and written most lately
 	LogLimits       replica.LogLimits  // zero for the default
 	TombstoneReview time.Duration      // likewise
+	SyncWithin      time.Duration      // for writes that nobody waits for. A simulation leaves it zero, for never, so that its crashes lose more
 	Nodes           func() []string    // the addresses of all the cluster's; may be nil
 	Minted          admission.Ledger   // may be nil
 	Background      *background.Budget // the node's; may be nil
@@ -247,10 +248,10 @@ func (s *Shard) Flush(now time.Duration) (next time.Duration) {
 	s.runQueue.takeTurns(now, func(g *group) {
 		g.flush()
 		if s.host.disk.Unwritten() >= maxBatch {
-			s.host.disk.Commit()
+			s.host.write(now)
 		}
 	})
-	s.host.commit()
+	s.host.commit(now)
 	s.server.releaseBulk()
 	s.server.catchUps.release(now, &s.footprint)
 	s.server.handOutJobs()
@@ -259,7 +260,7 @@ func (s *Shard) Flush(now time.Duration) (next time.Duration) {
 
 	next = earliest(earliest(s.runQueue.next(now), s.early.next()), s.server.sharing.next())
 	next = earliest(earliest(next, s.server.overdue.due), s.server.catchUps.next(&s.footprint))
-	next = earliest(next, s.server.feeders.next(now))
+	next = earliest(earliest(next, s.server.feeders.next(now)), s.host.syncDue)
 	if at, ok := s.server.gate.NextTick(); ok {
 		next = earliest(next, max(at, 1))
 	}

@@ -21,7 +21,7 @@ func TestTheNewestDirectoryAndADeletionBothOutliveARestart(t *testing.T) {
 	ts.setDirectory(1, &wire.Directory{Version: 4})
 	ts.setDirectory(2, &wire.Directory{Version: 1})
 	ts.drop(0, 2, false)
-	ts.host.commit()
+	ts.host.commit(0)
 
 	ts = open()
 	ts.setDirectory(2, &wire.Directory{Version: 2})

@@ -118,7 +118,7 @@ func (x Deposit_Part) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Deposit_Part.Descriptor instead.
 func (Deposit_Part) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{35, 0}
+	return file_node_proto_rawDescGZIP(), []int{36, 0}
 }
 
 // An Identity names one run of one store.
@@ -1881,6 +1881,7 @@ type AdminOp struct {
 	//	*AdminOp_Merge
 	//	*AdminOp_ReleaseCut
 	//	*AdminOp_Salvage
+	//	*AdminOp_DescribeLog
 	Kind          isAdminOp_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2136,6 +2137,15 @@ func (x *AdminOp) GetSalvage() *Salvage {
 	return nil
 }
 
+func (x *AdminOp) GetDescribeLog() *Empty {
+	if x != nil {
+		if x, ok := x.Kind.(*AdminOp_DescribeLog); ok {
+			return x.DescribeLog
+		}
+	}
+	return nil
+}
+
 type isAdminOp_Kind interface {
 	isAdminOp_Kind()
 }
@@ -2216,6 +2226,10 @@ type AdminOp_Salvage struct {
 	Salvage *Salvage `protobuf:"bytes,52,opt,name=salvage,proto3,oneof"` // the node with a partition's last replica: answered once synced. The generation is the latest that control knows
 }
 
+type AdminOp_DescribeLog struct {
+	DescribeLog *Empty `protobuf:"bytes,53,opt,name=describe_log,json=describeLog,proto3,oneof"` // any node: for the choice between two survivors
+}
+
 func (*AdminOp_Create) isAdminOp_Kind() {}
 
 func (*AdminOp_Configure) isAdminOp_Kind() {}
@@ -2253,6 +2267,8 @@ func (*AdminOp_Merge) isAdminOp_Kind() {}
 func (*AdminOp_ReleaseCut) isAdminOp_Kind() {}
 
 func (*AdminOp_Salvage) isAdminOp_Kind() {}
+
+func (*AdminOp_DescribeLog) isAdminOp_Kind() {}
 
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2410,8 +2426,9 @@ type Salvage struct {
 	Slice      float64             `protobuf:"fixed64,8,opt,name=slice,proto3" json:"slice,omitempty"`         // the partition's
 	Neighbours []*SalvageNeighbour `protobuf:"bytes,9,rep,name=neighbours,proto3" json:"neighbours,omitempty"` // any other hashes have moved off its store
 	// The group that last had the hashes, and the latest of its terms that control has heard of.
-	Partition     uint64 `protobuf:"fixed64,10,opt,name=partition,proto3" json:"partition,omitempty"`
-	Term          uint64 `protobuf:"varint,11,opt,name=term,proto3" json:"term,omitempty"`
+	Partition     uint64       `protobuf:"fixed64,10,opt,name=partition,proto3" json:"partition,omitempty"`
+	Term          uint64       `protobuf:"varint,11,opt,name=term,proto3" json:"term,omitempty"`
+	Lineage       []*Reshaping `protobuf:"bytes,12,rep,name=lineage,proto3" json:"lineage,omitempty"` // that group's, which shows entries of its forebears to be committed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2521,6 +2538,13 @@ func (x *Salvage) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *Salvage) GetLineage() []*Reshaping {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
 }
 
 // A SalvageNeighbour is another partition that may need what the survivor holds of it.
@@ -2708,6 +2732,7 @@ type AdminResult struct {
 	CallerRevoked bool                   `protobuf:"varint,40,opt,name=caller_revoked,json=callerRevoked,proto3" json:"caller_revoked,omitempty"` // with FAILED
 	Settings      *Settings              `protobuf:"bytes,100,opt,name=settings,proto3" json:"settings,omitempty"`                                // for recall
 	Directory     *Directory             `protobuf:"bytes,101,opt,name=directory,proto3" json:"directory,omitempty"`
+	Log           *HeldLog               `protobuf:"bytes,51,opt,name=log,proto3" json:"log,omitempty"` // for describe_log, if a replica there has data for the hash
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2812,6 +2837,74 @@ func (x *AdminResult) GetDirectory() *Directory {
 	return nil
 }
 
+func (x *AdminResult) GetLog() *HeldLog {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
+// A HeldLog says how far a replica has got.
+type HeldLog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Applied       *Descriptor            `protobuf:"bytes,1,opt,name=applied,proto3" json:"applied,omitempty"`
+	LastTerm      uint64                 `protobuf:"varint,2,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex     uint64                 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldLog) Reset() {
+	*x = HeldLog{}
+	mi := &file_node_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldLog) ProtoMessage() {}
+
+func (x *HeldLog) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldLog.ProtoReflect.Descriptor instead.
+func (*HeldLog) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *HeldLog) GetApplied() *Descriptor {
+	if x != nil {
+		return x.Applied
+	}
+	return nil
+}
+
+func (x *HeldLog) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *HeldLog) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
 // RecentWrites are those whose IDs a deleted partition remembers.
 type RecentWrites struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -2833,7 +2926,7 @@ type RecentWrites struct {
 
 func (x *RecentWrites) Reset() {
 	*x = RecentWrites{}
-	mi := &file_node_proto_msgTypes[28]
+	mi := &file_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2845,7 +2938,7 @@ func (x *RecentWrites) String() string {
 func (*RecentWrites) ProtoMessage() {}
 
 func (x *RecentWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[28]
+	mi := &file_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2858,7 +2951,7 @@ func (x *RecentWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentWrites.ProtoReflect.Descriptor instead.
 func (*RecentWrites) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{28}
+	return file_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RecentWrites) GetFirst() uint64 {
@@ -2971,7 +3064,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_node_proto_msgTypes[29]
+	mi := &file_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2983,7 +3076,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[29]
+	mi := &file_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2996,7 +3089,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{29}
+	return file_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PartitionStatus) GetRoute() *Route {
@@ -3158,7 +3251,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_node_proto_msgTypes[30]
+	mi := &file_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3170,7 +3263,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[30]
+	mi := &file_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3183,7 +3276,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{30}
+	return file_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *NodeReport) GetMembership() *Membership {
@@ -3418,7 +3511,7 @@ type NodeReportAck struct {
 
 func (x *NodeReportAck) Reset() {
 	*x = NodeReportAck{}
-	mi := &file_node_proto_msgTypes[31]
+	mi := &file_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3430,7 +3523,7 @@ func (x *NodeReportAck) String() string {
 func (*NodeReportAck) ProtoMessage() {}
 
 func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[31]
+	mi := &file_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3443,7 +3536,7 @@ func (x *NodeReportAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReportAck.ProtoReflect.Descriptor instead.
 func (*NodeReportAck) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{31}
+	return file_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NodeReportAck) GetLevel() uint32 {
@@ -3556,7 +3649,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_node_proto_msgTypes[32]
+	mi := &file_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3568,7 +3661,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[32]
+	mi := &file_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3581,7 +3674,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{32}
+	return file_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NodeList) GetAddresses() []string {
@@ -3616,7 +3709,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_node_proto_msgTypes[33]
+	mi := &file_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3628,7 +3721,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[33]
+	mi := &file_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3641,7 +3734,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{33}
+	return file_node_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Membership) GetCell() uint32 {
@@ -3668,7 +3761,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_node_proto_msgTypes[34]
+	mi := &file_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3680,7 +3773,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[34]
+	mi := &file_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3693,7 +3786,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{34}
+	return file_node_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Revocations) GetRevokedMs() map[uint64]int64 {
@@ -3716,7 +3809,7 @@ type Deposit struct {
 
 func (x *Deposit) Reset() {
 	*x = Deposit{}
-	mi := &file_node_proto_msgTypes[35]
+	mi := &file_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3728,7 +3821,7 @@ func (x *Deposit) String() string {
 func (*Deposit) ProtoMessage() {}
 
 func (x *Deposit) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[35]
+	mi := &file_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3741,7 +3834,7 @@ func (x *Deposit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deposit.ProtoReflect.Descriptor instead.
 func (*Deposit) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{35}
+	return file_node_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Deposit) GetPart() Deposit_Part {
@@ -3782,7 +3875,7 @@ type Deposits struct {
 
 func (x *Deposits) Reset() {
 	*x = Deposits{}
-	mi := &file_node_proto_msgTypes[36]
+	mi := &file_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3794,7 +3887,7 @@ func (x *Deposits) String() string {
 func (*Deposits) ProtoMessage() {}
 
 func (x *Deposits) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[36]
+	mi := &file_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3807,7 +3900,7 @@ func (x *Deposits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deposits.ProtoReflect.Descriptor instead.
 func (*Deposits) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{36}
+	return file_node_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Deposits) GetParts() []*Deposit {
@@ -3989,7 +4082,7 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"leaderless\x18\x03 \x01(\rR\n" +
 	"leaderless\x12\x18\n" +
-	"\awaiting\x18\x04 \x01(\tR\awaiting\"\xab\t\n" +
+	"\awaiting\x18\x04 \x01(\tR\awaiting\"\xe4\t\n" +
 	"\aAdminOp\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x1e\n" +
@@ -4022,7 +4115,8 @@ const file_node_proto_rawDesc = "" +
 	"\x05merge\x182 \x01(\v2\x17.heatsink.v1.MergeOrderH\x00R\x05merge\x124\n" +
 	"\vrelease_cut\x18\xe2\x04 \x01(\v2\x10.heatsink.v1.CutH\x00R\n" +
 	"releaseCut\x120\n" +
-	"\asalvage\x184 \x01(\v2\x14.heatsink.v1.SalvageH\x00R\asalvageB\x06\n" +
+	"\asalvage\x184 \x01(\v2\x14.heatsink.v1.SalvageH\x00R\asalvage\x127\n" +
+	"\fdescribe_log\x185 \x01(\v2\x12.heatsink.v1.EmptyH\x00R\vdescribeLogB\x06\n" +
 	"\x04kindJ\x04\b\x10\x10\x11\"\a\n" +
 	"\x05Empty\"-\n" +
 	"\x06Recall\x12#\n" +
@@ -4030,7 +4124,7 @@ const file_node_proto_rawDesc = "" +
 	"\rCreateReplica\x12+\n" +
 	"\x04desc\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\x04desc\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x124\n" +
-	"\tdirectory\x18\x03 \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\"\xfb\x02\n" +
+	"\tdirectory\x18\x03 \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\"\xad\x03\n" +
 	"\aSalvage\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x06R\x04last\x12\x1d\n" +
 	"\n" +
@@ -4048,7 +4142,8 @@ const file_node_proto_rawDesc = "" +
 	"neighbours\x12\x1c\n" +
 	"\tpartition\x18\n" +
 	" \x01(\x06R\tpartition\x12\x12\n" +
-	"\x04term\x18\v \x01(\x04R\x04term\"f\n" +
+	"\x04term\x18\v \x01(\x04R\x04term\x120\n" +
+	"\alineage\x18\f \x03(\v2\x16.heatsink.v1.ReshapingR\alineage\"f\n" +
 	"\x10SalvageNeighbour\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x14\n" +
@@ -4061,7 +4156,7 @@ const file_node_proto_rawDesc = "" +
 	"\vMoveReplica\x12\x1d\n" +
 	"\n" +
 	"from_store\x18\x01 \x01(\x06R\tfromStore\x12%\n" +
-	"\x02to\x18\x02 \x01(\v2\x15.heatsink.v1.IdentityR\x02to\"\x84\x04\n" +
+	"\x02to\x18\x02 \x01(\v2\x15.heatsink.v1.IdentityR\x02to\"\xac\x04\n" +
 	"\vAdminResult\x127\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1f.heatsink.v1.AdminResult.StatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12<\n" +
@@ -4074,12 +4169,18 @@ const file_node_proto_rawDesc = "" +
 	"\routcomes_lost\x182 \x01(\bR\foutcomesLost\x12%\n" +
 	"\x0ecaller_revoked\x18( \x01(\bR\rcallerRevoked\x121\n" +
 	"\bsettings\x18d \x01(\v2\x15.heatsink.v1.SettingsR\bsettings\x124\n" +
-	"\tdirectory\x18e \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\".\n" +
+	"\tdirectory\x18e \x01(\v2\x16.heatsink.v1.DirectoryR\tdirectory\x12&\n" +
+	"\x03log\x183 \x01(\v2\x14.heatsink.v1.HeldLogR\x03log\".\n" +
 	"\x06Status\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x00\x12\x06\n" +
 	"\x02OK\x10\x01\x12\x10\n" +
-	"\fMISADDRESSED\x10\x02\"\xa8\x03\n" +
+	"\fMISADDRESSED\x10\x02\"x\n" +
+	"\aHeldLog\x121\n" +
+	"\aapplied\x18\x01 \x01(\v2\x17.heatsink.v1.DescriptorR\aapplied\x12\x1b\n" +
+	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\"\xa8\x03\n" +
 	"\fRecentWrites\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\"\n" +
@@ -4228,7 +4329,7 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_node_proto_goTypes = []any{
 	(AdminResult_Status)(0),  // 0: heatsink.v1.AdminResult.Status
 	(Deposit_Part)(0),        // 1: heatsink.v1.Deposit.Part
@@ -4260,36 +4361,38 @@ var file_node_proto_goTypes = []any{
 	(*MergeOrder)(nil),       // 27: heatsink.v1.MergeOrder
 	(*MoveReplica)(nil),      // 28: heatsink.v1.MoveReplica
 	(*AdminResult)(nil),      // 29: heatsink.v1.AdminResult
-	(*RecentWrites)(nil),     // 30: heatsink.v1.RecentWrites
-	(*PartitionStatus)(nil),  // 31: heatsink.v1.PartitionStatus
-	(*NodeReport)(nil),       // 32: heatsink.v1.NodeReport
-	(*NodeReportAck)(nil),    // 33: heatsink.v1.NodeReportAck
-	(*NodeList)(nil),         // 34: heatsink.v1.NodeList
-	(*Membership)(nil),       // 35: heatsink.v1.Membership
-	(*Revocations)(nil),      // 36: heatsink.v1.Revocations
-	(*Deposit)(nil),          // 37: heatsink.v1.Deposit
-	(*Deposits)(nil),         // 38: heatsink.v1.Deposits
-	nil,                      // 39: heatsink.v1.NodeReport.DirectoriesEntry
-	nil,                      // 40: heatsink.v1.NodeReport.SettingsVersionsEntry
-	nil,                      // 41: heatsink.v1.Revocations.RevokedMsEntry
-	(*RaftMessage)(nil),      // 42: heatsink.v1.RaftMessage
-	(*AdmissionMessage)(nil), // 43: heatsink.v1.AdmissionMessage
-	(*LogPosition)(nil),      // 44: heatsink.v1.LogPosition
-	(*Descriptor)(nil),       // 45: heatsink.v1.Descriptor
-	(*Settlement)(nil),       // 46: heatsink.v1.Settlement
-	(*FeedBatch)(nil),        // 47: heatsink.v1.FeedBatch
-	(*FeedReceipt)(nil),      // 48: heatsink.v1.FeedReceipt
-	(*PartitionState)(nil),   // 49: heatsink.v1.PartitionState
-	(*Directory)(nil),        // 50: heatsink.v1.Directory
-	(*Levels)(nil),           // 51: heatsink.v1.Levels
-	(*Settings)(nil),         // 52: heatsink.v1.Settings
-	(*HeatQuestion)(nil),     // 53: heatsink.v1.HeatQuestion
-	(*Cut)(nil),              // 54: heatsink.v1.Cut
-	(*HeatReport)(nil),       // 55: heatsink.v1.HeatReport
-	(*DateRange)(nil),        // 56: heatsink.v1.DateRange
-	(*Route)(nil),            // 57: heatsink.v1.Route
-	(*IndexCount)(nil),       // 58: heatsink.v1.IndexCount
-	(*FeedStatus)(nil),       // 59: heatsink.v1.FeedStatus
+	(*HeldLog)(nil),          // 30: heatsink.v1.HeldLog
+	(*RecentWrites)(nil),     // 31: heatsink.v1.RecentWrites
+	(*PartitionStatus)(nil),  // 32: heatsink.v1.PartitionStatus
+	(*NodeReport)(nil),       // 33: heatsink.v1.NodeReport
+	(*NodeReportAck)(nil),    // 34: heatsink.v1.NodeReportAck
+	(*NodeList)(nil),         // 35: heatsink.v1.NodeList
+	(*Membership)(nil),       // 36: heatsink.v1.Membership
+	(*Revocations)(nil),      // 37: heatsink.v1.Revocations
+	(*Deposit)(nil),          // 38: heatsink.v1.Deposit
+	(*Deposits)(nil),         // 39: heatsink.v1.Deposits
+	nil,                      // 40: heatsink.v1.NodeReport.DirectoriesEntry
+	nil,                      // 41: heatsink.v1.NodeReport.SettingsVersionsEntry
+	nil,                      // 42: heatsink.v1.Revocations.RevokedMsEntry
+	(*RaftMessage)(nil),      // 43: heatsink.v1.RaftMessage
+	(*AdmissionMessage)(nil), // 44: heatsink.v1.AdmissionMessage
+	(*LogPosition)(nil),      // 45: heatsink.v1.LogPosition
+	(*Descriptor)(nil),       // 46: heatsink.v1.Descriptor
+	(*Settlement)(nil),       // 47: heatsink.v1.Settlement
+	(*FeedBatch)(nil),        // 48: heatsink.v1.FeedBatch
+	(*FeedReceipt)(nil),      // 49: heatsink.v1.FeedReceipt
+	(*PartitionState)(nil),   // 50: heatsink.v1.PartitionState
+	(*Directory)(nil),        // 51: heatsink.v1.Directory
+	(*Levels)(nil),           // 52: heatsink.v1.Levels
+	(*Settings)(nil),         // 53: heatsink.v1.Settings
+	(*HeatQuestion)(nil),     // 54: heatsink.v1.HeatQuestion
+	(*Cut)(nil),              // 55: heatsink.v1.Cut
+	(*Reshaping)(nil),        // 56: heatsink.v1.Reshaping
+	(*HeatReport)(nil),       // 57: heatsink.v1.HeatReport
+	(*DateRange)(nil),        // 58: heatsink.v1.DateRange
+	(*Route)(nil),            // 59: heatsink.v1.Route
+	(*IndexCount)(nil),       // 60: heatsink.v1.IndexCount
+	(*FeedStatus)(nil),       // 61: heatsink.v1.FeedStatus
 }
 var file_node_proto_depIdxs = []int32{
 	4,  // 0: heatsink.v1.Ping.effort:type_name -> heatsink.v1.Effort
@@ -4297,91 +4400,95 @@ var file_node_proto_depIdxs = []int32{
 	5,  // 2: heatsink.v1.PeerBatch.lineage:type_name -> heatsink.v1.Lineage
 	3,  // 3: heatsink.v1.PeerBatch.ping:type_name -> heatsink.v1.Ping
 	7,  // 4: heatsink.v1.PeerBatch.messages:type_name -> heatsink.v1.PeerMessage
-	42, // 5: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
+	43, // 5: heatsink.v1.PeerMessage.raft:type_name -> heatsink.v1.RaftMessage
 	9,  // 6: heatsink.v1.PeerMessage.recovery_request:type_name -> heatsink.v1.RecoveryRequest
 	10, // 7: heatsink.v1.PeerMessage.recovery_response:type_name -> heatsink.v1.RecoveryResponse
-	43, // 8: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
-	44, // 9: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
-	45, // 10: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
+	44, // 8: heatsink.v1.PeerMessage.admission:type_name -> heatsink.v1.AdmissionMessage
+	45, // 9: heatsink.v1.PeerMessage.committed:type_name -> heatsink.v1.LogPosition
+	46, // 10: heatsink.v1.PeerMessage.holder:type_name -> heatsink.v1.Descriptor
 	11, // 11: heatsink.v1.PeerMessage.seal_request:type_name -> heatsink.v1.SealRequest
 	12, // 12: heatsink.v1.PeerMessage.seal_offer:type_name -> heatsink.v1.SealOffer
-	46, // 13: heatsink.v1.PeerMessage.settlement:type_name -> heatsink.v1.Settlement
-	47, // 14: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
-	48, // 15: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
+	47, // 13: heatsink.v1.PeerMessage.settlement:type_name -> heatsink.v1.Settlement
+	48, // 14: heatsink.v1.PeerMessage.feed_batch:type_name -> heatsink.v1.FeedBatch
+	49, // 15: heatsink.v1.PeerMessage.feed_receipt:type_name -> heatsink.v1.FeedReceipt
 	16, // 16: heatsink.v1.PeerMessage.delegation:type_name -> heatsink.v1.Delegation
 	17, // 17: heatsink.v1.PeerMessage.delegation_result:type_name -> heatsink.v1.DelegationResult
 	8,  // 18: heatsink.v1.PeerMessage.detour:type_name -> heatsink.v1.Detour
-	44, // 19: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
-	45, // 20: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
-	45, // 21: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
-	44, // 22: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
+	45, // 19: heatsink.v1.RecoveryRequest.applied:type_name -> heatsink.v1.LogPosition
+	46, // 20: heatsink.v1.RecoveryRequest.desc:type_name -> heatsink.v1.Descriptor
+	46, // 21: heatsink.v1.RecoveryResponse.desc:type_name -> heatsink.v1.Descriptor
+	45, // 22: heatsink.v1.RecoveryResponse.applied:type_name -> heatsink.v1.LogPosition
 	2,  // 23: heatsink.v1.SnapshotHeader.sender:type_name -> heatsink.v1.Identity
-	49, // 24: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
-	50, // 25: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
+	50, // 24: heatsink.v1.SnapshotHeader.state:type_name -> heatsink.v1.PartitionState
+	51, // 25: heatsink.v1.SnapshotHeader.directory:type_name -> heatsink.v1.Directory
 	13, // 26: heatsink.v1.SnapshotChunk.header:type_name -> heatsink.v1.SnapshotHeader
 	13, // 27: heatsink.v1.Delegation.header:type_name -> heatsink.v1.SnapshotHeader
 	21, // 28: heatsink.v1.AdminRequest.ops:type_name -> heatsink.v1.AdminOp
-	51, // 29: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
+	52, // 29: heatsink.v1.AdminRequest.levels:type_name -> heatsink.v1.Levels
 	29, // 30: heatsink.v1.AdminResponse.results:type_name -> heatsink.v1.AdminResult
 	20, // 31: heatsink.v1.AdminResponse.health:type_name -> heatsink.v1.NodeHealth
 	24, // 32: heatsink.v1.AdminOp.create:type_name -> heatsink.v1.CreateReplica
-	52, // 33: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
+	53, // 33: heatsink.v1.AdminOp.configure:type_name -> heatsink.v1.Settings
 	22, // 34: heatsink.v1.AdminOp.split:type_name -> heatsink.v1.Empty
 	28, // 35: heatsink.v1.AdminOp.move:type_name -> heatsink.v1.MoveReplica
 	22, // 36: heatsink.v1.AdminOp.describe:type_name -> heatsink.v1.Empty
 	22, // 37: heatsink.v1.AdminOp.describe_table:type_name -> heatsink.v1.Empty
-	50, // 38: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
+	51, // 38: heatsink.v1.AdminOp.set_directory:type_name -> heatsink.v1.Directory
 	22, // 39: heatsink.v1.AdminOp.drop_table:type_name -> heatsink.v1.Empty
-	45, // 40: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
+	46, // 40: heatsink.v1.AdminOp.collect:type_name -> heatsink.v1.Descriptor
 	23, // 41: heatsink.v1.AdminOp.recall:type_name -> heatsink.v1.Recall
-	36, // 42: heatsink.v1.AdminOp.keep_revocations:type_name -> heatsink.v1.Revocations
-	38, // 43: heatsink.v1.AdminOp.keep_deposits:type_name -> heatsink.v1.Deposits
-	53, // 44: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
+	37, // 42: heatsink.v1.AdminOp.keep_revocations:type_name -> heatsink.v1.Revocations
+	39, // 43: heatsink.v1.AdminOp.keep_deposits:type_name -> heatsink.v1.Deposits
+	54, // 44: heatsink.v1.AdminOp.describe_heat:type_name -> heatsink.v1.HeatQuestion
 	27, // 45: heatsink.v1.AdminOp.merge:type_name -> heatsink.v1.MergeOrder
-	54, // 46: heatsink.v1.AdminOp.release_cut:type_name -> heatsink.v1.Cut
+	55, // 46: heatsink.v1.AdminOp.release_cut:type_name -> heatsink.v1.Cut
 	25, // 47: heatsink.v1.AdminOp.salvage:type_name -> heatsink.v1.Salvage
-	45, // 48: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
-	52, // 49: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
-	50, // 50: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
-	2,  // 51: heatsink.v1.Salvage.voters:type_name -> heatsink.v1.Identity
-	52, // 52: heatsink.v1.Salvage.settings:type_name -> heatsink.v1.Settings
-	26, // 53: heatsink.v1.Salvage.neighbours:type_name -> heatsink.v1.SalvageNeighbour
-	2,  // 54: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
-	0,  // 55: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
-	31, // 56: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
-	55, // 57: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
-	30, // 58: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
-	52, // 59: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
-	50, // 60: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
-	56, // 61: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
-	56, // 62: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
-	57, // 63: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
-	58, // 64: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
-	59, // 65: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
-	54, // 66: heatsink.v1.PartitionStatus.cuts:type_name -> heatsink.v1.Cut
-	35, // 67: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
-	2,  // 68: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
-	51, // 69: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
-	31, // 70: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
-	31, // 71: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
-	39, // 72: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
-	45, // 73: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
-	40, // 74: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
-	36, // 75: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
-	38, // 76: heatsink.v1.NodeReport.deposits:type_name -> heatsink.v1.Deposits
-	21, // 77: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
-	34, // 78: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
-	35, // 79: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
-	41, // 80: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
-	1,  // 81: heatsink.v1.Deposit.part:type_name -> heatsink.v1.Deposit.Part
-	37, // 82: heatsink.v1.Deposits.parts:type_name -> heatsink.v1.Deposit
-	18, // 83: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
-	19, // 84: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
-	84, // [84:85] is the sub-list for method output_type
-	83, // [83:84] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	22, // 48: heatsink.v1.AdminOp.describe_log:type_name -> heatsink.v1.Empty
+	46, // 49: heatsink.v1.CreateReplica.desc:type_name -> heatsink.v1.Descriptor
+	53, // 50: heatsink.v1.CreateReplica.settings:type_name -> heatsink.v1.Settings
+	51, // 51: heatsink.v1.CreateReplica.directory:type_name -> heatsink.v1.Directory
+	2,  // 52: heatsink.v1.Salvage.voters:type_name -> heatsink.v1.Identity
+	53, // 53: heatsink.v1.Salvage.settings:type_name -> heatsink.v1.Settings
+	26, // 54: heatsink.v1.Salvage.neighbours:type_name -> heatsink.v1.SalvageNeighbour
+	56, // 55: heatsink.v1.Salvage.lineage:type_name -> heatsink.v1.Reshaping
+	2,  // 56: heatsink.v1.MoveReplica.to:type_name -> heatsink.v1.Identity
+	0,  // 57: heatsink.v1.AdminResult.status:type_name -> heatsink.v1.AdminResult.Status
+	32, // 58: heatsink.v1.AdminResult.partitions:type_name -> heatsink.v1.PartitionStatus
+	57, // 59: heatsink.v1.AdminResult.heat:type_name -> heatsink.v1.HeatReport
+	31, // 60: heatsink.v1.AdminResult.writes:type_name -> heatsink.v1.RecentWrites
+	53, // 61: heatsink.v1.AdminResult.settings:type_name -> heatsink.v1.Settings
+	51, // 62: heatsink.v1.AdminResult.directory:type_name -> heatsink.v1.Directory
+	30, // 63: heatsink.v1.AdminResult.log:type_name -> heatsink.v1.HeldLog
+	46, // 64: heatsink.v1.HeldLog.applied:type_name -> heatsink.v1.Descriptor
+	58, // 65: heatsink.v1.RecentWrites.signed:type_name -> heatsink.v1.DateRange
+	58, // 66: heatsink.v1.RecentWrites.forgotten:type_name -> heatsink.v1.DateRange
+	59, // 67: heatsink.v1.PartitionStatus.route:type_name -> heatsink.v1.Route
+	60, // 68: heatsink.v1.PartitionStatus.indexes:type_name -> heatsink.v1.IndexCount
+	61, // 69: heatsink.v1.PartitionStatus.feeds:type_name -> heatsink.v1.FeedStatus
+	55, // 70: heatsink.v1.PartitionStatus.cuts:type_name -> heatsink.v1.Cut
+	36, // 71: heatsink.v1.NodeReport.membership:type_name -> heatsink.v1.Membership
+	2,  // 72: heatsink.v1.NodeReport.node:type_name -> heatsink.v1.Identity
+	52, // 73: heatsink.v1.NodeReport.levels:type_name -> heatsink.v1.Levels
+	32, // 74: heatsink.v1.NodeReport.led:type_name -> heatsink.v1.PartitionStatus
+	32, // 75: heatsink.v1.NodeReport.leaderless:type_name -> heatsink.v1.PartitionStatus
+	40, // 76: heatsink.v1.NodeReport.directories:type_name -> heatsink.v1.NodeReport.DirectoriesEntry
+	46, // 77: heatsink.v1.NodeReport.tombstones:type_name -> heatsink.v1.Descriptor
+	41, // 78: heatsink.v1.NodeReport.settings_versions:type_name -> heatsink.v1.NodeReport.SettingsVersionsEntry
+	37, // 79: heatsink.v1.NodeReport.revocations:type_name -> heatsink.v1.Revocations
+	39, // 80: heatsink.v1.NodeReport.deposits:type_name -> heatsink.v1.Deposits
+	21, // 81: heatsink.v1.NodeReportAck.ops:type_name -> heatsink.v1.AdminOp
+	35, // 82: heatsink.v1.NodeReportAck.nodes:type_name -> heatsink.v1.NodeList
+	36, // 83: heatsink.v1.NodeList.membership:type_name -> heatsink.v1.Membership
+	42, // 84: heatsink.v1.Revocations.revoked_ms:type_name -> heatsink.v1.Revocations.RevokedMsEntry
+	1,  // 85: heatsink.v1.Deposit.part:type_name -> heatsink.v1.Deposit.Part
+	38, // 86: heatsink.v1.Deposits.parts:type_name -> heatsink.v1.Deposit
+	18, // 87: heatsink.v1.Node.Admin:input_type -> heatsink.v1.AdminRequest
+	19, // 88: heatsink.v1.Node.Admin:output_type -> heatsink.v1.AdminResponse
+	88, // [88:89] is the sub-list for method output_type
+	87, // [87:88] is the sub-list for method input_type
+	87, // [87:87] is the sub-list for extension type_name
+	87, // [87:87] is the sub-list for extension extendee
+	0,  // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -4436,6 +4543,7 @@ func file_node_proto_init() {
 		(*AdminOp_Merge)(nil),
 		(*AdminOp_ReleaseCut)(nil),
 		(*AdminOp_Salvage)(nil),
+		(*AdminOp_DescribeLog)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -4443,7 +4551,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

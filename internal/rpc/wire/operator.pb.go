@@ -80,6 +80,7 @@ type DiskTrusted struct {
 	Old             bool                   `protobuf:"varint,52,opt,name=old,proto3" json:"old,omitempty"`                                               // its disk is known to be an old copy, so it takes no word for it
 	SealsLapseMs    int64                  `protobuf:"varint,53,opt,name=seals_lapse_ms,json=sealsLapseMs,proto3" json:"seals_lapse_ms,omitempty"`       // for so much longer, some replica waits for the holder of its seal all the same
 	RunningControls []string               `protobuf:"bytes,54,rep,name=running_controls,json=runningControls,proto3" json:"running_controls,omitempty"` // the control processes that have lately answered this node
+	Controls        []string               `protobuf:"bytes,55,rep,name=controls,proto3" json:"controls,omitempty"`                                      // those of the others that are control processes
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -187,6 +188,13 @@ func (x *DiskTrusted) GetSealsLapseMs() int64 {
 func (x *DiskTrusted) GetRunningControls() []string {
 	if x != nil {
 		return x.RunningControls
+	}
+	return nil
+}
+
+func (x *DiskTrusted) GetControls() []string {
+	if x != nil {
+		return x.Controls
 	}
 	return nil
 }
@@ -544,7 +552,7 @@ const file_operator_proto_rawDesc = "" +
 	"\x0eoperator.proto\x12\vheatsink.v1\x1a\n" +
 	"node.proto\"'\n" +
 	"\x05Trust\x12\x1e\n" +
-	"\veven_if_old\x18\x01 \x01(\bR\tevenIfOld\"\xe2\x02\n" +
+	"\veven_if_old\x18\x01 \x01(\bR\tevenIfOld\"\xfe\x02\n" +
 	"\vDiskTrusted\x12\x1f\n" +
 	"\vwas_waiting\x18\x01 \x01(\bR\n" +
 	"wasWaiting\x12\x16\n" +
@@ -557,7 +565,8 @@ const file_operator_proto_rawDesc = "" +
 	"\x0fcatalog_at_risk\x183 \x01(\bR\rcatalogAtRisk\x12\x10\n" +
 	"\x03old\x184 \x01(\bR\x03old\x12$\n" +
 	"\x0eseals_lapse_ms\x185 \x01(\x03R\fsealsLapseMs\x12)\n" +
-	"\x10running_controls\x186 \x03(\tR\x0frunningControls\":\n" +
+	"\x10running_controls\x186 \x03(\tR\x0frunningControls\x12\x1a\n" +
+	"\bcontrols\x187 \x03(\tR\bcontrols\":\n" +
 	"\n" +
 	"LockOrders\x12\x16\n" +
 	"\x06commit\x18\x01 \x03(\x06R\x06commit\x12\x14\n" +

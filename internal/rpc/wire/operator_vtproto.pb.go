@@ -69,6 +69,11 @@ func (m *DiskTrusted) CloneVT() *DiskTrusted {
 		copy(tmpContainer, rhs)
 		r.RunningControls = tmpContainer
 	}
+	if rhs := m.Controls; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Controls = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -308,6 +313,15 @@ func (this *DiskTrusted) EqualVT(that *DiskTrusted) bool {
 	}
 	for i, vx := range this.RunningControls {
 		vy := that.RunningControls[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.Controls) != len(that.Controls) {
+		return false
+	}
+	for i, vx := range this.Controls {
+		vy := that.Controls[i]
 		if vx != vy {
 			return false
 		}
@@ -599,6 +613,17 @@ func (m *DiskTrusted) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Controls) > 0 {
+		for iNdEx := len(m.Controls) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Controls[iNdEx])
+			copy(dAtA[i:], m.Controls[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Controls[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xba
+		}
 	}
 	if len(m.RunningControls) > 0 {
 		for iNdEx := len(m.RunningControls) - 1; iNdEx >= 0; iNdEx-- {
@@ -1111,6 +1136,12 @@ func (m *DiskTrusted) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.Controls) > 0 {
+		for _, s := range m.Controls {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1611,6 +1642,38 @@ func (m *DiskTrusted) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.RunningControls = append(m.RunningControls, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 55:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Controls", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Controls = append(m.Controls, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -114,7 +114,7 @@ var introduced = map[Level][]string{
 	},
 	4: {
 		// Partitions that have lost a majority of their disks.
-		"AdminOp.salvage", "TransactionState.salvaged_in", "TableTombstone.outcomes_lost",
+		"AdminOp.salvage", "AdminOp.describe_log", "AdminResult.log", "TransactionState.salvaged_in", "TableTombstone.outcomes_lost",
 
 		// Outcomes of transactions.
 		"Step.RECALL", "Step.reasons", "Step.positions", "StepResult.reasons", "Commitment.reasons", "Settlement.reasons",

@@ -1,0 +1,79 @@
+package controller
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"heatsink/internal/data/keyspace"
+	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
+)
+
+// A replica was moving when the other two disks were lost, so both ends of the move are left.
+func TestTheFresherOfTwoSurvivorsIsSalvaged(t *testing.T) {
+	lower := keyspace.All.Divide(2)[0]
+	held := func(id, generation uint64, r keyspace.Range, term, index uint64) *wire.HeldLog {
+		return &wire.HeldLog{Applied: &wire.Descriptor{Id: id, Generation: generation, First: r.First, Last: r.Last}, LastTerm: term, LastIndex: index}
+	}
+	for name, c := range map[string]struct {
+		older, newer     *wire.HeldLog
+		newerWins, alone bool // alone: the older has the only copy of the other half
+	}{
+		"the newcomer has a longer log":     {older: held(1, 2, lower, 1, 5), newer: held(1, 4, lower, 1, 9), newerWins: true},
+		"or a later one":                    {older: held(1, 2, lower, 1, 9), newer: held(1, 4, lower, 2, 5), newerWins: true},
+		"or a shorter one":                  {older: held(1, 4, lower, 1, 9), newer: held(1, 4, lower, 1, 5)},
+		"or no data":                        {older: held(1, 2, lower, 1, 5)},
+		"the other has no data":             {newer: held(1, 4, lower, 1, 5), newerWins: true},
+		"or has missed a split":             {older: held(2, 1, keyspace.All, 3, 90), newer: held(1, 4, lower, 1, 5), newerWins: true},
+		"and is all that another piece has": {older: held(2, 1, keyspace.All, 3, 90), newer: held(1, 4, lower, 1, 5), alone: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 6)
+			w.activeTable("pool", 1)
+			g := w.groups[0]
+			holders := w.holders(g)
+			spare := slices.DeleteFunc(slices.Clone(w.hosts), func(h *host) bool { return slices.Contains(holders, h) })
+			older, newer := holders[2], spare[0]
+			if upper := w.split(g); !c.alone {
+				for i, m := range upper.amend().Members {
+					m.Store, m.Address, upper.created[spare[i].id.Address] = spare[i].id.Store, spare[i].id.Address, true
+				}
+			}
+			d := g.amend()
+			d.Members[2].Role = wire.Member_OUTGOING
+			d.Members = append(d.Members, &wire.Member{Replica: d.NextReplica, Store: newer.id.Store, Address: newer.id.Address, Role: wire.Member_INCOMING})
+			w.deliver = func(e Command) bool { return e.Op.GetMove() == nil }
+			w.run(time.Second)
+			setDown(true, holders[:2]...)
+			w.run(2 * silence)
+			w.declareLost(holders[:2]...)
+			w.Levels.current = level.LostPartitions
+
+			var salvaged []string
+			for range 2 { // the operator runs the command twice at once
+				lost, err := w.Losses.Salvage(w.clock, &wire.SalvageOrders{Tables: []string{"pool"}})
+				if err != nil || len(lost.Partitions) == 0 || lost.Partitions[0].Obstacle != "" {
+					t.Fatal(lost, err)
+				}
+			}
+			for range 3 {
+				for _, e := range w.commit() {
+					if e.Op.GetDescribeLog() != nil {
+						log := map[string]*wire.HeldLog{older.id.Address: c.older, newer.id.Address: c.newer}[e.Address]
+						w.Answer(w.clock, e, &wire.AdminResult{Status: wire.AdminResult_OK, Log: log})
+					} else if e.Op.GetSalvage() != nil && e.Op.Hash == 0 {
+						salvaged = append(salvaged, e.Address)
+					}
+				}
+			}
+			want := older
+			if c.newerWins {
+				want = newer
+			}
+			if !slices.Equal(slices.Compact(salvaged), []string{want.id.Address}) {
+				t.Errorf("the orders went to %v, want %s", salvaged, want.id.Address)
+			}
+		})
+	}
+}

@@ -1,0 +1,15 @@
+# D260: a salvage could choose the staler of two survivors
+
+**Found by** an independent tester, from reading. It has been shown in tests of control and of the shard, and not on real processes.
+
+**How it would show.** A node is down, and its replica is moving to another. Before the move ends, the other two disks are lost, and the first node returns. The salvage took that one's old copy, and deleted the newcomer's, which had every write.
+
+**Cause.** Control took the member that had joined first, so as to choose the same one whichever nodes were up.
+
+**Fix.** Both must be up or declared lost. Control asks each for the end of its log, and takes the later (`chooseSurvivor`). A new control process chooses the same, since a salvaged replica's term has leapt.
+
+The older one is still taken if it has missed a split and has the only copy of another piece, which it would delete on being sent this one. That is [K13's remainder](bug-k13-no-command-recovers-a-partition-from.md#what-is-open).
+
+**Cost.** Two more calls for such a partition, and a wait for a newcomer that is down.
+
+**Tests.** `TestTheFresherOfTwoSurvivorsIsSalvaged` and `TestAPartitionIsSalvagedFromItsNewcomer`.
