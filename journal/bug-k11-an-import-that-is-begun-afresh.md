@@ -20,4 +20,7 @@ We weighed two other ways. IDs that are derived from the table and the export wo
 
 **What is left.** Such an import that is begun afresh in another folder knows nothing of the stopped one. We weighed three cures, and built none. Refusing to import without a tag would break 0.3's documented use. Waiting 15 minutes would slow every import by such a key, since none can tell that it is the first. Letting any writer set that tag would let it make changes to the catalog.
 
+The same goes for [a table that was made again](bug-d261-import-into-a-remade-table.md), if the checkpoint is gone too. If another export is then imported, or an item has left the source of `--from`, there is nothing to send under the old ID.
+One cure would cover all of these: a write that names its run, and a table that serves only its latest run. That is a new kind of request.
+
 **Tests.** `TestALateBatchOfAStoppedImportOverwritesNothing`, `TestAnImportThatIsBegunAfreshLeavesNoStoppedOnesBatchAbleToLand` and `TestAnImportIsSafelyBegunAfreshByAKeyThatMayNotTag`. `TestAnImportIsSafelyBegunAfreshInAnotherFolderByAKeyThatMayNotTag` shows what is left.

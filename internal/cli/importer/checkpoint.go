@@ -63,6 +63,17 @@ func (c *checkpoint) hasEnded(export string) bool {
 	})
 }
 
+// unfinished returns the prefixes of the export's imports that haven't ended. A batch names its table,
+// so one of theirs can land in a table that has been made again, which has lost the tag that told of it.
+func (c *checkpoint) unfinished(export string) (prefixes []string) {
+	for _, p := range c.Tables {
+		if _, ended := p.Ended[export]; p.Export == export && p.Prefix != "" && !ended {
+			prefixes = slices.Concat(prefixes, p.Covered, []string{p.Prefix, inRound(p.Prefix, p.Rejections)})
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(prefixes)))
+}
+
 // save syncs, since a run that had lost the prefix would send under new IDs what an earlier one may still have on its way.
 // It reads the file again, with its folder locked, because an import into another cluster may be running beside this one.
 func (p *progress) save(path string) error {

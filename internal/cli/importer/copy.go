@@ -2,7 +2,7 @@ package importer
 
 import (
 	"context"
-	"crypto/rand"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -128,6 +128,7 @@ type tableCopy struct {
 	*Copy
 	*Table
 	rejected []string // see Outcome.Lost
+	stopped  []string // the request IDs of unfinished copies into earlier tables
 
 	mu    sync.Mutex // for saved, while the segments run
 	saved copyProgress
@@ -138,6 +139,7 @@ type copyProgress struct {
 	Source, Target string // their TableIds
 	// RequestID serves all the table's items, in every run: on another item an ID is another write.
 	// So an attempt that a router serves late can't bring back an item that the application has since deleted.
+	// It is made from the two TableIds, so that it survives the loss of this file.
 	RequestID  string
 	Rejections int       // how many runs an item has stopped. Each gives rejected items a further ID
 	Asked      []billing // the last two that the copy has asked for, since the latest may not have been set. Any other is the operator's
@@ -209,7 +211,8 @@ func (t *tableCopy) begin(ctx context.Context, found description, made bool) err
 			return err
 		}
 	}
-	t.saved = copyProgress{Source: t.description.TableID, Target: found.TableID, RequestID: rand.Text(), Billing: found.billing(), InForce: found.inForce()}
+	t.saved = copyProgress{Source: t.description.TableID, Target: found.TableID, Billing: found.billing(), InForce: found.inForce()}
+	t.saved.RequestID = fmt.Sprintf("copy-%.16x", sha256.Sum256([]byte(t.saved.Source+"/"+t.saved.Target)))
 	t.saved.Asked = []billing{t.saved.Billing}
 	return t.save()
 }
@@ -307,7 +310,34 @@ func (t *tableCopy) stillThere(ctx context.Context) (description, error) {
 // errChanged is for a copy that no repeat can mend: a key that has gone from the source is not known by name.
 var errChanged = errors.New("stop whatever writes to it at either end, delete it in this cluster, and run the command again")
 
+// findStopped looks for copies of the same source that never finished filling another table.
+// A write names its table, so one of theirs that a router still holds can land in this one.
+func (t *tableCopy) findStopped() error {
+	files, err := os.ReadDir(t.Checkpoints)
+	if err != nil {
+		return err
+	}
+	for _, f := range files {
+		if filepath.Ext(f.Name()) != ".json" {
+			continue
+		}
+		data, err := os.ReadFile(filepath.Join(t.Checkpoints, f.Name()))
+		if err != nil {
+			return err
+		}
+		var other copyProgress
+		ofThisSource := json.Unmarshal(data, &other) == nil && other.Source == t.saved.Source // the folder may hold other files
+		if ofThisSource && other.Target != t.saved.Target && slices.ContainsFunc(other.Cursors, func(c cursor) bool { return !c.Ended }) {
+			t.stopped = append(t.stopped, other.RequestID)
+		}
+	}
+	return nil
+}
+
 func (t *tableCopy) fill(ctx context.Context) error {
+	if err := t.findStopped(); err != nil {
+		return fmt.Errorf("looking for unfinished copies: %w", err)
+	}
 	err := scan(ctx, t.source(), t.Name, slices.Clone(t.saved.Cursors), func(ctx context.Context, segment int, items []json.RawMessage, next cursor) error {
 		puts, ctx := errgroup.WithContext(ctx)
 		puts.SetLimit(putsAtOnce)
@@ -339,6 +369,12 @@ func (t *tableCopy) add(ctx context.Context, text json.RawMessage) error {
 	in := object{
 		"TableName": t.Name, "Item": text,
 		"ConditionExpression": "attribute_not_exists(#key)", "ExpressionAttributeNames": object{"#key": t.description.KeySchema[0].AttributeName},
+	}
+	for _, id := range t.stopped { // any answer for the item makes a late write under that ID a repeat
+		err := t.target().CallAs(ctx, id, client.Dynamo+"PutItem", in, nil)
+		if err != nil && !isInvalid(err) && !client.IsType(err, "ConditionalCheckFailedException") && !client.IsType(err, "IdempotentParameterMismatchException") {
+			return err
+		}
 	}
 	err := t.target().CallAs(ctx, t.saved.RequestID, client.Dynamo+"PutItem", in, nil)
 	for round := 1; isInvalid(err) && round <= t.saved.Rejections; round++ {

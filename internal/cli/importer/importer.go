@@ -92,7 +92,7 @@ func (im *Import) resume(ctx context.Context, table description) (*progress, err
 		if err := im.Export.checkLines(ctx, &im.Read); err != nil {
 			return nil, err
 		}
-		done.Prefix = cryptorand.Text()
+		done.Prefix, done.Covered = cryptorand.Text(), saved.unfinished(export)
 	}
 	return done, done.save(im.Checkpoint)
 }

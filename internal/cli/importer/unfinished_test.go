@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"context"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -110,4 +111,69 @@ func TestAnotherExportIsRefusedThoughTheStoppedOnesCheckpointIsLost(t *testing.T
 	}
 	clear(table.tags)
 	check(t, run(10, 5000))
+}
+
+func TestAnImportIntoARemadeTableLeavesNoStoppedOnesBatchAbleToLand(t *testing.T) {
+	dir, _ := writeExport(t, 1000)
+	export, err := Open(dir)
+	check(t, err)
+	checkpoint := filepath.Join(t.TempDir(), "checkpoint")
+	run := func(id string, room int) (*watchedTable, error) {
+		table := &watchedTable{flakyTable{id: id, items: map[string]bool{}, room: room}, map[string]map[string]bool{}}
+		return table, (&Import{Export: export, Client: table, Table: "players", Checkpoint: checkpoint}).Run(t.Context())
+	}
+	deleted, err := run("a", 500)
+	if err == nil {
+		t.Fatal("a rejected batch was passed over")
+	}
+	remade, err := run("b", 5000)
+	check(t, err)
+	for item, ids := range deleted.ids {
+		for id := range ids {
+			if !remade.ids[item][id] || len(remade.ids[item]) < 2 {
+				t.Fatalf("%s was sent under %v, want %s and a new ID", item, remade.ids[item], id)
+			}
+		}
+	}
+}
+
+// oneItem is both ends of a copy of one item. It notes the IDs of the writes, and fails the first.
+type oneItem struct{ ids []string }
+
+func (o *oneItem) CallAs(_ context.Context, id, target string, _, out any) error {
+	if strings.HasSuffix(target, "Scan") {
+		return json.Unmarshal([]byte(`{"Items":[{"pk":{"S":"a"}}]}`), out)
+	}
+	if o.ids = append(o.ids, id); len(o.ids) == 1 {
+		return context.Canceled
+	}
+	return nil
+}
+
+func TestACopyThatIsBegunAfreshLeavesNoStoppedOnesWriteAbleToLand(t *testing.T) {
+	for name, remade := range map[string]bool{"its table is made again": true, "its checkpoint is lost": false} {
+		t.Run(name, func(t *testing.T) {
+			ends, table := new(oneItem), new(Table)
+			check(t, json.Unmarshal([]byte(`{"TableId":"source","KeySchema":[{"AttributeName":"pk"}]}`), &table.description))
+			fill := func(folder, target string) error {
+				c := &tableCopy{Copy: &Copy{From: ends, To: ends, Checkpoints: folder}, Table: table}
+				check(t, c.begin(t.Context(), description{TableID: target}, true))
+				check(t, c.measure(t.Context()))
+				return c.fill(t.Context())
+			}
+			folder := t.TempDir()
+			if fill(folder, "a") == nil {
+				t.Fatal("a failed write was passed over")
+			}
+			if remade {
+				check(t, fill(folder, "b"))
+			} else {
+				check(t, fill(t.TempDir(), "a"))
+			}
+			// A remade table answers the IDs that its predecessor saw, and stores nothing under them.
+			if ids := ends.ids; ids[1] != ids[0] || remade == (ids[len(ids)-1] == ids[0]) {
+				t.Errorf("it was written under %q", ids)
+			}
+		})
+	}
 }
