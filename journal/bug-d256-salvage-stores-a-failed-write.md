@@ -17,3 +17,7 @@
 A follower still keeps such an entry if nobody knows of a later term. That is wrong if its leader crashed before syncing the entry, the other two went on without this follower, and control missed that or has restarted since.
 The survivor's disk is then the same as if the write had been acknowledged, which is far more usual, so dropping every such entry would lose an acknowledged write in many salvages.
 Control could narrow it by recording terms, at a write to the catalog for every election. `TestASalvageStoresNoOverwrittenWriteThoughControlMissedTheElection` is marked.
+
+**An attempt.** A follower's entry can be overwritten only if its leader never synced it. So we had every leader sync before it sends, as one does beside a full follower (`syncfirst.go`). That would close the case, but four of the shard's tests failed.
+Two of them matter most: a leader whose disk stalls no longer handed over (`TestALeaderWhoseDiskStallsHandsOver`, `TestALeaderElectedOnAStalledDiskHandsBack`). It notices a stall by its followers' committing without it, and now they get nothing to commit.
+Every write would also wait for two syncs in a row. We didn't keep it, and didn't try another way to notice a stall.

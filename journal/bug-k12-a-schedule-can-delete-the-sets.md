@@ -18,6 +18,9 @@ An independent tester of this fix saw that a copy taken during a set would give 
 
 **What is left.** A copy at the same addresses, in another network, looks just like a restart until the other cluster makes a set. Its folders, flags and messages are those of a cluster whose operator has lowered `--backup-keep`, and that one must delete the sets. So no fix can serve both.
 
+**An attempt.** We had each set remember the `--backup-keep` under which it was made, and let no shorter one delete it. The marked test passed, and two others failed, since setting or lowering that flag no longer deleted any earlier set.
+Release 0.3 documents that it does, and it is how an operator frees a full store. So the case can be closed only by breaking that, and we didn't keep the change.
+
 **Checksums.** A schedule checked only the sizes of the newest set's files, so it could delete the last sound set. Before it leaves one complete set alone, control now reads that set (`TestAScheduleLeavesNoSetAloneWhoseChecksumsAreWrong`). That holds other work on sets up for at most 30 s, and if it takes longer, two sets are kept. We don't read before every deletion, since one process can't keep up with what hundreds of nodes write, and the store would fill. So several sets that are all damaged in place still let an older one go.
 
 That a deleted table's backups expire is what `--backup-keep` asks for, and stays.

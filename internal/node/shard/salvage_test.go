@@ -243,6 +243,29 @@ func TestAReplicaKeepsAMissedPieceUntilThatHasBeenSentToIt(t *testing.T) {
 	st.wantCount(loggedSplitAt, 1)
 }
 
+// The first piece has moved off the two lost disks, and sends b a snapshot, for which b deletes its whole range.
+func TestAReplicaKeepsALostPieceThoughItIsSentAnother(t *testing.T) {
+	if knownbug.Fails(t, "K13", `has no data for hash 8000`) {
+		return
+	}
+	st := newStage(t, "a", "b", "c", "d", "e")
+	st.missSplit(loggedSplitAt)
+	for _, move := range [][2]string{{"a", "d"}, {"c", "e"}} {
+		st.admin(1, st.moveOp(move[0], move[1]))
+		st.run(5 * time.Second)
+	}
+	st.kill("a")
+	st.kill("c")
+	st.resume("b")
+	st.run(30 * time.Second)
+	op := st.salvageOp("b", "d", "e")
+	op.Hash, op.GetSalvage().LostFirst = loggedSplitAt, loggedSplitAt
+	if result := st.orderAt("b", op); result.Status != wire.AdminResult_OK {
+		t.Fatal(result.Error)
+	}
+	st.wantCount(loggedSplitAt, 1)
+}
+
 // logAlone has a propose a second increment that only one node hears of, and leaves that node the last.
 func (st *stage) logAlone(survivor string) *wire.AdminOp {
 	st.do(st.increment(1))
