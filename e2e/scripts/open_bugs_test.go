@@ -133,7 +133,5 @@ func TestAFloodOfBatchesHoldsUpNoPlayer(t *testing.T) {
 }
 
 func TestNoDelayedAttemptOfAMisfitAppliesInItsTablesSuccessor(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "D96", shown) {
-		play(t, "large-and-late/rejected", "misfit")
-	}
+	play(t, "large-and-late/rejected", "misfit")
 }

@@ -4,16 +4,32 @@ import (
 	"slices"
 	"time"
 
+	"heatsink/internal/control/placement"
 	"heatsink/internal/rpc/wire"
 )
 
-// An empty catalog that hears only new nodes takes them for a new cluster, and begins a second escrow. That is a false start.
+// An empty catalog that hears only new nodes, three or more, takes them for a new cluster, and begins a second escrow. That is a false start.
 // A running router prevents or undoes it. Without one, the catalog goes on, and merges the earlier escrow into its own as it meets it.
 
 // A routerWitness is what a router that has known an earlier catalog last showed of that.
 type routerWitness struct {
 	otherNodes bool
 	at         time.Duration
+}
+
+// Origin tells this escrow from one that a false start has begun, or has missed. Routers repeat it.
+func (e *Escrow) Origin() uint64 { return e.record.Origin }
+
+// HearOfEarlierFounding takes the call of a router that was last answered in one. After a reboot that may have been of this very catalog,
+// so the router is then believed only if it has known an earlier escrow. A later one was itself a false start.
+func (e *Escrow) HearOfEarlierFounding(now time.Duration, origin uint64, otherNodes bool) {
+	if origin != 0 && e.record.Origin != 0 {
+		if origin >= e.record.Origin {
+			return
+		}
+		e.beganEmpty = e.beganEmpty || e.record.PresumedNewFounding != 0
+	}
+	e.HearOfEarlierCatalog(now, otherNodes)
 }
 
 // HearOfEarlierCatalog takes the call of a router that has known one, and whether its list of nodes differs from this catalog's.
@@ -32,6 +48,11 @@ func (e *Escrow) routerKnowsBetter(now time.Duration) bool {
 	return e.beganEmpty && e.witness.otherNodes && now-e.witness.at < 3*silence
 }
 
+// tooFewToBeNew reports whether the nodes that look new are too few for a table. A new cluster loses nothing by waiting for more.
+func (e *Escrow) tooFewToBeNew() bool {
+	return e.beganEmpty && len(e.record.Keepers.Present) == 0 && len(e.held) < placement.Replicas
+}
+
 // presumeNew ends the catch-up of an empty catalog that has met no sign of a past.
 // A catalog is empty, to its next controller too, until its keyring has been saved. No other record can say so below level.Escrow.
 func (e *Escrow) presumeNew() {
@@ -43,8 +64,8 @@ func (e *Escrow) presumeNew() {
 func (e *Escrow) knowsOfPast() {
 	if e.beganEmpty {
 		e.out.put(keyringKey, e.contents.keys.record)
-		e.beganEmpty, e.record.PresumedNewFounding = false, 0
 	}
+	e.beganEmpty, e.record.PresumedNewFounding = false, 0
 }
 
 // catchUpAgain has the nodes show their deposits again, so that what has been acknowledged since the false start is kept.
