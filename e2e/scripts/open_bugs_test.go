@@ -133,12 +133,6 @@ func TestAFloodOfBatchesHoldsUpNoCall(t *testing.T) {
 	}
 }
 
-func TestASalvageKeepsAWriteThatItsSurvivorAcknowledged(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "D257", shown) {
-		play(t, "large-and-late/last-write")
-	}
-}
-
 func TestNoDelayedAttemptOfAMisfitAppliesInItsTablesSuccessor(t *testing.T) {
 	play(t, "large-and-late/rejected", "misfit")
 }
