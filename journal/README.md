@@ -472,12 +472,13 @@ These pages number the promises as [the independent check](../experiments/README
 | [D290](bug-d290-import-passes-over-files.md) | an import without a manifest could leave out files of items, and succeed | fixed |
 | [F138](bug-f138-expiry-stops-after-restarts.md) | expiry stopped if a partition's nodes restarted while control, or half of the nodes, were down | fixed |
 | [F137](bug-f137-controls-clock-withholds-the-date.md) | jumps of control's clock kept the date from a node, and expiry then stopped | fixed |
-| [F136](bug-f136-a-flood-of-batches.md) | keys that are flooded with batches of reads hold up players | open |
+| [F136](bug-f136-a-flood-of-batches.md) | keys that are flooded with batches of reads hold up players | fixed |
+| [F140](bug-f140-a-batch-that-waits-at-its-router.md) | a batch that waited at its router made its key hot | fixed |
+| [F135](bug-f135-a-deposed-leader-forgets-its-grant.md) | two leaders minted one slice of a budget for 93 ms | fixed |
 | [D257](bug-d257-salvage-drops-an-acknowledged-write.md) | a salvage dropped the last write that its survivor had acknowledged | **partly open** |
 | [D260](bug-d260-salvage-chooses-a-stale-survivor.md) | a salvage could choose the staler of two survivors | fixed |
 | [D261](bug-d261-import-into-a-remade-table.md) | a stopped import's late writes could land in a remade table, or after a fresh `--from` | fixed |
 | [H170](bug-h170-trust-disks-misses-a-starting-node.md) | `trust-disks` missed a node that was still opening its store | fixed |
-| [F135](bug-f135-a-deposed-leader-forgets-its-grant.md) | two leaders minted one slice of a budget for 93 ms | open |
 | [D206](bug-d206-a-misfits-token-runs-another.md) | a misfit transaction's token ran another that shared an item | fixed |
 | [D253](bug-d253-prepare-announces-other-keys.md) | `prepare` reported success, and had announced other keys | fixed |
 | [H128](bug-h128-an-item-too-dear-for-its-budget-to-delete.md) | an item in many local indexes couldn't be deleted on a small budget | fixed |
@@ -493,7 +494,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [K27](bug-k27-controls-folder-and-backups-arent-encrypted.md) | control's folder and backups aren't encrypted, and metrics need no key | **partly open** |
 | [S16](bug-s16-console-denials-not-audited.md) | denials at the console leave no audit line | fixed |
 | [F67](bug-f67-a-crowd-of-hot-index-keys.md) | hundreds of hot keys in a global index get half of all other writers refused | **partly open**, as F125 |
-| [F70](bug-f70-a-table-over-both-its-budgets.md) | a table over both its budgets can keep its clients' other tables waiting for 9 s | open |
+| [F70](bug-f70-a-table-over-both-its-budgets.md) | a table over both its budgets can keep its clients' other tables waiting for 9 s | fixed |
 | [F68](bug-f68-one-batch-makes-a-player-hot.md) | in a surge, one batch for many items of one key makes that key hot | fixed for reads |
 | [F69](bug-f69-many-hot-items-in-one-key.md) | with 16 hot items in a key, half of the writes to its quiet items are refused | fixed |
 | [F62](bug-f62-expiry-spends-index-budget.md) | expiry can spend a global index's budget, so that writes are refused for minutes | fixed |
