@@ -473,6 +473,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [D257](bug-d257-salvage-drops-an-acknowledged-write.md) | a salvage dropped the last write that its survivor had acknowledged | **partly open** |
 | [D260](bug-d260-salvage-chooses-a-stale-survivor.md) | a salvage could choose the staler of two survivors | fixed |
 | [D261](bug-d261-import-into-a-remade-table.md) | a stopped import's late writes could land in a remade table, or after a fresh `--from` | fixed |
+| [H171](bug-h171-claim-on-a-full-disk.md) | a node that was upgraded on a disk with no byte free exited at every start | fixed |
 | [H170](bug-h170-trust-disks-misses-a-starting-node.md) | `trust-disks` missed a node that was still opening its store | fixed |
 | [F135](bug-f135-a-deposed-leader-forgets-its-grant.md) | two leaders minted one slice of a budget for 93 ms | open |
 | [D206](bug-d206-a-misfits-token-runs-another.md) | a misfit transaction's token ran another that shared an item | fixed |

@@ -227,8 +227,6 @@ func (r *room) mayCompact() bool {
 // that failed has lost nothing, and to Pebble it is then merely slow instead of fatal.
 func (r *room) patiently(write func() error) error {
 	const retryEvery = 100 * time.Millisecond
-	// Whoever is filling the disk must run out of room first, or it would take the ballast's too.
-	const keepBallastFor = 2 * time.Second
 	// Pebble can't be closed during a write. Exiting is as safe as a crash, and by then the node has handed over what it led.
 	const stopAfter = 5 * time.Second
 	err := write()
@@ -314,7 +312,7 @@ func isNoRoom(err error) bool {
 	return err != nil && (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT))
 }
 
-func (r *room) ballastPath() string { return filepath.Join(r.dir, "BALLAST") }
+func (r *room) ballastPath() string { return filepath.Join(r.dir, ballastFile) }
 
 // takeBallast does its best: some file systems can't set room aside. It replaces one that an earlier run made too small.
 func (r *room) takeBallast() {
