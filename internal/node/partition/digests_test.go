@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"testing"
 
+	"heatsink/internal/data/expr"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -23,4 +24,33 @@ func TestATransactionsRecordIsKnownByEitherDigestAndToRelease03(t *testing.T) {
 	_, n := binary.Uvarint(record[8:])
 	expect(t, binary.BigEndian.Uint64(record), keyed)
 	expect(t, describe(Outcome{Body: record[8+n:], Units: 2}), result)
+}
+
+func TestARouterOfRelease03IsNotToldThatACancellationWasReplayed(t *testing.T) {
+	const keyed = 1 // as decide gives it
+	tb, doomed := newTable(), increment(key).when(expr.Exists, "n")
+	tb.decide("token", []write{doomed})
+	p := tb.parts[0]
+	basis := BasisOf(p.state, tb.now().UnixMilli())
+	for step, want := range map[*wire.Step]wire.StepResult_Status{
+		{Role: wire.Step_DECIDE, Digest: keyed}:                 wire.StepResult_FAILED,
+		{Role: wire.Step_DECIDE, Digest: keyed, OtherDigest: 2}: wire.StepResult_REPLAYED,
+	} {
+		req := doomed.as("token").request()
+		req.Step = step
+		e := basis.EvaluateOn(p.disk, req, Item{}, unlimited, unlimited)
+		expect(t, e.Replayed, true)
+		expect(t, e.status, want)
+	}
+}
+
+func TestAQuotedStepPaysForItsIndexesOnce(t *testing.T) {
+	tb, req := newIndexedTable(), put(keyOf(1, 1), number("m", 1), number("n", 1), padding(2000)).as("token").request()
+	req.Step, req.Units = &wire.Step{Digest: 1, PlainDigest: true, Unquoted: 2}, 1
+	quote := tb.evaluate(req, unlimited, unlimited).Units
+	expect(t, quote, 12)
+	req.Step.Unquoted, req.Units = 0, quote
+	e := tb.evaluate(req, quote, unlimited)
+	expect(t, e.Underpaid, false)
+	expect(t, e.Units, quote)
 }

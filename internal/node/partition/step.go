@@ -107,6 +107,13 @@ func (b *Basis) quote(disk store.Reader, req *wire.Request, stored []byte, maxEf
 	return Evaluation{Outcome: quoted, Effort: e.Effort}
 }
 
+// readsReasons reports whether a step's router can tell a replayed cancellation from a commit. One of release 0.3 can't, and it alone sends only a keyed digest.
+// It can meet such a record, since a restore loads those at any level.
+func readsReasons(step *wire.Step) bool { return step.PlainDigest || step.OtherDigest != 0 }
+
+// isQuoted reports whether a step, which may be nil, comes from a router that has asked for quotes. Its units then include those of its indexes.
+func isQuoted(step *wire.Step) bool { return step.GetPlainDigest() && step.Unquoted == 0 }
+
 // statusOf takes what a step would have come to as a lone write.
 func (b *Basis) statusOf(disk store.Reader, req *wire.Request, o Outcome, logged bool) wire.StepResult_Status {
 	step := req.Step
@@ -119,7 +126,7 @@ func (b *Basis) statusOf(disk store.Reader, req *wire.Request, o Outcome, logged
 	switch failed := !step.Reads && hasFailed(o.Body); {
 	case o.Replayed && bytes.Equal(o.Body, mismatch):
 		return wire.StepResult_MISMATCH
-	case o.Replayed && (!failed || wire.ReasonsIn(o.Body) != nil):
+	case o.Replayed && (!failed || wire.ReasonsIn(o.Body) != nil && readsReasons(step)):
 		return wire.StepResult_REPLAYED
 	case (void || step.Role == wire.Step_RECALL) && !o.Replayed:
 		return wire.StepResult_VOID

@@ -92,7 +92,10 @@ func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, pai
 	}
 	// A write costs the largest of its request, its item before and its item after, whatever its result. The entries that it changes cost more.
 	old := decodeRow(stored)
-	units := max(req.Units, priceFactor(req)*item.WriteUnits(old.size))
+	units := priceFactor(req) * item.WriteUnits(old.size)
+	if !isQuoted(req.Step) {
+		units = max(units, req.Units)
+	}
 	if units > paid {
 		return Evaluation{Outcome: Outcome{Underpaid: true, Units: units}, Effort: lookupEffort}
 	}
@@ -123,7 +126,7 @@ func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, pai
 	units = max(units, priceFactor(req)*item.WriteUnits(next.size))
 	each, forIndexes := indexUnits(change, b.leftOfLimits(units)/priceFactor(req))
 	result.IndexUnits, result.CollectionLeastGb, result.CollectionMostGb = each, b.collection.leastGB, b.collection.mostGB
-	if units += priceFactor(req) * forIndexes; units > paid {
+	if units = max(units+priceFactor(req)*forIndexes, req.Units); units > paid {
 		return Evaluation{Outcome: Outcome{Underpaid: true, Units: units}, Effort: effort}
 	}
 	if b.DisksFull && result.Status != wire.WriteResult_OK && len(result.Item) > item.WriteUnitBytes {
