@@ -198,3 +198,22 @@ func TestAStrongScanIsServedThoughLongLocksOverlap(t *testing.T) {
 		m.wantAllDone("scans", scans, 1)
 	})
 }
+
+func TestATransactionOnAnnouncedKeysIsServedInAnIdleTable(t *testing.T) {
+	for _, kib := range []int{2, 4, 7, 10, 12, 20} {
+		t.Run(fmt.Sprint(kib), func(t *testing.T) {
+			playMarket(t, 1000, func(m market) {
+				w, c, holdings := m.w, m.w.control, m.idleTables(1, 10, 2000)
+				for i := range holdings {
+					holdings[i].key = eventPrefix + holdings[i].key
+				}
+				table := c.named(holdings[0].table)
+				event := wire.NewPreparation([][]byte{[]byte(eventPrefix)}, nil, 0, w.wallMs()+time.Hour.Milliseconds())
+				_, err := c.UpdateTable(c.now(), &wire.TableUpdate{Name: table.name, PreparedTable: table.id, Preparation: event})
+				must(err)
+				w.runFor(10 * time.Second)
+				m.wantServed(kib, holdings)
+			})
+		})
+	}
+}

@@ -17,7 +17,7 @@ func (t *table) decide(token string, writes []write) (result *wire.StepResult, e
 	var each []*Evaluation
 	for i, w := range writes {
 		req := w.as(token).request()
-		req.Step = &wire.Step{Role: wire.Step_DECIDE, Digest: 1}
+		req.Step = &wire.Step{Role: wire.Step_DECIDE, Digest: 1, OtherDigest: 2}
 		requests = append(requests, req)
 		first := requests[0].Step
 		first.Reasons, first.Positions, first.Others = append(first.Reasons, 0), append(first.Positions, byte(i)), make([]*wire.Step_Item, i)

@@ -29,7 +29,7 @@ func TestATransactionsRecordIsKnownByEitherDigestAndToRelease03(t *testing.T) {
 func TestARouterOfRelease03IsNotToldThatACancellationWasReplayed(t *testing.T) {
 	const keyed = 1 // as decide gives it
 	tb, doomed := newTable(), increment(key).when(expr.Exists, "n")
-	tb.decide("token", []write{doomed})
+	tb.decide("token", []write{doomed, increment(keyOf(1, 2))})
 	p := tb.parts[0]
 	basis := BasisOf(p.state, tb.now().UnixMilli())
 	for step, want := range map[*wire.Step]wire.StepResult_Status{
