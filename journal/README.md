@@ -443,6 +443,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [H58](bug-h58-node-cut-from-control-keeps-leading.md) | a node that is cut off from control keeps leading | **partly open** |
 | [H55](bug-h55-large-transaction-voids-itself.md) | a large transaction can keep failing while others write or strongly read its items | fixed |
 | [H56](bug-h56-one-cut-link-stalls-index.md) | one cut link stops a global index, and then its table's writes | fixed |
+| [H180](bug-h180-a-lock-is-cut-from-its-anchor.md) | a dead router's lock stays while its leader reaches none of the anchor's nodes | fixed |
 | [H57](bug-h57-lock-outlives-router-across-one-cut-link.md) | one cut link keeps a dead router's lock | fixed |
 | [H59](bug-h59-node-cut-from-peers-is-never-replaced.md) | a node that its peers can't reach is never replaced, and stops other repairs | fixed |
 | [H60](bug-h60-one-control-process-empties-a-healthy-zone.md) | a control process that can't reach a healthy zone empties it | fixed |
@@ -472,7 +473,10 @@ These pages number the promises as [the independent check](../experiments/README
 | [F138](bug-f138-expiry-stops-after-restarts.md) | expiry stopped if a partition's nodes restarted while control, or half of the nodes, were down | fixed |
 | [F137](bug-f137-controls-clock-withholds-the-date.md) | jumps of control's clock kept the date from a node, and expiry then stopped | fixed |
 | [F136](bug-f136-a-flood-of-batches.md) | keys that are flooded with batches of reads hold up players | open |
-| [D257](bug-d257-salvage-drops-an-acknowledged-write.md) | a salvage drops the last write that its survivor had acknowledged | open |
+| [D257](bug-d257-salvage-drops-an-acknowledged-write.md) | a salvage dropped the last write that its survivor had acknowledged | **partly open** |
+| [D260](bug-d260-salvage-chooses-a-stale-survivor.md) | a salvage could choose the staler of two survivors | fixed |
+| [D261](bug-d261-import-into-a-remade-table.md) | a stopped import's late writes could land in a remade table, or after a fresh `--from` | fixed |
+| [H170](bug-h170-trust-disks-misses-a-starting-node.md) | `trust-disks` missed a node that was still opening its store | fixed |
 | [F135](bug-f135-a-deposed-leader-forgets-its-grant.md) | two leaders minted one slice of a budget for 93 ms | open |
 | [D206](bug-d206-a-misfits-token-runs-another.md) | a misfit transaction's token ran another that shared an item | fixed |
 | [D253](bug-d253-prepare-announces-other-keys.md) | `prepare` reported success, and had announced other keys | fixed |

@@ -15,3 +15,7 @@ func TestNoWriteWaitsLongForADeafLeaderAfterAnotherCut(t *testing.T) {
 		play(t, "third-look/waits.py", "deaf")
 	}
 }
+
+func TestNoLockOutlivesItsRouterThoughItsLeaderReachesNoneOfTheAnchorsNodes(t *testing.T) {
+	replay(t, "bugs/txn/lock-cut-from-all-of-its-anchor/run")
+}
