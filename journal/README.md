@@ -511,6 +511,8 @@ These pages number the promises as [the independent check](../experiments/README
 | [H178](bug-h178-a-transaction-on-announced-keys.md) | a transaction on announced keys was refused on an idle table | fixed |
 | [D270](bug-d270-an-old-router-takes-a-cancellation-for-a-commit.md) | a router of 0.3 answered a cancelled transaction's retry with a 200 | fixed |
 | [D271](bug-d271-a-quoted-transaction-pays-its-indexes-twice.md) | a large transaction paid twice for its local indexes | fixed |
+| [D272](bug-d272-a-flood-of-misfits-gets-503s.md) | a flood of writes whose keys don't fit gets 503s in place of 400s | open |
+| [H179](bug-h179-a-keys-last-price-starves-a-transaction.md) | after an update of a large item, a transaction on its key is never served | open |
 | [D235](bug-d235-a-new-restore-passes-for-0.2s.md) | a restored table could reject new UUIDv7s for five minutes | fixed |
 | [F65](bug-f65-dearest-page-starves-on-a-tiny-budget.md) | on a tiny budget, a large page can be throttled for over a minute | open |
 | [H84](bug-h84-old-rows-outgrow-a-link.md) | a transaction on over 16 MiB of items in one partition can be throttled during a backup | **partly open** |

@@ -13,6 +13,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -138,7 +139,7 @@ func (c *Client) CallAs(ctx context.Context, id, target string, in, out any) err
 		return err
 	}
 	var answer Answer
-	router := rand.IntN(len(c.routers))
+	router, failed := rand.IntN(len(c.routers)), make([]bool, len(c.routers))
 	for attempt := 1; ; attempt++ {
 		if err := ctx.Err(); err != nil {
 			return err
@@ -147,15 +148,13 @@ func (c *Client) CallAs(ctx context.Context, id, target string, in, out any) err
 		if deadline, ok := ctx.Deadline(); ok {
 			timeout = min(timeout, time.Until(deadline)/time.Duration(min(len(c.routers), 2))) // a silent router must leave time for another
 		}
-		if router = (router + 1) % len(c.routers); attempt == 1 || answer.Outcome.OverLimit() { // after a failure, the silent one may be the best that is left
-			router = c.avoidSilent(router)
-		}
+		router = c.nextRouter(router, failed)
 		began := time.Now()
 		c.send(Request{Router: router, Target: target, ID: []byte(id), Body: body}, &answer, timeout)
 		if answer.fromBalancer() {
 			answer.Outcome = NoAnswer
 		}
-		if answer.Outcome != NoAnswer {
+		if failed[router] = !answer.Outcome.OverLimit(); answer.Outcome != NoAnswer {
 			c.silent[router].Store(nil)
 		} else if time.Since(began) > min(timeout, itemTimeout)/2 {
 			c.silent[router].Store(new(time.Now()))
@@ -171,15 +170,20 @@ func (c *Client) CallAs(ctx context.Context, id, target string, in, out any) err
 	return json.Unmarshal(answer.Body(), out)
 }
 
-// avoidSilent returns the first router from this one on that hasn't lately left a call waiting, or this one if all have.
-func (c *Client) avoidSilent(router int) int {
+// nextRouter returns one that hasn't failed the call. One that has lately left a call waiting comes last. Once all have failed, it begins again.
+func (c *Client) nextRouter(last int, failed []bool) (chosen int) {
+	if !slices.Contains(failed, false) {
+		clear(failed)
+	}
 	for i := range c.routers {
-		next := (router + i) % len(c.routers)
-		if at := c.silent[next].Load(); at == nil || time.Since(*at) > silenceMemory {
-			return next
+		if next := (last + 1 + i) % len(c.routers); !failed[next] {
+			if at := c.silent[next].Load(); at == nil || time.Since(*at) > silenceMemory {
+				return next
+			}
+			chosen = next
 		}
 	}
-	return router
+	return chosen
 }
 
 // IsType reports whether the error is a router's, of the given DynamoDB type.

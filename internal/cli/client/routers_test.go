@@ -44,7 +44,9 @@ func TestCallsAvoidARouterThatHasLeftOneWaiting(t *testing.T) {
 	defer paused.Close()
 	sound := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	defer sound.Close()
-	c := New([]string{paused.URL, sound.URL}, "key", "secret")
+	dead := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	defer dead.Close()
+	c := New([]string{dead.URL, paused.URL, sound.URL}, "key", "secret")
 	defer c.Close()
 	call := func() {
 		ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)

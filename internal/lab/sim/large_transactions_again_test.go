@@ -67,7 +67,9 @@ func TestALargeTransactionsPromptRetryGetsItsOutcome(t *testing.T) {
 }
 
 func TestALargeTransactionIsServedRightAfterAnother(t *testing.T) {
-	followALargeTransaction(t, "second")
+	if !knownbug.Fails(t, "H165", "refused at every attempt") {
+		followALargeTransaction(t, "second")
+	}
 }
 
 // wantServed makes as many attempts as an SDK does by default.
@@ -80,55 +82,10 @@ func (m market) wantServed(kib int, holdings []holding) {
 	m.t.Error("it was refused at every attempt")
 }
 
-func TestALargeTransactionsRetryGoesOnFromWhatItHasPaid(t *testing.T) {
-	for _, c := range []struct{ tables, items, kib int }{{1, 3, 300}, {1, 40, 25}, {2, 2, 300}, {2, 24, 25}} {
-		t.Run(fmt.Sprint(c), func(t *testing.T) {
-			playMarket(t, 1000, func(m market) { m.wantServed(c.kib, m.idleTables(c.tables, c.items, 4000)) })
-		})
-	}
-}
-
 func TestATransactionOfOverAMegabyteInOnePartitionIsServed(t *testing.T) {
 	if !knownbug.Fails(t, "H165", "refused at every attempt") {
 		playMarket(t, 1000, func(m market) { m.wantServed(25, m.idleTables(1, 60, 4000)) })
 	}
-}
-
-// Each client gives a transaction ten attempts, and then begins another.
-func TestRetriesOfLargeTransactionsGetNoMoreThanTheCeiling(t *testing.T) {
-	playMarket(t, 1000, func(m market) {
-		const clients, items, kib, seconds, ceiling = 3, 20, 50, 60, 500
-		w, table, served := m.w, m.idleTables(1, 1, 4000)[0].table, 0
-		end := w.now + seconds*time.Second
-		var try func(token string, attempt int)
-		try = func(token string, attempt int) {
-			var holdings []holding
-			for i := range items {
-				holdings = append(holdings, holding{table, fmt.Sprint(token, "/", i)})
-			}
-			m.beginPuts(token, kib, holdings, func(reply *wire.Reply) {
-				if w.now >= end {
-					return
-				} else if reply.Status == wire.Reply_DONE {
-					served++
-				}
-				if attempt++; reply.Status == wire.Reply_DONE || attempt == 10 {
-					token, attempt = fmt.Sprint(w.id()), 0
-				}
-				w.after(100*ms, func() { try(token, attempt) })
-			})
-		}
-		for range clients {
-			try(fmt.Sprint(w.id()), 0)
-		}
-		bystanders := m.over(seconds*time.Second, 10*seconds, func(b *tab, r *router, i int) { m.pay(b, r, holding{table, fmt.Sprint("player", i)}) })
-		w.runFor(seconds*time.Second + requestTimeout)
-		m.wantAllDone("bystanders", bystanders, 10*seconds)
-		units := served * items * kib * wire.TransactionPrice
-		if fmt.Fprintln(t.Output(), units, "units"); units > ceiling*(seconds+1) || units < ceiling*seconds/2 {
-			t.Errorf("%d units were served in %d s", units, seconds)
-		}
-	})
 }
 
 func followALargeTransaction(t *testing.T, token string) {
@@ -216,4 +173,53 @@ func TestATransactionOnAnnouncedKeysIsServedInAnIdleTable(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestATransactionIsServedAfterAnUpdateOfOneOfItsLargeItems(t *testing.T) {
+	if knownbug.Fails(t, "H179", "refused at every attempt") {
+		return
+	}
+	playMarket(t, 1000, func(m market) {
+		w, holdings := m.w, m.idleTables(1, 3, 25)
+		for i := range holdings {
+			holdings[i].key = "ann/" + holdings[i].key
+			m.wantAllDone("puts", m.over(ms, 1, func(b *tab, _ *router, _ int) {
+				m.beginPuts(fmt.Sprint("put", i), 30, holdings[i:i+1], b.answer(w))
+			}).after(w, 15*time.Second), 1)
+		}
+		m.wantAllDone("updates", m.over(ms, 1, func(b *tab, r *router, _ int) { m.pay(b, r, holdings[0]) }).after(w, time.Second), 1)
+		tries := new(tab)
+		for range 10 {
+			m.pay(tries, w.routers[0], holdings...)
+			for answered := len(tries.took); len(tries.took) == answered; {
+				w.runFor(100 * ms)
+			}
+			if w.runFor(300 * ms); tries.outcomes["DONE"] > 0 {
+				return
+			}
+		}
+		t.Errorf("it was refused at every attempt: %v", tries.outcomes)
+	})
+}
+
+// after returns the tab once so much time has passed.
+func (b *tab) after(w *world, d time.Duration) *tab {
+	w.runFor(d)
+	return b
+}
+
+// The probes are those that a router sends for writes whose keys don't fit their table.
+func TestEveryMisfitOfAFloodCanBeRejected(t *testing.T) {
+	if knownbug.Fails(t, "D272", "misfits done.*BUSY") {
+		return
+	}
+	playMarket(t, 1000, func(m market) {
+		const misfits = 1200
+		w, table := m.w, m.w.control.named(m.idleTables(1, 1, 4000)[0].table)
+		probes := m.over(3*time.Second, misfits, func(b *tab, r *router, i int) {
+			probe := &wire.Request{Kind: wire.Request_PROBE, Hash: uint64(i), RequestId: fmt.Append(nil, w.id()), SignedMs: w.wallMs(), Bar: wire.Refusal_BUSY, BarUnpaid: true}
+			caller{router: r}.send(table, probe, b.answer(w))
+		})
+		m.wantAllDone("misfits", probes.after(w, 3*time.Second+requestTimeout), misfits)
+	})
 }

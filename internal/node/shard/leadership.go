@@ -59,7 +59,6 @@ type leadership struct {
 	stamps  stamps
 	settler settler
 	cutter  cutter
-	paid    instalments
 
 	feeding feeding // if the table has global indexes
 	entries entries // if it is one

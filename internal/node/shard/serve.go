@@ -263,9 +263,7 @@ func (s *server) admit(g *group, c *call) {
 	}
 	c.admitter = g.table.admission
 	c.combines = !c.leftCrowd && !c.joinsNoCrowd() && combines(g, c)
-	if g.lead.writes.crowds.price(c); g.lead.paid.covers(s.now, c) {
-		c.ticket.Deferred, c.req.Noticed = 1, true // nor does the same work make its key any hotter
-	}
+	g.lead.writes.crowds.price(c)
 	d := c.admitter.Admit(s.now, &c.ticket, asCharged(c.req))
 	if !c.combines { // or else its entry will count
 		c.paced = c.ticket.Units

@@ -100,9 +100,6 @@ func reprice(s *server, c *call, units uint32) {
 			return
 		}
 	}
-	if c.team != nil { // an instalment covers only the old price
-		c.ticket.Deferred = 0
-	}
 	s.decided(c, c.admitter.Reprice(s.now, &c.ticket, units))
 }
 

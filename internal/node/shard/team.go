@@ -27,7 +27,6 @@ type team struct {
 	result   wire.StepResult
 	answered int // members
 	over     bool
-	large    bool // it pays by instalments
 }
 
 // formTeam takes a step that has other items, at the leader of its own.
@@ -37,7 +36,7 @@ func formTeam(s *server, g *group, from Client, req *wire.Request) {
 		disband(s, g, from, req)
 		return
 	}
-	t := &team{s: s, client: from, id: req.Id, large: paysByInstalments(req, g.replica.State().Settings.Ceiling)}
+	t := &team{s: s, client: from, id: req.Id}
 	t.result.Parts = make([]*wire.TransactionResult_Part, 1+len(step.Others))
 	shared := &wire.Step{Role: step.Role, Attempt: step.Attempt, Epoch: step.Epoch, Digest: step.Digest, OtherDigest: step.OtherDigest, PlainDigest: step.PlainDigest, Unquoted: step.Unquoted, Reads: step.Reads, PatienceMs: step.PatienceMs, Insists: step.Insists}
 	if len(step.Locked) > 0 { // the members must all be void or none, even if the step names no cut
@@ -84,9 +83,6 @@ func (t *team) arrive(w *writeQueues, c *call) {
 	if t.over {
 		t.s.reply(c, &wire.Reply{Status: wire.Reply_MISADDRESSED}, 0)
 		return
-	}
-	if t.large {
-		w.l.paid.note(t.s.now, c, w.l.g.replica.State().Settings.Ceiling)
 	}
 	c.rest(t.s)
 	t.ready = append(t.ready, c)
@@ -187,12 +183,9 @@ type teamJob struct{ *writeJob }
 func (j teamJob) evaluate() {
 	if slices.ContainsFunc(j.items, func(it itemWrites) bool { return !j.l.writes.mayLog(it.calls[0]) }) {
 		j.discard()
-		return
+	} else {
+		j.handOut()
 	}
-	for _, it := range j.items {
-		j.l.paid.spend(it.calls[0])
-	}
-	j.handOut()
 }
 
 func (j teamJob) run(disk store.Reader, effort int) bool {
