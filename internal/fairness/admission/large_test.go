@@ -81,3 +81,25 @@ func TestOnlyTheNextLeaderHasItsPredecessorsSavings(t *testing.T) {
 		want(t, name, n.serves(400), c.served)
 	}
 }
+
+func TestAnItemsPriceIsChargedToItsKeysOtherItemsOnlyIfThatIsHot(t *testing.T) {
+	for _, c := range []struct {
+		name string
+		next *wire.Request
+		want uint32
+	}{
+		{"the same item", &wire.Request{Key: []byte("large")}, 300},
+		{"another item", &wire.Request{Key: []byte("small")}, 1},
+		{"a transaction's step", &wire.Request{Key: []byte("large"), Step: &wire.Step{}}, 1},
+		{"another item of a hot key", &wire.Request{Key: []byte("small"), Announced: true}, 300},
+	} {
+		n := newLone(2000, 10000)
+		tk, _ := n.offer(&wire.Request{Hash: 7, Key: []byte("large"), Kind: wire.Request_WRITE, Units: 1})
+		want(t, "the large item", n.Reprice(n.now, tk, 300).Verdict, admission.Admitted)
+		n.Finish(n.now, tk, 300)
+		n.pass(time.Second)
+		c.next.Hash, c.next.Kind, c.next.Units = 7, wire.Request_WRITE, 1
+		tk, _ = n.offer(c.next)
+		want(t, c.name, tk.Units, c.want)
+	}
+}
