@@ -1,6 +1,10 @@
 package scripts
 
-import "testing"
+import (
+	"testing"
+
+	"heatsink/internal/lab/knownbug"
+)
 
 func TestALeaderFeedsAnIndexThoughItReachesNoneOfItsNodes(t *testing.T) {
 	play(t, "bugs/index/cut-from-all-of-an-index/run")
@@ -8,4 +12,10 @@ func TestALeaderFeedsAnIndexThoughItReachesNoneOfItsNodes(t *testing.T) {
 
 func TestNoLockOutlivesItsRouterThoughItsLeaderReachesNoneOfTheAnchorsNodes(t *testing.T) {
 	replay(t, "bugs/txn/lock-cut-from-all-of-its-anchor/run")
+}
+
+func TestNoWriteWaitsLongForADeafLeaderAfterAnotherCut(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "F139", shown) {
+		play(t, "third-look/waits.py", "deaf")
+	}
 }
