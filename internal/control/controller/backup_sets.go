@@ -109,7 +109,10 @@ func (b *BackupSets) Delete(now time.Duration, set *wire.BackupSet) error {
 		for _, job := range b.Jobs() {
 			b.GiveUp(job)
 		}
-		current.Status, current.Tables, current.Started = wire.BackupSet_DELETING, current.Started, 0
+		if !b.record.Moved { // or it has lost its place in the list, and any member may have a backup
+			current.Tables = current.Started
+		}
+		current.Status, current.Started = wire.BackupSet_DELETING, 0
 		b.Save(current)
 	}
 	return nil
