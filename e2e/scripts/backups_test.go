@@ -31,3 +31,9 @@ func TestAResumedCopyKeepsABudgetThatWasRaisedMeanwhile(t *testing.T) {
 func TestAResumedCopyRepeatsNoOldRejection(t *testing.T) {
 	play(t, "connectors/run", "import_repeats_an_old_rejection.py", "--from")
 }
+
+func TestAStoppedImportsLateWritesUndoNothingAfterAFreshStart(t *testing.T) {
+	for _, args := range [][]string{{"--remake"}, {"--from"}, {"--from", "--remake"}} {
+		play(t, "third-look/import_begun_afresh.py", args...)
+	}
+}
