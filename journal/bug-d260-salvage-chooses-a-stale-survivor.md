@@ -1,6 +1,6 @@
 # D260: a salvage could choose the staler of two survivors
 
-**Found by** an independent tester, from reading. It has been shown in tests of control and of the shard, and not on real processes.
+**Found by** an independent tester, from reading. Only control's test shows the old choice. On real processes, with a move held up by a slow snapshot, the fixed salvage took the newcomer and kept the latest write in 2 runs of 2.
 
 **How it would show.** A node is down, and its replica is moving to another. Before the move ends, the other two disks are lost, and the first node returns. The salvage took that one's old copy, and deleted the newcomer's, which had every write.
 
@@ -10,6 +10,6 @@
 
 The older one is still taken if it has missed a split and has the only copy of another piece, which it would delete on being sent this one. That is [K13's remainder](bug-k13-no-command-recovers-a-partition-from.md#what-is-open).
 
-**Cost.** Two more calls for such a partition, and a wait for a newcomer that is down.
+**Cost.** Two more calls for such a partition, and a wait for a newcomer that is down. Without `--accept-loss`, the command still names the older one, since nothing has been chosen yet.
 
 **Tests.** `TestTheFresherOfTwoSurvivorsIsSalvaged` and `TestAPartitionIsSalvagedFromItsNewcomer`.
