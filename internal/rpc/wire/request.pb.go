@@ -321,8 +321,9 @@ type Notice struct {
 	Table         uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
 	Hash          uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
 	Write         bool                   `protobuf:"varint,3,opt,name=write,proto3" json:"write,omitempty"`
-	Units         uint32                 `protobuf:"varint,4,opt,name=units,proto3" json:"units,omitempty"`                         // as in the Request
-	QueuedMs      uint32                 `protobuf:"varint,280,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"` // likewise
+	Units         uint32                 `protobuf:"varint,4,opt,name=units,proto3" json:"units,omitempty"`                              // as in the Request
+	QueuedMs      uint32                 `protobuf:"varint,280,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`      // likewise
+	BatchItems    uint32                 `protobuf:"varint,60,opt,name=batch_items,json=batchItems,proto3" json:"batch_items,omitempty"` // likewise, of a read
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,6 +389,13 @@ func (x *Notice) GetUnits() uint32 {
 func (x *Notice) GetQueuedMs() uint32 {
 	if x != nil {
 		return x.QueuedMs
+	}
+	return 0
+}
+
+func (x *Notice) GetBatchItems() uint32 {
+	if x != nil {
+		return x.BatchItems
 	}
 	return 0
 }
@@ -509,7 +517,7 @@ type Request struct {
 	// For a probe with an ID: if that has no result, log that its attempts signed up to signed_ms are to get this refusal.
 	Bar         Refusal   `protobuf:"varint,46,opt,name=bar,proto3,enum=heatsink.v1.Refusal" json:"bar,omitempty"`
 	BarAnyDate  bool      `protobuf:"varint,48,opt,name=bar_any_date,json=barAnyDate,proto3" json:"bar_any_date,omitempty"`       // and so are all later ones
-	BatchItems  uint32    `protobuf:"varint,60,opt,name=batch_items,json=batchItems,proto3" json:"batch_items,omitempty"`         // of a batch's write: how many the batch has. Of a bar: it stops batches of so many or more, whatever their dates
+	BatchItems  uint32    `protobuf:"varint,60,opt,name=batch_items,json=batchItems,proto3" json:"batch_items,omitempty"`         // of a batch's write: how many items the batch has. Of its read: how many it has under this key. Of a bar: it stops batches of so many or more, whatever their dates
 	BarUnpaid   bool      `protobuf:"varint,600,opt,name=bar_unpaid,json=barUnpaid,proto3" json:"bar_unpaid,omitempty"`           // no item of its call has been admitted, so no budget bounds such bars
 	BarResult   []byte    `protobuf:"bytes,601,opt,name=bar_result,json=barResult,proto3" json:"bar_result,omitempty"`            // a WriteResult that is to be recorded under the digest, in place of the bar
 	Digest      uint64    `protobuf:"fixed64,52,opt,name=digest,proto3" json:"digest,omitempty"`                                  // with a bar: the WriteDigest of the write to bar, or its transaction's digest. If the ID's result is that write's success, the answer is WRITTEN
@@ -1301,13 +1309,15 @@ const file_request_proto_rawDesc = "" +
 	"\anotices\x18\x06 \x03(\v2\x13.heatsink.v1.NoticeR\anotices\x12\x17\n" +
 	"\aecho_ns\x18\a \x01(\x03R\x06echoNs\x12\"\n" +
 	"\fclients_wait\x18\x98\x02 \x01(\bR\vclientsWait\x12\x17\n" +
-	"\x06losing\x18\x99\x02 \x01(\bR\x06losing\"|\n" +
+	"\x06losing\x18\x99\x02 \x01(\bR\x06losing\"\x9d\x01\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x14\n" +
 	"\x05write\x18\x03 \x01(\bR\x05write\x12\x14\n" +
 	"\x05units\x18\x04 \x01(\rR\x05units\x12\x1c\n" +
-	"\tqueued_ms\x18\x98\x02 \x01(\rR\bqueuedMs\"\x85\x02\n" +
+	"\tqueued_ms\x18\x98\x02 \x01(\rR\bqueuedMs\x12\x1f\n" +
+	"\vbatch_items\x18< \x01(\rR\n" +
+	"batchItems\"\x85\x02\n" +
 	"\n" +
 	"ReplyBatch\x12,\n" +
 	"\areplies\x18\x01 \x03(\v2\x12.heatsink.v1.ReplyR\areplies\x12+\n" +
