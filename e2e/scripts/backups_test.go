@@ -35,3 +35,9 @@ func TestAResumedCopyRepeatsNoOldRejection(t *testing.T) {
 func TestASetThatIsGivenUpAfterAMoveLeavesNoBackup(t *testing.T) {
 	replay(t, "upgrades/set_given_up_after_a_move.py")
 }
+
+func TestAStoppedImportsLateWritesUndoNothingAfterAFreshStart(t *testing.T) {
+	for _, args := range [][]string{{"--remake"}, {"--from"}, {"--from", "--remake"}} {
+		play(t, "third-look/import_begun_afresh.py", args...)
+	}
+}
