@@ -1,9 +1,9 @@
 """Large items under every mix of budgets, indexes, tags and announcements, on idle tables with no faults.
 
 Each call must be served within a minute of retries, or be told that it is too large. If it is told the least budget that would serve it,
-that budget must. SEED and TABLES choose the mixes. --plant gives a budget of one unit less than was named, which must be caught.
+that budget must. SEED and TABLES choose the mixes.
 """
-import os, random, re, sys, time, uuid
+import os, random, re, time, uuid
 from concurrent.futures import ThreadPoolExecutor
 from rig import Cluster, N, S, await_active, index, main, make_table
 from wire import Wire
@@ -15,7 +15,7 @@ def throughput(read, write): return {"ReadCapacityUnits": read, "WriteCapacityUn
 
 
 def persist(wire, call, request):
-    """Retries as an SDK does. Returns the last answer, which is None if that is still a passing refusal."""
+    """Retries as an SDK does. Returns the last answer, whose type is None if it is still a passing refusal."""
     call_id, deadline, answer = str(uuid.uuid4()), time.time() + PATIENCE, None
     for attempt in range(1, 1000):
         kind, answer = wire.once(call, request, {"amz-sdk-invocation-id": call_id, "amz-sdk-request": "attempt=%d; max=999" % attempt})
@@ -28,7 +28,7 @@ def persist(wire, call, request):
 
 
 def calls(table, mix):
-    """Yields each with what must be in its answer."""
+    """Yields each with its request."""
     keys = [{"pk": S("a" if mix["one key"] else "a%d" % i), "sk": N(i)} for i in range(mix["items"])]
     items = [{**key, "rank": N(1), "guild": S("g"), "pad": S("x" * mix["size"] * 1000)} for key in keys]
     add = {"UpdateExpression": "ADD #r :one", "ExpressionAttributeNames": {"#r": "rank"}, "ExpressionAttributeValues": {":one": N(1)}}
@@ -70,8 +70,8 @@ def play(cluster, db, seed):
         while request:
             kind, answer = persist(wire, call, request)
             least = re.search(r"least (read|write) budget that would is (\d+)", answer.get("message", ""))
-            if least and int(least[2]) - ("--plant" in sys.argv) > budgets[least[1]]:
-                budgets[least[1]] = int(least[2]) - ("--plant" in sys.argv)
+            if least and int(least[2]) > budgets[least[1]]:
+                budgets[least[1]] = int(least[2])
                 db.update_table(TableName=table, ProvisionedThroughput=throughput(**budgets))
                 await_active(db, table)
                 continue
