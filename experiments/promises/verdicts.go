@@ -37,6 +37,9 @@ var titles = map[int]string{
 	95: "a schedule deletes only its own", 97: "import --from", 101: "a damaged store is kept", 106: "the level, and --finish",
 	79: "a global index follows promptly", 100: "a node's memory", 102: "a full node hands over",
 	113: "a router's limits", 115: "a repeated flag is rejected", 116: "no label names a partition or key",
+	52: "mutual TLS, roles and rotation", 53: "no client stalls a process", 72: "a slow node hands over", 73: "cells",
+	75: "0.1's folders are left alone", 98: "background work keeps to its rates", 99: "a node's writes, and its restart",
+	118: "boto3's example and the AWS CLI", 120: "a flood spares other tables",
 	107: "an old release leaves a folder alone", 108: "old folders and backups open whole", 114: "one zone at a time loses nothing",
 }
 
