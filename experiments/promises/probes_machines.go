@@ -205,12 +205,16 @@ func (r *Run) probeCells() {
 	r.judge(73, divided, "after 60 s, the cells have these nodes in each zone: %v", zones)
 	for i := range 4 {
 		t, cells := r.table(fmt.Sprint("table", i), false, 100, 100, "partitions", "6"), map[int]bool{}
-		for _, p := range r.partitions(t.Name) {
-			for _, address := range p.Replicas {
-				cells[nodes[address].Cell] = true
+		gathered := r.await(30*time.Second, func() bool { // nodes that started late may still be changing cells
+			nodes, cells = r.nodeStatuses(), map[int]bool{}
+			for _, p := range r.partitions(t.Name) {
+				for _, address := range p.Replicas {
+					cells[nodes[address].Cell] = true
+				}
 			}
-		}
-		r.judge(73, len(cells) == 1, "%s, which is small, is in the cells %v", t.Name, cells)
+			return len(cells) == 1
+		})
+		r.judge(73, gathered, "after 30 s, %s, which is small, is in the cells %v", t.Name, cells)
 	}
 }
 
