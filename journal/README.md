@@ -443,6 +443,10 @@ These pages number the promises as [the independent check](../experiments/README
 | [H58](bug-h58-node-cut-from-control-keeps-leading.md) | a node that is cut off from control keeps leading | **partly open** |
 | [H55](bug-h55-large-transaction-voids-itself.md) | a large transaction can keep failing while others write or strongly read its items | fixed |
 | [H56](bug-h56-one-cut-link-stalls-index.md) | one cut link stops a global index, and then its table's writes | fixed |
+| [D281](bug-d281-a-set-given-up-after-a-move.md) | a set that is given up just after control has moved leaves its backups | fixed |
+| [H181](bug-h181-a-notice-outlives-its-restore.md) | a backup can't be deleted for 10 minutes after release 0.3 has ended its restore | open |
+| [H182](bug-h182-a-price-found-in-two-steps.md) | a write whose price is found in two steps is refused, though that is saved up | open |
+| [H183](bug-h183-the-least-budget-is-not-enough.md) | the least budget that a transaction is told doesn't serve it | open |
 | [H180](bug-h180-a-lock-is-cut-from-its-anchor.md) | a dead router's lock stays while its leader reaches none of the anchor's nodes | fixed |
 | [H57](bug-h57-lock-outlives-router-across-one-cut-link.md) | one cut link keeps a dead router's lock | fixed |
 | [H59](bug-h59-node-cut-from-peers-is-never-replaced.md) | a node that its peers can't reach is never replaced, and stops other repairs | fixed |

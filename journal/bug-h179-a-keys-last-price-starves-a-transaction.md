@@ -7,4 +7,8 @@ With items of 90 KB, which that budget could never hold, it isn't told so.
 
 **Cause**, from reading. A key remembers its last price, and admission raises each step's units to that. So the steps spend the budget's savings before the transaction is found to be dear and told to pay first. Its retries keep the price from being forgotten.
 
-**It is open**, and no fix has been tried. Steps could go by their own units, but a hot item's transactions would then each be priced twice. `TestATransactionIsServedAfterAnUpdateOfOneOfItsLargeItems` is marked for it.
+**Fix.** Steps go by their own units, unless their key is hot: see [F141](bug-f141-a-small-call-pays-the-last-price.md). On real processes the transaction is served, and the one that is too large is told so.
+
+**Cost** (reasoned). A step on a large item is priced twice, until its key is hot.
+
+**Test.** `TestATransactionIsServedAfterAnUpdateOfOneOfItsLargeItems`.
