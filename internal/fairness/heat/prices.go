@@ -1,6 +1,12 @@
 package heat
 
-import "math"
+import (
+	"hash/crc32"
+	"math"
+	"time"
+
+	"heatsink/internal/data/item"
+)
 
 // A baseline excuses visits at the price that they had while it was learned. A request that costs several times that is as many visits, and the rest are surplus.
 // Players' prices vary too. So as with bursts and large items, this counts only as far as risen prices are what the demand is made of.
@@ -43,3 +49,16 @@ func (i *inflation) observe(price, usual float64) {
 
 // weight says how far risen prices count against a key, from 0 to 1.
 func (i inflation) weight() float64 { return beyond(i.units/max(1, i.usual)-1, leastInflation) }
+
+// ItemSum tells a key's items apart, but for a rare chance that only makes a guess wrong.
+func ItemSum(key item.Key) uint32 { return crc32.ChecksumIEEE([]byte(key)) }
+
+// priceFor guesses what a request costs, or returns zero. One item's price says nothing of another's, and a transaction must
+// learn what all its steps cost before it spends on any. But a hot key is to be refused before its items are read, so any guess will do.
+func (k *Key) priceFor(now time.Duration, o Offer) uint32 {
+	price := k.Price[o.Kind]
+	if price > 0 && !k.Hot(now) && (o.Step || ItemSum(o.Key) != k.PricedItem[o.Kind]) {
+		return 0
+	}
+	return price
+}

@@ -176,9 +176,6 @@ func TestATransactionOnAnnouncedKeysIsServedInAnIdleTable(t *testing.T) {
 }
 
 func TestATransactionIsServedAfterAnUpdateOfOneOfItsLargeItems(t *testing.T) {
-	if knownbug.Fails(t, "H179", "refused at every attempt") {
-		return
-	}
 	playMarket(t, 1000, func(m market) {
 		w, holdings := m.w, m.idleTables(1, 3, 25)
 		for i := range holdings {
