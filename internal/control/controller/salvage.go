@@ -110,7 +110,7 @@ func (s *Losses) chooseSurvivor(p *partition) {
 			}
 			if _, settled := s.survivor(p); !settled {
 				p.toSalvage = older.Store
-				if ofNewer != nil && ofNewer.Applied.Range() == p.span && behind(ofOlder, ofNewer) && !s.neededWhole(p, older, ofOlder) {
+				if ofNewer != nil && ofNewer.Applied.Range() == p.span && behind(ofOlder, ofNewer) && !s.neededWhole(now, p, older, ofOlder) {
 					p.toSalvage = newer.Store
 				}
 			}
@@ -136,10 +136,11 @@ func behind(a, b *wire.HeldLog) bool {
 	return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex)) < 0
 }
 
-// neededWhole reports whether a member has missed a split, and has the only copy of another piece. It would delete that, were it sent this one.
-func (s *Losses) neededWhole(p *partition, m *wire.Member, held *wire.HeldLog) bool {
+// neededWhole reports whether a member has missed a split, and may have the only copy of another piece. It would delete that, were it sent this one.
+// Any piece without a leader counts, since its other disks may yet be declared lost, and its own newcomer may have no data.
+func (s *Losses) neededWhole(now time.Duration, p *partition, m *wire.Member, held *wire.HeldLog) bool {
 	for other := range p.table.all() {
-		if held != nil && other != p && other.span.Overlaps(held.Applied.Range()) && s.onlyOn(other, m.Store) {
+		if held != nil && other != p && other.span.Overlaps(held.Applied.Range()) && other.route.Desc.MemberOn(m.Store) != nil && !s.nodes.led(now, other) {
 			return true
 		}
 	}

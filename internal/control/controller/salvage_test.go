@@ -18,6 +18,7 @@ func TestTheFresherOfTwoSurvivorsIsSalvaged(t *testing.T) {
 	}
 	for name, c := range map[string]struct {
 		older, newer     *wire.HeldLog
+		moving           bool // the other half is moving too, and its newcomer has no data
 		newerWins, alone bool // alone: the older has the only copy of the other half
 	}{
 		"the newcomer has a longer log":     {older: held(1, 2, lower, 1, 5), newer: held(1, 4, lower, 1, 9), newerWins: true},
@@ -27,6 +28,7 @@ func TestTheFresherOfTwoSurvivorsIsSalvaged(t *testing.T) {
 		"the other has no data":             {newer: held(1, 4, lower, 1, 5), newerWins: true},
 		"or has missed a split":             {older: held(2, 1, keyspace.All, 3, 90), newer: held(1, 4, lower, 1, 5), newerWins: true},
 		"and is all that another piece has": {older: held(2, 1, keyspace.All, 3, 90), newer: held(1, 4, lower, 1, 5), alone: true},
+		"even if that is moving too":        {older: held(2, 1, keyspace.All, 3, 90), newer: held(1, 4, lower, 1, 5), alone: true, moving: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 6)
@@ -35,14 +37,19 @@ func TestTheFresherOfTwoSurvivorsIsSalvaged(t *testing.T) {
 			holders := w.holders(g)
 			spare := slices.DeleteFunc(slices.Clone(w.hosts), func(h *host) bool { return slices.Contains(holders, h) })
 			older, newer := holders[2], spare[0]
-			if upper := w.split(g); !c.alone {
+			upper := w.split(g)
+			if !c.alone {
 				for i, m := range upper.amend().Members {
 					m.Store, m.Address, upper.created[spare[i].id.Address] = spare[i].id.Store, spare[i].id.Address, true
 				}
 			}
-			d := g.amend()
-			d.Members[2].Role = wire.Member_OUTGOING
-			d.Members = append(d.Members, &wire.Member{Replica: d.NextReplica, Store: newer.id.Store, Address: newer.id.Address, Role: wire.Member_INCOMING})
+			beginMove := func(d *wire.Descriptor) {
+				d.Members[2].Role = wire.Member_OUTGOING
+				d.Members = append(d.Members, &wire.Member{Replica: d.NextReplica, Store: newer.id.Store, Address: newer.id.Address, Role: wire.Member_INCOMING})
+			}
+			if beginMove(g.amend()); c.moving {
+				beginMove(upper.amend())
+			}
 			w.deliver = func(e Command) bool { return e.Op.GetMove() == nil }
 			w.run(time.Second)
 			setDown(true, holders[:2]...)
@@ -61,6 +68,9 @@ func TestTheFresherOfTwoSurvivorsIsSalvaged(t *testing.T) {
 				for _, e := range w.commit() {
 					if e.Op.GetDescribeLog() != nil {
 						log := map[string]*wire.HeldLog{older.id.Address: c.older, newer.id.Address: c.newer}[e.Address]
+						if e.Op.Hash != 0 && e.Address == newer.id.Address {
+							log = nil
+						}
 						w.Answer(w.clock, e, &wire.AdminResult{Status: wire.AdminResult_OK, Log: log})
 					} else if e.Op.GetSalvage() != nil && e.Op.Hash == 0 {
 						salvaged = append(salvaged, e.Address)
