@@ -55,6 +55,7 @@ A deleted table [lists its records for its successor](bug-d10-a-late-copy-of-a-w
 ## What is open
 
 - The list for missing tables is only in the memory of control's leader, for the latest 1,024 names, and a control process of 0.3 keeps none. `TestARejectedWriteStaysBarredThoughControlChangesLeaders` shows it. A flood from fast clocks can also push out its own writes.
+- An attempt that is dated after both its rejected retry and the table's deletion isn't looked for in the list. It takes a fast clock that was corrected between the two. An independent tester of the last fix had 15 of 15 such misfits stored, and none with a steady clock.
 - A retry whose access key has been revoked is rejected without a question to any item.
 
 **An attempt, which was undone.** A new leader had its tables refuse every write that was signed before it took over. The marked test then passed.
