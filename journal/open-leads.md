@@ -5,7 +5,6 @@ Independent testers left these, at `82ef80ec` and just after. None has been repe
 **From reading**
 
 - If a copy of a cluster finishes a backup set and the original never does, the set holds the copy's writes.
-- Giving up a set just after control has moved may leave its published backups.
 - `import --from` doesn't wait for the target's own indexes to catch up. That is so, but no promise seems to ask it: a global index may lag after any write.
 
 **Seen once or twice**
