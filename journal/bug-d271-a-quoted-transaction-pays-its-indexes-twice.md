@@ -8,6 +8,8 @@
 
 **Fix.** A quoted step's units are only the least that it costs in all. Both cases now cost 24, and are served.
 
-**Cost.** A quoted step whose request is larger than its item, before and after, can be charged up to its entries' units too little. An exact price would need the request's size in a field of its own.
+At first that left the request's size out. An independent tester of the fix noted that a compare-and-swap, whose request is twice its item, then paid 4 units for 6, and so could pass the budget. The node now works that size out from the step's body.
 
-**Test.** `TestAQuotedStepPaysForItsIndexesOnce`.
+**Cost.** The body of a delete or a check lacks its key. So if its condition is larger than its item, its key's bytes can go uncounted.
+
+**Tests.** `TestAQuotedStepPaysForItsIndexesOnce` and `TestAQuoteCountsARequestThatIsLargerThanItsItem`.

@@ -54,3 +54,16 @@ func TestAQuotedStepPaysForItsIndexesOnce(t *testing.T) {
 	expect(t, e.Underpaid, false)
 	expect(t, e.Units, quote)
 }
+
+func TestAQuoteCountsARequestThatIsLargerThanItsItem(t *testing.T) {
+	tb, swap := newIndexedTable(), put(keyOf(1, 1), number("m", 1), number("n", 1), padding(2000))
+	swap.Condition = expr.New(expr.Ne, expr.Attr("old"), expr.Const(padding(4000).Value)).Compile()
+	req := swap.as("token").request()
+	req.Step, req.Units = &wire.Step{Digest: 1, PlainDigest: true, Unquoted: 2}, 12 // for a request of 6 KB
+	unquoted := tb.evaluate(req, unlimited, unlimited).Units
+	expect(t, unquoted, 20)
+	for _, req.Units = range []uint32{1, unquoted} { // the quote, and the step that follows it
+		req.Step.Unquoted = 0
+		expect(t, tb.evaluate(req, unlimited, unlimited).Units, unquoted)
+	}
+}

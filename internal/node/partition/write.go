@@ -124,6 +124,9 @@ func (b Basis) Evaluate(disk store.Reader, req *wire.Request, stored []byte, pai
 	}
 	result.FeedUnits = feedUnits(change)
 	units = max(units, priceFactor(req)*item.WriteUnits(next.size))
+	if isQuoted(req.Step) && err == nil { // its units don't tell its request's size
+		units = max(units, priceFactor(req)*item.WriteUnits(item.Item(w.Item).Size()+w.condition.Size()+w.update.Size()))
+	}
 	each, forIndexes := indexUnits(change, b.leftOfLimits(units)/priceFactor(req))
 	result.IndexUnits, result.CollectionLeastGb, result.CollectionMostGb = each, b.collection.leastGB, b.collection.mostGB
 	if units = max(units+priceFactor(req)*forIndexes, req.Units); units > paid {
