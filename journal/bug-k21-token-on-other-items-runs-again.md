@@ -51,7 +51,7 @@ Looking the token up first, and logging the claim beside the decision, would hid
 - A transaction goes without its claim if it has a hot key, if its table is over its budget, or if the token's partition is full, has had its ration, or doesn't answer in 250 ms.
   That is a choice: to refuse it would let one partition's fault, or one hot key, cost all of a table's sound transactions.
 
-**No fix is possible for a fault.** Cut the network in two, with a router on each side, and give two transactions one token and items whose partitions have their majorities on different sides.
+**No fix is possible for a cut network.** Cut the network in two, with a router on each side, and give two transactions one token and items whose partitions have their majorities on different sides.
 Each side sees just what it would if the other transaction didn't exist. A transaction whose partitions have majorities must be served, so both commit. Any home for the token is out of one side's reach.
 
 **With no fault, a fix is possible, and has not been built.** The token needs a home that depends on no table: a table of the cluster's own, which control would create, size and repair, and which backups, listings and limits would leave out.
