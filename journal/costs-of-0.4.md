@@ -57,3 +57,22 @@ Each time four clusters ran side by side, on cores of their own. The host starve
 
 **These show no regression.** Both take about 70 ms in some runs and over 100 in others, so three runs could fall either way. The medians are higher, but by far less than the runs differ, so a cost of tens of milliseconds is neither shown nor ruled out.
 On too few cores both refuse bystanders now and then, which is [F9](bug-f9-bystanders-that-wait.md). Nothing was changed.
+
+## All the fixes up to ec24f451
+
+0.3 and `ec24f451` ran the commands of `a1711433`'s comparison in turn, three times each.
+
+| | 0.3 | `ec24f451` |
+|---|---|---|
+| requests a second at the peak | 86,262, 84,361, 88,406 | 88,735, 81,771, 84,493 |
+| CPU for a request there, µs | 112, 112, 110 | 110, 116, 115 |
+| p99 at 5,000 a second, ms | 3.8, 3.7, 3.9 | 3.6, 4.0, 4.0 |
+| CPU for a request there, µs | 671, 675, 678 | 682, 701, 692 |
+| served again after a crash, ms | 105, 86, 64 | 71, 68, 73 |
+| a bystander's longest wait in `retries`, ms | 16, 14, 17 | 55, 18, 45 |
+| seconds that the cores waited for their host, in the whole run | 2, 7, 5 | 30, 14, 15 |
+
+By the medians, the peak is 2% lower, which is within 0.3's range, and a request at a steady rate takes 2.5% more CPU, which isn't. A failover is no slower.
+The longest wait in `retries` is higher in all three runs. The host starved those runs more, but we didn't show that to be the cause.
+
+No answer was wrong, and no bystander was refused, with the presets `quick`, `packed`, `warm` and `retries`, or in the failover.
