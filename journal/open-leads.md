@@ -6,8 +6,8 @@ Independent testers left these, at `82ef80ec`, at `b12e3428` and just after. Non
 
 - If a copy of a cluster finishes a backup set and the original never does, the set holds the copy's writes.
 - `import --from` doesn't wait for the target's own indexes to catch up. That is so, but no promise seems to ask it: a global index may lag after any write.
-- A deposed control process that was paused while it published a backup may delete the files that its successor has written.
-- A set may still be listed as complete once one of its backups has been deleted.
+- A deposed control process that was paused while it published a backup may delete the files that its successor has written. A second reader agrees, if the backup had also lost a file or the catalog had gone back, so that it was rewritten during the pause.
+- A set is still listed as complete once one of its backups has been deleted. The schedule isn't misled.
 - Merges that mix volumes of request IDs may keep those from ever being forgotten.
 - A backfill may queue behind a lagging index's changes.
 - A dead router's slow lock, if only eventually consistent reads meet it, may last 4 s.
