@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"os"
 	"path"
 	"path/filepath"
@@ -70,6 +71,11 @@ func Open(dir string) (*Export, error) {
 // itemsBegin matches the start of a gzipped file, or of a line of an export.
 var itemsBegin = regexp.MustCompile(`^\x1f|^\x{feff}?\s*\{\s*"Item"\s*:`)
 
+// mayHoldItems judges a file by its start. What isn't UTF-8 text can't be told from packed or re-encoded items, but file managers' hidden files pass.
+func mayHoldItems(name string, start []byte) bool {
+	return itemsBegin.Match(start) || !strings.HasPrefix(name, ".") && !strings.HasSuffix(http.DetectContentType(start), "charset=utf-8")
+}
+
 // checkHoldNoItems takes the files that an import passes over. With no manifest, nothing else would show that items were left out.
 func checkHoldNoItems(paths []string) error {
 	for _, path := range paths {
@@ -92,8 +98,8 @@ func checkHoldNoItems(paths []string) error {
 		f.Close()
 		if err != nil {
 			return err
-		} else if itemsBegin.Match(start) {
-			return fmt.Errorf("%s may hold items, but only files that end in .json.gz are read: gzip or rename it, or move it out of the folder", path)
+		} else if mayHoldItems(info.Name(), start) {
+			return fmt.Errorf("%s may hold items, but only gzipped UTF-8 files that end in .json.gz are read: make it one, or move it out of the folder", path)
 		}
 	}
 	return nil

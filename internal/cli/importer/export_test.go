@@ -19,6 +19,9 @@ func TestNoFileOfItemsIsPassedOverInSilence(t *testing.T) {
 	}{
 		"unzipped.json":         {plain(line), true},
 		"from-notepad.txt":      {plain("\ufeff\r\n" + line), true},
+		"from-powershell.json":  {plain("\xff\xfe{\x00"), true},
+		"items.zip":             {plain("PK\x03\x04"), true},
+		".DS_Store":             {plain("\x00\x00\x00\x01Bud1"), false},
 		"items.jsonl.gz":        {zipped, true},
 		"ITEMS.JSON.GZ":         {zipped, true},
 		"linked":                {func(path string) { check(t, os.Symlink(t.TempDir(), path)) }, true},
