@@ -514,7 +514,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [H175](bug-h175-overlapping-locks-starve-a-scan.md) | overlapping large transactions starved a strong `Scan` | fixed |
 | [H176](bug-h176-a-lock-outlives-all-who-knew-its-anchor.md) | a lock was never freed once its anchor's table and nodes had gone | fixed |
 | [H177](bug-h177-a-paused-router-stalls-an-import.md) | one paused router stalled an import | fixed |
-| [H178](bug-h178-a-transaction-on-announced-keys.md) | a transaction on announced keys was refused on an idle table | fixed |
+| [H178](bug-h178-a-transaction-on-announced-keys.md) | a transaction on announced keys is refused on an idle table | open |
 | [D270](bug-d270-an-old-router-takes-a-cancellation-for-a-commit.md) | a router of 0.3 answered a cancelled transaction's retry with a 200 | fixed |
 | [D271](bug-d271-a-quoted-transaction-pays-its-indexes-twice.md) | a large transaction paid twice for its local indexes | fixed |
 | [D272](bug-d272-a-flood-of-misfits-gets-503s.md) | a flood of writes whose keys don't fit gets 503s in place of 400s | open |

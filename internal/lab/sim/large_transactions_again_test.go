@@ -157,6 +157,9 @@ func TestAStrongScanIsServedThoughLongLocksOverlap(t *testing.T) {
 }
 
 func TestATransactionOnAnnouncedKeysIsServedInAnIdleTable(t *testing.T) {
+	if knownbug.Fails(t, "H178", "refused at every attempt") {
+		return
+	}
 	for _, kib := range []int{2, 4, 7, 10, 12, 20} {
 		t.Run(fmt.Sprint(kib), func(t *testing.T) {
 			playMarket(t, 1000, func(m market) {

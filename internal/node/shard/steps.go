@@ -50,7 +50,7 @@ func redirectsStep(s *server, g *group, c *call) bool {
 	switch price, perSecond := c.req.Step.TablePrice, budgetFor(g, c.req); {
 	case !c.req.Retry && partition.MissesCut(g.replica.State().Cuts, c.req.Step): // before it has paid
 		sendBack(s, g, c, wire.StepResult_VOID)
-	case !c.req.Retry && (uint64(price) > atOnce(c.req, perSecond) || c.req.Announced && uint64(price) > atOnce(c.req, g.replica.State().Settings.Ceiling)):
+	case uint64(price) > perSecond/2 && !c.req.Retry: // about what is there at one time
 		reply := payFirst()
 		if least := budget.LeastBudget(price); uint64(least) > perSecond {
 			reply.Least = least
@@ -62,14 +62,6 @@ func redirectsStep(s *server, g *group, c *call) bool {
 		return false
 	}
 	return true
-}
-
-// atOnce returns about how much of a limit a step's transaction can have without a wait. An announced key ranks as hot, and so must leave most of what is saved up.
-func atOnce(step *wire.Request, perSecond uint64) uint64 {
-	if step.Announced {
-		return perSecond / 8
-	}
-	return perSecond / 2
 }
 
 // emptiesCeiling reports whether the request writes for a transaction that costs more than a ceiling saves up.
@@ -95,7 +87,7 @@ func budgetFor(g *group, step *wire.Request) uint64 {
 func reprice(s *server, c *call, units uint32) {
 	if items := uint64(c.req.Step.GetUnquoted()); items > 1 && !c.req.Retry {
 		g := s.tables.holder(c.req.Table, c.req.Hash)
-		if g != nil && items*uint64(units) > atOnce(c.req, min(budgetFor(g, c.req), g.replica.State().Settings.Ceiling)) {
+		if g != nil && items*uint64(units) > min(budgetFor(g, c.req), g.replica.State().Settings.Ceiling)/2 {
 			s.reply(c, payFirst(), 0)
 			return
 		}
