@@ -8,7 +8,7 @@
 
 **Fix.** A quoted step's units are only the least that it costs in all. Both cases now cost 24, and are served.
 
-At first that left the request's size out. An independent tester of the fix noted that a compare-and-swap, whose request is twice its item, then paid 4 units for 6, and so could pass the budget. The node now works that size out from the step's body.
+At first that left the request's size out. An independent tester of the fix noted that a compare-and-swap, whose request is twice its item, then paid 4 units for 6, and took a table to 120% of its budget. The node now works that size out from the step's body.
 
 **Cost.** The body of a delete or a check lacks its key. So if its condition is larger than its item, its key's bytes can go uncounted.
 

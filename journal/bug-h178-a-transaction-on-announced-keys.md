@@ -10,6 +10,6 @@ A transaction that pays first has its items wait their turn. But it does so only
 **It is open.** `TestATransactionOnAnnouncedKeysIsServedInAnIdleTable` is marked for it.
 
 **An attempt, which was undone.** A transaction on announced keys paid first from an eighth of a second of its budget or ceiling. That test then passed, and so did all three cases on real processes.
-But an independent tester of the change saw in the code that such steps are not refused at once, and don't combine. So a flood on an event's keys would wait for seconds, and hold its clients' connections. That is worse.
+But an independent tester of the change saw in the code that such steps are not refused at once, and don't combine. So a flood on an event's keys waited, and held its clients' connections: on real processes, players' median went from 3 ms to 3.6 s. That is worse.
 
 What is left to try is to pay first only while the table has refused nothing lately.
