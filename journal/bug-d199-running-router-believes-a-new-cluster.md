@@ -41,7 +41,7 @@ A table needs three nodes, so a new cluster loses nothing if control waits for a
 
 ## What is open
 
-Three empty nodes still pass for a new cluster until an old node reports, or a running router polls. `TestThreeEmptyNodesDoNotPassForANewClusterThoughNoRouterIsRunning` is marked for it. Where no router has kept running, no rule for control can mend that. Take two histories:
+Three empty nodes still pass for a new cluster unless an old node has reported first, or a running router polls. `TestThreeEmptyNodesDoNotPassForANewClusterThoughNoRouterIsRunning` is marked for it. Where no router has kept running, no rule for control can mend that. Take two histories:
 
 - **New.** An operator runs `init`, and copies the folder to some new machines. At noon, control, three nodes and a router start there, with empty folders. A client with the first key asks for the table `players`.
 - **Old.** The same `init` made a cluster that has `players`. The machines of control, three nodes and the router are replaced by new ones, which get the same copies, addresses and command lines, and start at noon. The other nodes are down or cut off. The client asks the same.
@@ -62,3 +62,7 @@ So the proof rests on that interface. A command that is run once, after the proc
 **The proof doesn't cover a running router's other calls.** Only its poll says what it has known, so a `DescribeTable` that comes between the third node's report and the next poll is told that the table doesn't exist.
 With three empty nodes, and six clusters on three cores, the first script showed that in 3 runs of 12, for 1 to 4 calls. The earlier build showed it in 5 of 12. No key was rejected.
 Each of a router's calls could carry the origin, as its poll does. That has not been tried.
+
+**Nor does it cover the time after an old node has reported**, as an independent tester read. Control then knows that the cluster has a past, and merges that node's escrow into its own, but doesn't begin its catch-up or its roll call again.
+So it denies each table until one of that table's nodes reports, and lacks the keys until a keeper does. And it no longer waits on a router's word. `TestAFalseStartDeniesNoTableOnceOneOldNodeHasReported` is marked for it.
+Meeting an earlier escrow could begin the catch-up again, as a router's poll does. That has not been tried. It would stop all changes until enough old nodes were back, where the tests of [D212](bug-d212-restart-follows-a-stale-escrow.md) now make some.

@@ -243,3 +243,17 @@ func TestThreeEmptyNodesDoNotPassForANewClusterThoughNoRouterIsRunning(t *testin
 	_, err := w.DescribeTable("players")
 	wantCode(t, "describing it", err, codes.Unavailable)
 }
+
+func TestAFalseStartDeniesNoTableOnceOneOldNodeHasReported(t *testing.T) {
+	if knownbug.Fails(t, "D199", "describing it") {
+		return
+	}
+	w := newWorld(t, 9)
+	w.activeTable("players", 1)
+	holders := w.holders(w.groups[0])
+	others := slices.DeleteFunc(w.startFalsely(), func(h *host) bool { return slices.Contains(holders, h) })
+	setDown(false, others[0])
+	w.run(2 * silence)
+	_, err := w.DescribeTable("players")
+	wantCode(t, "describing it", err, codes.Unavailable)
+}

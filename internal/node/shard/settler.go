@@ -53,6 +53,7 @@ type question struct {
 	answerer   string // the last other host whose answer came straight back. It may reach a leader that this node can't
 	tries      int
 	quiet      int // the latest of those, of which no node has taken notice
+	farDetours int // by way of the asker's own members, who take turns
 }
 
 // newQuestion returns one that is to be asked after a while, or longer if the network is late.
@@ -230,7 +231,7 @@ func (r *round) ask(q dueQuestion) {
 	}
 	via := q.answerer
 	if members := r.l.g.applied().Members; q.quiet >= farTries {
-		via = members[q.tries%len(members)].Address
+		via, q.farDetours = members[q.farDetours%len(members)].Address, q.farDetours+1
 	}
 	if q.tries >= straightTries && via != "" {
 		around := asking.CloneVT()
