@@ -28,7 +28,7 @@ func TestNewNodesThatReportFirstDoNotEndTheRollCall(t *testing.T) {
 	was, holders := w.activeTable("players", 1), w.hosts
 	setDown(true, holders...)
 	w.goBack(map[string][]byte{})
-	w.join(2)
+	w.join(3)
 	setDown(false, holders[0])
 	w.run(time.Minute)
 	w.wantNoWordOn("other")
