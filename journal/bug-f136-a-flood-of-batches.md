@@ -25,7 +25,7 @@ We didn't trace the few players who are still refused there. Those who return qu
 
 **What lost.** Raising the rank too cost innocent batches their wait. At first one batch and a bit gave the size some weight, and a player's batch beside a crowd of slow keys then waited 3 s and lost 43 items, in one run.
 
-**Cost.** Such batches leave up to 43% of a limit's savings to smaller calls. On a table that serves little else, they wait a few tenths of a second longer near the limit, and slightly more are refused.
+**Cost.** Such batches leave up to 43% of a limit's savings to smaller calls. On a table that serves little else, they wait a few tenths of a second longer near the limit, and slightly more are refused. A batch that its budget could only just serve in 3 s can lose items.
 
 **Test.** `TestBatchesThatWaitStayBehindReturningPlayers`.
 

@@ -146,6 +146,12 @@ func (m *mesh) latenessTo(address string) time.Duration {
 	return m.tracker.LatenessTo(address)
 }
 
+func (m *mesh) queueingTo(address string) time.Duration {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.tracker.QueueingTo(address)
+}
+
 func (m *mesh) wallClock(address string) int64 {
 	m.mu.RLock()
 	defer m.mu.RUnlock()

@@ -130,7 +130,7 @@ func (s *snapshots) stream(snap *shard.Snapshot) error {
 				return err
 			}
 		}
-		wait.For(ctx, liveness.SnapshotPause(s.node.mesh.latenessTo(snap.Address), len(copies)))
+		wait.For(ctx, liveness.SnapshotPause(s.node.mesh.queueingTo(snap.Address), len(copies)))
 		allow(snapshotPatience)
 		chunk.Header, chunk.Pairs, copies = nil, chunk.Pairs[:0], copies[:0]
 		return nil

@@ -230,6 +230,9 @@ func TestAPeerThatComesBackWhileSlowIsCaughtUpAtTheSlowestPace(t *testing.T) {
 	if c.run(time.Second); leader.LatenessTo("a") < liveness.MaxPace {
 		t.Errorf("once it is back, it counts as only %v late", leader.LatenessTo("a"))
 	}
+	if late := leader.QueueingTo("a"); late > liveness.PaceFrom {
+		t.Errorf("its snapshots are paced as if its idle link were %v late", late)
+	}
 	m.cores = 4
 	if c.run(longestRest + 2*probeLength); leader.LatenessTo("a") > 0 {
 		t.Errorf("it has recovered, and still counts as %v late", leader.LatenessTo("a"))
