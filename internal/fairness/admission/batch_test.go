@@ -73,3 +73,35 @@ func (n *lone) finishResolved() {
 		delete(n.resolved, tk)
 	}
 }
+
+// A hundred connections each send another write as soon as they are answered. Three times a second, some reads wait for a moment.
+func TestBurstsOfReadsHideNoStuckQueueOfWrites(t *testing.T) {
+	n := newLone(300, 10000)
+	writes := map[*admission.Ticket]bool{}
+	for ms := range 2000 {
+		for len(writes) < 100 {
+			switch tk, d := n.cold(1); d.Verdict {
+			case admission.Refused:
+				return
+			case admission.Admitted:
+				n.Finish(n.now, tk, 1)
+			default:
+				writes[tk] = true
+			}
+		}
+		for waiting := 0; ms%300 == 0 && waiting < 15; {
+			n.fresh++
+			if tk, d := n.offer(&wire.Request{Hash: n.fresh, Kind: wire.Request_GET, Units: 1}); d.Verdict == admission.Admitted {
+				n.Finish(n.now, tk, 1)
+			} else {
+				waiting++
+			}
+		}
+		n.pass(time.Millisecond)
+		for tk := range n.resolved {
+			delete(writes, tk)
+		}
+		n.finishResolved()
+	}
+	t.Error("after 2 s the writes still hold their connections")
+}

@@ -25,6 +25,7 @@ type waiting struct {
 	latest    map[uint64]time.Duration // the last place of each flow
 	retryAt   time.Duration
 	backlogAt time.Duration // when it last held a request that had piled up at a router
+	oneKindAt time.Duration // when one budget or both last had no queue to be watched
 	crowded   bool          // somebody waits for work in flight to finish
 }
 
