@@ -16,7 +16,7 @@ And control's order carries the lost partition's lineage. A committed split or m
 
 ## What is open
 
-A leader that crashes within 20 ms of an answer still lacks that record. So does a follower that goes down within a second of a write, which matters only if the others then elect a leader without it.
+A leader that crashes within 20 ms of an answer still lacks that record. So does a follower that goes down within a second of a write, which matters only if the others then elect a leader without it, or split so often that the lineage no longer lists the first split.
 `TestALeaderThatCrashesAsItAnswersIsSalvagedWithThatWrite` is marked.
 
 | option (reasoned) | why not |

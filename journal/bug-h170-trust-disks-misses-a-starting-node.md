@@ -6,7 +6,7 @@
 
 **Cause.** A node listens only once its replicas are loaded, and until then it looks like one that is down. The command asked it once.
 
-**Fix.** With `--yes`, it tells those that answer at once, and goes on asking the rest for up to 30 s in two cases (`mayBeStarting`). Nobody has answered, and the connection was refused. Or a node was waiting and two are silent, and likewise for control's processes.
+**Fix.** With `--yes`, it tells those that answer at once, and goes on asking the rest for up to 30 s in two cases (`mayBeStarting`). Nobody has answered, and the connection was refused. Or two nodes are silent, or two control processes beside one that waits. At first a node had to be waiting too, but an independent tester saw that one with its mark never is.
 One silent process alone is no reason to wait: if it is starting, all its peers are there for it to ask.
 
 Listening sooner was rejected, since a refused connection is how peers learn at once that a leader is gone.

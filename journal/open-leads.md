@@ -6,6 +6,7 @@ Independent testers left these, at `82ef80ec` and just after. None has been repe
 
 - If a copy of a cluster finishes a backup set and the original never does, the set holds the copy's writes.
 - `import --from` doesn't wait for the target's own indexes to catch up. That is so, but no promise seems to ask it: a global index may lag after any write.
+- Control exits at every start if its `HEATSINK` file is missing or damaged and its disk has no byte free, as nodes did in [H171](bug-h171-claim-on-a-full-disk.md).
 
 **Seen once or twice**
 

@@ -110,7 +110,8 @@ func mayBeStarting(s *search) (all []string) {
 	}
 	for _, control := range []bool{false, true} {
 		alike := slices.DeleteFunc(slices.Clone(s.known), func(address string) bool { return slices.Contains(controls, address) != control })
-		waiting := slices.ContainsFunc(alike, func(address string) bool { return s.told[address] != nil && waits(s.told[address]) })
+		// A node that has its mark waits for nobody, though its peer may. Control is often down altogether, and isn't needed.
+		waiting := !control || slices.ContainsFunc(alike, func(address string) bool { return s.told[address] != nil && waits(s.told[address]) })
 		if silent := slices.DeleteFunc(alike, func(address string) bool { return !s.silent(address) }); waiting && len(silent) > 1 {
 			all = append(all, silent...)
 		}

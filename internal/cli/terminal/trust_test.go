@@ -157,3 +157,19 @@ func TestTrustDisksFailsAtOnceWithTheWrongSecrets(t *testing.T) {
 		}
 	})
 }
+
+func TestTrustDisksWaitsForAStartingNodeThoughNoOtherWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var out strings.Builder
+		began := time.Now()
+		err := trustAll(t.Context(), &out, []string{"marked"}, func(address string) (*wire.DiskTrusted, error) {
+			if address == "dead" || address == "rebooted" && time.Since(began) < 12*time.Second {
+				return nil, errors.New("connect: connection refused")
+			}
+			return &wire.DiskTrusted{WasWaiting: address == "rebooted", Others: []string{"marked", "rebooted", "dead"}}, nil
+		})
+		if err != nil || !strings.Contains(out.String(), "rebooted was waiting") {
+			t.Errorf("%v, after %q", err, out.String())
+		}
+	})
+}

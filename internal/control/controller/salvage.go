@@ -33,6 +33,8 @@ func (s *Losses) Salvage(now time.Duration, orders *wire.SalvageOrders) (*wire.L
 	}
 	all := s.reroute(orders.Reroute)
 	for _, name := range s.tables.names {
+		var ready []*partition
+		contested := slices.ContainsFunc(slices.Collect(s.tables.byName[name].all()), s.contested)
 		for p := range s.tables.byName[name].all() {
 			if !s.nodes.beyondRepair(p.route.Desc) {
 				continue
@@ -41,13 +43,18 @@ func (s *Losses) Salvage(now time.Duration, orders *wire.SalvageOrders) (*wire.L
 			lost := &wire.LostPartition{Table: name, First: p.span.First, Last: p.span.Last, Survivor: survivor.GetAddress(), Obstacle: p.unsalvaged}
 			err := s.checkSalvage(now, p)
 			if err == nil && slices.Contains(orders.Tables, name) {
-				lost.Obstacle, err = "", s.salvage(now, p)
+				if lost.Obstacle, p.unsalvaged = "", ""; contested {
+					ready = append(ready, p)
+				} else {
+					err = s.salvage(now, p)
+				}
 			}
 			if err != nil {
 				lost.Obstacle = status.Convert(err).Message()
 			}
 			all.Partitions = append(all.Partitions, lost)
 		}
+		s.chooseSurvivors(now, ready)
 	}
 	return all, nil
 }
@@ -87,66 +94,6 @@ func (s *Losses) survivor(p *partition) (_ *wire.Member, settled bool) {
 	return all[max(i, 0)], i >= 0 || len(all) == 1
 }
 
-// chooseSurvivor asks two survivors what they hold, and then salvages one. A new control process
-// would choose the same, since a salvaged replica is far ahead of any other.
-func (s *Losses) chooseSurvivor(p *partition) {
-	all, route := s.survivors(p), p.route
-	older, newer := all[0], all[len(all)-1]
-	ask := func(m *wire.Member, then func(time.Duration, *wire.HeldLog)) {
-		op := &wire.AdminOp{Table: p.table.Table.Id, Hash: p.span.First, Kind: &wire.AdminOp_DescribeLog{DescribeLog: &wire.Empty{}}}
-		s.out.send(m.Address, op, func(now time.Duration, result *wire.AdminResult) {
-			if succeeded(result) {
-				then(now, result.Log)
-			} else {
-				p.unsalvaged = cmp.Or(result.GetError(), m.Address+" didn't answer")
-			}
-		})
-	}
-	p.unsalvaged = ""
-	ask(older, func(_ time.Duration, ofOlder *wire.HeldLog) {
-		ask(newer, func(now time.Duration, ofNewer *wire.HeldLog) {
-			if !slices.Contains(slices.Collect(p.table.all()), p) || !p.route.Desc.EqualVT(route.Desc) {
-				return // it has been salvaged meanwhile, or has come back to life
-			}
-			if _, settled := s.survivor(p); !settled {
-				p.toSalvage = older.Store
-				if ofNewer != nil && ofNewer.Applied.Range() == p.span && behind(ofOlder, ofNewer) && !s.neededWhole(now, p, older, ofOlder) {
-					p.toSalvage = newer.Store
-				}
-			}
-			err := s.checkSalvage(now, p)
-			if err == nil {
-				err = s.salvage(now, p)
-			}
-			if err != nil {
-				p.unsalvaged = status.Convert(err).Message()
-			}
-		})
-	})
-}
-
-// behind reports whether one replica, which may have no data, has less of some hashes' history than another.
-func behind(a, b *wire.HeldLog) bool {
-	switch {
-	case a == nil:
-		return true
-	case a.Applied.Id != b.Applied.Id:
-		return a.Applied.Generation < b.Applied.Generation
-	}
-	return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex)) < 0
-}
-
-// neededWhole reports whether a member has missed a split, and may have the only copy of another piece. It would delete that, were it sent this one.
-// Any piece without a leader counts, since its other disks may yet be declared lost, and its own newcomer may have no data.
-func (s *Losses) neededWhole(now time.Duration, p *partition, m *wire.Member, held *wire.HeldLog) bool {
-	for other := range p.table.all() {
-		if held != nil && other != p && other.span.Overlaps(held.Applied.Range()) && other.route.Desc.MemberOn(m.Store) != nil && !s.nodes.led(now, other) {
-			return true
-		}
-	}
-	return false
-}
-
 func (s *Losses) checkSalvage(now time.Duration, p *partition) error {
 	survivors := s.survivors(p)
 	switch {
@@ -176,11 +123,7 @@ func (s *Losses) checkSalvage(now time.Duration, p *partition) error {
 
 // salvage sends the order. The answer brings the new descriptor into the map.
 func (s *Losses) salvage(now time.Duration, p *partition) error {
-	survivor, settled := s.survivor(p)
-	if !settled {
-		s.chooseSurvivor(p)
-		return nil
-	}
+	survivor, _ := s.survivor(p)
 	newcomers, err := s.nodes.placement.Fellows(survivor.Address)
 	if err != nil {
 		return err
@@ -204,6 +147,9 @@ func (s *Losses) salvage(now time.Duration, p *partition) error {
 			s.nodes.history.note(wire.Event_MOVE, p.table.Table.Name, "an operator salvaged %s from its last replica, on %s", keyspace.Format(p.route.Desc.Id), survivor.Address)
 		} else {
 			p.unsalvaged = cmp.Or(result.GetError(), survivor.Address+" didn't answer")
+			if result != nil { // what each holds may have changed by the next try
+				p.toSalvage = 0
+			}
 		}
 	})
 	return nil

@@ -19,16 +19,20 @@ func TestTheFresherOfTwoSurvivorsIsSalvaged(t *testing.T) {
 	for name, c := range map[string]struct {
 		older, newer     *wire.HeldLog
 		moving           bool // the other half is moving too, and its newcomer has no data
+		arrived          bool // or has all of it
+		refused          bool // an earlier order went to the older, which refused it
 		newerWins, alone bool // alone: the older has the only copy of the other half
 	}{
-		"the newcomer has a longer log":     {older: held(1, 2, lower, 1, 5), newer: held(1, 4, lower, 1, 9), newerWins: true},
-		"or a later one":                    {older: held(1, 2, lower, 1, 9), newer: held(1, 4, lower, 2, 5), newerWins: true},
-		"or a shorter one":                  {older: held(1, 4, lower, 1, 9), newer: held(1, 4, lower, 1, 5)},
-		"or no data":                        {older: held(1, 2, lower, 1, 5)},
-		"the other has no data":             {newer: held(1, 4, lower, 1, 5), newerWins: true},
-		"or has missed a split":             {older: held(2, 1, keyspace.All, 3, 90), newer: held(1, 4, lower, 1, 5), newerWins: true},
-		"and is all that another piece has": {older: held(2, 1, keyspace.All, 3, 90), newer: held(1, 4, lower, 1, 5), alone: true},
-		"even if that is moving too":        {older: held(2, 1, keyspace.All, 3, 90), newer: held(1, 4, lower, 1, 5), alone: true, moving: true},
+		"the newcomer has a longer log":                    {older: held(1, 2, lower, 1, 5), newer: held(1, 4, lower, 1, 9), newerWins: true},
+		"or a later one":                                   {older: held(1, 2, lower, 1, 9), newer: held(1, 4, lower, 2, 5), newerWins: true},
+		"or a shorter one":                                 {older: held(1, 4, lower, 1, 9), newer: held(1, 4, lower, 1, 5)},
+		"or no data":                                       {older: held(1, 2, lower, 1, 5)},
+		"the other has no data":                            {newer: held(1, 4, lower, 1, 5), newerWins: true},
+		"or has missed a split":                            {older: held(2, 1, keyspace.All, 3, 90), newer: held(1, 4, lower, 1, 5), newerWins: true},
+		"and is all that another piece has":                {older: held(2, 1, keyspace.All, 3, 90), newer: held(1, 4, lower, 1, 5), alone: true},
+		"even if that is moving too":                       {older: held(2, 1, keyspace.All, 3, 90), newer: held(1, 4, lower, 1, 5), alone: true, moving: true},
+		"unless its newcomer has it":                       {older: held(2, 1, keyspace.All, 3, 90), newer: held(1, 4, lower, 1, 5), alone: true, moving: true, arrived: true, newerWins: true},
+		"the other has refused, and then dropped its copy": {newer: held(1, 4, lower, 1, 5), refused: true, newerWins: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 6)
@@ -57,26 +61,41 @@ func TestTheFresherOfTwoSurvivorsIsSalvaged(t *testing.T) {
 			w.declareLost(holders[:2]...)
 			w.Levels.current = level.LostPartitions
 
-			var salvaged []string
-			for range 2 { // the operator runs the command twice at once
-				lost, err := w.Losses.Salvage(w.clock, &wire.SalvageOrders{Tables: []string{"pool"}})
-				if err != nil || len(lost.Partitions) == 0 || lost.Partitions[0].Obstacle != "" {
-					t.Fatal(lost, err)
+			// salvage runs the command twice at once, and returns where the lower half's orders went.
+			salvage := func(ofOlder, ofNewer *wire.HeldLog) (addresses []string) {
+				for range 2 {
+					lost, err := w.Losses.Salvage(w.clock, &wire.SalvageOrders{Tables: []string{"pool"}})
+					if err != nil || len(lost.Partitions) == 0 || lost.Partitions[0].Obstacle != "" {
+						t.Fatal(lost, err)
+					}
 				}
-			}
-			for range 3 {
-				for _, e := range w.commit() {
-					if e.Op.GetDescribeLog() != nil {
-						log := map[string]*wire.HeldLog{older.id.Address: c.older, newer.id.Address: c.newer}[e.Address]
-						if e.Op.Hash != 0 && e.Address == newer.id.Address {
+				for range 3 {
+					for _, e := range w.commit() {
+						log := ofOlder
+						switch {
+						case e.Op.GetSalvage() != nil && e.Op.Hash == 0:
+							addresses = append(addresses, e.Address)
+							w.Answer(w.clock, e, &wire.AdminResult{Error: "refused"})
+							continue
+						case e.Op.GetDescribeLog() == nil:
+							continue
+						case e.Address == older.id.Address:
+						case e.Op.Hash == 0:
+							log = ofNewer
+						case c.arrived:
+							log = held(3, 4, upper.desc.Range(), 1, 5)
+						default:
 							log = nil
 						}
 						w.Answer(w.clock, e, &wire.AdminResult{Status: wire.AdminResult_OK, Log: log})
-					} else if e.Op.GetSalvage() != nil && e.Op.Hash == 0 {
-						salvaged = append(salvaged, e.Address)
 					}
 				}
+				return addresses
 			}
+			if c.refused {
+				salvage(held(1, 4, lower, 1, 9), c.newer)
+			}
+			salvaged := salvage(c.older, c.newer)
 			want := older
 			if c.newerWins {
 				want = newer
