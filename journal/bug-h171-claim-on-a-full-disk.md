@@ -6,8 +6,8 @@
 
 **Cause.** A start rewrites the folder's `HEATSINK` file if that is old, missing or damaged. It does so before it opens the store, and only the store could give up the ballast.
 
-**Fix.** That write may take the ballast's room too, after the same 2 s as any other (`WriteBeforeOpen`). The folder's owner is checked first, so no other cluster's ballast is touched.
+**Fix.** That write may take the ballast's room too, after the same 2 s as any other (`WriteBeforeOpen`). The folder's owner is checked first, so no other cluster's ballast is touched. An independent tester of this fix showed that control had the same mistake, and it now gives up its ballast too.
 
 **Cost.** None.
 
-**Test.** `TestOnlyAWriteThatLacksRoomTakesTheBallastsBeforeTheStoreIsOpen`.
+**Tests.** `TestOnlyAWriteThatLacksRoomTakesTheBallastsBeforeTheStoreIsOpen`, and `TestControlStartsOnAFullDiskThoughItsClaimIsDamaged`, which runs that tester's script.

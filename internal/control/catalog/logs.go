@@ -42,7 +42,12 @@ func Claim(keys *secrets.Secrets, root string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return keys.Claim(root, dirs...)
+	err = keys.Claim(root, dirs...)
+	if noRoom := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT); noRoom && os.Remove(room(root).ballastPath()) == nil {
+		slog.Warn("catalog: there is no room to mark the folder; giving up the ballast")
+		err = keys.Claim(root, dirs...)
+	}
+	return err
 }
 
 // holdings are what a process has found on its disk.
