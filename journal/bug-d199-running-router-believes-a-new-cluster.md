@@ -64,5 +64,5 @@ With three empty nodes, and six clusters on three cores, the first script showed
 Each of a router's calls could carry the origin, as its poll does. That has not been tried.
 
 **Nor does it cover the time after an old node has reported**, as an independent tester read. Control then knows that the cluster has a past, and merges that node's escrow into its own, but doesn't begin its catch-up or its roll call again.
-So it denies each table until one of that table's nodes reports, and lacks the keys until a keeper does. And it no longer waits on a router's word. `TestAFalseStartDeniesNoTableOnceOneOldNodeHasReported` is marked for it.
-Meeting an earlier escrow could begin the catch-up again, as a router's poll does. That has not been tried. It would stop all changes until enough old nodes were back, where the tests of [D212](bug-d212-restart-follows-a-stale-escrow.md) now make some.
+So it denies each table until one of that table's nodes reports, and lacks the keys until a keeper does. And it no longer waits on a router's word. The tester showed it on real processes, in 2 runs of 2, and on the earlier build: 4 or 5 of 6 live tables were denied, one was created again, and a strong read then found nothing. `TestAFalseStartDeniesNoTableOnceOneOldNodeHasReported` is marked for it.
+Meeting an earlier escrow could begin the catch-up again, as a router's poll does. That has not been tried. It would stop all changes until enough old nodes were back, where the tests of [D212](bug-d212-restart-follows-a-stale-escrow.md) now make some. Beginning only the roll call again would be a smaller step.

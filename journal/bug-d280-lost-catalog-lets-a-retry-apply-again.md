@@ -15,3 +15,12 @@ The record also says whether control had listed those writes (level 4). If so, f
 **Wrong guess.** The table's tombstone could say whether its writes were listed, with no new field. But a restored table's record doesn't keep its source's ID.
 
 **Tests.** `TestATableThatLacksRequestIDsRefusesRetriesThoughTheCatalogIsLost`, which fails in 10 of its 12 cases without the fix, and on real processes `TestALostCatalogLetsNoRetryApplyAgainToARestoredTable`.
+
+## What is open
+
+**Found by** an independent tester of this fix, on real processes. The earlier build has it too.
+
+Release 0.3 restored `blue` as `green`, and that as `blue`. The upgrade was finished, and control lost its catalog, all within ten minutes of the writes. Their retries applied again, in 2 runs of 2. So they did after three restores by this release below level 4.
+
+Such a table's record doesn't say that it holds writes to its own name, so only the lost list protected it. `TestATableWhoseFormerNamesAreUnknownRefusesRetriesThoughTheCatalogIsLost` is marked for it.
+A catalog that has lost the list could refuse retries for ten minutes in any table that came from another name, unless all its former names are known. The record would have to say whether they are. That has not been tried.

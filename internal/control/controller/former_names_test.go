@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 )
@@ -121,5 +122,23 @@ func TestATableThatLacksRequestIDsRefusesRetriesThoughTheCatalogIsLost(t *testin
 				w.wantBarred(false, writeAt("any", 26*time.Minute))
 			})
 		}
+	}
+}
+
+// The items were in "players" before "second", but the restores that brought them to "third" recorded no names.
+func TestATableWhoseFormerNamesAreUnknownRefusesRetriesThoughTheCatalogIsLost(t *testing.T) {
+	if knownbug.Fails(t, "D280", "the retry would apply again") {
+		return
+	}
+	w := writtenWorld(t, 0)
+	w.deleted("players")
+	third := spec("third", 1)
+	third.Restore = &wire.Restore{Backup: &wire.BackupName{Table: "second"}, BarsSet: true}
+	w.restoreBackup(&wire.Backup{Id: "b", Table: third, HasRequestIds: true})
+	retry := writeAt("lower", time.Minute)
+	w.wantBarred(true, retry)
+	w.goBack(map[string][]byte{})
+	if w.run(4 * silence); !barsRetry(w.Routes("players").Earlier, retry) {
+		t.Error("the retry would apply again")
 	}
 }
