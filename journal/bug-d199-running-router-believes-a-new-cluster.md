@@ -63,6 +63,9 @@ So the proof rests on that interface. A command that is run once, after the proc
 With three empty nodes, and six clusters on three cores, the first script showed that in 3 runs of 12, for 1 to 4 calls. The earlier build showed it in 5 of 12. No key was rejected.
 Each of a router's calls could carry the origin, as its poll does. That has not been tried.
 
-**Nor does it cover the time after an old node has reported**, as an independent tester read. Control then knows that the cluster has a past, and merges that node's escrow into its own, but doesn't begin its catch-up or its roll call again.
-So it denies each table until one of that table's nodes reports, and lacks the keys until a keeper does. And it no longer waits on a router's word. The tester showed it on real processes, in 2 runs of 2, and on the earlier build: 4 or 5 of 6 live tables were denied, one was created again, and a strong read then found nothing. `TestAFalseStartDeniesNoTableOnceOneOldNodeHasReported` is marked for it.
-Meeting an earlier escrow could begin the catch-up again, as a router's poll does. That has not been tried. It would stop all changes until enough old nodes were back, where the tests of [D212](bug-d212-restart-follows-a-stale-escrow.md) now make some. Beginning only the roll call again would be a smaller step.
+**Nor does it cover the time after an old node has reported**, as an independent tester found. Control merged that node's escrow into its own, but didn't begin its roll call again, and no longer waited on a router's word.
+On real processes, in 2 runs of 2, and on the earlier build, 4 or 5 of 6 live tables were denied. One was created again, and a strong read then found nothing.
+
+**That part is fixed for tables.** Meeting an earlier escrow now begins the roll call again, for the nodes that it names (`awaitEarlierNodes`). So no name is denied or given out until all but one of those have reported, or are declared lost, which is its cost. The test is `TestAFalseStartDeniesNoTableOnceOneOldNodeHasReported`.
+
+**Keys are still rejected** until a keeper reports, if the first old node is none. Beginning the whole catch-up again would end that, and has not been tried. It would stop all changes until enough old nodes were back, where the tests of [D212](bug-d212-restart-follows-a-stale-escrow.md) now make some.

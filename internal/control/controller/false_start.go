@@ -87,9 +87,21 @@ func (e *Escrow) catchUpAgain(now time.Duration) {
 func (e *Escrow) meet(o *opened) {
 	nodes := new(wire.NodesDeposit)
 	if o.version > e.record.Earlier.GetVersion() && nodes.UnmarshalVT(o.plain) == nil {
+		e.awaitEarlierNodes(nodes.Nodes)
 		e.record.Earlier = &wire.EarlierEscrow{Origin: o.origin, Version: o.version, Keepers: nodes.Keepers}
 		e.knowsOfPast()
 		e.save()
+	}
+}
+
+// awaitEarlierNodes begins the roll call again for those that have yet to report, since they may hold tables that the catalog lacks.
+func (e *Escrow) awaitEarlierNodes(earlier []*wire.NodeRecord) {
+	e.roll.over = false
+	for _, theirs := range earlier {
+		if n := e.nodes.byAddress[theirs.Node.GetAddress()]; n != nil && !n.synced && e.held[n] == nil {
+			n.record.AnsweredFounding = 0
+			e.nodes.save(n)
+		}
 	}
 }
 

@@ -245,15 +245,19 @@ func TestThreeEmptyNodesDoNotPassForANewClusterThoughNoRouterIsRunning(t *testin
 }
 
 func TestAFalseStartDeniesNoTableOnceOneOldNodeHasReported(t *testing.T) {
-	if knownbug.Fails(t, "D199", "describing it") {
-		return
-	}
 	w := newWorld(t, 9)
-	w.activeTable("players", 1)
+	was := w.activeTable("players", 1)
 	holders := w.holders(w.groups[0])
 	others := slices.DeleteFunc(w.startFalsely(), func(h *host) bool { return slices.Contains(holders, h) })
 	setDown(false, others[0])
 	w.run(2 * silence)
 	_, err := w.DescribeTable("players")
 	wantCode(t, "describing it", err, codes.Unavailable)
+	w.failOver()
+	w.run(2 * silence)
+	w.wantNoWordOn("players")
+	setDown(false, w.hosts...)
+	w.run(2 * silence)
+	w.wantSameTable(was)
+	w.activeTable("other", 1)
 }
