@@ -476,7 +476,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [D290](bug-d290-import-passes-over-files.md) | an import without a manifest could leave out files of items, and succeed | fixed |
 | [F138](bug-f138-expiry-stops-after-restarts.md) | expiry stopped if a partition's nodes restarted while control, or half of the nodes, were down | fixed |
 | [F137](bug-f137-controls-clock-withholds-the-date.md) | jumps of control's clock kept the date from a node, and expiry then stopped | fixed |
-| [F136](bug-f136-a-flood-of-batches.md) | keys that are flooded with batches of reads hold up players | fixed |
+| [F136](bug-f136-a-flood-of-batches.md) | keys that are flooded with batches of reads hold up players | **partly open** |
 | [F140](bug-f140-a-batch-that-waits-at-its-router.md) | a batch that waited at its router made its key hot | fixed |
 | [F135](bug-f135-a-deposed-leader-forgets-its-grant.md) | two leaders minted one slice of a budget for 93 ms | fixed |
 | [D257](bug-d257-salvage-drops-an-acknowledged-write.md) | a salvage dropped the last write that its survivor had acknowledged | **partly open** |

@@ -90,10 +90,10 @@ So each leader sent 4 s of writes within one, and overflowed its own link. Up to
 | that test's scenario, of 240 | 0 | 3 | 0 |
 | with the slow node also cut off for 3.5 s, of 100 | 37 | | 11 |
 
-The second row is still open, as part of F12. We guess that even the slowest pace, 64 KiB a second, is more than those links of 150 KB have to spare. None of this was measured on real processes.
+The second row is still open, as part of F12. We guess that even the slowest pace, 64 KiB a second, is more than those links of 150 KB have to spare. Neither row was measured on real processes.
 
 **What lost** (reasoned). Pacing every slow peer so would also hold up the repair of one that only lacks cores. Leaving it behind would cost its partitions a copy, though it can follow.
-At first its snapshots were slowed too. An independent tester of the fix saw that a majority may be waiting for one.
+At first its snapshots were slowed too. An independent tester of the fix saw that a majority may be waiting for one, and showed 89 s without writes on real processes. With snapshots left alone there was no such gap.
 
 **Cost.** Such a node gets 64 KiB a second from each shard, and another follower that is catching up from that shard takes turns with it. As before, a catch-up isn't paced if the majority needs it, or if it would lose ground.
 

@@ -27,9 +27,12 @@ We didn't trace the few players who are still refused there. Those who return qu
 
 **Cost.** Such batches leave up to 43% of a limit's savings to smaller calls. On a table that serves little else, they wait a few tenths of a second longer near the limit, and slightly more are refused. A batch that its budget could only just serve in 3 s can lose items.
 
-**Test.** `TestBatchesThatWaitStayBehindReturningPlayers`.
+**Tests.** `TestBatchesThatWaitStayBehindReturningPlayers` and `TestAFloodOfBatchesHoldsUpNoPlayerWhoAsksForLess`.
 
 ## What is open
+
+An independent tester of the fix found that players who read 100 items themselves, beside 40 such keys, lost 62, 64 and 79% of them. Before the fix they lost 60% in both runs. Batches of 20 to 50 are spared.
+The watermark goes by size alone, so they wait with the flood. That wasn't traced further, and no fix was tried. `TestAFloodOfBatchesCostsNoPlayerItsLargeBatch` is marked.
 
 The flood's own first batches still wait up to 3 s to be served or refused, which is a case of [F10](bug-f10-hot-keys-wait.md). Nothing tells a key's first batch from a player's, and refusing those at once was F68.
 The tester's script counts those calls too, so it still fails. Its check is unchanged, and `TestAFloodOfBatchesHoldsUpNoCall` is marked.

@@ -112,3 +112,8 @@ func TestNoLongerSetOmitsATableNotTakenBack(t *testing.T) {
 func TestNoLongerSetStuckPublishing(t *testing.T) {
 	replay(t, "operator/set_stuck_publishing.py")
 }
+
+func TestAFloodOfBatchesHoldsUpNoPlayerWhoAsksForLess(t *testing.T) {
+	knownbug.OnlyWhenExploring(t)
+	play(t, "prices-and-floods/loads.py", "batch-flood")
+}

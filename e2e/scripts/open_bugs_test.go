@@ -126,6 +126,12 @@ func TestExpiryDoesNotRestTooLong(t *testing.T) {
 	play(t, "bugs/index/expiry-rests-too-long/run")
 }
 
+func TestAFloodOfBatchesCostsNoPlayerItsLargeBatch(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "F136", shown) {
+		play(t, "prices-and-floods/large-batches")
+	}
+}
+
 // The script counts the flood's own calls too. TestBatchesThatWaitStayBehindReturningPlayers checks the players alone.
 func TestAFloodOfBatchesHoldsUpNoCall(t *testing.T) {
 	if !knownbug.FailsSlowly(t, "F10", shown) {
