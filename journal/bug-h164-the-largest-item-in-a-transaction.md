@@ -11,3 +11,6 @@
 
 **Why none can keep both.** The transaction is admitted at one moment, so any second that holds that moment has its 780 units, however long the partition had rested. Paying beforehand or afterwards changes nothing in that count.
 It is refused at once, and told the least ceiling that would serve it. A default of 552 would serve every item, but the interface gives 500.
+
+**Checked by an independent tester.** The argument proves too much. At `b12e3428`, two items of 195 KB in one partition also cost 780 units at one moment, and were served in 1.2 s where one of 390 KB was refused.
+So either those break the ceiling too, or a price may be spread over its attempt's life. Then this can be fixed by paying for the item in two halves, as for two items. Only the rule that refuses a request of over 1.45 s of the ceiling would have to count each half by itself.

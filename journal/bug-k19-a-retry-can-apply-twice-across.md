@@ -26,3 +26,6 @@ So the only complete fix is to believe no date, and to bar from the moment of th
 `TestAnOlderBackupOfRelease02RejectsOnlyTheUUIDv7sThatItMayHold` demands that one which is an hour old takes writes at once, and failed. So the choice is between that outage after each such restore, and this bug.
 
 A store that is still slow could be found out, by the date that it gives a new file. That is not built. It would do nothing for a store that is read-only, or has been corrected.
+
+**Checked by an independent tester**, on paper. This shows a price and not an impossibility, since the attempt did mend the bug. The two backups are also alike only if the second wrote no file in its first 26 minutes.
+`Archive.Ended` reads only the summary's date. Any file that is dated before the backup began would expose a slow store, even one that is read-only or has been corrected. That would narrow the bug, and not close it.

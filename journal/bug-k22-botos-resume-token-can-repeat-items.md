@@ -24,3 +24,6 @@ A developer who had not written the above checked it against `PageIterator` in b
 4. A new reader must get −1, 0, 1, 2, 3, in that order. So A gets the same, drops two, and has item 1 twice.
 
 Any other answer in step 4 is a stale or misordered strong read. Pages of one item in step 1 would break the rule of where pages end, and multiply every `Query`'s calls by its items.
+
+**Checked by an independent tester**, on paper. The proof holds. A snapshot can't ride in `LastEvaluatedKey`, since the first page's token has none, and the resumption may come from another process.
+Recent botocore does mark a paginator's calls in `User-Agent`, so those alone could be given pages of one item. But a page must not depend on who asks, and older releases have no such mark.
