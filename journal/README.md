@@ -443,6 +443,10 @@ These pages number the promises as [the independent check](../experiments/README
 | [H58](bug-h58-node-cut-from-control-keeps-leading.md) | a node that is cut off from control keeps leading | **partly open** |
 | [H55](bug-h55-large-transaction-voids-itself.md) | a large transaction can keep failing while others write or strongly read its items | fixed |
 | [H56](bug-h56-one-cut-link-stalls-index.md) | one cut link stops a global index, and then its table's writes | fixed |
+| [D281](bug-d281-a-set-given-up-after-a-move.md) | a set that is given up just after control has moved leaves its backups | fixed |
+| [H181](bug-h181-a-notice-outlives-its-restore.md) | a backup can't be deleted for 10 minutes after release 0.3 has ended its restore | open |
+| [H182](bug-h182-a-price-found-in-two-steps.md) | a write whose price is found in two steps is refused, though that is saved up | open |
+| [H183](bug-h183-the-least-budget-is-not-enough.md) | the least budget that a transaction is told doesn't serve it | open |
 | [H180](bug-h180-a-lock-is-cut-from-its-anchor.md) | a dead router's lock stays while its leader reaches none of the anchor's nodes | fixed |
 | [H57](bug-h57-lock-outlives-router-across-one-cut-link.md) | one cut link keeps a dead router's lock | fixed |
 | [H59](bug-h59-node-cut-from-peers-is-never-replaced.md) | a node that its peers can't reach is never replaced, and stops other repairs | fixed |
@@ -513,6 +517,9 @@ These pages number the promises as [the independent check](../experiments/README
 | [H178](bug-h178-a-transaction-on-announced-keys.md) | a transaction on announced keys was refused on an idle table | fixed |
 | [D270](bug-d270-an-old-router-takes-a-cancellation-for-a-commit.md) | a router of 0.3 answered a cancelled transaction's retry with a 200 | fixed |
 | [D271](bug-d271-a-quoted-transaction-pays-its-indexes-twice.md) | a large transaction paid twice for its local indexes | fixed |
+| [D272](bug-d272-a-flood-of-misfits-gets-503s.md) | a flood of writes whose keys don't fit gets 503s in place of 400s | open |
+| [H179](bug-h179-a-keys-last-price-starves-a-transaction.md) | after an update of a large item, a transaction on its key is never served | fixed |
+| [F141](bug-f141-a-small-call-pays-the-last-price.md) | after a call on a large item, small ones on its key were refused for 11 s | fixed |
 | [D235](bug-d235-a-new-restore-passes-for-0.2s.md) | a restored table could reject new UUIDv7s for five minutes | fixed |
 | [F65](bug-f65-dearest-page-starves-on-a-tiny-budget.md) | on a tiny budget, a large page can be throttled for over a minute | open |
 | [H84](bug-h84-old-rows-outgrow-a-link.md) | a transaction on over 16 MiB of items in one partition can be throttled during a backup | **partly open** |
