@@ -37,14 +37,15 @@ def tables_apart(c):
     """Returns two tables that share no node. A transaction on both locks its item in the first, and is decided in the second."""
     names = [f"table{i}" for i in range(4)]
     pmap(lambda t: c.create(t, budget=4000, tags=WHOLE), names)
-    names.sort(key=lambda t: c.desc(t)["TableId"])
+    names.sort(key=lambda t: c.call("Heatsink.DescribeHeat", TableName=t)["TableId"])  # DescribeTable gives only a hash of the ID
     time.sleep(3)
     return next((a, b) for i, a in enumerate(names) for b in names[i + 1:] if not hosts(c, a) & hosts(c, b))
 
 
-def transfer_until(c, tables, end, confirmed):
+def transfer_until(c, tables, end, confirmed, pause=0):
     def client(_):
         while time.time() < end:
             if transact(c, pk := new_id(), [(t, dict(pk=S(pk))) for t in tables]).kind == "OK":
                 confirmed.add(pk)
+            time.sleep(2 * pause * random.random())
     pmap(client, range(16))

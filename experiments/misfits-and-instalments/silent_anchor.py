@@ -13,7 +13,7 @@ def run():
     locked, anchor = tables_apart(c)
     away, confirmed = hosts(c, anchor), set()
     with ThreadPoolExecutor(1) as pool:
-        pool.submit(transfer_until, c, (locked, anchor), time.time() + 2, confirmed)
+        pool.submit(transfer_until, c, (locked, anchor), time.time() + 2, confirmed, .2)  # a table that is short of tokens would change which one decides
         time.sleep(1.7)
         for n in away:
             c.p[n].send_signal(signal.SIGSTOP)
