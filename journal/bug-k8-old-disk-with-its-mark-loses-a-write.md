@@ -37,3 +37,6 @@ No fix is possible while a restarted process must count at once. Take two histor
 Every bit that A and B can read is the same in both, so they serve in the second too. The clock doesn't help, since a machine that was suspended shows the same jump. Control could be a third witness only if every write waited for it, and requests must need no control process.
 
 **An independent tester's verdict:** the argument holds for a true snapshot that no hypervisor announces, but not for old bytes written into the file, whose time of change gives them away ([D181](bug-d181-a-mark-copied-in-place.md)).
+
+**A second verdict, by an independent tester (on paper):** no whole fix exists, but the two histories are alike only if nothing else outlives the snapshot. A control process or router that does could remember the last stamp that A reported, with no write waiting for it, and deny A its proof on seeing an earlier one.
+That would leave only a write in A's last moment, or a start with no such witness in reach. It has not been tried, and nor has the generation ID by which some hypervisors announce a restore.
