@@ -22,9 +22,10 @@ def run():
     small, large = c.parts("scores")[::-1 if has("second") else 1]
     assert small["Leader"] == large["Leader"]
     leader, follower = sorted(["n1", "n2"], key=lambda n: c.addr[n] != small["Leader"])
-    for part, target in (small, "n3"), (large, "n4" if has("apart") else "n3"):
+    for part, target in [(large, "n4"), (small, "n3")] if has("apart") else [(small, "n3"), (large, "n3")]:
         move(c, part, "n0", target)
-        time.sleep(.2)
+        until(lambda: received(c, target), 10, "a move begins")
+    time.sleep(.2)
     c.kill(follower)  # the leader goes on sending, but can't end a move
     if not CONTROL:
         enough = small["Bytes"] + large["Bytes"] if has("both") else small["Bytes"] * (1 if has("apart") else 2.2)  # the two are sent side by side
