@@ -4,7 +4,7 @@ from survivors import *
 
 
 def run():
-    c = Site(3, 1, 1, nflags=["--reserve", "32"])
+    c = Site(3, 1, 1, nflags=["--reserve", "128"])
     c.create("scores", tags=FIXED)
     c.fill("scores", items := [dict(pk=S(i)) for i in range(50)])
     victim = "c0" if has("catalog") else "n0"
@@ -12,7 +12,7 @@ def run():
     c.stop(victim)
     os.rename(folder, folder + ".old")
     os.mkdir(folder)
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=900m,mode=700", "tmpfs", folder], check=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=700m,mode=700", "tmpfs", folder], check=True)
     atexit.register(subprocess.run, ["umount", "-l", folder])
     shutil.copytree(folder + ".old", folder, dirs_exist_ok=True)
     c.start(victim)

@@ -23,8 +23,12 @@ def split(c, at):
     c.call("Heatsink.SplitPartition", TableName="scores", AtHash=at.ljust(16, "0"))
 
 
+def gauge(c, node, name):
+    return next(float(l.split()[1]) for l in c.get(node, "/metrics")[1].splitlines() if l.startswith(name))
+
+
 def received(c, node):
-    return next(float(l.split()[1]) for l in c.get(node, "/metrics")[1].splitlines() if l.startswith("heatsink_node_snapshot_received_bytes"))
+    return gauge(c, node, "heatsink_node_snapshot_received_bytes")
 
 
 def salvage(c, tries=5):
