@@ -376,7 +376,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [H141](bug-h141-a-zone-holds-half-of-the-keepers.md) | with uneven zones, a catch-up needs the largest | fixed |
 | [D223](bug-d223-undone-false-start-destroys-keys.md) | undoing a false start overwrites the cluster's keys in the escrow | fixed |
 | [H166](bug-h166-name-stays-barred.md) | after a lost catalog, a twice-restored table refuses new writes | fixed |
-| [D280](bug-d280-lost-catalog-lets-a-retry-apply-again.md) | after a lost catalog, a retry applies again in a table that was restored without its request IDs | fixed |
+| [D280](bug-d280-lost-catalog-lets-a-retry-apply-again.md) | after a lost catalog, a retry applies again in a table that was restored without its request IDs | **partly open** |
 | [D254](bug-d254-retry-under-a-new-key.md) | a change applies twice if its retry is signed with another access key | fixed |
 | [D250](bug-d250-resumed-copy-goes-by-old-settings.md) | a resumed copy leaves out an index, and undoes a change of budget | fixed |
 | [D252](bug-d252-import-keeps-an-earlier-line.md) | an import keeps a random one of a key's lines | fixed |
@@ -476,7 +476,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [D290](bug-d290-import-passes-over-files.md) | an import without a manifest could leave out files of items, and succeed | fixed |
 | [F138](bug-f138-expiry-stops-after-restarts.md) | expiry stopped if a partition's nodes restarted while control, or half of the nodes, were down | fixed |
 | [F137](bug-f137-controls-clock-withholds-the-date.md) | jumps of control's clock kept the date from a node, and expiry then stopped | fixed |
-| [F136](bug-f136-a-flood-of-batches.md) | keys that are flooded with batches of reads hold up players | fixed |
+| [F136](bug-f136-a-flood-of-batches.md) | keys that are flooded with batches of reads hold up players | **partly open** |
 | [F140](bug-f140-a-batch-that-waits-at-its-router.md) | a batch that waited at its router made its key hot | fixed |
 | [F135](bug-f135-a-deposed-leader-forgets-its-grant.md) | two leaders minted one slice of a budget for 93 ms | fixed |
 | [D257](bug-d257-salvage-drops-an-acknowledged-write.md) | a salvage dropped the last write that its survivor had acknowledged | **partly open** |
