@@ -28,14 +28,15 @@ def repeat(f, threads, gap):
 
 
 def narrow(c, n):
+    """Bare acknowledgements are spared, so that the node can still receive at full speed."""
     for command in ("ip link set lo mtu 1500", "tc qdisc add dev lo root handle 1: htb", "tc class add dev lo parent 1: classid 1:1 htb rate 1gbit quantum 1500",
                     "tc qdisc add dev lo parent 1:1 tbf rate 2mbit burst 16kb latency 400ms"):
         subprocess.run(command.split(), check=True)
-    nft('table ip narrow { chain o { type filter hook output priority 0; meta skgid %d meta priority set "1:1"; }\n}' % c.gid(n))
+    nft('table ip narrow { chain o { type filter hook output priority 0; meta skgid %d meta length gt 80 meta priority set "1:1"; }\n}' % c.gid(n))
 
 
 def slow():
-    c, items = Site(3, 1, 1, cflags=("--ceiling", "40000")), 50 * int(os.environ.get("MIB", 60))
+    c, items = Site(3, 1, 1, cflags=("--ceiling", "40000")), 50 * int(os.environ.get("MIB", 100))
     c.create("talk", budget=5000, tags={"heatsink:partitions": "6"}), c.create("saves", budget=40000, tags=WHOLE)
     c.fill("talk", [dict(pk=S(i), v=S("x" * 30000)) for i in range(200)])
     c.check()
@@ -44,7 +45,7 @@ def slow():
     is_slow = lambda: "slow 1" in c.get(late, "/metrics")[1]
     repeat(lambda: c.once("GetItem", dict(TableName="talk", Key=dict(pk=S(random.randrange(200))), ConsistentRead=True)), 12, .1)
     if not CONTROL:
-        narrow(c, late), until(is_slow, 40, "slowness"), time.sleep(6)
+        narrow(c, late), until(is_slow, 40, "slowness"), time.sleep(55)  # until its tests of itself are rare, or one would pass in the pause
     c.p[late].send_signal(signal.SIGSTOP), time.sleep(2)
     c.fill("saves", [dict(pk=S(i), v=S(os.urandom(10000).hex())) for i in range(items)])
     time.sleep(2), c.p[late].send_signal(signal.SIGCONT)
@@ -55,10 +56,10 @@ def slow():
             time.sleep(.5)
         log("healthy, or given up, after %.1f s; slow: %s" % (waited := time.time() - began, is_slow()))
         return waited > 40
-    time.sleep(1)
+    time.sleep(.5)
     c.kill(next(n for n in c.named("n") if n not in (late, leader())))
     began = time.time()
-    c.call("PutItem", _t=120, TableName="saves", Item=dict(pk=S("last")))
+    c.call("PutItem", _t=150, TableName="saves", Item=dict(pk=S("last")))
     log("writes were served again after %.1f s; slow: %s" % (waited := time.time() - began, is_slow()))
     return waited > 15 or len(c.scan("saves", ProjectionExpression="pk")) != items + 1
 

@@ -100,8 +100,8 @@ def announced_flood(c):
     rows = c.play(16, [flood, put("new players", T, "p<u>", budget / 10 if budget < 200 else 20, s="a"), get("readers", T, "q<r60>", 20, s="a")], pools=setting("POOLS", 2))
     show(rows)
     slow, players = sum(took(r) > 0.5 for r in refused(rows["flood"])), rows["new players"] + rows["readers"]
-    harmed, share = sum(r["status"] != 200 or took(r) > 0.5 for r in players), peak(rows["flood"]) * 4 * kib / 10 / min(budget, 500)
-    print(f"{slow} refusals took over 0.5 s; {harmed} of {len(players)} players' calls were refused or took as long; {share:.0%} of the limit in 10 s")
+    harmed, share = sum(r["status"] != 200 or took(r) > 0.5 for r in players), peak(rows["flood"]) * 4 * kib / 10 / budget
+    print(f"{slow} refusals took over 0.5 s; {harmed} of {len(players)} players' calls were refused or took as long; {share:.0%} of the budget in 10 s")
     return slow > 20 or harmed > 5 or share > 1.1
 
 
