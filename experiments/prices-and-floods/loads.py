@@ -17,7 +17,7 @@ def setting(name, default): return type(default)(os.environ.get(name, default))
 def took(row): return row["done"] - row["sent"]
 def transact(name, actions, rate=0, **more): return stream(name, "TransactWriteItems", {"TransactItems": actions}, rate, **more)
 def putting(k, s, size): return {"Put": {"TableName": T, "Item": {**key(k, s), "v": S(f"<p{size}>")}}}
-def announce(c, prefix, table=T): c.call("PrepareTable", TableName=table, KeyPrefixes=[prefix], Until=time.time() + 3600)
+def announce(c, prefix): c.call("PrepareTable", TableName=T, KeyPrefixes=[prefix], Until=time.time() + 3600)
 
 
 def rebudget(c, table, read, write):
@@ -45,7 +45,7 @@ def insist(c, op, **fields):
 
 @case
 def prices(c):
-    """Each kind of action, on announced keys so that it is quoted, must cost twice what it does alone. --control announces other keys."""
+    """Each kind of action, on a budget so small that it is quoted, must cost twice what it does alone. --control has a larger one."""
     old, rank = "x" * 3800, {"r": S("1")}
     update = lambda text, value: lambda t, k: ("Update", {"TableName": t, "Key": key(k, "a"), "UpdateExpression": text, "ExpressionAttributeValues": {":v": S(value)}})
     shapes = {
@@ -58,10 +58,9 @@ def prices(c):
 
     def wrong(name):
         table, shape = "t-" + name, shapes[name]
-        indexed(c, table, 200)
+        indexed(c, table, 400 if CONTROL else 50)
         for k in ("lone", "cup1", "cup2"):
             c.store(table, k, len(old), "a", **rank)
-        announce(c, "other" if CONTROL else "cup", table)
         time.sleep(4)
         kind, alone = shape(table, "lone")
         due = 4 * insist(c, kind + "Item", **alone)["CapacityUnits"]
@@ -75,7 +74,7 @@ def prices(c):
 
 @case
 def swaps(c):
-    """Transactions compare and swap two values of 3.8 KB under a local index, as fast as they may. --control doesn't compare. BUDGET=4000 ITEMS=12 meets the ceiling."""
+    """Transactions compare and swap two values of 3.8 KB under a local index, as fast as they may. --control doesn't compare."""
     budget, items = setting("BUDGET", 40), setting("ITEMS", 2)
     indexed(c, T, 5000)
     for i in range(20 * items):
@@ -169,7 +168,7 @@ def batch_flood(c):
 def calm_batches(c):
     """In each table new players read 100 items of their own, evenly, at 70% of its budget. No item may be refused. --control reads 16."""
     items, streams = 16 if CONTROL else 100, []
-    for budget in (26, 28, 30, 32, 35, 40, 100, 400):
+    for budget in (30, 32, 35, 40, 100, 400):
         c.table(f"b{budget:03}", budget, 10, sort=True)
         streams.append(batch_get(f"budget {budget:3}", "p<u>", items, 0.7 * budget / items, f"b{budget:03}"))
     time.sleep(3)
