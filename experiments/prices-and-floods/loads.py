@@ -17,7 +17,7 @@ def setting(name, default): return type(default)(os.environ.get(name, default))
 def took(row): return row["done"] - row["sent"]
 def transact(name, actions, rate=0, **more): return stream(name, "TransactWriteItems", {"TransactItems": actions}, rate, **more)
 def putting(k, s, size): return {"Put": {"TableName": T, "Item": {**key(k, s), "v": S(f"<p{size}>")}}}
-def announce(c, prefix, table=T): c.call("PrepareTable", TableName=table, KeyPrefixes=[prefix], Until=time.time() + 3600)
+def announce(c, prefix): c.call("PrepareTable", TableName=T, KeyPrefixes=[prefix], Until=time.time() + 3600)
 
 
 def rebudget(c, table, read, write):
@@ -45,7 +45,7 @@ def insist(c, op, **fields):
 
 @case
 def prices(c):
-    """Each kind of action, on announced keys so that it is quoted, must cost twice what it does alone. --control announces other keys."""
+    """Each kind of action, on a budget so small that it is quoted, must cost twice what it does alone. --control has a larger one."""
     old, rank = "x" * 3800, {"r": S("1")}
     update = lambda text, value: lambda t, k: ("Update", {"TableName": t, "Key": key(k, "a"), "UpdateExpression": text, "ExpressionAttributeValues": {":v": S(value)}})
     shapes = {
@@ -58,10 +58,9 @@ def prices(c):
 
     def wrong(name):
         table, shape = "t-" + name, shapes[name]
-        indexed(c, table, 200)
+        indexed(c, table, 400 if CONTROL else 50)
         for k in ("lone", "cup1", "cup2"):
             c.store(table, k, len(old), "a", **rank)
-        announce(c, "other" if CONTROL else "cup", table)
         time.sleep(4)
         kind, alone = shape(table, "lone")
         due = 4 * insist(c, kind + "Item", **alone)["CapacityUnits"]
@@ -75,7 +74,7 @@ def prices(c):
 
 @case
 def swaps(c):
-    """Transactions compare and swap two values of 3.8 KB under a local index, as fast as they may. --control doesn't compare. BUDGET=4000 ITEMS=12 meets the ceiling."""
+    """Transactions compare and swap two values of 3.8 KB under a local index, as fast as they may. --control doesn't compare."""
     budget, items = setting("BUDGET", 40), setting("ITEMS", 2)
     indexed(c, T, 5000)
     for i in range(20 * items):
@@ -100,8 +99,8 @@ def announced_flood(c):
     rows = c.play(16, [flood, put("new players", T, "p<u>", budget / 10 if budget < 200 else 20, s="a"), get("readers", T, "q<r60>", 20, s="a")], pools=setting("POOLS", 2))
     show(rows)
     slow, players = sum(took(r) > 0.5 for r in refused(rows["flood"])), rows["new players"] + rows["readers"]
-    harmed, share = sum(r["status"] != 200 or took(r) > 0.5 for r in players), peak(rows["flood"]) * 4 * kib / 10 / min(budget, 500)
-    print(f"{slow} refusals took over 0.5 s; {harmed} of {len(players)} players' calls were refused or took as long; {share:.0%} of the limit in 10 s")
+    harmed, share = sum(r["status"] != 200 or took(r) > 0.5 for r in players), peak(rows["flood"]) * 4 * kib / 10 / budget
+    print(f"{slow} refusals took over 0.5 s; {harmed} of {len(players)} players' calls were refused or took as long; {share:.0%} of the budget in 10 s")
     return slow > 20 or harmed > 5 or share > 1.1
 
 
@@ -169,7 +168,7 @@ def batch_flood(c):
 def calm_batches(c):
     """In each table new players read 100 items of their own, evenly, at 70% of its budget. No item may be refused. --control reads 16."""
     items, streams = 16 if CONTROL else 100, []
-    for budget in (26, 28, 30, 32, 35, 40, 100, 400):
+    for budget in (30, 32, 35, 40, 100, 400):
         c.table(f"b{budget:03}", budget, 10, sort=True)
         streams.append(batch_get(f"budget {budget:3}", "p<u>", items, 0.7 * budget / items, f"b{budget:03}"))
     time.sleep(3)
