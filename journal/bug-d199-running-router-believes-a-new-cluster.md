@@ -62,3 +62,6 @@ So the proof rests on that interface. A command that is run once, after the proc
 **The proof doesn't cover a running router's other calls.** Only its poll says what it has known, so a `DescribeTable` that comes between the third node's report and the next poll is told that the table doesn't exist.
 With three empty nodes, and six clusters on three cores, the first script showed that in 3 runs of 12, for 1 to 4 calls. The earlier build showed it in 5 of 12. No key was rejected.
 Each of a router's calls could carry the origin, as its poll does. That has not been tried.
+
+**Verdict, by an independent tester.** The proof holds for a table that is asked for under the first key while every other node is silent, and for no more. With one old node back, a live table was denied, created again and read as empty (`experiments/starts-and-detours/one_old_node.py`).
+It overlooks two partial fixes, neither tried. A later key is itself a witness if its ID carries a MAC of the escrow's origin, so it need not be rejected. And an optional flag for the least number of nodes could stay in control's command line, would break no script, and would part the two histories for those who set it.
