@@ -66,6 +66,6 @@ An independent tester of the promises read every change to an existing test, up 
 
 Independent testers of the fixes read these changes.
 
-- **`TestPiecesAreSalvagedFromAReplicaThatMissedTheirSplit` is less strict than when it was written.** It wants every write, but now lets 2 s pass before its kill. That is for the rest of [D257](bug-d257-salvage-drops-an-acknowledged-write.md), which has a marked test.
+- **`TestPiecesAreSalvagedFromAReplicaThatMissedTheirSplit` is less strict than when it was written.** It lets the last write be lost, which `TestPiecesAreSalvagedWithTheLastWriteOfAQuietPartition` wants only after a pause of 2 s. That is for the rest of [D257](bug-d257-salvage-drops-an-acknowledged-write.md), which has a marked test.
 - `TestNothingIsSalvagedThatMayBeAlive` wanted the very order refused that K13's test wants obeyed. Its order now names a live neighbour, and it is as strict.
 - `TestWritesAndExpiryFileWhatAGlobalIndexIsOwed` wanted the price that was F62. It now wants none, and is as strict.

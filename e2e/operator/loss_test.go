@@ -153,6 +153,14 @@ func TestNoRouterUsesTheLostNodesOfASalvagedTable(t *testing.T) {
 
 // A node is down while its partition splits in three, and the middle piece moves off it. Then the other two disks are lost.
 func TestPiecesAreSalvagedFromAReplicaThatMissedTheirSplit(t *testing.T) {
+	salvagePieces(t, false)
+}
+
+func TestPiecesAreSalvagedWithTheLastWriteOfAQuietPartition(t *testing.T) {
+	salvagePieces(t, true)
+}
+
+func salvagePieces(t *testing.T, quiet bool) {
 	t.Parallel()
 	s := start(t, cluster.Config{})
 	check(t, s.client.CreateTable(t.Context(), client.Table{Name: "players", ReadBudget: 100, WriteBudget: 100, Partitions: 1, Fixed: true}))
@@ -161,8 +169,12 @@ func TestPiecesAreSalvagedFromAReplicaThatMissedTheirSplit(t *testing.T) {
 		put := fields{"TableName": "players", "Item": fields{"pk": fields{"S": fmt.Sprint(i)}}}
 		eventually(t, func() error { return s.client.Call(t.Context(), client.Dynamo+"PutItem", put, nil) })
 	}
+	if quiet {
+		time.Sleep(2 * time.Second)
+	} else {
+		s.setCounter("players", 1) // a salvage may drop the one write that its survivor doesn't yet know to be committed (D257)
+	}
 	s.awaitHealth()
-	time.Sleep(2 * time.Second) // a salvage may lose the writes of its survivor's last moment, and no others
 	nodes := s.Members(cluster.Node)
 	survivor, lost := nodes[0], nodes[1:]
 	survivor.Kill()
@@ -191,7 +203,7 @@ func TestPiecesAreSalvagedFromAReplicaThatMissedTheirSplit(t *testing.T) {
 	s.awaitHealth()
 	var found struct{ Count int }
 	eventually(t, func() error {
-		return s.client.Call(t.Context(), client.Dynamo+"Scan", fields{"TableName": "players", "ConsistentRead": true}, &found)
+		return s.client.Call(t.Context(), client.Dynamo+"Scan", fields{"TableName": "players", "ConsistentRead": true, "FilterExpression": "attribute_not_exists(n)"}, &found)
 	})
 	if found.Count != items {
 		t.Errorf("it has %d of its %d items", found.Count, items)
