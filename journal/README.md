@@ -447,6 +447,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [H181](bug-h181-a-notice-outlives-its-restore.md) | a backup can't be deleted for 10 minutes after release 0.3 has ended its restore | open |
 | [H182](bug-h182-a-price-found-in-two-steps.md) | a write whose price is found in two steps is refused, though that is saved up | open |
 | [H183](bug-h183-the-least-budget-is-not-enough.md) | the least budget that a transaction is told doesn't serve it | open |
+| [H184](bug-h184-catalog-lost-between-two-restores.md) | a catalog that is lost between two restores can make a small table refuse all writes | open |
 | [H180](bug-h180-a-lock-is-cut-from-its-anchor.md) | a dead router's lock stays while its leader reaches none of the anchor's nodes | fixed |
 | [H57](bug-h57-lock-outlives-router-across-one-cut-link.md) | one cut link keeps a dead router's lock | fixed |
 | [H59](bug-h59-node-cut-from-peers-is-never-replaced.md) | a node that its peers can't reach is never replaced, and stops other repairs | fixed |

@@ -142,3 +142,22 @@ func TestATableWhoseFormerNamesAreUnknownRefusesRetriesThoughTheCatalogIsLost(t 
 		t.Error("the retry would apply again")
 	}
 }
+
+func TestATableServesFirstAttemptsThoughTheCatalogWasLostBetweenItsRestores(t *testing.T) {
+	if knownbug.Fails(t, "H184", "a first attempt is refused") {
+		return
+	}
+	w := writtenWorld(t, 0)
+	old := w.deleted("players")
+	w.goBack(map[string][]byte{})
+	w.run(4 * silence)
+	second := spec("second", 1)
+	second.Restore = &wire.Restore{
+		Backup: &wire.BackupName{Table: "players"}, BarsSet: true, FormerNames: []*wire.FormerName{{Name: "players", Table: old.Id, LastWriteMs: someDateMs}},
+	}
+	w.restoreBackup(&wire.Backup{Id: "b", Table: second, HasRequestIds: true})
+	w.wantBarred(true, writeAt("lower", time.Minute))
+	if latecopy.BarsCopy(w.Routes("players").Earlier, writeAt("a first attempt", time.Minute)) {
+		t.Errorf("a first attempt is refused, and the first table's tombstone is %v", w.tables.tombstones[old.Id])
+	}
+}

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -33,6 +34,25 @@ func TestNewNodesThatReportFirstDoNotEndTheRollCall(t *testing.T) {
 	w.run(time.Minute)
 	w.wantNoWordOn("other")
 	setDown(false, holders...)
+	w.run(5 * time.Second)
+	w.wantSameTable(was)
+}
+
+// Below level.Escrow the old nodes hold no deposit, which would begin the roll call again.
+func TestNewNodesThatReportFirstDoNotEndTheRollCallOfAClusterWithNoEscrow(t *testing.T) {
+	w := newWorld(t, 6)
+	was := w.activeTable("players", 1)
+	holders, veterans := w.holders(w.groups[0]), slices.Clone(w.hosts)
+	setDown(true, veterans...)
+	for _, h := range veterans {
+		h.deposits = nil
+	}
+	w.goBack(map[string][]byte{})
+	w.join(3)
+	setDown(false, veterans[slices.IndexFunc(veterans, func(h *host) bool { return !slices.Contains(holders, h) })])
+	w.run(time.Minute)
+	w.wantNoWordOn("players")
+	setDown(false, veterans...)
 	w.run(5 * time.Second)
 	w.wantSameTable(was)
 }
