@@ -69,3 +69,6 @@ On real processes, in 2 runs of 2, and on the earlier build, 4 or 5 of 6 live ta
 **That part is fixed for tables.** Meeting an earlier escrow now begins the roll call again, for the nodes that it names (`awaitEarlierNodes`). So no name is denied or given out until all but one of those have reported, or are declared lost, which is its cost. The test is `TestAFalseStartDeniesNoTableOnceOneOldNodeHasReported`.
 
 **Keys are still rejected** until a keeper reports, if the first old node is none. Beginning the whole catch-up again would end that, and has not been tried. It would stop all changes until enough old nodes were back, where the tests of [D212](bug-d212-restart-follows-a-stale-escrow.md) now make some.
+
+**Verdict, by an independent tester.** The proof holds for a table that is asked for under the first key while every other node is silent, and for no more. With one old node back, a live table was denied, created again and read as empty (`experiments/starts-and-detours/one_old_node.py`).
+It overlooks two partial fixes, neither tried. A later key is itself a witness if its ID carries a MAC of the escrow's origin, so it need not be rejected. And an optional flag for the least number of nodes could stay in control's command line, would break no script, and would part the two histories for those who set it.
