@@ -473,6 +473,7 @@ These pages number the promises as [the independent check](../experiments/README
 | [D203](bug-d203-a-late-copy-of-a-shed-write.md) | a late copy of a write that a router has shed can be stored | **partly open** |
 | [D204](bug-d204-a-repeat-from-a-fast-clock.md) | a stored write's repeat can be throttled if its client's clock is fast | **partly open** |
 | [D205](bug-d205-a-held-attempt-of-an-earlier-call.md) | an earlier call's held attempt was stored after a later call was throttled | fixed |
+| [H190](bug-h190-roll-call-waits-for-removed-nodes.md) | after a false start, control can wait for nodes that had been removed | **open** |
 | [F139](bug-f139-a-deaf-leader-after-another-cut.md) | writes can wait 1.9 s after a one-way cut that closely follows another cut | **open** |
 | [D290](bug-d290-import-passes-over-files.md) | an import without a manifest could leave out files of items, and succeed | fixed |
 | [F138](bug-f138-expiry-stops-after-restarts.md) | expiry stopped if a partition's nodes restarted while control, or half of the nodes, were down | fixed |

@@ -66,7 +66,8 @@ Each of a router's calls could carry the origin, as its poll does. That has not 
 **Nor does it cover the time after an old node has reported**, as an independent tester found. Control merged that node's escrow into its own, but didn't begin its roll call again, and no longer waited on a router's word.
 On real processes, in 2 runs of 2, and on the earlier build, 4 or 5 of 6 live tables were denied. One was created again, and a strong read then found nothing.
 
-**That part is fixed for tables.** Meeting an earlier escrow now begins the roll call again, for the nodes that it names (`awaitEarlierNodes`). So no name is denied or given out until all but one of those have reported, or are declared lost, which is its cost. The test is `TestAFalseStartDeniesNoTableOnceOneOldNodeHasReported`.
+**That part is narrowed for tables.** Meeting an earlier escrow now begins the roll call again, for the nodes that it names (`awaitEarlierNodes`). So no name is denied or given out until all but one of those have reported, or are declared lost, which is its cost. The test is `TestAFalseStartDeniesNoTableOnceOneOldNodeHasReported`.
+An independent tester of that fix found that tables are still denied if the first old node has missed the cluster's growth, since its list is short (`experiments/starts-and-detours/old_node_missed_growth.py`, 4 runs of 4). And if its list is too long, [control waits](bug-h190-roll-call-waits-for-removed-nodes.md).
 
 **Keys are still rejected** until a keeper reports, if the first old node is none. Beginning the whole catch-up again would end that, and has not been tried. It would stop all changes until enough old nodes were back, where the tests of [D212](bug-d212-restart-follows-a-stale-escrow.md) now make some.
 

@@ -1,6 +1,10 @@
 package scripts
 
-import "testing"
+import (
+	"testing"
+
+	"heatsink/internal/lab/knownbug"
+)
 
 func TestASecondLeaderStillBelievesARunningRouter(t *testing.T) {
 	play(t, "second-look/second-leader-forgets-the-router")
@@ -16,4 +20,16 @@ func TestARouterUndoesAFalseStartAfterControlHasRebooted(t *testing.T) {
 
 func TestALostCatalogLetsNoRetryApplyAgainToARestoredTable(t *testing.T) {
 	play(t, "runbooks/lost_catalog_forgets_the_bar.py")
+}
+
+func TestAFalseStartDeniesNoTableThoughTheFirstOldNodeMissedTheClustersGrowth(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "D199", shown) {
+		play(t, "starts-and-detours/old_node_missed_growth.py")
+	}
+}
+
+func TestASecondRollCallWaitsForNoRemovedNode(t *testing.T) {
+	if !knownbug.FailsSlowly(t, "H190", shown) {
+		play(t, "starts-and-detours/second_roll_call.py", "none", "stale")
+	}
 }
