@@ -114,7 +114,6 @@ func TestATableComesOutOfASurgeAsItWentIn(t *testing.T) {
 	hot, _ := Neighbours(t, rig, 10)
 	rig.Under(t.Context(), append(Crowd(hot, float64(3*ceiling), workload.Scores), players), await(true))
 	rig.Under(t.Context(), []workload.Crowd{players}, await(false))
-	Verdict(t, rig)
 
 	var heat struct{ Splits []struct{ Reason string } }
 	Check(t, rig.Operator.Call(t.Context(), client.Operator+"DescribeHeat", map[string]any{"TableName": Table}, &heat))
@@ -124,4 +123,5 @@ func TestATableComesOutOfASurgeAsItWentIn(t *testing.T) {
 	if err := rig.Operator.Merge(t.Context(), Table, began[1]); err == nil || !strings.Contains(err.Error(), "ValidationException") {
 		t.Errorf("a merge beyond what the budget allows: %v", err)
 	}
+	Verdict(t, rig) // last, since it reads and rewrites every key as fast as it can, which may rightly split the table again
 }
