@@ -47,13 +47,13 @@ So a small request passes a large one, a flood delays only its own flow, and whe
 | a router's [window](../internal/router/routing/window.go) | an overloaded node | a table; a key, if it is [ranked](../docs/overload.md#the-window) | bytes; times the units that the key has asked for |
 | every [outbox](../internal/rpc/outbox/outbox.go) | the network | a table | bytes |
 | a shard's [inbox](../internal/node/intake/requests.go) | its thread | a table | time, corrected afterwards |
-| a [leader](../internal/node/shard/leadership.go) | its term to begin, or a transfer to end | a table | requests |
+| a [leader](../internal/node/shard/group_leadership.go) | its term to begin, or a transfer to end | a table | requests |
 | the [executor](../internal/node/executor.go) | the disk, or a core for costly work | a table | time, corrected afterwards |
-| [large writes](../internal/node/shard/bulk.go) | room in the log | a table | units |
+| [large writes](../internal/node/shard/request_bulk.go) | room in the log | a table | units |
 
 A hot key's request waits at most 30 ms in any of them, once the key floods or its table is refusing, and is then refused. That includes waiting for a leader, so a stall fails a flood's requests where an ordinary key's are only late.
 A write that has been sent may be in a log, so it is waited for. A router that has 16 of a hot key's writes under way, and has seen none finish for 30 ms, [refuses the next ones unsent](../internal/router/routing/flight.go).
-For followers that have fallen silent, a key that comes over 25 times a second waits up to twice that, and a slower one as any other. The leader [first asks them](../internal/node/shard/impatience.go) whether only their disks are slow.
+For followers that have fallen silent, a key that comes over 25 times a second waits up to twice that, and a slower one as any other. The leader [first asks them](../internal/node/shard/request_impatience.go) whether only their disks are slow.
 
 Any other request waits up to 4 s for a leader. So does an announced key's, until its own requests prove it hot. Until then routers don't shed it, and refuse it only while a link is full.
 

@@ -38,7 +38,7 @@ The one that is left was refused by a leader, as the budget's level dipped when 
 
 **`shifting` still refused steady keys**, 85 in four seeds. They send 3 requests a second of up to 6 units, and so ask for as much as the surge's slowest keys. A key is mild only if it asks for clearly less than those, since nothing else sets it apart.
 Once announced keys are being refused, not being announced does. Dropping that test ended the refusals. Its cost is in a wrong announcement: hot keys that it misses go ahead of the others, and Jain's index in `twice` falls from 0.96 to 0.86.
-`large-cold` refused bystanders too, for [a reason of its own](bug-f22-large-bystanders.md).
+`large-cold` refused bystanders too, for [a reason of its own](bugs/f22-large-bystanders.md).
 
 **Control spreads the listed keys at once**, and not shortly before the event, since it may be down by then. It halves each partition that holds several, and then evens those partitions out over the nodes.
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Each leader copied its partitions when its turn came, so a transaction that ran between two copies was in one and not in the other ([K1](bug-k1-half-a-transaction-in-a-backup.md)).
+Each leader copied its partitions when its turn came, so a transaction that ran between two copies was in one and not in the other ([K1](bugs/k1-half-a-transaction-in-a-backup.md)).
 A set of 30,000 tables is copied 50 at a time and may take hours. Meanwhile leaders die, and partitions split, merge and move. No write may wait for any of it.
 
 ## Options

@@ -1,6 +1,6 @@
 # Recording a cancellation
 
-**Problem.** Only the items that failed recorded a cancelled transaction, each with its own reason. So [a retry got other reasons](bug-d95-cancellation-recorded-in-part.md), and the token was free on the other items.
+**Problem.** Only the items that failed recorded a cancelled transaction, each with its own reason. So [a retry got other reasons](bugs/d95-cancellation-recorded-in-part.md), and the token was free on the other items.
 
 **Decision.** A cancellation is decided [as a commit is](transactions.md#the-protocol).
 
@@ -33,7 +33,7 @@ Across partitions it is answered after two rounds through the logs, where a prep
 
 The new records need level 4. Below it a router acts as 0.3 did (`routing/level3.go`), with the bug. At level 4, a retry that finds a failure of level 3 evaluates nothing, and returns the failures that its items have on record.
 
-The digest changed too, [so that it needs no schema](bug-d96-rejected-after-an-effect.md). Routers hear of a level at different times, and backups hold old records. So a step carries both digests, and a record may have either.
+The digest changed too, [so that it needs no schema](bugs/d96-rejected-after-an-effect.md). Routers hear of a level at different times, and backups hold old records. So a step carries both digests, and a record may have either.
 
 ## What is not recorded
 
@@ -41,6 +41,6 @@ A cancellation for a conflict. The item that it waited for is locked, and the cl
 
 ## Items that don't fit their table's keys
 
-The router cancels such a transaction before any step. At first it only [barred the earlier attempts](bug-d96-rejected-after-an-effect.md), and an independent tester of that fix committed another transaction under the token two seconds later.
+The router cancels such a transaction before any step. At first it only [barred the earlier attempts](bugs/d96-rejected-after-an-effect.md), and an independent tester of that fix committed another transaction under the token two seconds later.
 Now, once the bars have found no other outcome, a second round has every item that fits record the cancellation. That needs no anchor: any other outcome takes all the items, so one such record stops it, and one that came first is found.
 `TestACancellationForAKeyThatDoesNotFitIsRecorded` shows it.

@@ -42,7 +42,7 @@ catalog merely doesn't know. Tombstones are kept for ever, since an old disk can
 
 **A second try is not a second call.** The client tries another process after 300 ms of silence,
 without giving up the first. Every try carries the same random number. It becomes the new table's
-ID, or is kept in the tombstone, so a late `DeleteTable` can't take the next table of that name. (That held only for one router's tries: see [D3](bug-d3-a-late-change-takes-effect-again.md).)
+ID, or is kept in the tombstone, so a late `DeleteTable` can't take the next table of that name. (That held only for one router's tries: see [D3](bugs/d3-a-late-change-takes-effect-again.md).)
 
 ## Figures
 

@@ -5,7 +5,7 @@ The catalog can go back in time: an operator puts back a copy that was set aside
 ## The problem
 
 The old rule was that the catalog is right, and that later changes are lost. But the nodes went on holding them. So control had to find each place where the newer truth survived, and overrule it.
-[D23](bug-d23-settings-that-the-catalog-lost.md) was patched five times in that way, and [D24](bug-d24-two-tables-under-one-name.md) twice. Each patch opened or left another case.
+[D23](bugs/d23-settings-that-the-catalog-lost.md) was patched five times in that way, and [D24](bugs/d24-two-tables-under-one-name.md) twice. Each patch opened or left another case.
 
 The last was D42, shown on real processes in three runs of three. An owner turns time to live off. The catalog goes back to when it was on, and two `UpdateTable` calls arrive before any node has reported.
 They carry the catalog's version past the lost one, so control notices nothing, sends its record, and items are deleted.

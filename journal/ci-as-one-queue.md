@@ -39,7 +39,7 @@ The figure for 32 cores was calculated by playing the queue with those times. Te
 ## More cores to spare, for five more minutes
 
 Two runs in a row then failed on code that had passed before. In the second, both tortures failed and one package hung. The causes were
-[a lock in the tests' clients](bug-clients-queued-for-a-lock.md), [bugs of the store](bug-f9-bystanders-that-wait.md), and a test that waited for something that need not happen.
+[a lock in the tests' clients](bugs/clients-queued-for-a-lock.md), [bugs of the store](bugs/f9-bystanders-that-wait.md), and a test that waited for something that need not happen.
 But they showed only when cores were short, and the queue had let them become so:
 
 - **The costs were stale.** A line keeps its cores when it is recorded again. The full torture had grown from 3.3 busy cores of 8 to 5.6, and the raced one used 5.5 of 6 while under load.

@@ -13,7 +13,7 @@ Release 0.1's folders are refused, so its users had to write their own copy. A s
 | Items that expire meanwhile | The sums are kept by minute of expiry, and only minutes that are still to come are compared. Expiry is turned on last. | A cut-off chosen beforehand, which is wrong if verifying outlasts it, and leaves a table of short sessions unverified if it is generous. |
 | The checkpoint's name | The target's `TableId`, so another cluster or a table that was made again starts afresh. | The table's name, which needed rules for each of those cases in the import of exports. |
 
-Two of these choices were wrong, and an [independent check](bug-d70-d71-wrong-copies-verified.md) found them. A copy now writes single conditional puts. The figures below are of batches.
+Two of these choices were wrong, and an [independent check](bugs/d70-d71-wrong-copies-verified.md) found them. A copy now writes single conditional puts. The figures below are of batches.
 
 ## Figures
 

@@ -27,7 +27,7 @@ Each run of `peak` followed one opening of `tournament --preset quick`, and one 
 
 ## All the fixes up to a1711433
 
-0.3 and `a1711433` ran in turn on such a machine, three times each. That commit still had the fix of [F135](bug-f135-a-deposed-leader-forgets-its-grant.md).
+0.3 and `a1711433` ran in turn on such a machine, three times each. That commit still had the fix of [F135](bugs/f135-a-deposed-leader-forgets-its-grant.md).
 
 | `heatsink bench` | | 0.3 | `a1711433` |
 |---|---|---|---|
@@ -45,7 +45,7 @@ On five busy cores, though, that failover refused 23 to 292 bystanders in four r
 
 ## The failover again
 
-We had guessed that [F15's change](bug-f15-onset-of-a-plateau.md) made failovers slower. So 0.3 and `7c52815d` ran that failover in turn, seven times each, on such a machine.
+We had guessed that [F15's change](bugs/f15-onset-of-a-plateau.md) made failovers slower. So 0.3 and `7c52815d` ran that failover in turn, seven times each, on such a machine.
 Each time four clusters ran side by side, on cores of their own. The host starved the machine in over half of the runs of each, by up to 70 s in all.
 
 | 14 runs each | | 0.3 | `7c52815d` |
@@ -56,7 +56,7 @@ Each time four clusters ran side by side, on cores of their own. The host starve
 | | bystanders refused, in the runs that refused any | 1, 2, 2, 3, 2,237 | 1, 2, 74 |
 
 **These show no regression.** Both take about 70 ms in some runs and over 100 in others, so three runs could fall either way. The medians are higher, but by far less than the runs differ, so a cost of tens of milliseconds is neither shown nor ruled out.
-On too few cores both refuse bystanders now and then, which is [F9](bug-f9-bystanders-that-wait.md). Nothing was changed.
+On too few cores both refuse bystanders now and then, which is [F9](bugs/f9-bystanders-that-wait.md). Nothing was changed.
 
 ## All the fixes up to ec24f451
 

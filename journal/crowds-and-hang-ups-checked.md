@@ -1,6 +1,6 @@
 # Combined writes, shared queries and clients that hang up, checked from outside
 
-[Combined writes and shared queries](combined-writes.md), [the rules for abandoned attempts](bug-d51-an-attempt-that-was-given-up.md) and [the routers' event loops](event-loops.md) were tried by a client that shares no code with them.
+[Combined writes and shared queries](combined-writes.md), [the rules for abandoned attempts](bugs/d51-an-attempt-that-was-given-up.md) and [the routers' event loops](event-loops.md) were tried by a client that shares no code with them.
 It found no lost write and no wrong answer. Reading the code found one stall, H50.
 
 The runs with faults had three nodes, three routers and three control processes on three busy cores. So they reached about 1,000 writes a second, with 3 to 7 writes in an average combined entry, and say nothing of latency.
@@ -9,7 +9,7 @@ The runs with faults had three nodes, three routers and three control processes 
 
 Five runs of 40 to 75 s sent puts, deletes, updates and conditions to twelve items of two keys, with two local indexes, four kinds of `ReturnValues`, and now and then an item of up to 12 KB.
 Leaders and routers were killed, paused and cut off, two followers were paused at once, and a partition split and merged beside the keys every 2 s. Two runs also turned both tags off and on, and one of those used the race detector.
-The last came after the fixes of H50 and [D80](bug-d80-a-deposed-leader-denies-a-write.md), and added a firewall that resets the followers' connections to the leader.
+The last came after the fixes of H50 and [D80](bugs/d80-a-deposed-leader-denies-a-write.md), and added a firewall that resets the followers' connections to the leader.
 
 | promise | how it was checked | result |
 |---|---|---|

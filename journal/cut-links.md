@@ -1,6 +1,6 @@
 # Ways around one cut link
 
-**The problem.** Testers found five bugs that each took one cut link: [H56](bug-h56-one-cut-link-stalls-index.md), [H57](bug-h57-lock-outlives-router-across-one-cut-link.md), [H58](bug-h58-node-cut-from-control-keeps-leading.md), [H59](bug-h59-node-cut-from-peers-is-never-replaced.md) and [H60](bug-h60-one-control-process-empties-a-healthy-zone.md). Raft keeps a leader for as long as a majority reaches it, whoever else can't. Only routers had a remedy, and the torture mends its cuts before it asks for anything but items.
+**The problem.** Testers found five bugs that each took one cut link: [H56](bugs/h56-one-cut-link-stalls-index.md), [H57](bugs/h57-lock-outlives-router-across-one-cut-link.md), [H58](bugs/h58-node-cut-from-control-keeps-leading.md), [H59](bugs/h59-node-cut-from-peers-is-never-replaced.md) and [H60](bugs/h60-one-control-process-empties-a-healthy-zone.md). Raft keeps a leader for as long as a majority reaches it, whoever else can't. Only routers had a remedy, and the torture mends its cuts before it asks for anything but items.
 
 **The rule now.** What can't go straight goes by way of a third process that reaches both ends. If no such process may be trusted with it, the leader moves.
 
@@ -40,4 +40,4 @@ Nothing while links work, apart from three bytes in each ping and a few in each 
 
 With a firewall that dropped only the elected process's calls to one node, a change to a table took 7 s with three control processes, and 19 s with one (one run each). Loans of tokens needed no detour: keys at five times their partitions' shares were served in full across each link of three nodes.
 
-**What is left** takes several faults: a leader that routers asked for keeps control waiting for up to a minute, and a partition all of whose nodes miss all of control takes no orders. A leader that misses every node of another partition [feeds it](bug-h56-one-cut-link-stalls-index.md#every-node-of-the-index), and [settles locks with it](bug-h180-a-lock-is-cut-from-its-anchor.md), by way of its own table's nodes.
+**What is left** takes several faults: a leader that routers asked for keeps control waiting for up to a minute, and a partition all of whose nodes miss all of control takes no orders. A leader that misses every node of another partition [feeds it](bugs/h56-one-cut-link-stalls-index.md#every-node-of-the-index), and [settles locks with it](bugs/h180-a-lock-is-cut-from-its-anchor.md), by way of its own table's nodes.

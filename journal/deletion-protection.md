@@ -15,7 +15,7 @@ The check was the easy part. Each of these faults could undo the setting, and ea
 
 | the fault | the fix | test |
 |---|---|---|
-| A late or captured copy of an earlier `UpdateTable` turned it off again. | A change [takes effect at most once](bug-d3-a-late-change-takes-effect-again.md) (`14dfdfb4`). | `TestALateCopyOfAChangeUndoesNoLaterOne` |
+| A late or captured copy of an earlier `UpdateTable` turned it off again. | A change [takes effect at most once](bugs/d3-a-late-change-takes-effect-again.md) (`14dfdfb4`). | `TestALateCopyOfAChangeUndoesNoLaterOne` |
 | Control went back to a catalog from before it was turned on. | Partitions log the table's whole record, and control [catches up](catching-up.md) before it changes or deletes the table (`9cc3e9d1`, `fb24a9dd`). | `TestAnOldCatalogKeepsLaterTablesAndChanges` |
 | The call was acknowledged after 2 s though no partition had logged it, so an old catalog still lost it. The table stays `ACTIVE`, so nothing showed that. | The call waits for one partition, and fails if there is none (`86c85876`). | `TestAChangeThatLooksCompleteOutlivesAnOldCatalog` |
 | `DescribeTable` denied the protection on a deposed leader's word. | That word is no longer enough (`13f18b99`). | `TestTimeToLiveStaysOffThoughADeposedLeaderIsHeardFirst` |

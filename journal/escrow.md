@@ -3,7 +3,7 @@
 ## The problem
 
 An old catalog [caught up from partitions](catching-up.md), which log only tables, and only once a change has reached them. Everything else went back with the catalog, and it could not even tell that it had missed something.
-Scripts on real processes showed an acknowledged budget undone ([K2](bug-k2-old-catalog-undoes-a-change.md)), a key lost ([K6](bug-k6-old-catalog-loses-an-access-key.md)), a revoked key writing ([K24](bug-k24-old-catalog-revives-a-revoked-key.md)) and a late `DeleteTable` deleting the next table ([K17](bug-k17-late-delete-table-deletes-its-successor.md)), each in three runs of three.
+Scripts on real processes showed an acknowledged budget undone ([K2](bugs/k2-old-catalog-undoes-a-change.md)), a key lost ([K6](bugs/k6-old-catalog-loses-an-access-key.md)), a revoked key writing ([K24](bugs/k24-old-catalog-revives-a-revoked-key.md)) and a late `DeleteTable` deleting the next table ([K17](bugs/k17-late-delete-table-deletes-its-successor.md)), each in three runs of three.
 Every earlier fix had added one more hint to the nodes' reports. None made the nodes that were told of a change overlap with those that a catch-up hears.
 
 ## The design
@@ -20,7 +20,7 @@ Control leaves three encrypted *deposits* with the nodes.
 2. **After a founding, control waits for enough keepers that one of them is in every such half**, and for 3 s for any other node. Until then it changes nothing, describes no table, and gives routers no keys. It then takes the latest version of each part. An ordinary election doesn't begin this again.
 3. **Keepers change through a joint configuration.** So an old list of keepers leads to the next, and any node can show an empty catalog a list.
 4. **No partition hears of a call before the keepers.** So a creation that is cut short can be finished, and a change is never found without its outcome.
-5. **The escrow with the earliest origin is the cluster's.** One that an empty catalog began beside new nodes only adds its keys and unfinished backups, until it has met enough of the other's keepers to [take it over](bug-d212-restart-follows-a-stale-escrow.md).
+5. **The escrow with the earliest origin is the cluster's.** One that an empty catalog began beside new nodes only adds its keys and unfinished backups, until it has met enough of the other's keepers to [take it over](bugs/d212-restart-follows-a-stale-escrow.md).
 
 A deposit is encrypted with AES-GCM, and its part and version are authenticated. The key comes from a secret in control's `cluster.json`, which rotations and `new-key` leave alone.
 A folder from before 0.4 has none, so there it is derived from control's private key, and written down at the next rotation.
@@ -52,14 +52,14 @@ With an even number of keepers, exactly half can't serve both to write and to ca
 
 ## What it doesn't reach
 
-**An empty catalog that hears only new nodes, three or more, takes them for a new cluster.** It has the same folders, flags and messages as a new cluster's control, which must serve with no further step. A running router [tells the two apart](bug-d199-running-router-believes-a-new-cluster.md) as soon as it calls.
+**An empty catalog that hears only new nodes, three or more, takes them for a new cluster.** It has the same folders, flags and messages as a new cluster's control, which must serve with no further step. A running router [tells the two apart](bugs/d199-running-router-believes-a-new-cluster.md) as soon as it calls.
 Once an old node reports, the earlier keys come back, and its tables are [listed](../docs/runbooks/old-catalog.md#tables-that-control-has-not-taken-back).
 
 A deposit that turns up after the catch-up adds keys and bars copies of its calls, but changes no table. Unless the catch-up was cut short, it was never acknowledged, and a deletion must not take effect after its owner has seen the table alive.
 
 Below level 4 there is no escrow. Control then gives out keys once half of the nodes have said which were revoked.
 
-An independent tester of old catalogs judges that the first argument holds only if no router is running and a new cluster may take no further step, such as a flag: a router's `Watch` tells the two apart ([D199](bug-d199-running-router-believes-a-new-cluster.md)), nothing forces the mistake to outlast the true catalog's return ([D197](bug-d197-false-start-destroys-the-keys.md)), and a late deposit need not give outcomes without their changes ([D194](bug-d194-retry-gets-200-for-nothing.md)).
+An independent tester of old catalogs judges that the first argument holds only if no router is running and a new cluster may take no further step, such as a flag: a router's `Watch` tells the two apart ([D199](bugs/d199-running-router-believes-a-new-cluster.md)), nothing forces the mistake to outlast the true catalog's return ([D197](bugs/d197-false-start-destroys-the-keys.md)), and a late deposit need not give outcomes without their changes ([D194](bugs/d194-retry-gets-200-for-nothing.md)).
 
 ## Tests
 

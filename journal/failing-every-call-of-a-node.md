@@ -1,6 +1,6 @@
 # Failing each of a node's calls to its disk
 
-[D92](bug-d92-a-failed-read-is-an-absent-item.md), [D93](bug-d93-a-write-past-a-hole.md) and [D94](bug-d94-an-unsynced-manifest.md) each took one failed call, though a test already failed each read and sync in turn.
+[D92](bugs/d92-a-failed-read-is-an-absent-item.md), [D93](bugs/d93-a-write-past-a-hole.md) and [D94](bugs/d94-an-unsynced-manifest.md) each took one failed call, though a test already failed each read and sync in turn.
 That test failed no write, fetched no large item by its key, checked one key afterwards, and ran on a disk whose next sync wrote what a failed one had not.
 
 ## The test

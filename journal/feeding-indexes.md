@@ -53,7 +53,7 @@ For Streams, a record would need the whole item, and could be deleted only once 
 The index's leader admits each key's changes as a run of small writes, so the index has heat, splits and a budget like any table. The budget pays for each entry, and the ceiling for the bytes that are logged.
 What doesn't pay for a whole entry goes back as credit, so an entry of 100 KB gets through a budget of 5 in 20 s.
 The table's leader decides from its own queues ([`limits.go`](../internal/node/feed/limits.go)). It refuses after it has evaluated a write and before it logs it, so a refused write leaves nothing.
-A flooded key was at first either open or shut until the next review, 50 ms later, so its writes came in pulses at the flood's full rate. It now gets a ration, which is the room that is left in its queue ([what that gained](bug-f13-slowed-neighbours.md#indexes)).
+A flooded key was at first either open or shut until the next review, 50 ms later, so its writes came in pulses at the flood's full rate. It now gets a ration, which is the room that is left in its queue ([what that gained](bugs/f13-slowed-neighbours.md#indexes)).
 
 **Wrong guesses**, all found in the simulation, with 1,000 writes a second into an index budget of 300:
 

@@ -23,7 +23,7 @@ The [changelog](../CHANGELOG.md) says what a user gains and must do. This is the
   Raise the budgets of small tables that hold such items. The same goes for 1.45 s of `--ceiling`. Other large items [may wait for unused budget](../docs/reference.md#budgets), and no longer get bystanders refused. Logs have a new kind of entry for this, and nodes new messages.
 - A narrow partition, such as a hot key's own, now has a slice of the budget, and so serves while the rest of its table has no majority. One that 0.2 cut out has none until it has been merged.
 - One access key's large requests can no longer take all of a router's memory for bodies. Past [its share](request-limits.md#what-bounds-each-kind-of-request), about 450 writes of 400 KB at a time through one router, it is refused as `busy`.
-- Strangers' forged bodies no longer take a router to 3 GB. Bodies keep to their 512 MiB, and with connections and garbage such a flood takes [about 2 GB](bug-s10-forged-bodies-take-memory.md).
+- Strangers' forged bodies no longer take a router to 3 GB. Bodies keep to their 512 MiB, and with connections and garbage such a flood takes [about 2 GB](bugs/s10-forged-bodies-take-memory.md).
 - One address's flood of new connections no longer delays other addresses' new connections. Handshakes from hundreds of addresses still do, but a first request of ordinary size is no longer evicted for waiting behind them.
 - With control down, a router finds a table that it has used even if that has moved to nodes that it has never met.
 - While one follower's disk is full and the other needs a snapshot, writes wait up to a second for that before they are refused.
@@ -32,18 +32,18 @@ The [changelog](../CHANGELOG.md) says what a user gains and must do. This is the
 - A leader is now replaced if its shard is starved, if its link to a router is bad, or if a read hangs while its syncs are slow. A node that a router can't reach is given no more leaders until it can. A handover for a bad link that didn't help is repeated only after a minute, and control evens no leaders out onto a node with such a link.
   A handover in the middle of a move no longer stalls for 2 s or more.
   A node that has just been cut off, or has a few silent peers, no longer waits seconds longer to elect.
-- The onset of an overload of the network [seldom causes elections](bug-f15-onset-of-a-plateau.md) now. Routers send less into a link that loses packets, and refuse a write there that has waited 2.5 s. They wait 2.8 s before they have a silent leader replaced on a full network.
-- As a surge of hot keys begins to fill the links, routers [wait longer for its keys to be found](bug-f1-crowd-fills-the-links.md#lines-that-were-cut-too-soon) before they refuse anyone else.
-- A delay that fills nothing [gets requests refused only at first](bug-f11-a-delay-that-fills-nothing.md), and a table that waits for tokens gets no quiet neighbour refused on a late network.
-- A node whose link was slow [gets its leaders back](bug-f12-slow-recovery.md) though the others are overloaded meanwhile. Followers catch up four times as fast on a late network. One whose link stays slow loses its leaders though the others are a little late too.
+- The onset of an overload of the network [seldom causes elections](bugs/f15-onset-of-a-plateau.md) now. Routers send less into a link that loses packets, and refuse a write there that has waited 2.5 s. They wait 2.8 s before they have a silent leader replaced on a full network.
+- As a surge of hot keys begins to fill the links, routers [wait longer for its keys to be found](bugs/f1-crowd-fills-the-links.md#lines-that-were-cut-too-soon) before they refuse anyone else.
+- A delay that fills nothing [gets requests refused only at first](bugs/f11-a-delay-that-fills-nothing.md), and a table that waits for tokens gets no quiet neighbour refused on a late network.
+- A node whose link was slow [gets its leaders back](bugs/f12-slow-recovery.md) though the others are overloaded meanwhile. Followers catch up four times as fast on a late network. One whose link stays slow loses its leaders though the others are a little late too.
 - Two `UpdateTable` or `UpdateTimeToLive` calls at the same moment could both succeed, though one undid the other. One now gets a `ResourceInUseException`.
 - Time to live no longer skips an item that is being written, nor waits for a partition to stop splitting before it finds items that are older than the setting.
 - `DescribeTimeToLive` says `DISABLING` until every partition has stopped deleting.
-- Leaders [no longer return](bug-f16-leaders-flap.md) to a node that stays slow. It must first [pass a probe](slow-nodes.md).
+- Leaders [no longer return](bugs/f16-leaders-flap.md) to a node that stays slow. It must first [pass a probe](slow-nodes.md).
 - A jump of the clocks no longer deletes items before their time. Time to live goes by a date that most nodes and most routers have reached, not counting jumps. After a start it waits some 4 s for control and a router.
   If every clock is stepped forward to correct it, items expire late until [the whole cluster is stopped and told to forget that date](../docs/operations.md). Restarts don't move it: each node keeps it in a second small file in `--mark-dir`. A router whose clock is right no longer rejects signatures because the nodes' have jumped.
 - Replicas are moved off a disk that has been full for `--grace`. A partition that has no majority without a full disk may use its reserve to bring it up to date, and so serves reads and is repaired.
-  If the disk has no room for that, a new leader still serves reads, [with some exceptions](bug-h8-full-disk-and-a-crash.md#what-is-open). For that, a write beside a full disk waits for two syncs in turn. A full disk keeps up to 4 MiB allocated for its log, so that it can vote.
+  If the disk has no room for that, a new leader still serves reads, [with some exceptions](bugs/h8-full-disk-and-a-crash.md#what-is-open). For that, a write beside a full disk waits for two syncs in turn. A full disk keeps up to 4 MiB allocated for its log, so that it can vote.
 - A node whose compactions are far behind counts as full until they catch up, so writes are refused before they stall. The entries that a catch-up keeps in memory are bounded for each shard, and not only for each partition.
 - A node's store names its cluster, and so does each `etcd-*` folder of control's. Another cluster refuses them even if the file `HEATSINK` in `--dir` is gone.
 - **A router without TLS now rejects a write that has no signed request ID**, as boto3's and the AWS CLI's haven't, since a captured copy could apply again. Serve TLS, start routers with `--private-network`, or [have boto3 sign an ID](../docs/reference.md#request-ids). `dev` sets the flag.
@@ -73,7 +73,7 @@ The [changelog](../CHANGELOG.md) says what a user gains and must do. This is the
 - Damage to the catalog's file outside its records is found as a control process starts. It could cause a crash loop, or pass for an empty catalog.
 - One access key can no longer fill the catalog. [Each key's changes are paced](../docs/security.md#limits-of-a-key) at 4 MiB of records a second, and the excess gets a `LimitExceededException`.
   The catalog has no quota, is compacted by the bytes written, and shrinks its file. One that had stopped at its quota serves again. Only the last 100,000 deleted tables are remembered.
-- Members that go by host names no longer [stay connected to the wrong process](bug-h27-a-name-led-to-another-process.md) after an IP address is reused. Partitions or control could stay down, and control could count one process as two and lose tables.
+- Members that go by host names no longer [stay connected to the wrong process](bugs/h27-a-name-led-to-another-process.md) after an IP address is reused. Partitions or control could stay down, and control could count one process as two and lose tables.
 - `trust-disks` no longer covers a control process that is started afterwards, whose old or empty disk could lose tables. Run it again if a majority wasn't up.
 - `status --check` and the alerts no longer count a leader that has come back on an old copy of its disk, nor a replica whose node control doesn't hear from.
 - Three of five control processes now serve, after `trust-disks` or when each has proof of its disk.
@@ -86,12 +86,12 @@ The [changelog](../CHANGELOG.md) says what a user gains and must do. This is the
 - An elected control process that most nodes or most routers can't reach hands over to one that they can.
 - A control process that `trust-disks` did without can no longer take the catalog back. It keeps its own copy as `overruled-*`, for you to delete. Each `--dir` of control gains an empty file, `founding-N`.
 - Under reads a released node takes about 1.4 times its `--cache`, not 2.6. It collects garbage more often for that. [Leave 2 GiB](../docs/operations.md#sizing) before giving the cache half of the memory.
-- A node that had logged a split, and missed the news of its commit, [could delete the last copy of acknowledged writes](bug-d1-logged-split-deleted.md). A descriptor now lists a split until its pieces are safe.
+- A node that had logged a split, and missed the news of its commit, [could delete the last copy of acknowledged writes](bugs/d1-logged-split-deleted.md). A descriptor now lists a split until its pieces are safe.
   That adds one log entry to each split, and about 100 bytes to a descriptor. Let every node catch up before you stop 0.2: one that is left in the middle of a split must hear what became of the pieces, from their nodes or from control, before it catches up.
-- A partition with a majority up no longer [stays down for good](bug-h1-pieces-refuse-each-other.md) when a node is lost in the middle of a split, a merge or a move.
-- A node that restarts with its proof [counts at once](bug-h13-proof-does-not-count-for-a-piece.md) for the pieces of a split that it missed.
+- A partition with a majority up no longer [stays down for good](bugs/h1-pieces-refuse-each-other.md) when a node is lost in the middle of a split, a merge or a move.
+- A node that restarts with its proof [counts at once](bugs/h13-proof-does-not-count-for-a-piece.md) for the pieces of a split that it missed.
 - A slow read no longer crashes a node whose replica has given up its data meanwhile.
-- A disk that the returned items of writes have filled is [usually](bug-h31-results-fill-the-disk.md#what-is-open) freed when their request IDs are forgotten, and a full one when small replicas leave it. A full disk also cuts idle logs and frees their room.
+- A disk that the returned items of writes have filled is [usually](bugs/h31-results-fill-the-disk.md#what-is-open) freed when their request IDs are forgotten, and a full one when small replicas leave it. A full disk also cuts idle logs and frees their room.
 - Full disks refuse a `DeleteItem` that fails its condition and would return an item of over 1 KB. Such deletes could use up the reserve, and stop all others.
 - A disk that alone is full is now sent the deletes that would free it, if it has missed little else.
 - A move off a full disk no longer stalls with its leader reading the same log entries over and over.
@@ -133,8 +133,8 @@ The [changelog](../CHANGELOG.md) says what a user gains and must do. This is the
 - A late node refuses a table's hot keys only once one of them comes 25 times a second, not 10.
 - The request of a hot key that comes over 25 times a second no longer waits for its leader's silent followers: after about 60 ms it is refused, unless it is a write that is already in the log. A key with large items is found hot sooner, and so refused without a wait.
 - A surge of large writes no longer gets bystanders with large items refused.
-- A surge on hundreds of slow keys that overloads a small budget [gets far fewer new players and steady keys refused](bug-f17-a-router-that-keeps-stalling.md#bystanders-were-refused-with-no-stall). Some of them wait for over a second instead. Players who come back within a second can still be refused.
-- A bystander that is among the first to wait for a limit is [no longer overtaken](bug-f9-bystanders-that-wait.md#overtaken-by-modest-requests) by later requests until it is refused.
+- A surge on hundreds of slow keys that overloads a small budget [gets far fewer new players and steady keys refused](bugs/f17-a-router-that-keeps-stalling.md#bystanders-were-refused-with-no-stall). Some of them wait for over a second instead. Players who come back within a second can still be refused.
+- A bystander that is among the first to wait for a limit is [no longer overtaken](bugs/f9-bystanders-that-wait.md#overtaken-by-modest-requests) by later requests until it is refused.
 - A player who is taken for a suspect waits behind a surge for 0.7 s, not for up to 3. A request that comes just as an outage ends no longer waits behind its backlog.
 - After an outage, a player's handful of requests and retries is no longer refused as `hot-key`, and a router no longer refuses new requests along with its backlog.
 - An election no longer takes half a second longer when one follower gives the leader up well before the other.
@@ -154,7 +154,7 @@ The [changelog](../CHANGELOG.md) says what a user gains and must do. This is the
 - A hot key's writes no longer wait out a slow disk, and one table's backlog of slow reads no longer delays another's.
 - A partition with two of three up [no longer waits](missed-splits.md) for a neighbour that has lost its majority, when one of the two missed the split between them.
 - A rebuild gains on the writes however busy its leader is, and one slow read at its end no longer costs a second snapshot.
-- After a failover, a few keys' retries no longer hold up the other keys, and the requests that a router has held are [less often](bug-f18-a-backlog-before-its-leader-mints.md) refused as a hot key's.
+- After a failover, a few keys' retries no longer hold up the other keys, and the requests that a router has held are [less often](bugs/f18-a-backlog-before-its-leader-mints.md) refused as a hot key's.
 - A late network, or a lost majority in another partition, no longer gets a table refused as `table-budget`. If the keeper of its pool of tokens is lost, another leader stands in.
 - A node that is short of CPU no longer takes a slow read for a stalled disk, and falls silent.
 - A hot key that is alone in its partition returns as soon as any other after its leader pauses. It took 5 s.

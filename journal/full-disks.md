@@ -75,6 +75,6 @@ also passed under the race detector. The burst isn't run under that. A router th
 
 - A reserve that is smaller than one compaction no longer wedges the node, but that compaction fails every second, and `DeleteItem` frees nothing until enough is deleted for it to fit.
 - Rule 3 has a price: if the leader dies while one follower is past half its reserve and behind, the partition serves nothing until one of them is back or has room ([review.md](review.md)).
-  It now gets [as much of its backlog as fits](bug-h8-full-disk-and-a-crash.md).
+  It now gets [as much of its backlog as fits](bugs/h8-full-disk-and-a-crash.md).
 - Only 256 batches of deleted items can wait to be compacted. The room of the rest is freed only along with a neighbour's, or by later writes.
 - A follower that fell behind while its disk was full gets deletes only while its majority needs a full disk. Otherwise it needs `DeleteTable`, more room, or a move.

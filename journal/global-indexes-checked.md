@@ -50,7 +50,7 @@ Now the leader marks such a result, and the router returns the item as unprocess
 That left the case in which the first answer is lost. By the retry the router knew of the index, sent only the item that didn't fit, and passed its rejection on.
 A test for that showed two more: the retry was told "throttled" if that item's key was hot, and a first attempt that was overtaken by its rejected retry still wrote the other items.
 
-The rule is now that a rejection, like a success, ends the client's attempts, and so must hold for all of them. Before a batch is rejected, each item that it didn't send is [barred](bug-d19-a-batch-that-is-delivered-twice.md), as unprocessed items already were.
+The rule is now that a rejection, like a success, ends the client's attempts, and so must hold for all of them. Before a batch is rejected, each item that it didn't send is [barred](bugs/d19-a-batch-that-is-delivered-twice.md), as unprocessed items already were.
 If a bar finds its item written, the answer is a success with the rest unprocessed. Before the batch is throttled, those items' leaders are asked about the ID.
 A rejected batch thus logs up to 24 small entries, for the one item that it has paid for. Only asking would have been cheaper, but a rejected first attempt's copy looks like a new one to an inquiry (reasoned).
 `TestARetryOfAHalfWrittenBatchIsNotToldThatItHadNoEffect` failed in all its eight cases before.

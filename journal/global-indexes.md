@@ -24,7 +24,7 @@ Since partitions already log the owner's whole record, calls needed nothing new 
 | option, only reasoned | why not |
 |---|---|
 | The hidden table's record is the truth, and the owner's list is derived | One `UpdateTable` may change the table and several indexes. An old catalog could get back half of it. |
-| A stored job for each change, as backups have | A second thing that an old catalog can lose or repeat. Jobs of an old catalog have been [a bug](bug-d27-jobs-of-an-old-catalog.md) before. |
+| A stored job for each change, as backups have | A second thing that an old catalog can lose or repeat. Jobs of an old catalog have been [a bug](bugs/d27-jobs-of-an-old-catalog.md) before. |
 | Load a restore's items into the index too | Loads would need the log of changes and its bounds. A backfill afterwards needs no new code, and the table opens when that ends. |
 | Have a copy from DynamoDB make the indexes with the table | DynamoDB keeps items that are older than an index and don't fit its key. Our table would reject them. So the copy adds indexes last. |
 

@@ -48,7 +48,7 @@ and a large one is flushed as soon as it is closed. The fault now restarts its v
 | c80e2ca, with one restart | 3 | not counted | 917, of them 433 lost writes |
 | with the chain, and two restarts | 19 | 19 | 0 |
 
-Pebble deletes the files that its manifest doesn't name as it opens, before the chain is read. So a store that was set aside could hold less than the folder did. It is now [judged read-only first](bug-d11-set-aside-whole-node.md).
+Pebble deletes the files that its manifest doesn't name as it opens, before the chain is read. So a store that was set aside could hold less than the folder did. It is now [judged read-only first](bugs/d11-set-aside-whole-node.md).
 
 ## Control
 

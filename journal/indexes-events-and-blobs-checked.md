@@ -7,10 +7,10 @@ There were 21 runs, with about 506,000 operations. Most had only two busy cores,
 
 | | what | state |
 |---|---|---|
-| [D71](bug-d70-d71-wrong-copies-verified.md) | `import --from` overwrote newer writes, and said "verified" | fixed |
-| [D70](bug-d70-d71-wrong-copies-verified.md) | it didn't compare items whose time to live is 0 | fixed |
+| [D71](bugs/d70-d71-wrong-copies-verified.md) | `import --from` overwrote newer writes, and said "verified" | fixed |
+| [D70](bugs/d70-d71-wrong-copies-verified.md) | it didn't compare items whose time to live is 0 | fixed |
 | [H47](#h47-blob-files-took-every-descriptor) | nodes with a low limit on open files stopped taking writes | fixed |
-| [F29](bug-f29-just-over-the-budget.md) | steady keys just over a budget wait for seconds | open |
+| [F29](bugs/f29-just-over-the-budget.md) | steady keys just over a budget wait for seconds | open |
 
 ## What was tried
 
@@ -28,7 +28,7 @@ There were 21 runs, with about 506,000 operations. Most had only two busy cores,
 | Expiry at the new pace | 6,000 indexed items, some renewed as they expired, through kills and refills | Just the right ones were left |
 | Cells | One run with three cells of three nodes, a table over its changing budgets, and whole groups killed or paused | At most 107.1% of the budget |
 
-Hot keys were refused late in two runs: after 4 s while their partitions had no majority, which looks like [F10](bug-f10-hot-keys-wait.md), and 11 times after 0.5 s on a stalling machine. Neither was traced.
+Hot keys were refused late in two runs: after 4 s while their partitions had no majority, which looks like [F10](bugs/f10-hot-keys-wait.md), and 11 times after 0.5 s on a stalling machine. Neither was traced.
 The checker doesn't know what indexes cost, so the budget and the ceiling were not really checked on indexed tables. Nor was a store of more than a few hundred megabytes, or the import of an export into an indexed table.
 
 **Two false alarms were the check's own.** It expected an upgrade from a build without levels to wait for `--finish`. And it left the ballast out of a disk's free room, and so took a disk for full that wasn't.

@@ -65,8 +65,8 @@ The difference is within the noise. Each write allocates about 50 bytes more, fo
 - `TestSeedsWithLocalIndexes` sends two reads in three through an index, so they must be linearizable. Five times a second it also compares every disk's entries with its items.
   It is a family of its own, so that the other seeds play as they did. It has one item under each key, and no expiry.
   **Its first version was wrong.** It kept the other families' budgets and ceiling while its writes cost four times as much, so the table that is meant to have room was far over its budget. Two seeds of 50 then broke the promise that a
-  steady key is written within 1.5 s. In one the key waited 3 s for tokens with no fault, and in the other it met three new leaders in a row, each with an empty ceiling ([F9](bug-f9-bystanders-that-wait.md)). No index was wrong in either.
-  The limits now grow with the price. The waits are real all the same: on a table that is over its budget, a steady key's writes can stand in line for 3 s, with or without indexes ([F29](bug-f29-just-over-the-budget.md)).
+  steady key is written within 1.5 s. In one the key waited 3 s for tokens with no fault, and in the other it met three new leaders in a row, each with an empty ceiling ([F9](bugs/f9-bystanders-that-wait.md)). No index was wrong in either.
+  The limits now grow with the price. The waits are real all the same: on a table that is over its budget, a steady key's writes can stand in line for 3 s, with or without indexes ([F29](bugs/f29-just-over-the-budget.md)).
 - Every torture has a table with three indexes and time to live. Its clients compare each index with the table after every few writes, through paging, both directions and fetches.
   A run of all 35 faults on six nodes, at a ceiling of 60, made 247 such comparisons and found no violation. Nor did 150 seeds of the simulation, with a million reads through indexes.
 

@@ -56,4 +56,4 @@ Not run: a yield on real processes.
 
 ## What is left
 
-X waited if it had logged a split that it couldn't place, and lists of four and eight could even [lose data](bug-d1-logged-split-deleted.md). A lineage has since replaced both.
+X waited if it had logged a split that it couldn't place, and lists of four and eight could even [lose data](bugs/d1-logged-split-deleted.md). A lineage has since replaced both.

@@ -69,7 +69,7 @@ a wiped disk, a voter that was cut off, and the newcomer down). To the replica i
 died. Waiting for an operator would have been safe, and would have made that ordinary accident need one. Control's copy of the
 descriptor tells the two apart, a second or so after control is up.
 
-It has since come to wait for control [whenever another voter may have forgotten too](bug-d9-forgetful-voters.md), and that accident [does need an operator](bug-d17-false-witnesses.md).
+It has since come to wait for control [whenever another voter may have forgotten too](bugs/d9-forgetful-voters.md), and that accident [does need an operator](bugs/d17-false-witnesses.md).
 
 Not covered:
 

@@ -19,11 +19,11 @@ One that finds that the others have gone on without it, as after `trust-disks`, 
 
 On full disks `DeleteItem`, `DeleteTable` and time to live still work, and free their room at once. But an item that a write returns is kept under its request ID for 26 to 52 minutes, so a delete with `ReturnValues` frees nothing until then, and can use up a small reserve. Delete large items without it. A delete that fails its condition and would return an item of over 1 KB is refused, like other writes. `DeleteItem` and time to live stop too when under half the reserve, or 512 MiB if that is less, is left.
 A full disk cuts its logs down to what some member still lacks. For a member that is down or behind, that can be 32 MiB a partition, or a quarter of the partition's size if that is more.
-If writes are being refused and that member has been down for a minute, those logs are cut too, and it will get snapshots. That needs [room for two more copies](bug-h31-results-fill-the-disk.md#logs-for-a-node-that-stays-down) of a partition.
+If writes are being refused and that member has been down for a minute, those logs are cut too, and it will get snapshots. That needs [room for two more copies](bugs/h31-results-fill-the-disk.md#logs-for-a-node-that-stays-down) of a partition.
 A full disk also compacts all its files, one at a time, until it has room or holds no old versions.
 A full disk misses writes. After a minute it is sent what it missed of a partition if that is under 4 MiB and frees room, by deleting items or by forgetting request IDs.
 If a partition has no majority without it, it is sent all that it missed, provided that fits.
-If it doesn't, the partition refuses writes and serves reads. After a change of leader, reads of large items, and now and then of those that were written last, [wait](bug-h8-full-disk-and-a-crash.md#what-is-open).
+If it doesn't, the partition refuses writes and serves reads. After a change of leader, reads of large items, and now and then of those that were written last, [wait](bugs/h8-full-disk-and-a-crash.md#what-is-open).
 A node whose compactions are far behind counts as full too, and logs that, until they have caught up: from 100 flushes that wait, down to 75. At 150 it takes no deletes either.
 A node counts its memtables as already written. If a compaction of a dozen files wouldn't fit in the reserve, it also sets aside the difference: up to 1.5 GiB, in a large store of small items.
 As the room runs out, a node takes fewer large writes at a time. A compaction that doesn't fit is abandoned, logged and tried again; if that goes on, `--reserve` is too small.
@@ -35,7 +35,7 @@ after 2 s, which is enough to delete a table, since it is at least half as large
 
 **Clocks** should be kept by NTP. One machine's that jumps, or starts wrong, breaks nothing: its processes go by the time that most nodes agree on, and log that they do.
 That takes a majority of all the nodes, so
-while half are down, a process that starts has only its own clock. If most of the nodes are wrong together, the dates of UUIDv7s follow them. If the routers are wrong with them, [signatures are rejected](bug-h25-all-restart-with-clocks-ahead.md).
+while half are down, a process that starts has only its own clock. If most of the nodes are wrong together, the dates of UUIDv7s follow them. If the routers are wrong with them, [signatures are rejected](bugs/h25-all-restart-with-clocks-ahead.md).
 
 Time to live is more cautious: it deletes only by a date that most nodes and most routers have reached, not counting jumps. Processes hand that date on to those that restart, and each node leaves it beside [its mark](../docs/runbooks/power-cut.md). So while clocks are ahead, **don't reboot the whole cluster at once**.
 If all clocks started behind and were then stepped forward, or all machines slept, items expire late by as much, and the nodes log that. Once the clocks are right, stop every process, control included, delete the files `heatsink-*-date` in each node's `--mark-dir` (by default `/dev/shm`), and then start them again. A restart alone changes nothing, except of `dev`, which deletes them as it stops.
@@ -62,7 +62,7 @@ Each node keeps its cell's number on its disk, so [going back to an old catalog]
 |---|---|
 | `--ceiling` | The most that one key can be served, but for [shared reads](../docs/reference.md#shared-reads) and [combined writes](../docs/reference.md#combined-writes), and the most that one partition can take from its node. The default of 500 suits tests, and the examples in `deploy/` have 10,000. Set it to half of what one partition can write, or less: `heatsink bench peak --partitions 1 --reads 0 --item-size 1000` measures that. With three nodes and a router on six cores of a busy AMD EPYC, it gave 19,600 to 22,500 writes a second in three runs of 4 s. At 9,000 a second under a ceiling of 10,000, nothing was refused and the p99 was 12 to 17 ms. A table starts with enough partitions for each one's share of the budget to be at most half the ceiling, so a higher one also means fewer partitions. |
 | `--grace` | Longer than a reboot, or every reboot moves a node's whole data. The default of 20 s suits tests; `control.env` has 10 minutes. Failover doesn't wait for it: only rebuilding does. |
-| `--cache` | Up to half of a node's memory, once 2 GiB are set aside for writes and catching up. Under reads a released binary takes about 1.4 times its cache. An idle replica takes about 10 to 30 KiB besides. A catch-up takes [about 100 MiB of entries for each shard at most](bug-h9-memory.md#in-a-catch-up), and a leader may queue 128 MiB for each node that is catching up. |
+| `--cache` | Up to half of a node's memory, once 2 GiB are set aside for writes and catching up. Under reads a released binary takes about 1.4 times its cache. An idle replica takes about 10 to 30 KiB besides. A catch-up takes [about 100 MiB of entries for each shard at most](bugs/h9-memory.md#in-a-catch-up), and a leader may queue 128 MiB for each node that is catching up. |
 | `--reserve` | Enough to compact in, such as 10 GiB. Below it the node hands its leaderships over, and takes no writes but [deletes](../docs/runbooks/disks.md). |
 | `--snapshot-rate` | Leave it unset, unless rebuilding must keep below some rate on the network. A partition's other replicas keep the log of its writes until the rebuild ends, so a lower rate needs more free disk. |
 | `--shards` | A table is admitted and replicated by one thread on each node, so more shards help only a node with several busy tables. |
@@ -70,7 +70,7 @@ Each node keeps its cell's number on its disk, so [going back to an old catalog]
 Nodes need three times the data, and half as much again to outlive one zone of three, before room for compaction. 45 TB on 600 nodes is 225 GB each,
 or 340 GB with a zone gone. They need disks that sync quickly, since every write waits for two syncs side by side.
 Add routers until they are half idle at the peak. Give each 3 GB if strangers can reach it: garbage can double what [its limits](request-limits.md#limits-of-the-client-port) let clients hold.
-A flood of forged bodies took one to [about 2 GB](bug-s10-forged-bodies-take-memory.md), and unread responses would come on top.
+A flood of forged bodies took one to [about 2 GB](bugs/s10-forged-bodies-take-memory.md), and unread responses would come on top.
 
 Give a control process 4 cores and a few GB. With 600 nodes, 30,000 tables and 100,000 partitions, the elected one had 921 MiB resident just after
 handing out a million maps (one run of `go test ./internal/control -run none -bench ControlAtScale -benchtime 1x`). [Capacity](../docs/capacity.md) has more sums.

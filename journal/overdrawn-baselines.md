@@ -4,7 +4,7 @@
 
 ## The problem
 
-A key that kept to its baseline had rank 0, whatever it cost, and a player who had come twice ranked behind it. So players were refused when steady keys' items grew or their budget fell ([F66](bug-f66-steady-keys-whose-items-grow.md)), or when keys heated up slowly ([F61](bug-f61-keys-that-heat-up-slowly.md)).
+A key that kept to its baseline had rank 0, whatever it cost, and a player who had come twice ranked behind it. So players were refused when steady keys' items grew or their budget fell ([F66](bugs/f66-steady-keys-whose-items-grow.md)), or when keys heated up slowly ([F61](bugs/f61-keys-that-heat-up-slowly.md)).
 
 Ranking by demand alone [had been tried](ranking.md#two-prototypes-that-lost), and refused 70 times as many. A key at 10 requests a second must still be served beside hundreds of new ones at 2. So the question is when a baseline should stop counting.
 
@@ -44,4 +44,4 @@ On seeds 55301 and 55302, which nothing was tuned on, no cell of the 42 older sh
 
 Of the tester's seven surges beside many steady keys, six refused no bystander. In the seventh, calm traffic fills 85% of the budget. One run of nine refused 14 of the steady keys' 2,787 writes, and none of eight runs of 0.3 refused any. That was not traced. A steady key can look grown by chance, and would then be overdrawn for 3 s.
 
-Routers' queues for full links were left alone. Before the change, the grid had no player refused there beside up to 100 keys, though some waited 1.3 s. [F82](bug-f82-keys-with-a-past-in-a-crowd.md) has what else is left.
+Routers' queues for full links were left alone. Before the change, the grid had no player refused there beside up to 100 keys, though some waited 1.3 s. [F82](bugs/f82-keys-with-a-past-in-a-crowd.md) has what else is left.

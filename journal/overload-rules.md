@@ -136,7 +136,7 @@ Offered 180,000 a second for a minute, it served 94,000, with **125 writes unkno
 Some of these are bugs. The [known issues](../docs/known-issues.md#bystanders-budgets-and-overload) list those, with their tests.
 
 - **Clients that retry tenfold lengthen the recovery**, above all if routers have no CPU to spare for refusing them.
-- **While leaders move back to a machine that was slow, a percent or two can be late.** On three nodes near their limit it can be two fifths, for 10 s. The misses measured above are from before [the fix of one cause](bug-f12-slow-recovery.md), and those with CPU as the limit are unexplained.
+- **While leaders move back to a machine that was slow, a percent or two can be late.** On three nodes near their limit it can be two fifths, for 10 s. The misses measured above are from before [the fix of one cause](bugs/f12-slow-recovery.md), and those with CPU as the limit are unexplained.
 - **A cluster near its limit is slow.** The pace settles where the links or cores are just full, so a request may take 100 ms at 70% of capacity.
 - **A long overload leaves compactions undone**. On 16 machines their debt grew from 3 to 13 GB in a minute. Writes are refused for their sake only when Pebble is halfway to stalling them: the node then [counts as full](../docs/runbooks/disks.md).
 - **Strangers can delay new connections.** They get a quarter of a router's cores, and an honest client that shares their address waits among them until its first request has been checked.

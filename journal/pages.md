@@ -5,8 +5,8 @@
 A page of a `Query` or `Scan` took several reads. Each paid the budget as it was made, and the page ended when one was refused or a second had passed.
 So its end depended on load, and three bugs followed.
 
-- [D25](bug-d25-a-page-that-is-shorter-the-second-time.md): boto's paginators ask for a page again, and repeated or skipped items if it was shorter. We had given them pages of their own, by `User-Agent`, and then an attribute `heatsink:rest`. Each patch opened another case.
-- [D34](bug-d34-mappers-trim-the-position.md): a page could end with no item, and so needed a made-up key, which mappers trimmed or rounded.
+- [D25](bugs/d25-a-page-that-is-shorter-the-second-time.md): boto's paginators ask for a page again, and repeated or skipped items if it was shorter. We had given them pages of their own, by `User-Agent`, and then an attribute `heatsink:rest`. Each patch opened another case.
+- [D34](bugs/d34-mappers-trim-the-position.md): a page could end with no item, and so needed a made-up key, which mappers trimmed or rounded.
 - D44: an idle table on a small budget gave 12 of 20 items of 27 KB in all, and once none of 3. Many applications look at only the first page of so little.
 
 ## The rule
@@ -23,7 +23,7 @@ The item that reaches the size is included, as in DynamoDB, unless the page woul
 | Each read pays as it is made, and the router keeps what it has for the retry | Measured for D25: with pages of 1.5 s of the budget, 32 scanners spent all of it and got **no** page. It also breaks the 110% as clients see it (reasoned): pages of 4 s that leave every 4 s put three in one window of 10 s, and on a budget of 1 two pages make 160%. |
 | The first read pays for a full page, and the rest is refunded | Three items would have to wait for 4 s of the budget, and tokens that are refunded late have expired (reasoned). |
 | Measure the page, pay, and then read it | Reads everything twice, and the ceiling can hold the reads for seconds after the payment, which loosens the 110% (reasoned). |
-| **Read it, and then pay once** | Chosen. To the budget a page is one large item, and [those](bug-f4-large-items-pass-the-budget.md) already keep the 110%. Nothing is paid for that isn't sent. |
+| **Read it, and then pay once** | Chosen. To the budget a page is one large item, and [those](bugs/f4-large-items-pass-the-budget.md) already keep the 110%. Nothing is paid for that isn't sent. |
 
 Reads are charged to their partitions' ceilings as they are made. The ceiling can't take a page whole, since it holds at most 1.45 s of itself and a page can be 4 s.
 A read is at most a quarter of a second of the ceiling, as before, and its size no longer says where the page ends.

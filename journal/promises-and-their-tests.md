@@ -100,7 +100,7 @@ The rest are in no history. They have their authors' own tests.
 | What isn't supported is rejected, never ignored. The client port's limits on bodies and headers hold. | `internal/router/dynamo` |
 | Requests cost the documented units, and a refusal says why and how long to wait. | `internal/router/dynamo`, `internal/node/partition` |
 | Time to live deletes about a second late, and not early though every clock jumps and every process then restarts in turn. | `internal/node/partition`, `TestTheSDKForGo`, `TestAJumpOfTheNodesClocksDeletesNoItem`, `TestNodesThatRestartWithWrongClocksDeleteOnlyWhatIsDue`, `TestARollingRestartWithWrongClocksDeletesOnlyWhatIsDue`, `TestNoJumpMakesTheDateEarlyOrLeavesItLate` |
-| A copy of a write spares a table that was made again or restored under its name, which still serves a client whose clock is slow. [D10](bug-d10-a-late-copy-of-a-write.md) has the exceptions. | `TestACapturedWriteDoesNotApplyToATableMadeAgain`, `TestALateCopyOfAWriteSparesTheRestoredTable`, `TestATableMadeAgainServesEveryClockAtOnce` |
+| A copy of a write spares a table that was made again or restored under its name, which still serves a client whose clock is slow. [D10](bugs/d10-a-late-copy-of-a-write.md) has the exceptions. | `TestACapturedWriteDoesNotApplyToATableMadeAgain`, `TestALateCopyOfAWriteSparesTheRestoredTable`, `TestATableMadeAgainServesEveryClockAtOnce` |
 | A change to a table, backup or key takes effect at most once. | `TestALateCopyOfAChangeUndoesNoLaterOne`, `TestALateCopyOfDeleteTableSparesTheNextTable`, `TestACapturedCreateAccessKeyMakesNoSecondKey`, `TestNoCopyOfAChangeIsMadeHoweverLateItComes` |
 | Where a write can be captured, it needs a signed ID. | `TestACapturedWriteWithAnUnsignedIDAppliesOnce` |
 | A write that is captured or delayed never applies twice to its table, whatever the clocks say. | `TestALateCopyNeverApplies`, on a fake clock; `TestMisuse`; `TestALateCopyOfAWriteNeverApplies`, which takes half an hour and runs only in `.ci/explore` |
@@ -141,7 +141,7 @@ The rest are in no history. They have their authors' own tests.
 
 ## Does the check catch bugs?
 
-`experiments/planted-bugs/run.sh` builds each of [the bugs](../experiments/planted-bugs) into a copy of the code, and counts only violations of the promise that the bug should break.
+`experiments/planted-bugs/run.sh` builds each of [the bugs](../e2e/planted) into a copy of the code, and counts only violations of the promise that the bug should break.
 At `66448c86` the simulation caught all 37, each with the one family of seeds that its patch names. [Those of overload and fairness](simulating-what-ships.md#planted-bugs) are caught by few seeds. The torture's half was last run on [earlier builds](checks.md#planted-bugs-then).
 
 | bug | the promise that it breaks | seeds that caught it |
@@ -199,7 +199,7 @@ A search that runs out of time is a violation. A failed run leaves its seed, its
 
 | run | commit | result |
 |---|---|---|
-| The simulation, 11,325 runs with new seeds, from 820001, 830001 and 840001 in each family. We had aimed for 20,000 | `66448c86` | No lost write, wrong item or crash, and at most 105.6% of a budget. **39 failed**, some in two ways: in 24 a bystander waited, in 4 one was refused, in 5 a key's writes stopped, in 2 a majority got no tokens, in 1 a hot key waited, and in 1 a replica needed a second snapshot (7000830701). None of those was traced. In 3 [an old catalog was wrong](bug-d91-nodes-that-have-just-joined.md). One check of linearizability timed out, and passed when its seed was replayed. That was 4000820841, whose process we had paused for 16 minutes |
+| The simulation, 11,325 runs with new seeds, from 820001, 830001 and 840001 in each family. We had aimed for 20,000 | `66448c86` | No lost write, wrong item or crash, and at most 105.6% of a budget. **39 failed**, some in two ways: in 24 a bystander waited, in 4 one was refused, in 5 a key's writes stopped, in 2 a majority got no tokens, in 1 a hot key waited, and in 1 a replica needed a second snapshot (7000830701). None of those was traced. In 3 [an old catalog was wrong](bugs/d91-nodes-that-have-just-joined.md). One check of linearizability timed out, and passed when its seed was replayed. That was 4000820841, whose process we had paused for 16 minutes |
 | [30 scenarios on real processes](promises-checked-a-fifth-time.md), checked independently, and again on its final code; 2 million operations each | `c3e84b6`, `7a8d3d7` | No lost write, wrong item or crash. Hot keys waited to be refused in 6 and 7 scenarios (F10), and `crammed` refused 5 attempts of bystanders each time (F6) |
 | The simulation, 6,813 runs with new seeds, from 700001 in each family | `7a8d3d7` | No lost write, wrong answer or crash, and at most 105.3% of a budget. **30 failed**, sorted by their symptoms: in 26 a bystander waited over 1.5 s, and in 3 a key's writes stopped for as long (F9); in 1 a partition got no tokens (H14) |
 | [Eight of the tournament's openings](what-the-fixes-cost.md#the-closing-fixes), shortened, on three seeds each | `c3e84b6` | No bystander was refused, and no answer was wrong. Under `crammed` one waited 987 ms |

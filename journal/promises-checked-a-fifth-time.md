@@ -11,7 +11,7 @@ The store's authors then ran the same program on its final code.
 | c3e84b6 | 14001 | 30 | 2,030,046 |
 | 7a8d3d7 | 15001 | 30 | 1,995,767 |
 
-The first found [a third order of H8](bug-h8-full-disk-and-a-crash.md#a-full-disk-that-couldnt-log-its-vote) and [D40](bug-d40-splits-put-off-expiry.md). It also had ordinary keys wait 1.8 s when a node stopped hearing everybody, in two runs of seven. That resembles F9, and wasn't traced.
+The first found [a third order of H8](bugs/h8-full-disk-and-a-crash.md#a-full-disk-that-couldnt-log-its-vote) and [D40](bugs/d40-splits-put-off-expiry.md). It also had ordinary keys wait 1.8 s when a node stopped hearing everybody, in two runs of seven. That resembles F9, and wasn't traced.
 
 ## What is broken
 
@@ -27,7 +27,7 @@ Known issues were matched by their symptoms, and not traced.
 They try no wrong clocks, damaged disks or upgrades, and the scenarios for those that the last check had were not at hand. None saw a request ID forgotten.
 
 Other testers aimed at clients, at the operator's tools, at calls that aren't for items, and at each fix. They found what the scenarios had missed: D37 to D39, D41, H33 to H35, S11, S12, and more of D23, D24, D25 and D36.
-Two fixes, [of D25](bug-d25-a-page-that-is-shorter-the-second-time.md#a-budget-that-is-lowered) and [of H31](bug-h31-results-fill-the-disk.md), did more harm than their bugs, and were undone.
+Two fixes, [of D25](bugs/d25-a-page-that-is-shorter-the-second-time.md#a-budget-that-is-lowered) and [of H31](bugs/h31-results-fill-the-disk.md), did more harm than their bugs, and were undone.
 
 **Leads that nobody followed:**
 

@@ -10,7 +10,7 @@ They ran the 30 scenarios of the earlier program, and 25 new ones with wrong clo
 | a34bdfb | 10101 and up | 100 | 2.9 million |
 | 6ea5554 | 11101 | 55, of which 31 broke nothing | 2,253,545 |
 
-The first found [D33](bug-d33-a-slow-clock-beside-a-dead-node.md), [H31](bug-h31-results-fill-the-disk.md), and that [H25](bug-h25-all-restart-with-clocks-ahead.md) needs no restart.
+The first found [D33](bugs/d33-a-slow-clock-beside-a-dead-node.md), [H31](bugs/h31-results-fill-the-disk.md), and that [H25](bugs/h25-all-restart-with-clocks-ahead.md) needs no restart.
 After 6ea5554 two things changed in the store: how many requests wait for an unknown access key, and which of 0.2's logs founds the catalog. The check exercises neither.
 
 ## What is broken at 6ea5554
@@ -29,7 +29,7 @@ The cores were mostly 85 to 98% busy. That casts doubt on the checks of time, ne
 | A hot key got 239 a second, where over 400 is asked | `one-key` | **none** | none |
 
 **One of those isn't explained by crowded cores.** In `cuts`, a node was cut from all routers for 4.1 s, and one partition that it led seems never to have been handed over. 20 requests failed. It didn't repeat, and wasn't traced.
-The simulation later showed [one way for that to happen](bug-h18-useless-leaders.md#an-offer-that-was-ignored-in-the-middle-of-a-move), which has been fixed. Whether it was this run's isn't known.
+The simulation later showed [one way for that to happen](bugs/h18-useless-leaders.md#an-offer-that-was-ignored-in-the-middle-of-a-move), which has been fixed. Whether it was this run's isn't known.
 
 39 attempts in `outages` took 5.0 to 5.5 s, each during a recorded stall of the machine, which the check excuses. On quieter cores the slowest took 4.0 s.
 Another tester, on saturated cores, had up to 395 requests refused in `forgetful`, where a34bdfb had 2. That didn't show on quieter ones either.

@@ -24,7 +24,7 @@ The mapping to bugs is by symptom. No cause was traced.
 
 | promise | what happened | last time | known issue |
 |---|---|---|---|
-| P36: a majority serves | **With no fault, two writes of steady keys ended as unknown**, after 43 and 70 ms. Those keys ask five times a second, in a flooded partition (`steady`). So did one ordinary write, as two routers woke to a backlog (`long-pause`). | **New** | **None.** It fits the cost of [F10's fix](bug-f10-hot-keys-wait.md), which is meant to fall only on flooding keys. The disk was shared with other runs, so followers may have stalled. |
+| P36: a majority serves | **With no fault, two writes of steady keys ended as unknown**, after 43 and 70 ms. Those keys ask five times a second, in a flooded partition (`steady`). So did one ordinary write, as two routers woke to a backlog (`long-pause`). | **New** | **None.** It fits the cost of [F10's fix](bugs/f10-hot-keys-wait.md), which is meant to fall only on flooding keys. The disk was shared with other runs, so followers may have stalled. |
 | P36 | All six nodes woke from 11 s, and for 2.2 s one router refused 97 ordinary requests as `busy`, most of them quickly (`outages`). Its cores were 80 to 86% busy, and other tests were running. It didn't recur in 13 more such pauses. | **Worse**: 4 refusals, of the kind below. b1f29c4 has 3 on this seed. | **None** says this. F9 is the nearest. |
 | P36 | Reads that were sent just as all nodes woke waited 3.75 s, and were refused as `busy`: 11 after one of the 12 pauses in `wakings`. At 76d6ff3, `outages` had 18. | Better: b1f29c4 has 153, after all 12. | F9, loosely: its entry speaks of a backlog only if the leader is moved. |
 | P10: no jump of a clock breaks a promise. P13: a sound request is never rejected. P36 | Every process was stopped, and started with its clock 30 days ahead. No item expired early, but routers rejected sound signatures until their clocks were right, in 962 attempts (`clocks-restart`). | Not tried. b1f29c4 rejects as many, and deletes an item early too. | **None**, nor does "Where the promises stop" name it. |
@@ -39,7 +39,7 @@ The breaches of P13 in `upgrade-0.2` are all answers of 0.2 itself, which sent n
 
 Two more things showed, and no known issue explains either.
 
-- **A large write can starve on a small budget while its table is reshaped**, which is a cost of [F4's fix](bug-f4-large-items-pass-the-budget.md). With a budget of 45, frequent splits and merges, and failovers, one write of 390 KB was served in a minute, where the budget holds six (`large-poor`).
+- **A large write can starve on a small budget while its table is reshaped**, which is a cost of [F4's fix](bugs/f4-large-items-pass-the-budget.md). With a budget of 45, frequent splits and merges, and failovers, one write of 390 KB was served in a minute, where the budget holds six (`large-poor`).
   47f656a served none of 105 attempts, and b1f29c4 served five, but passed its budgets. With no faults such writes are served (`large-alone`). The run's checks don't count this as a breach.
 - At 47f656a, keys that sent 20 writes every 0.95 s waited up to 3 s for a refusal, early in the surge (P33, `ticks`). At 0baf4e7, on the other seed, they didn't.
 

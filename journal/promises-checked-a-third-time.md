@@ -21,8 +21,8 @@ The runs of 13d5ac0 had quieter cores, and broke the same promises. Data was in 
 
 ## What was broken at bee05a1, and now held
 
-- **A batch called a written item unprocessed** (P18), if it was delivered twice (`balancer`), or repeated through a router that had missed that a table was made again (`batch-life`). That was [D19](bug-d19-a-batch-that-is-delivered-twice.md): 21 of 32 tries then, and none of 16 now.
-- **Sound UUIDv7s were rejected after all nodes had been paused for 320 s** (P10 and P13, `suspended`). That was [D26](bug-d26-a-peers-clock-after-a-pause.md). It showed on two seeds of three, so one clean run says little.
+- **A batch called a written item unprocessed** (P18), if it was delivered twice (`balancer`), or repeated through a router that had missed that a table was made again (`batch-life`). That was [D19](bugs/d19-a-batch-that-is-delivered-twice.md): 21 of 32 tries then, and none of 16 now.
+- **Sound UUIDv7s were rejected after all nodes had been paused for 320 s** (P10 and P13, `suspended`). That was [D26](bugs/d26-a-peers-clock-after-a-pause.md). It showed on two seeds of three, so one clean run says little.
 - Three ordinary requests were refused as `hot-key` as a router woke from 310 s (P14 and P30, `long-pause`).
 - P12, P29, P32, P36, P38, P42 and P47 broke only on crowded cores, and held in the repeats too.
 
@@ -32,9 +32,9 @@ The mapping to bugs is by symptom. No cause was traced. P33 counts a hot key's r
 
 | promise | what happened | at bee05a1 | known issue |
 |---|---|---|---|
-| P30: no bystander is throttled | An opening on 200 slow keys overloads a small budget, and 127 and 138 of about 5,000 bystanders' requests were refused, mostly of players who send three at a time (`crowd200`). | 127 on this seed. So [the fix of F9 that was undone](bug-f9-bystanders-that-wait.md), which had made it five or six times as many, has left no trace. | [F17](bug-f17-a-router-that-keeps-stalling.md) |
-| P30 | Keys that turned steady in a surge lost 8 requests (`crammed`) and 1 (`steady`). Two of them waited 3 s first. | 5 and 0 in the repeats | [F6](bug-f6-players-who-join.md), which speaks of waits under a second |
-| P33: a hot key is refused at once | Refusals took up to 1.4 s in surges on hundreds of slow keys (23 in `crammed`, 1 in `crowd200`). | 16 in the repeat of `crammed` | [F10](bug-f10-hot-keys-wait.md), which says a second |
+| P30: no bystander is throttled | An opening on 200 slow keys overloads a small budget, and 127 and 138 of about 5,000 bystanders' requests were refused, mostly of players who send three at a time (`crowd200`). | 127 on this seed. So [the fix of F9 that was undone](bugs/f9-bystanders-that-wait.md), which had made it five or six times as many, has left no trace. | [F17](bugs/f17-a-router-that-keeps-stalling.md) |
+| P30 | Keys that turned steady in a surge lost 8 requests (`crammed`) and 1 (`steady`). Two of them waited 3 s first. | 5 and 0 in the repeats | [F6](bugs/f6-players-who-join.md), which speaks of waits under a second |
+| P33: a hot key is refused at once | Refusals took up to 1.4 s in surges on hundreds of slow keys (23 in `crammed`, 1 in `crowd200`). | 16 in the repeat of `crammed` | [F10](bugs/f10-hot-keys-wait.md), which says a second |
 | P33 | Hot keys waited up to 3.9 s to be refused as `unreachable` while nodes were paused or cut off (about 58 in `forgetful`, 45 in `chaos`). | In most crowded runs | F10, where the partition had no majority. That was not checked for each |
 | P33 | **Hot keys waited up to 3.0 s to be refused as `table-budget` with a majority up**: 148 times, 7 to 11 s after an outage (`forgetful`), and once with no fault, for an item of 100 KB (`large-neighbours`). | The same, after a restart in `beside-the-dead` | **None.** F9 has waits of 2 s after an outage |
 | P33 | Refusals took up to 1.9 s some seconds after a node's restart (23, `folders`), 1.2 s during a cut (50, `cuts`), 0.8 s on a squeezed link (37, `squeeze`), and 0.6 s while control was cut off (10, `control-cut`). | Each of these scenarios broke it when crowded. Only `cuts` was repeated, and broke it again | **None** for certain. F10 has tenths of a second while keys are suspects |

@@ -169,5 +169,5 @@ Two to five ran side by side on four cores for seed 7301, beside other work, and
 
 ## Afterwards
 
-The router that rejected sound signatures was [mended](bug-h24-a-right-clock-was-blamed.md) in 64588f5, the only change to the store since b1f29c4.
+The router that rejected sound signatures was [mended](bugs/h24-a-right-clock-was-blamed.md) in 64588f5, the only change to the store since b1f29c4.
 There its author ran `clocks` again with seed 7402, and it had no breach.

@@ -83,7 +83,7 @@ All only reasoned.
 
 - **A reboot beside a dead peer** still waits. A planned one [no longer does](seals.md).
 - **A mark left behind.** If a member runs on another machine under the same address, the first machine's mark still vouches for the disk as it was when it left. It takes a copy from that
-  very moment, brought back before that machine reboots. A machine restored with its memory is the same case. A peer that saw the later run [now voids the mark](bug-d17-false-witnesses.md).
+  very moment, brought back before that machine reboots. A machine restored with its memory is the same case. A peer that saw the later run [now voids the mark](bugs/d17-false-witnesses.md).
 - **A piece that a node gets only by snapshot** names the node's last run that the splitting leader knew. If that leader never saw the node run, it names an older one, which may be
   from before a reboot. The replica then recovers though it needn't, and waits if a peer is down.
 

@@ -98,7 +98,7 @@ The cost is that a hot key can hold up a batch that has already failed once. `Te
 
 A page's position is its last item's key. A table with a large budget and few items is mostly empty partitions, each costing a read, and a page can be refused
 before it has met any item. Failing the call would start from the same place next time, and on a small budget might never get through. Such a page
-ends with a position that holds only a hash. Applications pass the position back unread, so we expect none to notice. ([Some did.](bug-d34-mappers-trim-the-position.md))
+ends with a position that holds only a hash. Applications pass the position back unread, so we expect none to notice. ([Some did.](bugs/d34-mappers-trim-the-position.md))
 
 ## Clocks
 

@@ -60,7 +60,7 @@ On real processes, on 32 quiet cores, `b6f1a38e` and `aa1fde0e` ran `heatsink be
 
 - Some who were refused now wait instead. Beside ticks, under 1% of bystanders wait over a second, where none did.
 - Beside a router that keeps stalling, hot keys get 77% of the room, where they got all. That was not traced.
-- After a failover in an unannounced crowd, a hot key's longest wait for a refusal rose from 0.3 to 2.1 s. That came with the fix of [F18](bug-f18-a-backlog-before-its-leader-mints.md).
+- After a failover in an unannounced crowd, a hot key's longest wait for a refusal rose from 0.3 to 2.1 s. That came with the fix of [F18](bugs/f18-a-backlog-before-its-leader-mints.md).
 - There are fewer rules, but no less code, and the named constants went from 170 to 178.
 - While old and new builds run side by side, neither hears the other's word that an excess lasts, so such requests can wait up to 3 s (reasoned).
 
@@ -90,5 +90,5 @@ These are three to five tuning seeds, of 11 to 16 hard shapes unless a row names
 - **Ranking at routers by the bare surplus** looked good on the scorecard, but players who come every 4 s reach any fixed count in a long surge. It refused 391 where none had been. A test caught that, and no shape did.
 - **Counting large items' whole price as demand** cut off small suspects beside a surge of 300 KB items.
 - **We expected one line to be enough** for ordinary keys. After a failover, steady keys' retries made it stand, and new players were refused. A surge of large items did the same to bystanders' large items. So there are four.
-- **Projecting young keys' demand for the mild keys' bar** hardly helped [F6](bug-f6-players-who-join.md): 40 refused for 45.
+- **Projecting young keys' demand for the mild keys' bar** hardly helped [F6](bugs/f6-players-who-join.md): 40 refused for 45.
 - A cutoff that follows a virtual queue, with no bands, was only reasoned about. It seemed unable both to pass one batch and to catch an overload in slow ticks.

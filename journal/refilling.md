@@ -19,7 +19,7 @@ We expected the cure to be smaller files, followers as senders, and more moves. 
 | Small spans go in the installation's batch, and files are written by 128 KiB | Two files for a usual snapshot |
 | A repair may double requests' tail, where other work may raise it by half | Until it ends, one more failure stops the partition |
 | A file has 16 MiB at most, by default ([`staged_tables.go`](../internal/node/store/disk/staged_tables.go)) | Not for speed. The first compaction to reach a file rewrites all of it, and needs that much room |
-| A follower sends a snapshot if it can do so faster ([`snapshot_sender.go`](../internal/node/shard/snapshot_sender.go)) | One busy leader at the budget's floor would hold up the whole refill |
+| A follower sends a snapshot if it can do so faster ([`snapshot_sender.go`](../internal/node/shard/group_snapshot_sender.go)) | One busy leader at the budget's floor would hold up the whole refill |
 | Control gives a node 8 large repairs at once, or 32 small ones, where it gave 2 and 16 | For a dead or drained node. A refill in place needs no control |
 
 ## Why a follower's snapshot is as safe as a leader's

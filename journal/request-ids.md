@@ -110,4 +110,4 @@ On real processes (`TestALateCopyOfAWriteNeverApplies`, one run) a router that w
 The fault `outage-longer-than-an-id` lasts 11.5 minutes, so it no longer outlasts a signed write's record. The tests on a fake clock, whose writes have no dates, still do.
 
 **What it doesn't cover.** A retry that was signed over 10 minutes after every attempt that reached the partition, and is then held past its router's check until the ID has gone; a UUIDv7 covers that.
-A retry that was answered, and a table that is made again, were [mended later](bug-d10-a-late-copy-of-a-write.md), and so was [a write whose ID isn't signed](bug-d14-a-write-without-a-signed-id.md).
+A retry that was answered, and a table that is made again, were [mended later](bugs/d10-a-late-copy-of-a-write.md), and so was [a write whose ID isn't signed](bugs/d14-a-write-without-a-signed-id.md).

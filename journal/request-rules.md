@@ -102,7 +102,7 @@ After 41 minutes only the dates of the old table's writes are kept. They are ref
 
 **Changes** to tables, tags, time to live, backups, access keys and nodes, and splits, merges and moves of partitions, have IDs in the same way, and take effect at most once.
 
-- The same call under the same ID has no second effect, by [any access key](bug-d254-retry-under-a-new-key.md), or for a split by the same one. It gets the first rejection, or else the table or backup as it now is. `CreateAccessKey` tells its secret only once: a repeat gets a `ResourceInUseException` that names the key.
+- The same call under the same ID has no second effect, by [any access key](bugs/d254-retry-under-a-new-key.md), or for a split by the same one. It gets the first rejection, or else the table or backup as it now is. `CreateAccessKey` tells its secret only once: a repeat gets a `ResourceInUseException` that names the key.
 - A `LimitExceededException` is not final: a retry that is signed in a later second is tried afresh. Copies of the earlier attempts get the same answer.
 - A change without a signed ID is served by any router. It is refused as `busy`, after a second, if the same call has already been made with its date or a later one. A retry that is signed anew is served.
   Over TLS or with `--private-network`, an unsigned ID is as good as a signed one, and two calls with no ID that share a signature are both served if they come within 2 seconds.
@@ -121,7 +121,7 @@ Before a router throttles a write that may be a retry, it asks the key's leader 
 | has neither | the refusal. A retry has the same chance of being admitted as a first attempt, if its date or its SDK's count shows it to be later than the last that was throttled |
 | can't be asked, or has disks too slow or too full to record its answer | a 503 |
 
-A write may be a retry unless it has no ID, or its ID is an SDK's and `amz-sdk-request` says `attempt=1`. So every write with an `X-Heatsink-Request-Id` is checked. A first attempt is too, since a proxy may repeat it, unless [every router would have shed it](bug-k16-repeated-first-attempt-throttled-but-stored.md).
+A write may be a retry unless it has no ID, or its ID is an SDK's and `amz-sdk-request` says `attempt=1`. So every write with an `X-Heatsink-Request-Id` is checked. A first attempt is too, since a proxy may repeat it, unless [every router would have shed it](bugs/k16-repeated-first-attempt-throttled-but-stored.md).
 If your application's last answer is a 500 or a 503, or there is none, the write may have been stored: send it again under the same ID.
 
 A client may time out as soon as it likes. Once its retry has been throttled, no attempt that it has hung up on is stored. A router sends on no write whose client has closed its connection, or the sending half of it.

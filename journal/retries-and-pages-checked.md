@@ -1,6 +1,6 @@
 # Retries and pages, checked on real processes
 
-[The fix of D43](bug-d43-throttled-but-stored.md) and [the rule for pages](pages.md) were tried by a checker that uses none of the store's code, and whose author wrote neither.
+[The fix of D43](bugs/d43-throttled-but-stored.md) and [the rule for pages](pages.md) were tried by a checker that uses none of the store's code, and whose author wrote neither.
 Each run had three or four nodes, three routers and three control processes, in network namespaces, on three cores of an overloaded machine. So it says little of speed.
 
 ## How
@@ -15,8 +15,8 @@ In two more runs the items changed, and each item of a strong page had to be as 
 
 | | what happened | state |
 |---|---|---|
-| [D51](bug-d51-an-attempt-that-was-given-up.md) | A retry was throttled while its first attempt waited for tokens: 221 of 493 were stored. | fixed |
-| [D52](bug-d51-an-attempt-that-was-given-up.md#d52-it-has-yet-to-reach-the-leader-fixed) | The same while a fault held the first attempt up: 12 of 371. | open |
+| [D51](bugs/d51-an-attempt-that-was-given-up.md) | A retry was throttled while its first attempt waited for tokens: 221 of 493 were stored. | fixed |
+| [D52](bugs/d51-an-attempt-that-was-given-up.md#d52-it-has-yet-to-reach-the-leader-fixed) | The same while a fault held the first attempt up: 12 of 371. | open |
 | D53 | A strong `Scan` that reused the `amz-sdk-invocation-id` of a refused one got that one's page, and missed a write of 10 s before. No stock SDK reuses one. | fixed: only an attempt that is counted as a retry takes a kept page. A client that reuses IDs *and* counts attempts can still meet an old one, on another router than its first attempt's. |
 | D54 | A page that was read before its budget was lowered was called "too large ever to serve", and was kept, so every retry heard the same. This was found by reading, and shown only in a unit test. | fixed: it is dropped, and the retry reads a smaller one |
 | D55 | A write that had been answered as unknown was stored after its retry had been throttled. | fixed |
@@ -52,6 +52,6 @@ The ceiling was checked for pages only on a table of one partition. Rights were 
 
 They are as strict as before, or wanted what has been decided against: a hot key's write given up in 30 ms, pages that depend on `User-Agent`, and boto's token across a limit that is lowered to under 64.
 
-- Seven seeds lost their marks for [F9](bug-f9-bystanders-that-wait.md). We ran them and they pass, but only because they were reshuffled: F9 is not fixed, and six of them are no longer run. Seeds 13 and 5000000019 gained marks, which excuse one promise of prompt service each. The fixes above reshuffled 5000900026 too, which now passes and has lost its mark.
+- Seven seeds lost their marks for [F9](bugs/f9-bystanders-that-wait.md). We ran them and they pass, but only because they were reshuffled: F9 is not fixed, and six of them are no longer run. Seeds 13 and 5000000019 gained marks, which excuse one promise of prompt service each. The fixes above reshuffled 5000900026 too, which now passes and has lost its mark.
 - The new check of unknown writes is excused by any fault anywhere in the 10 s before, so it says little in a run that is full of faults. The simulation's faults that were added for it excuse nothing else.
 - The check of throttled retries lets off a write whose earlier attempt got no answer, unless its effect had already shown. So it could not have found D51 or D52.

@@ -3,7 +3,7 @@
 ## The problem
 
 With [values apart from keys](separated-values.md), a model still wrote each byte of items 8.3 times. Raft's entries were 2.2 of those: once in Pebble's log, and once in a blob file that was garbage a moment later.
-They were also most of the space of a small store, and the cause of [H35](bug-h35-a-catch-up-spends-the-disk.md), since only a compaction could free them. A prototype that kept them out of Pebble, and could not recover, saved 27% of a node's CPU.
+They were also most of the space of a small store, and the cause of [H35](bugs/h35-a-catch-up-spends-the-disk.md), since only a compaction could free them. A prototype that kept them out of Pebble, and could not recover, saved 27% of a node's CPU.
 
 Splits, merges, cuts of logs and [the mark](proof-of-the-latest-disk.md) all rely on one rule: a crash loses only a suffix of a node's batches. The design keeps that rule, so nothing above `store.Engine` has to recover differently.
 
@@ -134,9 +134,9 @@ In the run with repeated cuts, 20 of 12,035 refusals of hot keys were slow. Its 
 
 ## What it doesn't mend
 
-- **H35** remained for small items, and needed [room to compact in](bug-h35-a-catch-up-spends-the-disk.md#room-to-compact-in).
-- **[H8](bug-h8-full-disk-and-a-crash.md#what-is-open).** A nearly full node keeps up to 16 MiB of the ring ready, and an exhausted follower could log a short backlog there. But each partition may have 8 MiB in flight, and a node that overran that room could no longer vote.
+- **H35** remained for small items, and needed [room to compact in](bugs/h35-a-catch-up-spends-the-disk.md#room-to-compact-in).
+- **[H8](bugs/h8-full-disk-and-a-crash.md#what-is-open).** A nearly full node keeps up to 16 MiB of the ring ready, and an exhausted follower could log a short backlog there. But each partition may have 8 MiB in flight, and a node that overran that room could no longer vote.
   That is worse than H8. It needs an allowance that leaders know of, which was not built.
-- **[H31](bug-h31-results-fill-the-disk.md#what-is-open).** Logs for a dead member move into the tree, and would still fill it. They are now [given up](bug-h31-results-fill-the-disk.md#logs-for-a-node-that-stays-down).
+- **[H31](bugs/h31-results-fill-the-disk.md#what-is-open).** Logs for a dead member move into the tree, and would still fill it. They are now [given up](bugs/h31-results-fill-the-disk.md#logs-for-a-node-that-stays-down).
 
 So the compactions of cut logs stay. So does the room that is held beyond the end of Pebble's log, since a store uses that log until its cluster's upgrade is finished.

@@ -60,7 +60,7 @@ what they lead. In the drills of [failover-queue.md](failover-queue.md) whose co
 With control killed, a crash, a pause, a graceful stop and fifteen splits each cost what they cost with control up.
 
 **Not solved:** a router that hasn't used a table since all of its replicas moved to nodes that the router
-has never heard of can't find it while control is down. (Since [solved](bug-h15-moved-table.md).)
+has never heard of can't find it while control is down. (Since [solved](bugs/h15-moved-table.md).)
 
 `DescribePartitions` doesn't read the cache. It asks the believed leaders, then the members of whatever
 they didn't claim, and names a leader only if that node has just said so.

@@ -74,7 +74,7 @@ Allowing a holder that is on its way out would be safe, we think, but helps only
 
 | planted bug | runs of 75 that caught it | a story in `shard/seal_test.go` |
 |---|--:|---|
-| The holder confirms to every run ([patch](../experiments/planted-bugs/seal-confirmed-twice.patch)) | 30 | caught it |
+| The holder confirms to every run ([patch](../e2e/planted/seal-confirmed-twice.patch)) | 30 | caught it |
 | The holder doesn't compare the number | 19 | caught it |
 | The node keeps its mark (planted in the simulation's own shutdown) | 15, of which 3 lost writes | has no mark |
 | A seal outlives a split | 2 | caught it |
@@ -91,7 +91,7 @@ On real processes, with 48 partitions on three nodes under load, and one node an
 
 ## A move beside a dead voter
 
-This was [H44](bug-h44-a-move-beside-a-dead-voter.md), which has since been fixed. We first blamed placement, but it plans no such move once it knows of the death. In seeds 42000030252 and 42000030719 at `3f899a14`, the newcomer had its snapshot 0.9 s after the death, and control needs 3 s.
+This was [H44](bugs/h44-a-move-beside-a-dead-voter.md), which has since been fixed. We first blamed placement, but it plans no such move once it knows of the death. In seeds 42000030252 and 42000030719 at `3f899a14`, the newcomer had its snapshot 0.9 s after the death, and control needs 3 s.
 In 42000030827 the move had begun before the death. In all three the reboot began 0.3 s after the death, and the group stopped in its joint configuration.
 
 The options were only reasoned.
@@ -104,6 +104,6 @@ The options were only reasoned.
 ## What is not covered
 
 **An operator's word goes around the holder.** Suppose that H is running but cut off, and `trust-disks` or `declare-lost` lets B and C go on without it. If B's sealed copy is then put back, and meets H before H has heard from the run in between,
-it counts. That is the first case above, so nothing that B and H hold can show it. A holder that the command reaches, or that hears that it has been declared lost, therefore confirms none of its seals. And a seal lapses after 30 minutes, so all of this had to happen within that time. B [now waits for that lapse](bug-k3-a-sealed-old-disk-can-vote.md), which closes it.
+it counts. That is the first case above, so nothing that B and H hold can show it. A holder that the command reaches, or that hears that it has been declared lost, therefore confirms none of its seals. And a seal lapses after 30 minutes, so all of this had to happen within that time. B [now waits for that lapse](bugs/k3-a-sealed-old-disk-can-vote.md), which closes it.
 
 A control process leaves no seal. With five of them, one that reboots beside a dead one rejoins through the other three.

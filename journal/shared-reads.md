@@ -93,7 +93,7 @@ It should become the default once 200 routers have been measured on machines of 
 
 ## Do the tests notice?
 
-[The planted bug](../experiments/planted-bugs/read-joins-one-under-way.patch) keeps a group open until its reply. Tests of `share` and `shard` fail on it, and so do the simulation and the torture ([figures](promises-and-their-tests.md#does-the-check-catch-bugs)).
+[The planted bug](../e2e/planted/read-joins-one-under-way.patch) keeps a group open until its reply. Tests of `share` and `shard` fail on it, and so do the simulation and the torture ([figures](promises-and-their-tests.md#does-the-check-catch-bugs)).
 The simulation's seeds from 1,000,000,000 have a third table, read at over three times its ceiling, whose tag comes and goes. The seeds below have no such table.
 Of 1,000 such seeds at 5037d60, none gave a wrong answer or passed a budget. Two ended with a replica that a merge had left behind.
 

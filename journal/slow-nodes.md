@@ -5,8 +5,8 @@
 On [virtual machines](one-cell.md), about one in 30 had two thirds of its cores withheld, and those set the p99. Three rules dealt with such a node, and none well:
 
 - It handed over by itself from 150 ms of lateness, and one machine stayed just under that.
-- Control took leaders from a node that lagged, but needed its reports, which a slow link loses ([F12](bug-f12-slow-recovery.md#a-link-that-stays-slow)).
-- Control gave leaders back to see whether it had recovered, and clients paid for each trial ([F16](bug-f16-leaders-flap.md)).
+- Control took leaders from a node that lagged, but needed its reports, which a slow link loses ([F12](bugs/f12-slow-recovery.md#a-link-that-stays-slow)).
+- Control gave leaders back to see whether it had recovered, and clients paid for each trial ([F16](bugs/f16-leaders-flap.md)).
 
 It also kept its replicas for ever.
 
@@ -52,7 +52,7 @@ On 24 fresh seeds for each case:
 | the same: replicas moved; changes of a node between slow and well | 0; 0 | 0; 11 |
 | a link is slow for 5 s, and two nodes can't carry the load: runs that lost over 1% from 10 s after | 0 | **3** |
 
-The last is [a loss](bug-f12-slow-recovery.md).
+The last is [a loss](bugs/f12-slow-recovery.md).
 
 On real processes, with 400 requests a second, one node was slow for 70 s. These are single runs on two cores of a busy machine. Latencies are from 10 s after the fault began.
 

@@ -11,7 +11,7 @@ Every write appended its number to its items, and the orders that values and rea
 | A token was used again with one item moved to another table. The answer was 200, and nothing was written | The digest left out the tables altogether |
 | Behind a proxy that hides hang-ups, 41 throttled transactions were stored in a minute | With a token, the router dropped the SDK's count of attempts, and SDKs always send a token |
 
-The first two were suspected from the code, and then shown. The third showed as soon as transactions were added to a load for [single writes](bug-d51-an-attempt-that-was-given-up.md#when-the-hang-up-is-hidden-fixed).
+The first two were suspected from the code, and then shown. The third showed as soon as transactions were added to a load for [single writes](bugs/d51-an-attempt-that-was-given-up.md#when-the-hang-up-is-hidden-fixed).
 A review of a later change found [a fourth](transactions.md#wrong-guesses), which only a unit test and the model have shown: the step that recorded a false condition could commit a write.
 
 ## What held
@@ -31,7 +31,7 @@ The node took 12% more CPU, and a refusal 17 ms instead of 13. After the first s
 
 ## F44: reads over the budget waste it
 
-This has since been [mended for small items](bug-f44-wasted-budgets.md).
+This has since been [mended for small items](bugs/f44-wasted-budgets.md).
 
 Each item of a `TransactGetItems` is admitted by itself. Over the budget each is refused by chance, and one refusal throws away what the others have paid.
 At three times a budget of 200, reads of three small items got 22% of it in the simulation. On real processes, reads of three items of 20 KB got 23%, and of 60 items of 5 KB 10 to 16%.
@@ -54,7 +54,7 @@ It is mostly fixed, and had three causes.
 - The router took the waiting reads for a slow node, and closed its window. A leader now sends a call back if its item's lock is over 30 ms old, and the router sends it again outside the window.
 
 The same word keeps a router from taking a hot key's waiting writes for stalled, which had got some refused on every seed.
-On 5 seeds of 100, such as `-first 23`, 2 to 7 of 1,200 calls are still refused. In the two that we traced, the window did that, perhaps for the calls of the lock's first 30 ms. Leaving those out of it too left 2 seeds, and was not kept. [The rest has since been fixed](bug-f45-a-lock-taken-for-overload.md).
+On 5 seeds of 100, such as `-first 23`, 2 to 7 of 1,200 calls are still refused. In the two that we traced, the window did that, perhaps for the calls of the lock's first 30 ms. Leaving those out of it too left 2 seeds, and was not kept. [The rest has since been fixed](bugs/f45-a-lock-taken-for-overload.md).
 
 ## Locks that kept others from being settled
 
@@ -67,4 +67,4 @@ A round now takes the questions that have been due longest. So many locks in one
 - **The hint for undecided deletes** lets one act only after it began, and only once. So it passes no history that was illegal before.
 - **The two tests of inquiries** keep their loads and their limits on messages. While the followers' disks are stuck, an unknown write is now "unrecorded" and not "unseen", which the test still tells from "seen".
 - **`TestKeyringKnowsASecondTry`** changed only in how it builds its keyring.
-- **[S11's test](bug-s11-a-revoked-key-made-another.md)** still failed 5 times of 5 without control's check, but only by beating the news to the router. It now keeps the news from that router, and also checks that no key was made. Without control's check it too fails 5 times of 5.
+- **[S11's test](bugs/s11-a-revoked-key-made-another.md)** still failed 5 times of 5 without control's check, but only by beating the news to the router. It now keeps the news from that router, and also checks that no key was made. Without control's check it too fails 5 times of 5.

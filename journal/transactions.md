@@ -44,10 +44,10 @@ A false condition is recorded in the same way before any client hears of it, and
 A strong read waits for the locks that it finds. It may pass one that was taken later, since that attempt had not been decided when the read began.
 
 **A throttled retry has never taken effect.** Only a decision gives a transaction its effect, and that is a write under the transaction's ID.
-So the rule [for writes](bug-d43-throttled-but-stored.md) holds if the router asks every item's leader about the ID, since any item may have been an earlier anchor. The same goes before a cancellation for a conflict.
+So the rule [for writes](bugs/d43-throttled-but-stored.md) holds if the router asks every item's leader about the ID, since any item may have been an earlier anchor. The same goes before a cancellation for a conflict.
 
 **Splits, merges and snapshots** need nothing more, since locks and commitments are filed under their hash. A lock holds only the new row. The commit derives the indexes' entries and the expiry from it, so the table's layout may change meanwhile.
-**A backup** waits for the locks that are there when it reaches a partition. **A table that is being deleted** isn't dropped while a lock elsewhere may need one of its commitments. A lock whose anchor's table has been dropped is therefore aborted, unless [a partition of that table was lost](bug-k4-lost-table-undoes-transactions-elsewhere.md).
+**A backup** waits for the locks that are there when it reaches a partition. **A table that is being deleted** isn't dropped while a lock elsewhere may need one of its commitments. A lock whose anchor's table has been dropped is therefore aborted, unless [a partition of that table was lost](bugs/k4-lost-table-undoes-transactions-elsewhere.md).
 
 ### The model
 

@@ -18,7 +18,7 @@ This is their sum, against `2ebfe65`: three runs each, in turn, on a 32-core AMD
 | Seconds that the machine waited for its host's cores | 2.4, 3.7, 12.6 | 0.5, 22.2, 31.5 |
 
 The two slow runs are those that lost most to the host, so these runs neither show a loss at the peak nor rule one out. [Separated values](separated-values.md#what-it-costs) alone had a median 6% lower.
-Refusals are dearer in every pair. The likely cause is that the benchmark sets its own request IDs, so that each refused write is [first checked with its leader](bug-d43-throttled-but-stored.md#what-it-costs).
+Refusals are dearer in every pair. The likely cause is that the benchmark sets its own request IDs, so that each refused write is [first checked with its leader](bugs/d43-throttled-but-stored.md#what-it-costs).
 
 ## Tournaments
 

@@ -8,12 +8,12 @@ The fixes of F10 and H14 were narrowed afterwards, and that has not been measure
 - **Hot keys are served about as much as before**: 94 to 107% of the old figure, for every preset and seed.
 - **Hot keys' longest wait has grown, and misses its target of 50 ms.** Under `packed`, `warm,packed`, `twice` and `retries`, 11 of 12 new openings miss it, and 1 of 12 old ones.
   The median rose from 35 to 167 ms under `twice`, from 43 to 210 under `retries`, and from 51 to 511 under `sudden`.
-  That is worse than in the earlier measurement, although [the cause that was found then](bug-f10-hot-keys-wait.md) has been mended.
+  That is worse than in the earlier measurement, although [the cause that was found then](bugs/f10-hot-keys-wait.md) has been mended.
 - **Bystanders' longest wait under `shifting` rose from 13 to 117 ms**, and misses the same target in two runs of three. It did so in the earlier measurement too, so chance is an unlikely reason.
 - **Under `huge-items` it fell from 1,813 to 21 ms**, and now meets the target in every run.
 - **The peak's median is 7% lower, which is within the old runs' range.** A request costs no more CPU.
 
-The longer waits have since been [traced and shortened](bug-f10-hot-keys-wait.md#new-keys-passed-for-mild). The figures here are from before that.
+The longer waits have since been [traced and shortened](bugs/f10-hot-keys-wait.md#new-keys-passed-for-mild). The figures here are from before that.
 
 ## How it was measured
 
@@ -125,7 +125,7 @@ The five openings whose figures survived are those in which the generators sent 
   The quiet tables' longest wait was 60, 40 and 45 ms, where it was 58, 59 and 49.
 - **No bystander was refused in 10 of the 24 new openings and 5 of the 24 old. Of the rest we can't say.** No answer was wrong in any opening.
 - **A trial of the last preset refused 89 of 4,098 bystanders' requests** as `table-budget`, about 5 to 6 s into the surge, and kept one waiting 1.2 s. That was one run of the new commit, with seed 1, on four cores of a busy machine.
-  It was [traced later, and partly mended](bug-f17-a-router-that-keeps-stalling.md#bystanders-were-refused-with-no-stall). Run again on nine cores, the old commit refused 77 and the new one 85, so these fixes didn't cause it: `heatsink bench tournament --preset laptop,twice,quick --budget 500 --openings 1 --baseline-every 0 --seed 1`.
+  It was [traced later, and partly mended](bugs/f17-a-router-that-keeps-stalling.md#bystanders-were-refused-with-no-stall). Run again on nine cores, the old commit refused 77 and the new one 85, so these fixes didn't cause it: `heatsink bench tournament --preset laptop,twice,quick --budget 500 --openings 1 --baseline-every 0 --seed 1`.
 
 The machine's CPUs waited for its host's for 82, 128 and 10 s in the old runs, and for 44, 13 and 185 s in the new, each of about 209 s. So the old commit was disturbed more with the first two seeds, which may be why it missed more targets.
 
@@ -134,7 +134,7 @@ The machine's CPUs waited for its host's for 82, 128 and 10 s in the old runs, a
 `f0dee7f`, which has the last fixes to the store, was compared with `a34bdfb` in the same way, with seeds 141, 142 and 143. Each cell has the three seeds in order.
 
 - **No bystander or other key that wasn't hot was refused in 27 openings of each**, no answer was wrong, and no table passed 104% of its budget. Hot keys got 95 to 102% of their room, within two points of before.
-- **Under `crammed` a bystander's longest wait doubled, and passed a second in two runs.** We suspected F17's fix, but that takes no part in this opening. The wait is [an older bug's](bug-f9-bystanders-that-wait.md#a-player-who-returns-as-a-surge-crams-its-partition), and varies tenfold between runs of either commit.
+- **Under `crammed` a bystander's longest wait doubled, and passed a second in two runs.** We suspected F17's fix, but that takes no part in this opening. The wait is [an older bug's](bugs/f9-bystanders-that-wait.md#a-player-who-returns-as-a-surge-crams-its-partition), and varies tenfold between runs of either commit.
 - The peak was 111,482, 108,720 and 113,946 a second, within the old runs' range of 102,674 to 121,035. A request took 118 µs of CPU, against 113 to 125.
 
 | opening | bystanders' longest wait, ms: old | new | hot keys', old | new |

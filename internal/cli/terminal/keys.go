@@ -27,7 +27,7 @@ type accessKey struct {
 
 // keyLimits keep one access key from filling the cluster with tables, partitions or budgets. That gain was not measured. Each is
 // off by default, since no figure suits every key. Set all three on a key for anyone whom you don't trust with the whole cluster.
-// See journal/bug-s7-partitions-of-deleted-tables.md.
+// See journal/bugs/s7-partitions-of-deleted-tables.md.
 type keyLimits struct {
 	Tables     uint64 `json:",omitempty" name:"max-tables" help:"The most tables that may match its patterns." placeholder:"N" env:"-"`
 	Partitions uint64 `json:",omitempty" name:"max-partitions" help:"The most partitions that it may bring them to, in all." placeholder:"N" env:"-"`

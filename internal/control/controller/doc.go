@@ -28,7 +28,7 @@
 //   - leftovers: deleted tables that nodes have yet to drop, which still count against keys' limits.
 //   - partitionMap: each table's partitions. One that has split is a placeholder for pieces not yet heard of.
 //   - directories: the list of each table's nodes, by which they lend each other tokens.
-//   - lifecycle: creating, updating and deleting. A table is settled when it is gone, or ACTIVE with its record logged (description.go).
+//   - lifecycle: creating, updating and deleting. A table is settled when it is gone, or ACTIVE with its record logged (table_description.go).
 //   - splitCredit: how many more pieces each partition may make without asking.
 //   - merger: which neighbours have cooled, and the next step toward joining them.
 //   - preparations: the events that owners have announced, and the next step toward spreading their keys.
@@ -42,6 +42,6 @@
 //   - strays: the tables that nodes hold and the catalog has missed, until they have been adopted.
 //   - globalIndexes: the hidden tables that have yet to agree with the records of the tables whose indexes they hold.
 //
-// The Controller's own methods are the calls that it answers (table_calls.go, cluster_calls.go, rebuild.go, trouble.go)
-// and what it hears from nodes (reports.go).
+// The Controller's own methods are the calls that it answers (table_calls.go, cluster_calls.go, recovery_rebuild.go, trouble.go)
+// and what it hears from nodes (node_reports.go).
 package controller

@@ -16,7 +16,7 @@ const (
 	// A claim is dear if it is for more than poolableSeconds of what is being minted: about what a pool can bring to one place.
 	poolableSeconds = 0.3
 	// Hot keys take each token as it comes, and leave a pool far less. So a large claim that isn't theirs is dear from contestedSeconds on.
-	// Less would have the first requests of a surge of large items use up the advances (journal/bug-f22-large-bystanders.md).
+	// Less would have the first requests of a surge of large items use up the advances (journal/bugs/f22-large-bystanders.md).
 	contestedSeconds = 0.05
 
 	// For an item, leaders may withhold its part of MostSeconds and shareMargin besides. A queue of items gets

@@ -49,7 +49,7 @@ func sideBySide() int { return max(1, runtime.GOMAXPROCS(0)/8) }
 // Long reports whether the tests are to run at full size.
 //
 // That adds load, faults and the tests of memory; how many more bugs it finds was not measured. It is off by default because each
-// cluster then needs about eight cores. Turn it on before a change lands, as .ci/run does. journal/bug-h9-memory.md has a bug that
+// cluster then needs about eight cores. Turn it on before a change lands, as .ci/run does. journal/bugs/h9-memory.md has a bug that
 // only this size showed.
 func Long() bool { return os.Getenv("HEATSINK_LONG_TESTS") != "" }
 

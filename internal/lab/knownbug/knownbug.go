@@ -26,7 +26,7 @@ import (
 // Variable names the environment variable that says how marked tests run: Unmarked, All, or else as usual.
 //
 // Both are off by default, and neither has a gain to measure. Unmarked makes the run fail, so use it to work on a bug. All takes
-// minutes and gigabytes, so .ci/run gives it a step of its own. Each bug has its own entry, listed in journal/README.md.
+// minutes and gigabytes, so .ci/run gives it a step of its own. Each bug has its own entry, listed in journal/bugs/README.md.
 const Variable = "HEATSINK_KNOWN_BUGS"
 
 const (

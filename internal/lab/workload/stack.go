@@ -9,7 +9,7 @@ import (
 //
 // The clients stand for separate programs, so they may share no lock. Thousands are in flight after a fault, and a mutex with
 // a long queue passes to one waiter at a time, as each gets a core. On a busy machine that is slower than requests come, so the
-// queue never ends. See journal/bug-clients-queued-for-a-lock.md.
+// queue never ends. See journal/bugs/clients-queued-for-a-lock.md.
 type stack[T any] struct{ top atomic.Pointer[layer[T]] }
 
 // A layer is pushed only once, so a top that looks unchanged has the same layers below it.

@@ -13,7 +13,7 @@ import (
 // write's hash, so that it binds whoever leads next, after a restart, a move, a split or a merge too.
 //
 // No budget pays for denials. So they are small, one record holds all that an entry has of a hot key, and a partition
-// keeps only its latest two volumes. See journal/bug-d51-an-attempt-that-was-given-up.md.
+// keeps only its latest two volumes. See journal/bugs/d51-an-attempt-that-was-given-up.md.
 const (
 	// DenialsKept is the size of a volume, and so the least number of later denials that one outlasts.
 	DenialsKept = 1 << 16

@@ -15,25 +15,25 @@
 //     whatever no request asks for, such as sweeps and splits for size.
 //   - A call is one request on its way through the shard. Its ticket is what admission gave it.
 //     (The tickets of syncs are only numbers, by which a wait is matched to its end.)
-//   - A job is work that may take long, and is done on another goroutine (job.go).
+//   - A job is work that may take long, and is done on another goroutine (request_job.go).
 //   - The host is the shard as its replicas see it, and the Env is the node as the shard sees it.
 //
 // # Parts
 //
-//	server         calls, from arrival to reply      serve.go
-//	writeQueues    a leader's writes, item by item   writes.go
-//	locks          who waits for transactions        locks.go
-//	team           one step's writes to many items   team.go
-//	settler        transactions that routers left    settler.go
+//	server         calls, from arrival to reply      request_serve.go
+//	writeQueues    a leader's writes, item by item   request_writes.go
+//	locks          who waits for transactions        txn_locks.go
+//	team           one step's writes to many items   txn_team.go
+//	settler        transactions that routers left    txn_settler.go
 //	tableSet       tables, and their groups by hash  table.go
 //	runQueue       which groups have work, and when  runqueue.go
 //	peerSet        the nodes that groups depend on   peers.go
-//	earlyMessages  those for replicas yet to exist   early.go
+//	earlyMessages  those for replicas yet to exist   group_early.go
 //	reports        what control has yet to hear      report.go
-//	merger         one group's part in a merge       merge.go
-//	feeding        a leader's changes for indexes    feeding.go
-//	entries        an index's leader takes them      entries.go
-//	collector      tombstones that can go            tombstones.go
+//	merger         one group's part in a merge       group_merge.go
+//	feeding        a leader's changes for indexes    index_feeding.go
+//	entries        an index's leader takes them      index_entries.go
+//	collector      tombstones that can go            group_tombstones.go
 //
-// Begin with serve.go, which is the path of a request.
+// Begin with request_serve.go, which is the path of a request.
 package shard

@@ -64,18 +64,18 @@ const (
 type Config struct {
 	// TLS keeps clients' requests from being read or captured, and so lets writes without a signed ID be served. That gain was not
 	// measured. It is off by default because it needs a certificate that clients trust. Turn it on unless the path from clients is
-	// private. See journal/bug-d14-a-write-without-a-signed-id.md, and journal/bug-s8-handshakes-and-forged-bodies.md for its cost: a
+	// private. See journal/bugs/d14-a-write-without-a-signed-id.md, and journal/bugs/s8-handshakes-and-forged-bodies.md for its cost: a
 	// router on four cores made about 650 handshakes a second.
 	TLSCert string `name:"tls-cert" help:"Serve clients over TLS, with this PEM certificate chain. It is read again when it changes." placeholder:"FILE"`
 	TLSKey  string `name:"tls-key" help:"The PEM private key of --tls-cert." placeholder:"FILE"`
 
 	// PrivateNetwork lets plain boto3 and the AWS CLI write without TLS; any gain in speed over TLS was not measured. It is off by
 	// default because whoever captures such a write can apply it again, for 15 minutes. Turn it on only if nobody can capture requests
-	// anywhere between clients and this router. See journal/bug-d14-a-write-without-a-signed-id.md.
+	// anywhere between clients and this router. See journal/bugs/d14-a-write-without-a-signed-id.md.
 	PrivateNetwork bool `help:"Nobody can capture requests on their way to this router, so serve writes that have no signed request ID, such as boto3's, without TLS."`
 
 	// AcceptWritesWithoutID lets old SDKs and hand-made clients write. It is off by default because nothing tells their retry from a second
-	// write, so it applies twice. Turn it on if their writes are safe to repeat. See journal/bug-k15-retry-without-id-applies-twice.md.
+	// write, so it applies twice. Turn it on if their writes are safe to repeat. See journal/bugs/k15-retry-without-id-applies-twice.md.
 	AcceptWritesWithoutID bool `name:"accept-writes-without-id" help:"Serve writes that have no request ID at all, such as older SDKs'. Their retries can apply twice."`
 
 	// ClientConnections keeps one client with a key from evicting others' idle connections. That gain was not measured. It is off by

@@ -13,7 +13,7 @@ import (
 // write that may be a retry is refused as over a limit, its leader is asked whether it has seen the request ID.
 //
 // An inquiry carries no item and takes no tokens. Those for one node are gathered, so that a storm of retries costs the
-// node one request for each router in each inquiryGap, and one lookup for each retry. See journal/bug-d43-throttled-but-stored.md.
+// node one request for each router in each inquiryGap, and one lookup for each retry. See journal/bugs/d43-throttled-but-stored.md.
 const (
 	// inquiryGap is the least time between two inquiries to a node, and so the most that a refusal waits for one to leave.
 	inquiryGap = 4 * time.Millisecond

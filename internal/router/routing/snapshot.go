@@ -46,7 +46,7 @@ func bytesRead(parts []*part) (total int) {
 //
 // Over a budget, each item is refused by chance. A transaction that sent all its items at once would seldom get them all, and the budget
 // would go to reads that are thrown away. So a table that is short of tokens is first sent only one item, the scout, whose admission
-// decides for the others. Writes have refunds instead. See journal/bug-f44-wasted-budgets.md.
+// decides for the others. Writes have refunds instead. See journal/bugs/f44-wasted-budgets.md.
 func readScoutsFirst(t *transaction, parts []*part, then func()) {
 	scouts := pickScouts(t, parts)
 	readAll(t, scouts, wire.Step_READ, func([]*wire.Reply) {

@@ -10,7 +10,7 @@ import (
 // also files the token under the token's own hash, with the digest. That goes on beside the prepares, and the decision waits for it.
 //
 // The claim only catches a client's mistake. So it is left out where it would make a hot key's load, or another partition's fault,
-// cost others. See journal/bug-k21-token-on-other-items-runs-again.md.
+// cost others. See journal/bugs/k21-token-on-other-items-runs-again.md.
 type claim struct {
 	awaited int    // tables that have yet to answer
 	taken   bool   // by another transaction

@@ -19,7 +19,7 @@ import (
 //     date goes on from where it stopped until an operator says that the clocks are right ([Tally.Trust]).
 //  4. Each node carries the result forward in a [Passed], on its monotonic clock, and through its disk until the machine reboots.
 //
-// Every doubt makes the date earlier. See journal/bug-d8-clocks-jump.md.
+// Every doubt makes the date earlier. See journal/bugs/d8-clocks-jump.md.
 const (
 	// smallestJump is how far a wall clock must move against the monotonic one to count as having been set.
 	smallestJump = time.Second

@@ -11,7 +11,7 @@ import (
 // A node may have a certificate of its own, which names its address and passes for no other node.
 //
 // The authority's key is gone by then, so control's signs it, and it is shown together with control's certificate.
-// That gives control's key no new power, and works with the secrets of any release. See journal/bug-k25-one-nodes-certificate-passes-for-any.md.
+// That gives control's key no new power, and works with the secrets of any release. See journal/bugs/k25-one-nodes-certificate-passes-for-any.md.
 
 // certifyNode returns the text of a node's own file. The secrets must be control's.
 func (s *Secrets) certifyNode(address string) ([]byte, error) {

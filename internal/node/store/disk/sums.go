@@ -22,7 +22,7 @@ import (
 // are of single blocks, and its manifest has only sizes, so any other valid file of that size would pass.
 //
 // A file's sum is taken as it is written. To check it takes a reading of the whole file, which is therefore
-// made only if the file's [stamp] has changed. See journal/bug-k10-a-node-doesnt-notice-a-data.md.
+// made only if the file's [stamp] has changed. See journal/bugs/k10-a-node-doesnt-notice-a-data.md.
 type sums struct {
 	engine *Engine
 	byPath sync.Map // of *fileSum

@@ -1,0 +1,152 @@
+package shard
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"heatsink/internal/rpc/wire"
+)
+
+// A client that gives up on an attempt and retries leaves that attempt alive, in a router or a socket. If the leader then calls
+// the ID unseen and the retry is throttled, the application believes that nothing was stored. Two rules keep that true:
+//
+//   - A router sends a write only while its client still waits. The leader takes that word only if it was given after the
+//     leader last called the ID unseen, and after any other leader could have. Otherwise it has the router look again.
+//     That costs a round trip and refuses nothing, so it is safe for a leader that is new or has forgotten.
+//   - The leader refuses an attempt that had reached its router when the ID was called unseen, or whose date and count don't
+//     show it to be the later one. That needs no hang-up. Such denials are logged (retry_denials.go), so later leaders do the same.
+//
+// See journal/bugs/d51-an-attempt-that-was-given-up.md.
+
+// unseenPerGeneration bounds unseenIDs to about 11 MB, which last for 6 s at 10,000 checked refusals a second.
+const unseenPerGeneration = 1 << 16
+
+// unseenIDs remembers a shard's latest denials, which spares nearly all writes a look at those on the disk. It outlasts splits and terms.
+type unseenIDs struct {
+	newer, older map[uint64]denial
+	noted        horizon // of all of them
+	turned       horizon // of those before newer
+	forgotten    horizon // of those that have been dropped
+}
+
+// A denial is when a write was last called unseen, and the latest date and count of the attempts that were asked about.
+type denial struct {
+	at            time.Duration
+	throttled     wire.Attempt
+	wire.Throttle // its Try joins all that were throttled with that date
+}
+
+// ties reports whether the write was signed in the same second as the throttled attempt, and may have been made before it.
+func (d denial) ties(write *wire.Request) bool {
+	attempt, try := wire.AttemptOf(write), wire.SDKTry(write.SdkTry)
+	if try != 0 && d.Try != 0 {
+		return attempt.Signed() == d.throttled.Signed() && !try.Follows(d.Try)
+	}
+	return attempt.TiesWith(d.throttled)
+}
+
+// A horizon bounds some denials: none was made later, or of an attempt with a later date.
+type horizon struct {
+	at     time.Duration
+	signed int64 // in seconds
+}
+
+// mayStop reports whether any of them could concern the write.
+func (h horizon) mayStop(c *call) bool {
+	return h.at > c.born() || h.signed >= wire.AttemptOf(c.req).EarliestRetry()
+}
+
+// born is when a write reached its router's machine.
+func (c *call) born() time.Duration { return c.arrived - c.req.Age() }
+
+// fingerprint takes a wire.WriteName. A collision could only refuse a write that had been held up.
+func fingerprint(table uint64, name [16]byte) uint64 { return table ^ wire.Fingerprint(name) }
+
+func (u *unseenIDs) note(table uint64, name [16]byte, d denial) {
+	key := fingerprint(table, name)
+	before := u.find(key)
+	if u.newer == nil || len(u.newer) == unseenPerGeneration {
+		*u = unseenIDs{newer: map[uint64]denial{}, older: u.newer, noted: u.noted, turned: u.noted, forgotten: u.turned}
+	}
+	if before.throttled.Signed() > d.throttled.Signed() {
+		d.Try = before.Try
+	} else if before.throttled.Signed() == d.throttled.Signed() {
+		d.Try = d.Try.Join(before.Try)
+	}
+	d.throttled = wire.NewAttempt(max(d.throttled.Signed(), before.throttled.Signed()), max(d.throttled.Count(), before.throttled.Count()))
+	u.newer[key], u.noted = d, horizon{d.at, max(u.noted.signed, d.throttled.Signed())}
+}
+
+// retract is for a write that turns out to have a result. Any attempt may be given that.
+func (u *unseenIDs) retract(table uint64, name [16]byte) {
+	delete(u.newer, fingerprint(table, name))
+	delete(u.older, fingerprint(table, name))
+}
+
+// find returns the zero denial, which stops nothing, if there is none.
+func (u *unseenIDs) find(key uint64) denial {
+	if d, ok := u.newer[key]; ok {
+		return d
+	}
+	return u.older[key]
+}
+
+// A standing says whether an attempt may still be logged.
+type standing uint8
+
+const (
+	wanted      standing = iota
+	unconfirmed          // its client may have given up on it, and been throttled since
+	superseded           // a later attempt was throttled
+	tied                 // one that may be later was
+)
+
+// judge takes a write as it arrives. From then on inquiries find it, so its standing lasts while this shard leads its hash (redirectStrays).
+func (u *unseenIDs) judge(c *call, soleSince time.Duration) standing {
+	wantedAt := time.Duration(cmp.Or(c.req.WantedNs, math.MaxInt64)) // an older router doesn't say
+	var last denial
+	if u.noted.at >= wantedAt || u.noted.mayStop(c) { // otherwise it is spared the search
+		last = u.find(fingerprint(c.req.Table, c.writeName()))
+	}
+	switch {
+	case last.at != 0 && wire.AttemptOf(c.req).GivesWayTo(last.throttled, last.at > c.born()):
+		return superseded
+	case last.at != 0 && last.ties(c.req):
+		return tied
+	case wantedAt <= max(last.at, u.forgotten.at, soleSince):
+		return unconfirmed
+	}
+	return wanted
+}
+
+// refuseTied answers a write that is most likely an honest retry, only too prompt. It is told what the last one was, and to wait for the next date.
+func (s *server) refuseTied(c *call) {
+	last := s.unseen.find(fingerprint(c.req.Table, c.writeName()))
+	if c.told {
+		s.release(c, 0)
+		return
+	}
+	if !last.Grounds.OverALimit() {
+		last.Grounds = wire.Refusal_BUSY
+	}
+	reply := s.stats.refusal(last.Grounds, time.Second)
+	reply.Least = last.Least
+	s.reply(c, reply, 0)
+}
+
+// referToRecord has a write's evaluation look at the denials on the disk, if one that this shard doesn't remember could stop it.
+// The leader is serving, and so has applied all that its predecessors logged.
+func (u *unseenIDs) referToRecord(c *call, g *group) {
+	record, inherited := g.replica.State().Denials, &g.lead.inherited
+	if inherited.signed == 0 {
+		inherited.signed = cmp.Or(record.GetLatestSignedS(), -1)
+	}
+	if record != nil && !c.req.Step.Finishes() {
+		missed := horizon{max(inherited.at, u.forgotten.at), max(inherited.signed, min(u.forgotten.signed, record.LatestSignedS))}
+		c.req.CheckDenials, c.req.PredatesMemory = missed.mayStop(c), missed.at > c.born()
+	}
+}
+
+// askAgain has the router send the write once more, if its client is still there.
+func askAgain() *wire.Reply { return &wire.Reply{Status: wire.Reply_MISADDRESSED, SendAgain: true} }

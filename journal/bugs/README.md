@@ -1,0 +1,379 @@
+# Bugs
+
+One page for each bug that was found after 0.2: how it showed, its cause, what was done and what that cost, and its tests. The [known issues](../../docs/known-issues.md) say how to avoid those that are open.
+
+**Lost data and wrong answers**
+
+| | what happened | state |
+|---|---|---|
+| [D1](d1-logged-split-deleted.md) | a replica that had logged a split deleted the last copy of acknowledged writes | fixed |
+| [D2](d2-passing-io-error.md) | one passing I/O error threw a sound store away, and on two nodes the table with it | fixed |
+| [D3](d3-a-late-change-takes-effect-again.md) | a late `DeleteTable` deleted the next table of that name, and late updates undid later ones | fixed |
+| [D4](d4-check-passed-with-a-majority-in-one-zone.md) | `status --check` passed while one zone held a partition's majority, and an emptied node looked ready to Kubernetes | fixed |
+| [D5](d5-a-corrupt-catalog-spreads.md) | one corrupt copy of the catalog replaced the good ones in a rolling reboot | fixed |
+| [D6](d6-old-disk-beside-a-lost-voter.md) | after any earlier `declare-lost`, one old disk rolled a partition back for good | fixed |
+| [D7](d7-a-founder-takes-the-catalog-back.md) | a founder of the catalog that was done without took it back | fixed |
+| [D8](d8-clocks-jump.md) | a jump of the nodes' clocks deleted live items, or kept expired ones for ever | fixed |
+| [D9](d9-forgetful-voters.md) | a former member's old disk vouched for a member's, and strong reads were stale | fixed |
+| [D10](d10-a-late-copy-of-a-write.md) | a late copy of a write applied again, after a late retry or on a table that had taken its table's name | **partly open** |
+| [D11](d11-set-aside-whole-node.md) | a node's store that had lost one empty file had its tables deleted, and a power cut could pass for damage | fixed |
+| [D11](d11-the-only-copy-control.md) | control replaced the only copy of the catalog with an empty one | fixed |
+| [D12](d12-not-unicode.md) | keys with half a surrogate pair, or bad UTF-8, overwrote each other | fixed |
+| [D13](d13-rejected-batch.md) | a batch that was "rejected" had written items, and a retry could call a written item unprocessed | fixed |
+| [D14](d14-a-write-without-a-signed-id.md) | a captured write whose ID wasn't signed applied once for each copy | fixed |
+| [D15](d15-operator-calls-and-a-new-table.md) | operator calls said that an `ACTIVE` table had been deleted | fixed |
+| [D16](d16-a-deleted-backup.md) | a deleted backup could be listed again, and a restore could start from one | fixed |
+| [D17](d17-false-witnesses.md) | a mark that was left behind, or an empty node at a dead one's address, let an old disk answer | fixed |
+| [D18](d18-going-back-to-0-2.md) | 0.2 opened this release's folders, and would have ignored what it couldn't read | fixed |
+| [D19](d19-a-batch-that-is-delivered-twice.md) | a batch that was delivered twice called a written item unprocessed | fixed |
+| [D20](d20-a-late-batch-of-an-import.md) | an import that had ended overwrote the application's writes | fixed |
+| [D21](d21-ids-of-the-sdk-for-java.md) | one in 64 writes of the SDK for Java was rejected | fixed |
+| [D22](d22-a-leader-that-is-another-store.md) | `status` showed a leader for a partition that had lost its majority | fixed |
+| [D23](d23-settings-that-the-catalog-lost.md) | settings that the catalog had lost stayed in force, and time to live deleted items while it was `DISABLED` | fixed |
+| [D24](d24-two-tables-under-one-name.md) | after the catalog had lost a table, two routers served two tables under its name | fixed |
+| [D26](d26-a-peers-clock-after-a-pause.md) | sound UUIDv7s were rejected after a long pause of the nodes | fixed |
+| [D27](d27-jobs-of-an-old-catalog.md) | an old catalog's jobs overwrote a restored table, and a finished backup | fixed |
+| [D28](d28-a-folder-that-is-not-mounted.md) | while control's backup folder wasn't mounted, every backup was said not to exist | fixed |
+| [D29](d29-a-second-export.md) | the import of a second export left out the files that the first had too | fixed |
+| [D30](d30-a-word-for-a-process-that-was-stopped.md) | `trust-disks` covered a control process that was started later on an old disk, and tables were lost | fixed |
+| [D31](d31-a-leader-on-an-old-copy.md) | `status --check` passed for a partition with no majority, whose leader had come back on an old copy | fixed |
+| [D32](d32-a-list-destroyed-a-mirrors-copy.md) | listing a mirror's backups destroyed its copy of one that had been deleted | fixed |
+| [D33](d33-a-slow-clock-beside-a-dead-node.md) | one slow clock beside a dead node had sound UUIDv7s rejected | fixed |
+| [D34](d34-mappers-trim-the-position.md) | a mapper's `Scan` started again after an empty page, and gave items twice | fixed by [one rule](../pages.md) |
+| [D35](d35-a-new-key-at-a-router-that-is-out-of-touch.md) | a router that was out of touch with control rejected a new access key | fixed |
+| [D25](d25-a-page-that-is-shorter-the-second-time.md) | boto3's paginators gave items twice | fixed by [one rule](../pages.md) |
+| [D36](d36-a-process-that-was-missed-in-the-upgrade.md) | a control process that was missed in the upgrade made every copy of the catalog pass for damaged | **partly open** |
+| [D37](d37-two-updates-at-once.md) | of two changes to a table at the same moment, one was acknowledged and lost | fixed |
+| [D38](d38-one-checkpoint-for-two-tables.md) | a finished import that was run again overwrote later writes | fixed |
+| [D39](d39-a-repeated-restore-without-its-backup.md) | a restore that had been made was rejected when repeated | fixed |
+| [D40](d40-splits-put-off-expiry.md) | items that were older than time to live didn't expire while their partition kept splitting | fixed |
+| [D41](d41-late-copies-of-merges-and-rejections.md) | a retried merge undid a later split, and a copy of a rejected call took effect | fixed |
+| [D42, D46](../catching-up.md) | two updates brought back a time to live after an old catalog, and control stripped settings that it didn't know | fixed |
+| [D43](d43-throttled-but-stored.md) | a write that the application was told was throttled had been stored | fixed |
+| [D51, D52](d51-an-attempt-that-was-given-up.md) | the same, after an attempt that its client had given up | **partly open** |
+| [D53, D54](../retries-and-pages-checked.md#what-broke) | a page that was kept for its retry went to a later call, or could never be paid for | fixed |
+| [D55](../retries-and-pages-checked.md#what-broke) | a write that a cut had held up was stored after its retry was throttled | fixed |
+| [Unknown on a slow disk](writes-unknown-on-a-slow-disk.md) | writes ended as unknown with no fault | fixed |
+| [D70, D71](d70-d71-wrong-copies-verified.md) | `import --from` overwrote newer writes, left some items unchecked, and called the copy verified | fixed |
+| [D60 to D64](../old-catalogs-and-upgrades-checked.md) | after an old or empty catalog, a moved partition passed for lost, live tables for missing, old settings for the latest, a deleted table for live, and late copies reached the next table of a name | fixed |
+| [D80](d80-a-deposed-leader-denies-a-write.md) | a leader behind a firewall throttles the retry of a write that its successor stored | fixed |
+| [D91](d91-nodes-that-have-just-joined.md) | an empty catalog can deny a table of nodes that have just joined | fixed |
+| [time to live's status](disabled-too-soon.md) | it was `DISABLED` while items could still be deleted | fixed |
+
+**Hangs, crashes, and majorities that don't serve**
+
+| | what happened | state |
+|---|---|---|
+| [H1](h1-pieces-refuse-each-other.md) | with one node of three lost, two pieces of a split refused each other's snapshots for ever | fixed |
+| [H2](h2-joint-configuration-has-no-leader.md) | a repair that had just entered its joint configuration never elected a leader | fixed |
+| [H3](h3-merge-never-ends.md) | a merge never ended once a member had made a range tombstone of it | fixed |
+| [H4](h4-piece-waits-for-its-parent.md) | a piece with a majority waited for its parent's | **partly open** |
+| [H5](h5-read-outlives-its-data.md) | a read that was under way when its replica yielded ended the process | fixed |
+| [H6](h6-long-pause.md) | after a pause of five minutes a router never answered some requests, and could lose a node for good | fixed |
+| [H7](h7-two-disks-fill-in-turn.md) | two disks that filled in turn stopped a partition with all three nodes up | fixed |
+| [H8](h8-full-disk-and-a-crash.md) | one disk below its reserve and one crash left no reads and no repair | **partly open** |
+| [H9](h9-memory.md) | a released node took 2.6 times its cache under reads, and any node takes several times in a catch-up | **partly open** |
+| [H10](h10-a-flipped-bit-control.md) | one flipped bit put a control process in a crash loop | fixed |
+| [H10](h10-files-without-checksums-node.md) | a flipped bit in a file without a checksum stopped every start of a node | fixed |
+| [H11](h11-hung-backup-folder.md) | a backup folder that hung took all of control down | fixed |
+| [H12](h12-elected-and-out-of-reach.md) | an elected control process that only its peers could reach was never replaced | fixed |
+| [H13](h13-proof-does-not-count-for-a-piece.md) | a node with its proof waited for a dead peer, for a piece that came by snapshot | fixed |
+| [H14](h14-no-tokens-for-a-lone-majority.md) | a partition with a majority gets no tokens while the rest of its table has none | **partly open** |
+| [H15](h15-moved-table.md) | with control down, a router couldn't find a table that had moved | fixed |
+| [H16](h16-three-of-five.md) | three of five control processes never served | fixed |
+| [H17](h17-no-room-to-recover.md) | a store that was set aside took the room for its refill, and the ballast was too small to delete a table | fixed |
+| [H18](h18-useless-leaders.md) | a leader that couldn't do its job was kept, or was given the job again | fixed |
+| [H19](h19-wait-for-a-key.md) | a large request to a starting router was answered after 5.5 s | fixed |
+| [H20](h20-failure-passes-for-success.md) | a failing backup went unseen, the systemd units couldn't write a backup folder, and `trust-disks` exited 0 though it may have missed nodes | fixed |
+| [H21](h21-work-in-a-long-outage.md) | routers and nodes don't come to rest during a long outage | fixed |
+| [H24](h24-a-right-clock-was-blamed.md) | a router whose clock was right rejected every signature while the nodes' clocks were ahead | fixed |
+| [H27](h27-a-name-led-to-another-process.md) | after an IP address was reused, members stayed connected to the wrong process, and control could lose tables | fixed |
+| [H25](h25-all-restart-with-clocks-ahead.md) | routers reject every sound signature after a restart of everything with the clocks ahead | **open** |
+| [H23](h23-campaign-ended-by-an-answer.md) | an election that was about to be won was given up, and took half a second longer | fixed |
+| [H26](h26-a-folder-that-was-mounted-late.md) | a backup never ended if control's folder was mounted only after it had begun | fixed |
+| [H29](h29-a-lost-move-could-not-be-deleted.md) | a table that lost two disks in the middle of a move could never be deleted | fixed |
+| [H30](h30-the-tools-behind-a-load-balancer.md) | the tools failed behind a load balancer, and an import could succeed in vain | fixed |
+| [H31](h31-results-fill-the-disk.md) | disks stayed full though what had filled them was gone: results of writes, small replicas, logs | **partly open** |
+| [H32](h32-the-way-back-during-a-refill.md) | the way back from two stores that were set aside left a partition waiting for an operator | **partly open** |
+| [H146](h146-a-whole-store-passes-for-old.md) | a whole store that was put back passed for an old copy | fixed |
+| [H147](h147-trust-disks-misses-control.md) | `trust-disks` succeeded though it had missed a control process | fixed |
+| [H44](h44-a-move-beside-a-dead-voter.md) | a planned reboot just after another node's death waited for that node | fixed |
+| [H90](h90-a-broken-join-costs-the-proof.md) | four control processes of five waited if one rebooted during a second founding | fixed, though the wait was not reproduced |
+| [H33](h33-a-node-at-a-new-ip-address.md) | control couldn't command a node for up to 30 s after it came back at another IP address | fixed |
+| [a rebuilt map](a-rebuilt-map-and-no-control.md) | a router that has dropped a map refuses its table if control then goes down | deliberate |
+| [H34](h34-a-late-copy-made-a-router-forget.md) | a late copy of a call made a router forget a live table, which it couldn't serve with control down | fixed |
+| [H35](h35-a-catch-up-spends-the-disk.md) | a catch-up from the log can leave a disk too full to compact or delete | fixed |
+| [H28](h28-an-item-that-is-being-written.md) | time to live skipped an item that was being written | fixed |
+| [a batch's retry](retry-of-a-batch-with-too-large-an-item.md) | it got a 500 for ever if an item was too large for the budget | fixed |
+
+**Security**
+
+| | what happened | state |
+|---|---|---|
+| [S1](s1-a-guest-fills-the-catalog.md) | a limited access key could fill the catalog, and stop control for good | fixed |
+| [S2](s2-a-captured-call-made-a-key.md) | a captured `CreateAccessKey` gave its sender a new administrator's secret | fixed |
+| [S3](s3-strangers-pages.md) | strangers stopped a router by asking for the console's files | fixed |
+| [S4](s4-costly-expressions.md) | one valid `contains`, or a long filter, took 20 s of a node or a router | fixed |
+| [S5](s5-calls-not-for-items.md) | nothing bounded a key's calls that aren't for items, and they exhausted control or a router | fixed |
+| [S6](s6-responses-and-replays.md) | responses were made outside the router's budget of memory, and replays of a large result were nearly free | fixed |
+| [S7](s7-partitions-of-deleted-tables.md) | a key that was limited to 500 partitions could put 39,000 replicas on a node | fixed |
+| [S8](s8-handshakes-and-forged-bodies.md) | nothing bounded the CPU of strangers' TLS handshakes, or of bodies sent under a known key's ID | fixed |
+| [S9](s9-summing-a-keys-tables.md) | each change by a limited key summed all its tables, while every other key's calls waited | fixed |
+| [S10](s10-forged-bodies-take-memory.md) | strangers' forged bodies take several times the router's memory for bodies | **partly open** |
+| [S11](s11-a-revoked-key-made-another.md) | a revoked key could make itself a successor, and delete tables | fixed |
+| [S12](s12-two-raises-passed-a-limit.md) | a key passed its limit on partitions by raising a budget twice | fixed |
+
+**Bystanders, budgets and overload**
+
+| | what happened | state |
+|---|---|---|
+| [F1](f1-crowd-fills-the-links.md) | when a surge on hundreds of keys filled the links, half of the bystanders were refused for as long as it lasted | **partly open** |
+| [F2](f2-standing-for-good.md) | after a short overload, a table at a third of its budget was refused for good | **partly open** |
+| [F3](f3-keys-hot-in-ticks.md) | hot keys that came in ticks were never found, and a third of the bystanders were refused | **partly open** |
+| [F4](f4-large-items-pass-the-budget.md) | large items take a table past 110% of its budget, and a partition past its ceiling | **partly open** |
+| [F5](f5-debts.md) | a hot key's debt takes bystanders' tokens, and a debt that was repaid returns with the next leader | fixed |
+| [F6](f6-players-who-join.md) | players who join during a surge, or on a late network, were taken for hot | **partly open** |
+| [F7](f7-waits-shut-the-window.md) | one table's wait for tokens shut a node to other tables, if the network was at all late | fixed |
+| [F8](f8-scans-split.md) | scans split a partition again and again, and so put their table over its budget | **partly open** |
+| [F9](f9-bystanders-that-wait.md) | now and then a bystander waits for seconds, or is refused | **partly open** |
+| [F10](f10-hot-keys-wait.md) | hot keys hold their clients' connections for seconds before they are refused | **partly open** |
+| [F11](f11-a-delay-that-fills-nothing.md) | a delay that fills nothing gets half to three quarters of all requests refused | **partly open** |
+| [F12](f12-slow-recovery.md) | after an overload, service could take over 15 s to return for good | **partly open** |
+| [F13](f13-slowed-neighbours.md) | floods slow the requests beside them | **open** |
+| [F14](f14-full-size.md) | the store collapsed at production's size, and now its routers fall behind there | **open** |
+| [F15](f15-onset-of-a-plateau.md) | the onset of an overload of the network can cause elections, and leave writes in doubt | **partly open** |
+| [F48](f48-a-probe-with-no-yardstick.md) | beside an earlier release, a slow node was given leaders again and again | fixed |
+| [F109](f109-a-node-that-has-just-turned-slow.md) | requests wait while a node that has just turned slow still leads | **open** |
+| [F16](f16-leaders-flap.md) | leaders flapped on and off a node whose link stayed slow | fixed |
+| [F17](f17-a-router-that-keeps-stalling.md) | beside a router that keeps stalling, a crowd keeps bystanders waiting for seconds; with no stall, it got them refused | **partly open** |
+| [F18](f18-a-backlog-before-its-leader-mints.md) | what a router had held was refused as hot if it came before its new leader could mint | fixed |
+| [F19](f19-a-bar-that-is-refused.md) | a throttled batch gets a 500, because its bars are refused | fixed |
+| [F20](f20-messages-of-a-slow-key.md) | borrowing for one slow key costs more messages than its tests allow | **open** |
+| [F23](f23-demand-in-pulses.md) | a partition whose demand came in pulses never split | fixed |
+| [F24](f24-pools-hide-an-overload.md) | a table over its budget served slowly, because its clients' pools hid the overload | fixed |
+| [F22](f22-large-bystanders.md) | beside a surge, bystanders with items of middling size waited 3 s and were refused | **partly open** |
+| [F29](f29-just-over-the-budget.md) | steady keys that stay just over a budget wait for seconds | **open** |
+| [F44](f44-wasted-budgets.md) | transactions over the budget were served a small part of it | **partly open** |
+
+**Found in 0.3**
+
+These pages number the promises as [the independent check](../../experiments/README.md) does.
+
+| | what happened | state |
+|---|---|---|
+| [D100](d100-empty-s3-listing.md) | one empty listing from S3 gets a whole backup called damaged | fixed |
+| [D101](d101-deleted-backup-is-written-again.md) | an old catalog writes a deleted backup again, and nothing can delete it | fixed |
+| [D102](d102-retries-refused-after-restore.md) | after a restore under the same name, retries get a 503 for ten minutes in place of their results | fixed |
+| [D103](d103-valid-transaction-rejected-for-indexes.md) | a sound transaction of 3 MB was rejected for its table's indexes | fixed |
+| [D105](d105-a-failed-listing.md) | control took a folder that it failed to list for an empty one | fixed |
+| [D106](d106-a-member-that-skips-changes.md) | a damaged control process skipped every change, and later served an old catalog | fixed |
+| [D120](d120-throttled-batch-is-stored.md) | a throttled batch was stored | fixed |
+| [D121](d121-a-transactions-own-id.md) | a transaction that is repeated under one `X-Heatsink-Request-Id` applies twice | open |
+| [D123](d123-replicatedz-passes-too-soon.md) | `/replicatedz` let the next zone go too soon | fixed |
+| [D125](d125-set-deleted-during-restore.md) | a set can be deleted while another cluster restores it | fixed |
+| [D126](d126-complete-set-lacks-a-table.md) | a complete set can lack a table that was made again during `backup-all` | fixed |
+| [D127](d127-resumed-import-skips-verifying.md) | a resumed `import --from` can call a stale copy verified | fixed |
+| [D128](d128-remade-tables-are-not-found.md) | a transaction on two active tables was told that one didn't exist | fixed |
+| [D129](d129-rejected-by-a-deleted-tables-keys.md) | a sound transaction was rejected by a deleted table's key schema | fixed |
+| [D130](d130-wide-transaction-is-rejected.md) | a transaction with over 16,384 placeholders in all was rejected | fixed |
+| [D132](d132-export-file-escapes-manifest.md) | an import doesn't check a file that has the name of a listed one, in another folder | fixed |
+| [D133](d133-set-omits-a-table-not-taken-back.md) | after an old catalog and `declare-lost`, a schedule can delete every backup of a partly lost table | fixed |
+| [D134](d134-a-snapshot-across-the-move-to-the-ring.md) | a snapshot that straddled the move to the ring could cost the store | fixed |
+| [D136](d136-set-omits-a-wholly-lost-table.md) | a schedule deleted every backup of a table that was wholly lost | fixed |
+| [D92](d92-a-failed-read-is-an-absent-item.md) | one failed read made an item absent, and the next write destroyed it | fixed |
+| [D93](d93-a-write-past-a-hole.md) | after one failed write, a node wrote past the hole and then gave up its store | fixed |
+| [D94](d94-an-unsynced-manifest.md) | a restart deleted files that the manifest on the disk still needed | fixed |
+| [D95](d95-cancellation-recorded-in-part.md) | a cancellation was recorded only at the items that failed | fixed, but **open** below level 4 |
+| [D97](d97-rejected-transaction-commits-later.md) | a transaction that was rejected as too large committed later | fixed |
+| [D98](d98-unprojected-attributes.md) | a global index took attributes that it lacks for missing ones | fixed |
+| [D99](d99-import-drops-protection-and-tags.md) | `import --from` drops deletion protection and tags if the target table exists | fixed |
+| [F61](f61-keys-that-heat-up-slowly.md) | keys that heated up over six seconds got their neighbours refused | fixed |
+| [F66](f66-steady-keys-whose-items-grow.md) | steady keys whose items grew got 42% of their neighbours' writes refused | fixed |
+| [F80](f80-a-cut-made-a-transaction-pay-twice.md) | after a backup, a large transaction was throttled once at each router | fixed |
+| [F81](f81-a-slow-election-after-a-one-way-cut.md) | an election after a one-way cut can take over 1.5 s | fixed |
+| [F82](f82-keys-with-a-past-in-a-crowd.md) | keys with a past can still get players refused | partly fixed |
+| [F91](f91-unknown-after-a-handover.md) | a planned handover could leave a transaction unknown | fixed |
+| [F92](f92-a-router-blames-its-link.md) | an overloaded router had a healthy leader replaced | fixed |
+| [H51](h51-a-first-write-and-a-deleted-index.md) | deleting a global index crashed a partition's nodes, at every restart | fixed |
+| [H52 in control](h52-control-and-a-passing-fault.md) | a failed read passed for damage | fixed |
+| [H52](h52-flaky-reads-cost-the-store.md) | a spell of failing reads made nodes give up intact stores | fixed |
+| [H53](h53-large-transact-get-breaks-link.md) | a transaction on very large items made a message that no link carries | fixed |
+| [H54](h54-transactions-on-stored-items-never-finish.md) | a transaction on stored items was never served | fixed |
+| [H62](h62-no-inodes.md) | with no inodes left, deleting freed nothing and a restart hung | fixed |
+| [H66](h66-a-stop-on-a-stalled-disk.md) | a node that was told to stop on a stalled disk never exited | fixed |
+| [H67](h67-a-failed-read-in-a-rewrite.md) | a failed read in the rewrite of a blob file panicked the node | fixed |
+| [H69](h69-no-hard-links.md) | without hard links a node was never refilled, and no log said why | fixed |
+| [H83](h83-set-stuck-publishing.md) | a backup whose file is lost just before it is published holds up its set for good | fixed |
+| [H85](h85-a-quota.md) | under a quota, no room is kept for deleting | open |
+| [K1](k1-half-a-transaction-in-a-backup.md) | a backup held half of a transaction | fixed |
+| [K15](k15-retry-without-id-applies-twice.md) | a retry with no request ID applied twice | fixed |
+| [D165](d165-index-gets-another-type.md) | an index that is asked for on a number is silently made on a string | fixed |
+| [D166](d166-indexes-disagree-on-a-type.md) | a slow `UpdateTable` gives an attribute two types, and sound writes are rejected | fixed |
+| [D167](d167-import-limits-an-index.md) | `import --from` gives an on-demand index a write limit that the source lacks | fixed |
+| [D168](d168-last-key-of-a-query.md) | a `Query` has a `LastEvaluatedKey` where no key can follow | fixed |
+| [D210](d210-second-leader-forgets-the-router.md) | D199 returns if control restarts during its wait | fixed |
+| [D211](d211-moved-control-drops-a-set.md) | a backup set vanishes if control moves meanwhile | fixed |
+| [D212](d212-restart-follows-a-stale-escrow.md) | after a false start, the next reboot of control follows a stale escrow | fixed |
+| [D221](d221-a-copy-takes-the-originals-set.md) | a copy of a cluster's nodes takes over the set that the original is making | fixed |
+| [D222](d222-change-pending-at-the-upgrade.md) | a change that is pending as the upgrade is finished never reaches the escrow | fixed |
+| [H141](h141-a-zone-holds-half-of-the-keepers.md) | with uneven zones, a catch-up needs the largest | fixed |
+| [D223](d223-undone-false-start-destroys-keys.md) | undoing a false start overwrites the cluster's keys in the escrow | fixed |
+| [H166](h166-name-stays-barred.md) | after a lost catalog, a twice-restored table refuses new writes | fixed |
+| [D280](d280-lost-catalog-lets-a-retry-apply-again.md) | after a lost catalog, a retry applies again in a table that was restored without its request IDs | **partly open** |
+| [D254](d254-retry-under-a-new-key.md) | a change applies twice if its retry is signed with another access key | fixed |
+| [D250](d250-resumed-copy-goes-by-old-settings.md) | a resumed copy leaves out an index, and undoes a change of budget | fixed |
+| [D252](d252-import-keeps-an-earlier-line.md) | an import keeps a random one of a key's lines | fixed |
+| [H161](h161-import-repeats-an-old-rejection.md) | an import goes on being rejected for an index that has been deleted | fixed |
+| [H162](h162-mended-export-is-refused.md) | a blank line stops an import, and the mended file is refused | fixed |
+| [D194](d194-retry-gets-200-for-nothing.md) | after an old catalog, a retry gets a 200 for a change that is never made | fixed |
+| [D195](d195-change-to-a-creating-table-is-lost.md) | a lost catalog drops the protection and tags that a table got while it was CREATING | fixed |
+| [D196](d196-deleted-backup-returns.md) | a deleted backup returns with a lost catalog, and the same call no longer deletes it | fixed |
+| [D197](d197-false-start-destroys-the-keys.md) | one start on an empty folder destroys the access keys of the true catalog | fixed |
+| [D198](d198-late-write-reaches-the-successor.md) | after an old catalog, a late write from a fast clock reaches the next table of its name | fixed |
+| [D199](d199-running-router-believes-a-new-cluster.md) | a running router rejects good keys when an empty catalog hears only empty nodes | **partly open** |
+| [D200](d200-new-router-gets-too-low-a-level.md) | after an emptied catalog, a new router rejects transactions as if an upgrade were unfinished | fixed |
+| [H121](h121-one-zone-stops-all-changes.md) | the loss of the largest zone stops control from confirming any change | fixed |
+| [H122](h122-retired-nodes-return.md) | an old catalog waits for nodes that were retired | fixed |
+| [D161](d161-two-tables-under-one-name.md) | an emptied catalog gave a live table's name to another | fixed |
+| [H105](h105-command-waits-for-a-paused-router.md) | one paused router makes commands fail, though another is up | fixed |
+| [F95](f95-command-signs-the-default-port.md) | commands are told that their secret is wrong behind a proxy that serves SDKs | fixed |
+| [D160](d160-backup-has-a-key-at-no-moment.md) | a backup holds a key as it never was | fixed |
+| [H108](h108-busy-set-drops-healthy-tables.md) | A backup that only waits its turn counts as stalled | fixed |
+| [D173](d173-key-of-no-moment.md) | A backup can hold a key in a state that it never had | fixed |
+| [D175](d175-set-pairs-old-items-with-new-expiry.md) | `restore-all` deletes items that were never due | fixed |
+| [D187](d187-late-batch-of-another-export.md) | a stopped import's late batch overwrites the import of another export | fixed |
+| [D188](d188-expiry-in-a-set-below-level-4.md) | below level 4, a restored set still expires items that its source never would | fixed |
+| [D189](d189-uuid-after-a-late-way-back.md) | a UUIDv7 applies twice after a late way back through two other names | fixed |
+| [H117](h117-backup-refuses-a-keys-transactions.md) | a backup gets transactions on cold items throttled as a hot key's | fixed |
+| [F108](f108-refusals-after-trust-disks.md) | a few bystanders are throttled as a cluster recovers from a power cut without one node | fixed |
+| [S13](s13-invalid-expressions.md) | invalid expressions took a router's memory and lanes | fixed |
+| [K2](k2-old-catalog-undoes-a-change.md) | an old catalog can undo an acknowledged change to a table | fixed |
+| [K6](k6-old-catalog-loses-an-access-key.md) | an old catalog loses later access keys, drains and unfinished backups | fixed |
+| [K17](k17-late-delete-table-deletes-its-successor.md) | after an old catalog, a late `DeleteTable` can delete the next table of that name | fixed |
+| [K9](k9-an-absent-control-processs-old-catalog.md) | an absent control process's old catalog can win | fixed |
+| [K4](k4-lost-table-undoes-transactions-elsewhere.md) | deleting a table that has lost its disks undoes acknowledged transactions in other tables | fixed |
+| [K5](k5-trust-disks-loses-a-write.md) | `trust-disks` and `declare-lost` lose writes if a waiting disk is an old copy | fixed |
+| [K3](k3-a-sealed-old-disk-can-vote.md) | a sealed old disk can vote after either command | fixed |
+| [K8](k8-old-disk-with-its-mark-loses-a-write.md) | an old disk passes for the latest if it returns with its mark | **partly open** |
+| [K13](k13-no-command-recovers-a-partition-from.md) | no command recovers a partition from its one surviving replica | **partly open** |
+| [D255](d255-a-served-table-passes-for-unopened.md) | after an old catalog, a table that had served was taken for one that never opened | fixed |
+| [D256](d256-salvage-stores-a-failed-write.md) | a salvage could store a write whose client had been told that it failed | **partly open** |
+| [D180](d180-deleting-a-salvaged-table.md) | deleting a salvaged table undoes acknowledged transactions in others | fixed |
+| [D181](d181-a-mark-copied-in-place.md) | an old disk passes for the latest if plain `cp` puts its mark back | fixed |
+| [D182](d182-salvage-revives-expiry.md) | a salvaged partition deletes items though time to live is off | fixed |
+| [D183](d183-a-lost-pair-serves-again.md) | two lost nodes that wake after a salvage serve as a second group | fixed |
+| [K7](k7-items-expire-early-if-most-machines.md) | items expire early if most machines reboot with their clocks ahead while the routers are down | fixed |
+| [K10](k10-a-node-doesnt-notice-a-data.md) | a node doesn't notice a data file that was swapped for a valid one of the same size | **partly open** |
+| [F97](f97-expiry-is-late-after-a-power-cut.md) | items expire late after every machine has rebooted | open |
+| [H112](h112-an-exact-date-is-outvoted.md) | expiry stays late though one node's machine has timed the outage | fixed |
+| [D107](d107-a-flipped-bit-in-the-log.md) | a flipped bit at the very end of a lone control process's log can pass for a torn write | fixed |
+| [D124](d124-schedule-deletes-set-being-restored.md) | a backup can be deleted under another cluster's restore, until that has written its notice to the store | **partly open** |
+| [K12](k12-a-schedule-can-delete-the-sets.md) | a schedule can delete the sets of a cluster whose control folders were copied | **partly open** |
+| [K11](k11-an-import-that-is-begun-afresh.md) | an import that is begun afresh can be overwritten by a late batch of the stopped one | **partly open** |
+| [K16](k16-repeated-first-attempt-throttled-but-stored.md) | a proxy's repeat of an SDK's first attempt can be throttled, though the write is stored | **partly open** |
+| [K18](k18-unprocessed-item-is-written.md) | an item that a batch returned as unprocessed can be written | fixed |
+| [D96](d96-rejected-after-an-effect.md) | a write that was rejected for a missing table can still apply | **partly open** |
+| [K21](k21-token-on-other-items-runs-again.md) | a token that is reused on wholly other items runs a second transaction | **partly open** |
+| [K32](k32-a-very-late-attempt-can-apply.md) | a very late attempt can apply twice | open |
+| [K19](k19-a-retry-can-apply-twice-across.md) | a retry can apply twice across the upgrade from 0.2 | **partly open** |
+| [D135](d135-retry-after-restore-through-another-name.md) | a retry can apply twice after a chain of three restores within minutes | fixed |
+| [K14](k14-an-old-catalog-can-briefly-show.md) | an old catalog can briefly show old tags, or a deleted table | fixed |
+| [K20](k20-strong-scan-gets-an-old-page.md) | a strong `Scan` can get an old page if its client reuses an invocation ID | **partly open** |
+| [K22](k22-botos-resume-token-can-repeat-items.md) | boto's resume token can repeat items if the data changes | open |
+| [D104](d104-hashed-tokens-are-rejected.md) | one token in 70,000 that is made by hashing is rejected for good | **partly open** |
+| [D122](d122-the-type-of-a-deleted-index.md) | a new index can take its key's type from one that another client deletes at that instant | fixed |
+| [D131](d131-repeated-delete-table-is-dated-1970.md) | a repeated `DeleteTable` describes a table of 1970, with no keys | fixed |
+| [H58](h58-node-cut-from-control-keeps-leading.md) | a node that is cut off from control keeps leading | **partly open** |
+| [H55](h55-large-transaction-voids-itself.md) | a large transaction can keep failing while others write or strongly read its items | fixed |
+| [H56](h56-one-cut-link-stalls-index.md) | one cut link stops a global index, and then its table's writes | fixed |
+| [D281](d281-a-set-given-up-after-a-move.md) | a set that is given up just after control has moved leaves its backups | fixed |
+| [H181](h181-a-notice-outlives-its-restore.md) | a backup can't be deleted for 10 minutes after release 0.3 has ended its restore | open |
+| [H182](h182-a-price-found-in-two-steps.md) | a write whose price is found in two steps is refused, though that is saved up | open |
+| [H183](h183-the-least-budget-is-not-enough.md) | the least budget that a transaction is told doesn't serve it | open |
+| [H184](h184-catalog-lost-between-two-restores.md) | a catalog that is lost between two restores can make a small table refuse all writes | open |
+| [H180](h180-a-lock-is-cut-from-its-anchor.md) | a dead router's lock stays while its leader reaches none of the anchor's nodes | fixed |
+| [H57](h57-lock-outlives-router-across-one-cut-link.md) | one cut link keeps a dead router's lock | fixed |
+| [H59](h59-node-cut-from-peers-is-never-replaced.md) | a node that its peers can't reach is never replaced, and stops other repairs | fixed |
+| [H60](h60-one-control-process-empties-a-healthy-zone.md) | a control process that can't reach a healthy zone empties it | fixed |
+| [H87](h87-restore-to-first-name-refuses-new-writes.md) | a table that is restored back to its earlier name can refuse all writes for 15 to 25 minutes | **partly open** |
+| [H61](h61-slow-reads-keep-the-lead.md) | a node whose disk reads slowly keeps leading, and refuses most requests | fixed |
+| [H68](h68-stalled-control-keeps-the-lead.md) | a stalled disk under the elected control process can stop control for 32 s or more | fixed |
+| [H86](h86-a-stall-during-a-start.md) | a node's start can hang on a stalled disk, in a few of its calls | fixed |
+| [K30](k30-control-cant-recover-from-a-power.md) | control can't recover from a power cut while its best log is on a full disk | **partly open** |
+| [H80](h80-full-store-cannot-be-freed.md) | a full store of backups can't be freed while a set is under way | fixed |
+| [H63](h63-restore-stuck-after-lost-catalog.md) | a restore that an old catalog has missed never resumes, and `status` shows nothing | fixed |
+| [K31](k31-a-creation-that-an-old-catalog.md) | a creation that an old catalog cuts short stays stuck too | fixed |
+| [H64](h64-restore-all-hangs-on-a-limit.md) | `restore-all` retries a permanent rejection without end | fixed |
+| [H82](h82-an-item-that-cannot-be-deleted.md) | a large item that has gained entries in many local indexes can't be deleted | fixed |
+| [H65](h65-index-backlogs-take-memory.md) | lagging global indexes can take gigabytes of a node's memory | fixed |
+| [H118](h118-lagging-indexes-refuse-a-bystander.md) | other tables' lagging indexes get a healthy table's writes refused | **partly open** |
+| [K28](k28-a-partition-without-a-majority-keeps.md) | a partition without a majority keeps its transactions' items locked in healthy ones | open |
+| [K23](k23-after-a-reboot-a-majority-with.md) | after a reboot, a majority with intact disks can wait for the others | open |
+| [K29](k29-a-router-that-restarts-while-control.md) | a router that restarts while control is down can't serve | open |
+| [H81](h81-keys-create-tries-one-router.md) | `heatsink keys create` tries only the first of its endpoints | fixed |
+| [H88](h88-reused-token-with-a-misfit-is-unknown.md) | a transaction with a key that doesn't fit its table can get a 500 or a 503 in place of its error | fixed, but **open** below level 4 |
+| [D174](d174-retry-after-going-back.md) | after going back to 0.3, a transaction's retry was rejected as a mismatch | fixed |
+| [D203](d203-a-late-copy-of-a-shed-write.md) | a late copy of a write that a router has shed can be stored | **partly open** |
+| [D204](d204-a-repeat-from-a-fast-clock.md) | a stored write's repeat can be throttled if its client's clock is fast | **partly open** |
+| [D205](d205-a-held-attempt-of-an-earlier-call.md) | an earlier call's held attempt was stored after a later call was throttled | fixed |
+| [H190](h190-roll-call-waits-for-removed-nodes.md) | after a false start, control can wait for nodes that had been removed | **open** |
+| [F139](f139-a-deaf-leader-after-another-cut.md) | writes can wait 1.9 s after a one-way cut that closely follows another cut | **open** |
+| [D290](d290-import-passes-over-files.md) | an import without a manifest could leave out files of items, and succeed | fixed |
+| [F138](f138-expiry-stops-after-restarts.md) | expiry stopped if a partition's nodes restarted while control, or half of the nodes, were down | fixed |
+| [F137](f137-controls-clock-withholds-the-date.md) | jumps of control's clock kept the date from a node, and expiry then stopped | fixed |
+| [F136](f136-a-flood-of-batches.md) | keys that are flooded with batches of reads hold up players | **partly open** |
+| [F140](f140-a-batch-that-waits-at-its-router.md) | a batch that waited at its router made its key hot | fixed |
+| [F135](f135-a-deposed-leader-forgets-its-grant.md) | two leaders minted one slice of a budget for 93 ms | fixed |
+| [D257](d257-salvage-drops-an-acknowledged-write.md) | a salvage dropped the last write that its survivor had acknowledged | **partly open** |
+| [D260](d260-salvage-chooses-a-stale-survivor.md) | a salvage could choose the staler of two survivors | fixed |
+| [D261](d261-import-into-a-remade-table.md) | a stopped import's late writes could land in a remade table, or after a fresh `--from` | fixed |
+| [H171](h171-claim-on-a-full-disk.md) | a node that was upgraded on a disk with no byte free exited at every start | fixed |
+| [H170](h170-trust-disks-misses-a-starting-node.md) | `trust-disks` missed a node that was still opening its store | fixed |
+| [D206](d206-a-misfits-token-runs-another.md) | a misfit transaction's token ran another that shared an item | fixed |
+| [D253](d253-prepare-announces-other-keys.md) | `prepare` reported success, and had announced other keys | fixed |
+| [H128](h128-an-item-too-dear-for-its-budget-to-delete.md) | an item in many local indexes couldn't be deleted on a small budget | fixed |
+| [H129](h129-a-full-bucket-cannot-be-freed.md) | a full S3 bucket couldn't be freed while a set was under way | fixed |
+| [H130](h130-a-node-takes-up-anothers-certificate.md) | a running node took up another's certificate | fixed |
+| [F100](f100-batches-over-budget-are-busy.md) | batches far over a budget got a 503 in place of `table-budget` | fixed, but seen once since |
+| [K24](k24-old-catalog-revives-a-revoked-key.md) | after an old catalog, a revoked key can work until control hears from the nodes | fixed |
+| [S14](s14-one-create-table-fills-the-nodes.md) | one `CreateTable` with 20 global indexes can make 210,000 partitions, and stop other tables | fixed |
+| [S24](s24-key-passes-its-budget.md) | a key raises its budgets past `--max-budget`, for good | fixed |
+| [K25](k25-one-nodes-certificate-passes-for-any.md) | one node's certificate passes for any node's | **partly open** |
+| [S15](s15-revoked-key-splits-partitions.md) | a revoked key can split partitions until its router hears from control | fixed |
+| [K26](k26-on-plain-http-a-captured-read.md) | on plain HTTP, a captured read can be replayed for 15 minutes | open |
+| [K27](k27-controls-folder-and-backups-arent-encrypted.md) | control's folder and backups aren't encrypted, and metrics need no key | **partly open** |
+| [S16](s16-console-denials-not-audited.md) | denials at the console leave no audit line | fixed |
+| [F67](f67-a-crowd-of-hot-index-keys.md) | hundreds of hot keys in a global index get half of all other writers refused | **partly open**, as F125 |
+| [F70](f70-a-table-over-both-its-budgets.md) | a table over both its budgets can keep its clients' other tables waiting for 9 s | fixed |
+| [F68](f68-one-batch-makes-a-player-hot.md) | in a surge, one batch for many items of one key makes that key hot | fixed for reads |
+| [F69](f69-many-hot-items-in-one-key.md) | with 16 hot items in a key, half of the writes to its quiet items are refused | fixed |
+| [F62](f62-expiry-spends-index-budget.md) | expiry can spend a global index's budget, so that writes are refused for minutes | fixed |
+| [F133](f133-a-burst-leaves-an-index-far-behind.md) | a burst of large items leaves a global index far behind | **partly open** |
+| [F134](f134-expiry-is-late-in-large-partitions.md) | expiry is late in large partitions | open |
+| [F63](f63-conflict-comes-early-after-a-routers-pause.md) | after a router's pause, transactions are cancelled for conflicts without their wait | fixed |
+| [F45](f45-a-lock-taken-for-overload.md) | a router took the wait for a dead router's lock for overload | fixed |
+| [D251](d251-the-php-sdks-id-is-ignored.md) | the request ID of the SDK for PHP was ignored | fixed |
+| [H163](h163-a-transaction-over-several-tables.md) | a large transaction over several idle tables was never served | fixed |
+| [H164](h164-the-largest-item-in-a-transaction.md) | under the default ceiling, no transaction can write an item of over 360 KB | open |
+| [H165](h165-retries-keep-the-ceiling-empty.md) | a large transaction's own retries kept it from being served | **partly open** |
+| [H175](h175-overlapping-locks-starve-a-scan.md) | overlapping large transactions starved a strong `Scan` | fixed |
+| [H176](h176-a-lock-outlives-all-who-knew-its-anchor.md) | a lock was never freed once its anchor's table and nodes had gone | fixed |
+| [H177](h177-a-paused-router-stalls-an-import.md) | one paused router stalled an import | fixed |
+| [H178](h178-a-transaction-on-announced-keys.md) | a transaction on announced keys is refused on an idle table | open |
+| [D270](d270-an-old-router-takes-a-cancellation-for-a-commit.md) | a router of 0.3 answered a cancelled transaction's retry with a 200 | fixed |
+| [D271](d271-a-quoted-transaction-pays-its-indexes-twice.md) | a large transaction paid twice for its local indexes | fixed |
+| [D272](d272-a-flood-of-misfits-gets-503s.md) | a flood of writes whose keys don't fit gets 503s in place of 400s | open |
+| [H179](h179-a-keys-last-price-starves-a-transaction.md) | after an update of a large item, a transaction on its key is never served | fixed |
+| [F141](f141-a-small-call-pays-the-last-price.md) | after a call on a large item, small ones on its key were refused for 11 s | fixed |
+| [D235](d235-a-new-restore-passes-for-0.2s.md) | a restored table could reject new UUIDv7s for five minutes | fixed |
+| [F65](f65-dearest-page-starves-on-a-tiny-budget.md) | on a tiny budget, a large page can be throttled for over a minute | open |
+| [H84](h84-old-rows-outgrow-a-link.md) | a transaction on over 16 MiB of items in one partition can be throttled during a backup | **partly open** |
+| [F64](f64-expiry-rests-too-long.md) | after large items have expired, expiry can rest for two minutes | fixed |
+
+**Tools**
+
+| | what happened | state |
+|---|---|---|
+| [checker](checker-drowned-in-reads-of-absence.md) | the check of linearizability ran out of time on a history that was right | fixed |
+| [ports](dev-lost-its-ports.md) | a `dev` cluster that had stopped could lose its ports, and then not resume | fixed |
+| [clients](clients-queued-for-a-lock.md) | on a busy machine the torture's clients queued for their own locks, and the routers were blamed | fixed |

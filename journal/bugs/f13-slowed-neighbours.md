@@ -1,0 +1,148 @@
+# F13: floods slow the requests beside them
+
+This bug is partly mended. Bystanders' p99 should rise at most 1.1 to 1.2 times. It rose about twice under the tournament's `retries`, and 6 to 13 times beside another table's `batches`.
+[Performance](../../docs/performance.md) has the present figures.
+
+Those here are from a 32-core virtual machine that ran nothing else, with 2 to 4 s of calm, 6 s of surge and seed 31. Each is one run, and **one build's runs differ by a third**, so they chose what to keep and prove little more.
+Times are the p99 of bystanders' reads in the surge, where the calm's is 2 to 3 ms.
+
+## The store, or the machine?
+
+The benchmark already gives routers, nodes, the bystanders' generator and the surge's generators cores of their own. What they still share is the host: its caches, its disk, and probably two threads of each core.
+To see that alone, we ran `retries` on 20 cores, and a cluster with no surge on the other 12. The calm cluster's p99 rose 1.53 and 1.14 times. So **a ratio of 1.2 can't be shown for `retries` on one machine**, where that storm keeps 18 cores busy.
+
+## Where the time went
+
+Mean ms of the slowest 1%, from the `Server-Timing` header, before any change. These are reads, but for the index's rows.
+
+| | socket | router | network | queue | tokens | disk | log | execute |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| calm | 0.6 | 0.2 | 1.0 | 0.1 | 0 | | 1.2 | 0.1 |
+| `twice` | 0.9 | 0.2 | 1.5 | 0.1 | 0 | | 1.3 | 0.1 |
+| `retries` | **3.4** | 0.7 | **2.8** | 0.4 | 0 | | 1.5 | 0.1 |
+| `crammed` | 1.1 | 0 | 0.3 | 0 | **228** | | 0.9 | 0 |
+| `batches` | 1.4 | 0.7 | **15.1** | 0.9 | 0 | | 3.8 | 0.3 |
+| `huge` | 1.2 | 0.2 | **3.7** | 0.3 | 0 | | 1.8 | 0 |
+| a crowd's `counter` | 0.8 | 0.2 | 0.9 | 0.1 | 0 | | 1.8 | 0 |
+| an index's `flood` | 0.4 | 0.2 | 2.6 | 2.0 | 0 | **4.9** | **3.5** | **6.4** |
+| its `backfill` | 0.2 | 0 | 0.8 | 0.5 | 0 | 1.1 | 2.1 | 1.1 |
+
+So `crammed` is a matter of [ranking](f9-bystanders-that-wait.md), and not of scheduling. Our first guess for the rest was the collector. With it off, `retries` had 6.3 ms against 6.5, and `twice` 3.6 against 3.4.
+
+## A storm of retries
+
+Refusals were already written last. But a router can't know that a request is hot until it has read it and checked its signature, and sockets were read in the kernel's order.
+So a bystander waited behind the storm twice: once as a request, and once as its node's reply. And each burst of refusals started every loop that the router may have.
+
+Now a connection whose last request was refused is read after the others, and 16 waiting refusals count as one piece of work in deciding to start a loop. Nothing is held back while a loop is free.
+
+| | `retries` | `retries,sdk`, whose bystanders share the storm's connections |
+|---|---|---|
+| Before | 8.1, 5.8 | 5.6, 4.3 |
+| Only fewer loops for refusals | | 4.9 |
+| Both, with unread connections counting a sixteenth too | 3.7, 3.6; later 4.4, 3.9 | 4.1, 4.1 |
+| **Both, with those counting in full** | 3.8, 3.5, beside the later two | 4.0, 3.7 |
+
+These were tried on top of the third row, and left out (`experiments/floods`):
+
+| | `retries` | why not |
+|---|---|---|
+| Inquiries every 12 ms, not 4 | 4.0, 3.8 | No gain. By itself it gave 3.8, in one run |
+| That, and short time slices on nodes | 3.7 | No gain |
+| That, and a new loop for each waiting piece of work, not each fourth | 3.0 | The calm gains as much, so the ratio stays, and nodes take a quarter more CPU |
+| That, and three loops, 64 refusals to a piece and less spinning for the lock | 5.2, 4.5 | Hot keys waited up to 451 ms |
+
+**A refusal is no cheaper.** Half of the router's time in the storm is in system calls, and no function of ours takes over 1.2%. Allocating takes 2.3%.
+
+## Batches and huge requests
+
+There were three causes.
+
+1. A router decodes entries much faster than nodes serve them, and the excess waited in the streams' sockets, where nothing can pass it. Now four large batches are on their way at a time ([`pacing.go`](../../internal/router/dynamo/pacing.go)).
+2. The bound on [waste](../../internal/router/dynamo/waste.go) counted only replies. Whenever there was room for one batch, all 512 callers got in. Near the bound, requests now count as waste while they are under way.
+3. Callers that ask again at once kept 7.2 of the routers' 8 cores busy with refusals. A refusal for waste now takes 20 ms, which left 2.3.
+   We had [rejected holding refusals](../tail-latency.md) for hot keys, since that ties up pooled connections. This applies only to the large requests of a table that has thousands of entries refused each second.
+
+| | `batches` |
+|---|---|
+| Before | 17.4 |
+| Four at a time | 7.6 |
+| And a quarter of the waste, with the changes for retries | 5.3 |
+| And the second and third fixes, which weren't measured apart | 3.8, 3.6 |
+
+What is left is mostly the first second, in which 512 connections open and send 51,200 entries.
+
+**Pacing is a trade.** With a budget and a ceiling that refuse nothing, and 64 callers:
+
+| at a time | keys read a second | others' p99 |
+|---|--:|--:|
+| any number | 409,000 | 14.3 |
+| 8 | 305,000 | 10.6 |
+| 4 | 191,000 | 5.2 |
+
+We took four, and pace only while the router has had a call for one item in the last second.
+
+`huge` had another cause. Its deletes have 2 MB of values and cost one unit, so a budget of 200 could let 400 MB a second through the streams. Prices must be DynamoDB's, so such a write now counts as waste even if it is served.
+That took 6.0 ms to 4.3 and 4.6. Its refusal was then made to take 250 ms, which took the routers from 3.0 cores to 1.2.
+We also gave threads that do costly work a longer time slice, so that the kernel would let a waking loop preempt them. The host was overloaded in the only runs of that, so it is unproven, and was left out.
+
+## Indexes
+
+A flooded index key was either open or shut for 50 ms at a time, so its writers came in pulses at the flood's full rate. It now gets a ration. In the unit test, the largest pulse fell from eight times what drains to under twice.
+**No gain was shown on real processes:** on a quiet host the ratio was 3.8 in one run before, and 7.3 in one after, with another seed and other changes. An earlier set of three had 7.6.
+
+That does nothing for the flood's first half second, in which all 25,000 writes a second are within the table's budget, and are served. They wait for the same thread, log and syncs as the table's other writers.
+A write with an index is slower than one without for a like reason (reasoned): it causes up to two more log entries, which share the nodes' syncs.
+
+### The refusals are the cost
+
+We had taken the served writes for the cause. So we cut a run of `bench index --preset flood` at `f29d5ffe` into parts, and ran three variations ([the patch](../../experiments/floods/index-flood.patch)). Each is one run, and the times are of the other writers, in ms.
+
+| | the flood's writes served a second | median | p99 | the store's cores |
+|---|--:|--:|--:|--:|
+| calm | 0 | 2.4 | 4.5 | |
+| the flood's first half second | 24,700 | 14 | 187 | |
+| from 1 to 2 s, while the queue drains | **0** | 7 to 8 | **28 to 30** | |
+| from 4 to 6 s | 4,100 | 7 | 20 | |
+| all 6 s | 5,200 | 7 | 76 | 14.2 |
+| only 4,500 a second are offered | 4,400 | 2.8 | **5.8** | 8.7 |
+| all 25,000, rationed from the start | 3,500 | 7 | 22 | 13.8 |
+| all 25,000, over 5,000 index keys | 25,000 | 37 | **155** | 14.2 |
+
+- **The writes that the hot key is served cost others little**: alone they give 1.37 times the calm p99.
+- **The 20,000 refusals a second take about five cores.** A write's index key is known only once its leader has admitted it, looked for its ID, read its item and evaluated it. The flood is spread over 20,000 items, so none is hot, and routers shed nothing.
+- The store takes 14 cores in every case with 25,000 writes, so we take its nodes to be out of CPU. A profile has no one culprit: shards' turns are 48%, of which writing to the store is 13, and evaluating is 8%.
+- **The same load with no hot key is worse.** It is within the table's budget, and more than this machine serves quickly.
+
+**Rations from the start** would remove most of the first second's peak, but leave over four times the calm p99, serve a third less, and refuse bursts that the queue now absorbs. They were left out.
+
+**Without rations**, in runs that alternated on seeds 61 to 63, the ratio was 5.5, 7.1 and 8.3, against 30.4, 4.4 and 5.7 with them. The host withheld CPU in all, and most in the first pair.
+That shows nothing either way, since the builds differed as much in the first half second, before any ration applies. They stay, for the bound on pulses that their test shows.
+
+What would close the gap is a refusal at the router (reasoned). A router can see a `PutItem`'s index key, but not that of an `UpdateItem` that only sets a score, which is how most leaderboards are written. We did not build the half that would help only the benchmark.
+
+## Crowds
+
+A crowd's answers and connections now wait with the refusals. **No gain was shown:** `counter` had 3.1 ms before, and 3.0 and 3.3 after; `top-100` had 2.5, and then 2.8 and 2.5.
+We kept it since it is the same rule. What is left is probably the leader's one thread for the table, which admits and answers 10,000 writes a second.
+
+## With the other changes of the release
+
+On the seed that they were chosen on, the changes for retries gave ratios of 1.35 and 1.43. **That gain did not show on fresh seeds**, in a build that also [naps between packets](../cheaper-nodes.md) and logs each answer to an inquiry.
+These are seeds 841 to 843, with the builds in turn:
+
+| `retries` | ratio | p99, ms | of the slowest 1%: socket | log |
+|---|---|---|---|---|
+| `1e091b4` | 2.37, 1.52, 1.52 | 7.6, 4.3, 4.0 | 3.5, 1.4, 1.3 | 2.0, 1.5, 1.4 |
+| `99f4aa9` | 1.89, 1.84, 1.81 | 4.9, 5.2, 4.9 | 0.7, 0.5, 1.5 | 2.7, 3.3, 2.1 |
+| With inquiries every 10 ms | 1.82, 1.84, 1.62 | 5.7, 4.9, 5.0 | 0.6, 0.8, 0.8 | 3.7, 2.8, 2.6 |
+| And without the rule that a loop works alone for its first 400 µs | 1.79, 1.63, 1.58 | 4.8, 4.4, 3.8 | 0.6, 0.9, 1.0 | 3.0, 2.1, 1.9 |
+
+So the wait has moved from the routers to the nodes, where a strong read is confirmed. The 400 µs rule was taken out. The logged answers are the likely rest, but were not timed apart.
+
+The runs that were to confirm this, at `f0104e1`, had a starved host: `retries` gave 14.9, 3.1 and 3.5, and without naps 4.3, 3.3 and 7.7. They decide nothing. In the most starved of them some of a crowd's `counter` also failed. No bystander was refused in any.
+
+## Tests
+
+Each rule has a test of its order or its bound. `TestAnotherTablesBatchesDoNotSlowQuietTables` runs the benchmark on real processes, and is still marked as expected to fail.
+The tournaments have no such test: [it takes many openings](../intervals.md) on an idle machine to tell such ratios apart.

@@ -1,0 +1,20 @@
+# F14: the store collapsed at production's size, and now its routers fall behind there
+
+The collapse did not come back in a second run of that size. This bug stays open, because that run still fell short of the load.
+
+**How it showed.** With 600 nodes and 200 routers, at a third of the load and with no fault, [the store collapsed](../scale.md#what-gave-way) and stayed down. It gave no wrong answer.
+
+**Cause.** The machines couldn't pass all the packets. Lateness then made the store send more: it gave up nodes that were only slow, looked for new leaders, and asked again.
+
+**What was tried.** [Lateness now reduces traffic](../lateness.md), and a request takes [fewer packets](../packets.md). On 72 nodes and 108 routers, where 0.2 had collapsed at 31,000 requests a second, the store served 42,000 and recovered from overload.
+That was at `0378abd`.
+
+At `a34bdfb` the simulation ran production's shape in full, once: 1.5 million requests a second for three simulated seconds. It broke no promise, and a request took 5.3 packets. That says nothing of what real machines do at their limit.
+
+At `6f839f66` and `15be8c16`, [one cell of 60 nodes](../one-cell.md) ran behind 200 routers, so that each node and stream had production's rate. Offered more than its machines could serve, it refused the excess and did not collapse.
+
+At `f29d5ffe`, [600 nodes and 197 routers](../full-size.md) served 1.38 million a second, and 1.31 million when offered 2.26. The routers were the limit, so the nodes' network was never saturated as it had been. There were also twice as many machines, of half the size, so not all of the gain is the store's.
+
+**Answers over 5 s.** A request's 4 s count from when its router reads it, so the time that it lay in its socket comes on top. Counting that time would take a system call for every request, in a router that is already behind. It was not tried.
+
+**Test.** `TestARequestThatARouterReadsLateIsAnsweredInTime` is marked, and shows that with a pause. Falling behind takes hundreds of machines, and `heatsink bench fleet` is the way to run it.
