@@ -13,13 +13,13 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"heatsink/internal/cli/cluster"
-	"heatsink/internal/router/dynamo"
+	"heatsink/internal/router/admin"
 	"heatsink/internal/router/inspect"
 )
 
-func (s site) partitions(table string) []dynamo.Partition {
+func (s site) partitions(table string) []admin.Partition {
 	s.t.Helper()
-	return ask[struct{ Partitions []dynamo.Partition }](s, "partitions", table).Partitions
+	return ask[struct{ Partitions []admin.Partition }](s, "partitions", table).Partitions
 }
 
 func TestFindingAHotKeyAndWhatWasDoneAboutIt(t *testing.T) {
@@ -37,7 +37,7 @@ func TestFindingAHotKeyAndWhatWasDoneAboutIt(t *testing.T) {
 
 	where := ask[struct{ Locations []struct{ Hash string } }](s, "locate", "eu.match", hostile).Locations[0]
 	heat := ask[inspect.Heat](s, "hot-keys", "eu.match")
-	alone := func(p dynamo.Partition) bool { return p.FirstHash == where.Hash && p.LastHash == where.Hash }
+	alone := func(p admin.Partition) bool { return p.FirstHash == where.Hash && p.LastHash == where.Hash }
 	if heat.Keys[0].Hash != where.Hash || !slices.ContainsFunc(heat.Partitions, alone) {
 		t.Errorf("the key is at %s, but the heat is %+v", where.Hash, heat)
 	}
@@ -62,7 +62,7 @@ func TestReshapingAndRetiringByHand(t *testing.T) {
 	t.Parallel()
 	s := start(t, cluster.Config{Nodes: 4}, "players")
 	s.run("split", "players", "--around", "ada", "--around", "last, first")
-	if list := s.partitions("players"); len(slices.DeleteFunc(list, func(p dynamo.Partition) bool { return p.FirstHash != p.LastHash })) != 2 {
+	if list := s.partitions("players"); len(slices.DeleteFunc(list, func(p admin.Partition) bool { return p.FirstHash != p.LastHash })) != 2 {
 		t.Fatal("not just two keys have a partition to themselves")
 	}
 	where := ask[struct {
@@ -71,7 +71,7 @@ func TestReshapingAndRetiringByHand(t *testing.T) {
 			Replicas    []string
 		}
 	}](s, "locate", "players", "ada").Locations[0]
-	if !slices.ContainsFunc(s.partitions("players"), func(p dynamo.Partition) bool { return p.ID == where.PartitionID && p.FirstHash == p.LastHash }) {
+	if !slices.ContainsFunc(s.partitions("players"), func(p admin.Partition) bool { return p.ID == where.PartitionID && p.FirstHash == p.LastHash }) {
 		t.Fatalf("ada is not alone in %+v", where)
 	}
 

@@ -13,7 +13,7 @@ import (
 	"heatsink/internal/cli/client"
 	"heatsink/internal/cli/cluster"
 	"heatsink/internal/lab/clustertest"
-	"heatsink/internal/router/dynamo"
+	"heatsink/internal/router/admin"
 )
 
 // This follows docs/runbooks/machines.md: each node gets a new
@@ -31,12 +31,12 @@ func TestReplacingDisksZoneByZoneLosesNothing(t *testing.T) {
 			check(s.t, s.client.Call(s.t.Context(), client.Dynamo+"PutItem", item, nil))
 		}
 	}
-	inZone := func(s site, p dynamo.Partition, zone string) int {
+	inZone := func(s site, p admin.Partition, zone string) int {
 		return len(slices.DeleteFunc(slices.Clone(p.Replicas), func(node string) bool { return s.MemberAt(node).Zone != zone }))
 	}
 	rebuilt := func(s site) {
 		eventually(s.t, func() error {
-			if slices.ContainsFunc(s.partitions("players"), func(p dynamo.Partition) bool { return inZone(s, p, "zone-a") > 0 }) {
+			if slices.ContainsFunc(s.partitions("players"), func(p admin.Partition) bool { return inZone(s, p, "zone-a") > 0 }) {
 				return errors.New("the first zone's replicas have not been rebuilt")
 			}
 			return nil
@@ -77,7 +77,7 @@ func TestReplacingDisksZoneByZoneLosesNothing(t *testing.T) {
 			goOn()
 			replaceDisks("zone-a", c.meanwhile)
 			goOn()
-			doubled := slices.DeleteFunc(s.partitions("players"), func(p dynamo.Partition) bool { return inZone(s, p, "zone-b") < 2 })
+			doubled := slices.DeleteFunc(s.partitions("players"), func(p admin.Partition) bool { return inZone(s, p, "zone-b") < 2 })
 			if len(doubled) > 0 {
 				t.Errorf("status --check succeeded, though %d partitions have two replicas in the next zone", len(doubled))
 			}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"heatsink/internal/control/client"
+	"heatsink/internal/router/admin"
 	"heatsink/internal/router/console"
 	"heatsink/internal/router/dispatch"
 	"heatsink/internal/router/dynamo"
@@ -71,6 +72,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	admin.AddCalls(door, backend)
 	inspect.AddCalls(door, backend)
 	recent := &recentTraffic{source: backend.takeTraffic, since: time.Now()}
 	inspect.Prober{Controls: control.Probe, Nodes: dispatcher.Health, Traffic: recent.rates}.AddCall(door)

@@ -8,7 +8,7 @@ import (
 
 	"heatsink/internal/cli/client"
 	"heatsink/internal/data/keyspace"
-	"heatsink/internal/router/dynamo"
+	"heatsink/internal/router/admin"
 	"heatsink/internal/router/inspect"
 	"heatsink/internal/rpc/wire"
 )
@@ -87,7 +87,7 @@ type OnTable struct {
 	Access `embed:""`
 }
 
-type partitionList struct{ Partitions []dynamo.Partition }
+type partitionList struct{ Partitions []admin.Partition }
 
 func (c *OnTable) partitions(ctx context.Context) (list partitionList, err error) {
 	err = c.call(ctx, client.Operator+"DescribePartitions", client.About(c.Table, object{}), &list)

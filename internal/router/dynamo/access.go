@@ -133,8 +133,8 @@ func mayEver(key *wire.AccessKey, right Right) error {
 	}
 }
 
-// authorize comes before a table is looked up, so that a key can't learn which others exist.
-func authorize(key *wire.AccessKey, right Right, table string) error {
+// Authorize comes before a table is looked up, so that a key can't learn which others exist.
+func Authorize(key *wire.AccessKey, right Right, table string) error {
 	if err := mayEver(key, right); err != nil || right == Anyone || right == Cluster || key.Covers(table) {
 		return err
 	}

@@ -26,9 +26,9 @@ func openSlowDoor(t *testing.T) (d *door, began, end chan struct{}) {
 		Handle(s, Operation{slowCall, Anyone, false}, func(context.Context, Scope, *struct{}) (any, error) {
 			began <- struct{}{}
 			<-end
-			return Object{}, nil
+			return struct{}{}, nil
 		})
-		Handle(s, Operation{quickCall, Anyone, true}, func(context.Context, Scope, *struct{}) (any, error) { return Object{}, nil })
+		Handle(s, Operation{quickCall, Anyone, true}, func(context.Context, Scope, *struct{}) (any, error) { return struct{}{}, nil })
 	}), began, end
 }
 

@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/google/uuid"
-
 	"heatsink/internal/data/item"
 	"heatsink/internal/rpc/wire"
 )
@@ -61,13 +59,6 @@ func TestWhatDynamoDBRejects(t *testing.T) {
 		{"DescribeTable", `'TableName':'ab'`, "greater than or equal to 3"},
 	} {
 		d.call(c.call, `{`+c.params+`}`).fails(400, "ValidationException", c.mention)
-	}
-}
-
-func TestATableIDIsAUUID(t *testing.T) {
-	one, other := description(&wire.Table{Id: 1})["TableId"].(string), description(&wire.Table{Id: 2})["TableId"].(string)
-	if uuid.Validate(one) != nil || len(one) != 36 || one == other {
-		t.Errorf("two tables have the IDs %s and %s", one, other)
 	}
 }
 

@@ -278,6 +278,9 @@ func (t *fakeTable) Heat(context.Context, *wire.HeatQuestion) ([]*wire.HeatRepor
 	return nil, nil
 }
 
+// AddAdminCalls is set by admin_test.go, since package admin imports this one.
+var AddAdminCalls func(*Server, Backend)
+
 // A door is a Server on a socket, and a client of it.
 type door struct {
 	*fakeCluster
@@ -314,6 +317,7 @@ func startDoorAsGiven(t testing.TB, config Config, prepare func(*Server)) *door 
 	if d.server, err = NewServer(config, d.fakeCluster, prometheus.NewRegistry()); err != nil {
 		t.Fatal(err)
 	}
+	AddAdminCalls(d.server, d.fakeCluster)
 	prepare(d.server)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {

@@ -12,28 +12,6 @@ import (
 	"heatsink/internal/rpc/wire"
 )
 
-// describeGlobalIndexes returns DynamoDB's GlobalSecondaryIndexDescriptions.
-func describeGlobalIndexes(table *wire.Table) (all []Object) {
-	for _, g := range table.GlobalIndexes {
-		definition, state := request.GlobalDefinition(g), g.State
-		d := Object{
-			"IndexName":      g.Definition.Name,
-			"IndexArn":       request.ARNPrefix + wire.HiddenName(table.Name, g.Definition.Name),
-			"IndexStatus":    state.GetStatus().String(),
-			"KeySchema":      definition.KeySchema,
-			"Projection":     definition.Projection,
-			"ItemCount":      state.GetItems(),
-			"IndexSizeBytes": state.GetBytes(),
-		}
-		if g.Backfill && state.GetStatus() == wire.Table_CREATING {
-			d["Backfilling"] = g.Stage == wire.GlobalIndex_BACKFILLING
-		}
-		describeBudgets(d, &wire.Table{Billing: g.Billing, ReadBudget: state.GetReadBudget(), WriteBudget: state.GetWriteBudget(), Status: state.GetStatus()})
-		all = append(all, d)
-	}
-	return all
-}
-
 // openIndex has a page of a global index go on with that index's hidden table in place of the table that it names.
 // That there is no such index is never remembered, so one can be read the moment that it is ACTIVE.
 func (p *pager) openIndex() (err error) {

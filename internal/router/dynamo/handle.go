@@ -33,9 +33,6 @@ type Scope struct {
 	Origin *wire.Origin // of a change
 }
 
-// Object is a JSON object in a response.
-type Object = map[string]any
-
 // Handle adds a call whose input and output are what encoding/json makes of them.
 // The input names its table, if it has one, by embedding request.OnTable. By the
 // time that answer runs, the caller has the right that the operation needs.
@@ -60,7 +57,7 @@ func Handle[In any](s *Server, op Operation, answer func(context.Context, Scope,
 		} else if needs != Anyone {
 			needs = Cluster
 		}
-		if err := authorize(c.caller, needs, scope.Table); err != nil {
+		if err := Authorize(c.caller, needs, scope.Table); err != nil {
 			return err
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), controlTimeout)
@@ -117,3 +114,6 @@ func (s *Server) View(caller *wire.AccessKey, from, target string, body []byte) 
 	}
 	return c.http.Status, c.http.Out
 }
+
+// Reject returns an operation's error, if that has a type that no gRPC status stands for.
+func Reject(kind, message string) error { return rejection(kind, sentence(message)) }

@@ -5,27 +5,11 @@ import (
 
 	"heatsink/internal/data/index"
 	"heatsink/internal/data/item"
-	"heatsink/internal/router/dynamo/request"
 	"heatsink/internal/rpc/wire"
 )
 
 // indexes is not a field, since most calls don't need it.
 func (t *table) indexes() []index.Index { return wire.IndexesOf(t.Meta()) }
-
-// describeIndexes returns DynamoDB's LocalSecondaryIndexDescriptions.
-func describeIndexes(table *wire.Table) any {
-	type description struct {
-		request.IndexDefinition
-		IndexArn                  string
-		ItemCount, IndexSizeBytes int64
-	}
-	var all []description
-	for i, d := range request.Definitions(table) {
-		count := table.IndexCount(i)
-		all = append(all, description{d, request.ARNPrefix + table.Name + "/index/" + *d.IndexName, count.GetItems(), count.GetBytes()})
-	}
-	return all
-}
 
 // A price is the units that a call has cost one table, and its local indexes' parts of them.
 type price struct {

@@ -137,7 +137,7 @@ type route struct {
 	meter  *meter
 }
 
-// NewServer returns a server with DynamoDB's calls and the operator's.
+// NewServer returns a server with DynamoDB's calls for items. Packages admin and inspect add the others.
 func NewServer(config Config, backend Backend, registry prometheus.Registerer) (*Server, error) {
 	cores := cmp.Or(config.Cores, runtime.GOMAXPROCS(0))
 	s := &Server{
@@ -177,9 +177,6 @@ func NewServer(config Config, backend Backend, registry prometheus.Registerer) (
 		r.answer = func(c *call) error { return c.forItems(answer) }
 		s.route(dynamoDB+name, r)
 	}
-	tableCalls{backend}.addTo(s)
-	backupCalls{backend}.addTo(s)
-	operatorCalls{backend}.addTo(s)
 	return s, nil
 }
 

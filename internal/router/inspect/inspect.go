@@ -9,6 +9,7 @@ import (
 	"heatsink/internal/data/item"
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/fairness/heatmap"
+	"heatsink/internal/router/admin"
 	"heatsink/internal/router/dynamo"
 	"heatsink/internal/router/dynamo/request"
 	"heatsink/internal/rpc/wire"
@@ -207,7 +208,7 @@ type Look struct {
 type Heat struct {
 	TableID string `json:"TableId"`
 	heatmap.Picture
-	Partitions []dynamo.Partition
+	Partitions []admin.Partition
 	Indexes    []Index
 	Lags       []Lag    // of its global indexes
 	Silent     []string // nodes that didn't answer, and whose traffic is missing
@@ -217,7 +218,7 @@ func (c calls) describeHeat(ctx context.Context, scope dynamo.Scope, in *Look) (
 	if in.Keys < 0 || in.Keys > heatmap.MaxKeys {
 		return nil, item.Invalidf("Keys must be from 1 to %d", heatmap.MaxKeys)
 	}
-	table, statuses, err := dynamo.Survey(ctx, c.Backend, scope.Table) // first, so that the table knows its nodes
+	table, statuses, err := admin.Survey(ctx, c.Backend, scope.Table) // first, so that the table knows its nodes
 	if err != nil {
 		return nil, err
 	}
@@ -225,7 +226,7 @@ func (c calls) describeHeat(ctx context.Context, scope dynamo.Scope, in *Look) (
 	reports, silent := table.Heat(ctx, q)
 	heat := Heat{
 		TableID: keyspace.Format(table.Meta().Id), Picture: heatmap.Merge(q, reports),
-		Partitions: dynamo.ShowPartitions(statuses), Indexes: showSurveyed(table.Meta(), statuses), Lags: surveyedLags(table, statuses), Silent: append([]string{}, silent...),
+		Partitions: admin.ShowPartitions(statuses), Indexes: showSurveyed(table.Meta(), statuses), Lags: surveyedLags(table, statuses), Silent: append([]string{}, silent...),
 	}
 	if !scope.Caller.Read {
 		for i := range heat.Keys {

@@ -1,4 +1,4 @@
-package dynamo
+package admin
 
 import (
 	"cmp"
@@ -7,21 +7,21 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"heatsink/internal/router/dynamo"
 	"heatsink/internal/router/dynamo/request"
 	"heatsink/internal/rpc/wire"
 )
 
 // backupCalls are DynamoDB's calls about backups. Control decides them all.
-type backupCalls struct{ Backend }
+type backupCalls struct{ dynamo.Backend }
 
-func (b backupCalls) addTo(s *Server) {
-	Handle(s, Operation{dynamoDB + "CreateBackup", Admin, true}, b.create)
-	Handle(s, Operation{dynamoDB + "DescribeBackup", Describe, false}, b.describe)
-	Handle(s, Operation{dynamoDB + "ListBackups", Anyone, false}, b.list)
-	Handle(s, Operation{dynamoDB + "DeleteBackup", Admin, true}, b.delete)
-	Handle(s, Operation{dynamoDB + "RestoreTableFromBackup", Admin, true}, b.restore)
-	Handle(s, Operation{heatsink + "RestoreTableWithSettings", Admin, true}, b.restoreWithSettings)
-	backupSetCalls(b).addTo(s)
+func (b backupCalls) addTo(s *dynamo.Server) {
+	dynamo.Handle(s, changing(dynamoDB+"CreateBackup", dynamo.Admin), b.create)
+	dynamo.Handle(s, viewing(dynamoDB+"DescribeBackup", dynamo.Describe), b.describe)
+	dynamo.Handle(s, viewing(dynamoDB+"ListBackups", dynamo.Anyone), b.list)
+	dynamo.Handle(s, changing(dynamoDB+"DeleteBackup", dynamo.Admin), b.delete)
+	dynamo.Handle(s, changing(dynamoDB+"RestoreTableFromBackup", dynamo.Admin), b.restore)
+	dynamo.Handle(s, changing(heatsink+"RestoreTableWithSettings", dynamo.Admin), b.restoreWithSettings)
 }
 
 // These calls have error types of their own, for what the others call ResourceNotFound and ResourceInUse.
@@ -34,12 +34,12 @@ var (
 
 func (kinds errorKinds) explain(err error) error {
 	if s := status.Convert(err); kinds[s.Code()] != "" {
-		return rejection(kinds[s.Code()], sentence(s.Message()))
+		return dynamo.Reject(kinds[s.Code()], s.Message())
 	}
 	return err
 }
 
-func (b backupCalls) create(ctx context.Context, scope Scope, in *request.CreateBackup) (any, error) {
+func (b backupCalls) create(ctx context.Context, scope dynamo.Scope, in *request.CreateBackup) (any, error) {
 	if err := in.Check(); err != nil {
 		return nil, err
 	}
@@ -47,21 +47,21 @@ func (b backupCalls) create(ctx context.Context, scope Scope, in *request.Create
 	if err != nil {
 		return nil, aboutTable.explain(err)
 	}
-	return Object{"BackupDetails": backupDetails(backup)}, nil
+	return object{"BackupDetails": backupDetails(backup)}, nil
 }
 
-func (b backupCalls) describe(ctx context.Context, _ Scope, in *request.OnBackup) (any, error) {
+func (b backupCalls) describe(ctx context.Context, _ dynamo.Scope, in *request.OnBackup) (any, error) {
 	name, _ := in.Backup() // Handle has checked it
 	return backupDescription(b.Control().DescribeBackup(ctx, name))
 }
 
-func (b backupCalls) delete(ctx context.Context, scope Scope, in *request.OnBackup) (any, error) {
+func (b backupCalls) delete(ctx context.Context, scope dynamo.Scope, in *request.OnBackup) (any, error) {
 	name, _ := in.Backup()
 	return backupDescription(b.Control().DeleteBackup(ctx, &wire.BackupDeletion{Table: name.Table, Id: name.Id, By: scope.Caller.Id}))
 }
 
 // list shows a key only the backups of tables that its patterns match.
-func (b backupCalls) list(ctx context.Context, scope Scope, in *request.ListBackups) (any, error) {
+func (b backupCalls) list(ctx context.Context, scope dynamo.Scope, in *request.ListBackups) (any, error) {
 	wanted, err := in.Build()
 	page := new(wire.BackupList)
 	if err == nil && wanted != nil {
@@ -71,29 +71,29 @@ func (b backupCalls) list(ctx context.Context, scope Scope, in *request.ListBack
 	if err != nil {
 		return nil, err
 	}
-	summaries := make([]Object, len(page.Backups))
+	summaries := make([]object, len(page.Backups))
 	for i, backup := range page.Backups {
 		summaries[i] = with(backupDetails(backup), description(backup.Table), "TableName", "TableArn", "TableId")
 	}
 	if page.More {
-		return Object{"BackupSummaries": summaries, "LastEvaluatedBackupArn": summaries[len(summaries)-1]["BackupArn"]}, nil
+		return object{"BackupSummaries": summaries, "LastEvaluatedBackupArn": summaries[len(summaries)-1]["BackupArn"]}, nil
 	}
-	return Object{"BackupSummaries": summaries}, nil
+	return object{"BackupSummaries": summaries}, nil
 }
 
-func (b backupCalls) restore(ctx context.Context, scope Scope, in *request.RestoreTableFromBackup) (any, error) {
+func (b backupCalls) restore(ctx context.Context, scope dynamo.Scope, in *request.RestoreTableFromBackup) (any, error) {
 	return b.startRestore(ctx, scope, in, new(wire.RestoreRequest))
 }
 
 // restoreWithSettings also restores what DynamoDB leaves out: tags, time to live and deletion protection.
-func (b backupCalls) restoreWithSettings(ctx context.Context, scope Scope, in *request.RestoreTableFromBackup) (any, error) {
+func (b backupCalls) restoreWithSettings(ctx context.Context, scope dynamo.Scope, in *request.RestoreTableFromBackup) (any, error) {
 	return b.startRestore(ctx, scope, in, &wire.RestoreRequest{AllSettings: true})
 }
 
 // startRestore takes admin rights on both tables. A key's patterns are the same for all
 // its rights, so it can read the copy only if it could read the original.
-func (b backupCalls) startRestore(ctx context.Context, scope Scope, in *request.RestoreTableFromBackup, restore *wire.RestoreRequest) (any, error) {
-	if err := cmp.Or(in.Check(), authorize(scope.Caller, Admin, in.TargetTableName)); err != nil {
+func (b backupCalls) startRestore(ctx context.Context, scope dynamo.Scope, in *request.RestoreTableFromBackup, restore *wire.RestoreRequest) (any, error) {
+	if err := cmp.Or(in.Check(), dynamo.Authorize(scope.Caller, dynamo.Admin, in.TargetTableName)); err != nil {
 		return nil, err
 	}
 	name, _ := in.Backup()
@@ -120,11 +120,11 @@ func (b backupCalls) startRestore(ctx context.Context, scope Scope, in *request.
 		return nil, aboutBackup.explain(err)
 	}
 	forgetEarlier(b, table)
-	return Object{"TableDescription": description(table)}, nil
+	return object{"TableDescription": description(table)}, nil
 }
 
 // with copies some fields from one object to another.
-func with(to, from Object, fields ...string) Object {
+func with(to, from object, fields ...string) object {
 	for _, field := range fields {
 		if value, ok := from[field]; ok {
 			to[field] = value
@@ -133,8 +133,8 @@ func with(to, from Object, fields ...string) Object {
 	return to
 }
 
-func backupDetails(backup *wire.Backup) Object {
-	details := Object{
+func backupDetails(backup *wire.Backup) object {
+	details := object{
 		"BackupArn":              request.BackupARN(backup.FullName()),
 		"BackupName":             backup.Name,
 		"BackupStatus":           backup.Status.String(),
@@ -153,9 +153,9 @@ func backupDescription(backup *wire.Backup, err error) (any, error) {
 		return nil, aboutBackup.explain(err)
 	}
 	table := description(backup.Table)
-	source := with(Object{"TableCreationDateTime": table["CreationDateTime"], "BillingMode": table["BillingModeSummary"].(Object)["BillingMode"]},
+	source := with(object{"TableCreationDateTime": table["CreationDateTime"], "BillingMode": table["BillingModeSummary"].(object)["BillingMode"]},
 		table, "TableName", "TableArn", "TableId", "TableSizeBytes", "ItemCount", "KeySchema", "ProvisionedThroughput", "OnDemandThroughput")
-	features := Object{"TimeToLiveDescription": timeToLive(backup.Table)}
+	features := object{"TimeToLiveDescription": timeToLive(backup.Table)}
 	if len(backup.Table.Indexes) > 0 {
 		features["LocalSecondaryIndexes"] = request.Definitions(backup.Table)
 	}
@@ -166,16 +166,16 @@ func backupDescription(backup *wire.Backup, err error) (any, error) {
 	if len(globals) > 0 {
 		features["GlobalSecondaryIndexes"] = globals
 	}
-	return Object{"BackupDescription": Object{
+	return object{"BackupDescription": object{
 		"BackupDetails":             backupDetails(backup),
 		"SourceTableDetails":        source,
 		"SourceTableFeatureDetails": features,
 	}}, nil
 }
 
-func restoreSummary(table *wire.Table) Object {
+func restoreSummary(table *wire.Table) object {
 	restore := table.Restore
-	summary := Object{
+	summary := object{
 		"SourceBackupArn":   request.BackupARN(restore.Backup),
 		"SourceTableArn":    request.ARNPrefix + restore.Backup.Table,
 		"RestoreDateTime":   epochSeconds(restore.BackupMs),

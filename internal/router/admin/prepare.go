@@ -1,4 +1,4 @@
-package dynamo
+package admin
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"heatsink/internal/router/dynamo"
 	"heatsink/internal/router/dynamo/request"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/wait"
@@ -20,7 +21,7 @@ const (
 )
 
 // prepare answers once the announcement is stored and, unless its event has yet to begin, every partition has logged it.
-func (t tableCalls) prepare(ctx context.Context, scope Scope, in *request.PrepareTable) (any, error) {
+func (t tableCalls) prepare(ctx context.Context, scope dynamo.Scope, in *request.PrepareTable) (any, error) {
 	prepared, err := t.change(ctx, scope, in)
 	if err != nil {
 		return nil, err
@@ -28,12 +29,12 @@ func (t tableCalls) prepare(ctx context.Context, scope Scope, in *request.Prepar
 	for spreadBy := time.Now().Add(spreadWait); ; {
 		switch table, err := t.Control().DescribeTable(ctx, &wire.TableName{Name: scope.Table}); {
 		case status.Code(err) == codes.NotFound || err == nil && table.Id != prepared.Id: // it has been deleted since
-			return Object{}, nil
+			return object{}, nil
 		case err != nil:
 		case table.Preparation.GetFromMs() > t.Clock().Now().UnixMilli():
-			return Object{}, nil
+			return object{}, nil
 		case table.Status != wire.Table_UPDATING && (!table.Spread.GetUnderWay() || time.Now().After(spreadBy)):
-			return Object{}, nil
+			return object{}, nil
 		}
 		if !wait.For(ctx, preparedPoll) {
 			return nil, status.Error(codes.Unavailable, "the announcement is stored, but some partitions may not have it yet")
