@@ -13,7 +13,7 @@
 //   - A turn is one group's share of a Flush. The run queue says which groups need one.
 //   - A leadership holds the requests that wait on a group while it leads, and does its maintenance:
 //     whatever no request asks for, such as sweeps and splits for size.
-//   - A call is one request on its way through the shard. Its ticket is what admission gave it.
+//   - A call is one request on its way through the shard. Its stage says what it needs next (request_call.go). Its ticket is what admission gave it.
 //     (The tickets of syncs are only numbers, by which a wait is matched to its end.)
 //   - A job is work that may take long, and is done on another goroutine (request_job.go).
 //   - The host is the shard as its replicas see it, and the Env is the node as the shard sees it.
@@ -35,5 +35,10 @@
 //	entries        an index's leader takes them      index_entries.go
 //	collector      tombstones that can go            group_tombstones.go
 //
-// Begin with request_serve.go, which is the path of a request.
+// # Files
+//
+// A file's prefix is its subject: request_ for the path of a call, retry_ for request IDs and what keeps a refusal true, txn_ for
+// transactions, index_ for global indexes, backup for backups, and group_ for replicas. The rest tie the shard to its node.
+//
+// Begin with request_call.go and request_serve.go, which are the path of a request.
 package shard

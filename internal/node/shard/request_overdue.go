@@ -51,7 +51,7 @@ func (o *overdue) refuse(s *server) {
 		if by > s.now {
 			o.due = earliest(o.due, max(by, s.now+overdueGap))
 		}
-		return by != 0 && by <= s.now && !c.inLog
+		return by != 0 && by <= s.now && !c.inLog()
 	})
 	for _, c := range late {
 		s.tell(c, s.stats.refusal(wire.Refusal_BUSY, busyRetry), 0)

@@ -6,9 +6,6 @@ import (
 
 	"heatsink/internal/fairness/admission"
 	"heatsink/internal/fairness/heat"
-	"heatsink/internal/fairness/queue"
-	"heatsink/internal/fairness/split"
-	"heatsink/internal/node/feed"
 	"heatsink/internal/node/partition"
 	"heatsink/internal/node/replica"
 	"heatsink/internal/rpc/wire"
@@ -21,83 +18,6 @@ const (
 	fullRetryMs = 1000
 	barRetry    = time.Second // a signature is dated to the second
 )
-
-// A call is one request on its way through the shard:
-//
-//	route → admit → evaluate → propose → applied    (a write)
-//	route → admit → confirmed → read                (a strong read; an eventual one skips the round)
-//	route → confirmed → recall                      (a probe for a request ID)
-//	route → inquire                                 (many request IDs at once)
-//	route → evaluate → propose → applied            (one that asks for a bar)
-//
-// Whenever a step comes to nothing, as after a split, it goes back to route with what it has paid.
-type call struct {
-	req         *wire.Request
-	client      Client
-	arrived     time.Duration
-	replicating time.Duration // when it last began to wait for followers, or zero
-	deadline    time.Duration
-	evaluateBy  time.Duration // when an admitted write is refused, since it might otherwise end as unknown; or zero
-	patience    time.Duration // when a hot key's call gives up on the queue that it is in, or zero
-	// The table that admitted it, while it holds a ticket that must be finished.
-	admitter      *admission.Table
-	ticket        admission.Ticket
-	result        *result       // of a read that is waiting to pay its true price
-	bulk          uint32        // the units that it has of the shard's
-	among         *bars         // that count it, if any
-	paced         uint32        // the units that its partition's pace has counted for it
-	combines      bool          // it is a write that joins its key's crowd
-	crowdGap      time.Duration // between that crowd's entries, once it is in one
-	leftCrowd     bool          // it joins none, since the ceiling had no room for the last one's entry
-	recalled      bool          // its request ID has been looked for in vain
-	team          *team         // that it is a member of, if any
-	shortOfTokens bool          // it is a step, and has waited long for them
-	awaitedTokens bool          // for however long
-	resting       bool          // see rest
-	fellows       fellows       // of a write
-	stamp         []byte        // of a transaction's read
-	watch         *stopwatch    // nil unless the request is timed
-
-	passedOver bool // its item's queue has found it to repeat a write that is ahead of it
-
-	standing standing // of a write
-	inLog    bool     // its entry has been proposed, and has yet to be applied
-	told     bool     // its router has had the reply
-	ended    bool     // it holds nothing any more
-}
-
-// expired reports whether the call may wait no longer.
-// A write that came too late gets no time at all: its retry may have been told that no attempt was under way.
-func (c *call) expired(now time.Duration) bool {
-	return c.told || c.giveUp() != 0 && now > c.giveUp() || c.req.Kind == wire.Request_WRITE && c.req.TimeoutMs == wire.TimedOut
-}
-
-func (c *call) giveUp() time.Duration {
-	if c.req.TimeoutMs == 0 {
-		return c.patience
-	}
-	return earliest(cmp.Or(c.evaluateBy, c.deadline), c.patience)
-}
-
-// enterLog takes a call whose entry has been proposed.
-func (c *call) enterLog() {
-	invariant.Hold(!c.told, "no write is logged after its reply")
-	invariant.Hold(c.standing == wanted, "no attempt is logged after its retry may have been throttled")
-	c.inLog = true
-}
-
-// flow is that of the call in a queue that tables share. Until admission has seen it, the router's word counts.
-func (c *call) flow() queue.Flow {
-	return queue.Flow{ID: c.req.Table, Hot: c.ticket.Hot || c.admitter == nil && c.req.PaysFirst()}
-}
-
-// wait starts the call's wait in a queue, and returns its place there.
-func (c *call) wait(now time.Duration, cost uint32) queue.Request {
-	if c.ticket.Impatient || c.admitter == nil && c.req.Heat > 0 {
-		c.patience = now + queue.HotPatience
-	}
-	return queue.Request{Flow: c.flow(), Cost: int64(cost)}
-}
 
 type result struct {
 	partition uint64
@@ -139,7 +59,7 @@ type RequestStats struct {
 
 func (s *server) newCall(from Client, req *wire.Request) *call {
 	s.stats.InFlight++
-	c := &call{req: req, client: from, arrived: s.now, deadline: s.now + time.Duration(req.TimeoutMs)*time.Millisecond}
+	c := &call{req: req, client: from, stage: firstStage(req), arrived: s.now, deadline: s.now + time.Duration(req.TimeoutMs)*time.Millisecond}
 	c.ticket.Handle = c
 	c.watch = startStopwatch(s.now, req)
 	return c
@@ -184,16 +104,34 @@ func (s *server) nextProposal() uint64 {
 	return s.lastProposal
 }
 
+// route takes a call that is new, or whose last step has ended. Anything may have changed meanwhile, so it checks first.
 func (s *server) route(c *call) {
 	c.watch.enter(s.now, phaseQueue)
 	c.resume()
 	g := s.tables.holder(c.req.Table, c.req.Hash)
+	if s.intercept(g, c) {
+		return
+	}
+	switch c.stage {
+	case arrived:
+		s.check(g, c)
+	case checked:
+		s.admit(g, c)
+	case cleared:
+		s.carryOut(g, c)
+	default:
+		invariant.Hold(false, "no call is routed while admission or the log has it, or once it has ended")
+	}
+}
+
+// intercept has the checks that apply at every stage. It reports whether it has answered the call, or made it wait for the leader.
+func (s *server) intercept(g *group, c *call) bool {
 	switch {
 	case g == nil && s.tables.dropped(c.req.Table), g != nil && g.replica.State().Settings.Deleted:
 		s.reply(c, &wire.Reply{Status: wire.Reply_NO_TABLE}, 0)
 	case g != nil && c.req.Kind == wire.Request_WRITE && g.replica.State().Settings.IndexOf != 0: // only its table's leaders write to an index
 		s.reply(c, &wire.Reply{Status: wire.Reply_NO_TABLE}, 0)
-	case c.req.Kind == wire.Request_INQUIRY:
+	case c.req.Kind == wire.Request_INQUIRY: // it names many hashes, so it needn't be at this one's leader
 		inquire(s, c)
 	case !g.leads():
 		if g != nil && c.req.LeaderUnreachable {
@@ -201,7 +139,7 @@ func (s *server) route(c *call) {
 			s.runQueue.add(g)
 		}
 		s.reply(c, &wire.Reply{Status: wire.Reply_MISADDRESSED}, 0)
-	case c.req.Kind == wire.Request_PROBE && (len(c.req.RequestId) == 0 || c.recalled):
+	case c.req.Kind == wire.Request_PROBE && (len(c.req.RequestId) == 0 || c.stage == checked): // it has nothing more to look for
 		g.lead.locks.renew(c.req)
 		s.reply(c, &wire.Reply{Status: wire.Reply_DONE}, 0)
 	case c.expired(s.now):
@@ -210,23 +148,10 @@ func (s *server) route(c *call) {
 		s.reply(c, askAgain(), 0)
 	case !g.lead.open() && !g.lead.readsWithoutCommit(c.req):
 		s.holdOrRefuse(g, c)
-	case c.req.Step.Finishes():
-		finish(s, g, c)
-	case c.req.Step.Is(wire.Step_STAMP):
-		g.lead.confirm(c)
-	case c.req.Bar != 0:
-		g.lead.bar(c)
-	case c.req.Kind == wire.Request_PROBE:
-		s.probeForID(g, c)
-	case c.admitter == nil:
-		s.admit(g, c)
-	case c.req.Kind == wire.Request_WRITE:
-		s.write(g, c)
-	case c.req.Strong:
-		g.lead.confirm(c)
 	default:
-		s.read(c)
+		return false
 	}
+	return true
 }
 
 // holdOrRefuse takes a call that the leader can't serve yet. A write that is in doubt waits to learn its result.
@@ -238,13 +163,22 @@ func (s *server) holdOrRefuse(g *group, c *call) {
 	}
 }
 
-func (s *server) admit(g *group, c *call) {
+// check looks for a result under the call's request ID, where that can't wait until it is evaluated.
+func (s *server) check(g *group, c *call) {
+	switch {
+	case c.req.Kind == wire.Request_PROBE:
+		s.probeForID(g, c)
 	// A write in doubt must learn its result even if its key is being refused. So must one whose first attempt would have emptied the ceiling.
-	ceiling := g.replica.State().Settings.Ceiling
-	if c.req.Kind == wire.Request_WRITE && (c.req.Retry || emptiesCeiling(c.req, ceiling)) && !c.recalled {
+	case c.req.Kind == wire.Request_WRITE && (c.req.Retry || emptiesCeiling(c.req, g.replica.State().Settings.Ceiling)):
 		s.recall(g, c)
-		return
+	default:
+		c.moveTo(checked)
+		s.admit(g, c)
 	}
+}
+
+// admit has a call pay, unless it would be refused afterwards anyway.
+func (s *server) admit(g *group, c *call) {
 	if c.standing == superseded {
 		s.refuse(c, wire.Refusal_BUSY, busyRetry)
 		return
@@ -261,6 +195,7 @@ func (s *server) admit(g *group, c *call) {
 	if c.req.Step != nil && redirectsStep(s, g, c) {
 		return
 	}
+	c.moveTo(paying)
 	c.admitter = g.table.admission
 	c.combines = !c.leftCrowd && !c.joinsNoCrowd() && combines(g, c)
 	g.lead.writes.crowds.price(c)
@@ -272,6 +207,25 @@ func (s *server) admit(g *group, c *call) {
 	s.decided(c, d)
 }
 
+// carryOut starts the work that a call has been cleared for.
+func (s *server) carryOut(g *group, c *call) {
+	switch {
+	case c.req.Step.Finishes():
+		finish(s, g, c)
+	case c.req.Step.Is(wire.Step_STAMP):
+		g.lead.confirm(c)
+	case c.req.Bar != 0:
+		g.lead.bar(c)
+	case c.req.Kind == wire.Request_WRITE:
+		s.write(g, c)
+	case c.req.Strong:
+		g.lead.confirm(c)
+	default:
+		s.read(c)
+	}
+}
+
+// write puts a call in its item's queue. From there a job evaluates it, and the group's next turn proposes it (request_writejob.go).
 func (s *server) write(g *group, c *call) {
 	s.unseen.referToRecord(c, g)
 	c.evaluateBy = cmp.Or(c.evaluateBy, c.deadline-(c.deadline-s.now)/4)
@@ -313,7 +267,7 @@ func hasRoom(r *replica.Leader, req *wire.Request) bool {
 func (s *server) decided(c *call, d admission.Decision) {
 	switch d.Verdict {
 	case admission.Admitted:
-		if c.result != nil {
+		if c.moveTo(cleared); c.result != nil {
 			s.answer(c, *c.result)
 		} else {
 			s.route(c)
@@ -337,7 +291,10 @@ func (s *server) decided(c *call, d admission.Decision) {
 
 // written carries on a write whose entry has been applied, or that needs none.
 func (s *server) written(c *call, took bool, r result) {
-	switch c.inLog = false; {
+	if c.stage == logged {
+		c.moveTo(cleared)
+	}
+	switch {
 	case !took:
 		s.route(c)
 	case r.outcome.Waits:
@@ -355,148 +312,5 @@ func (s *server) written(c *call, took bool, r result) {
 		reprice(s, c, r.outcome.Units)
 	default:
 		s.answer(c, r)
-	}
-}
-
-func (s *server) answer(c *call, r result) {
-	used := r.outcome.Units
-	if r.outcome.Replayed {
-		used = 0
-	}
-	if c.req.Step.Is(wire.Step_PREPARE) {
-		notePayer(s, c, used)
-	}
-	s.stats.Served++
-	reply := &wire.Reply{Status: wire.Reply_DONE, Body: r.outcome.Body, Partition: r.partition, Units: r.outcome.Units, GatherNs: int64(c.crowdGap), Stamp: c.stamp, ShortOfTokens: c.shortOfTokens}
-	if c.req.Readers > 1 {
-		reply.Readers = c.ticket.Readers
-	}
-	s.reply(c, reply, used)
-}
-
-// turnAway refuses calls that have waited too long, or have no room to wait.
-func (s *server) turnAway(calls ...*call) {
-	for _, c := range calls {
-		if c.patience != 0 {
-			s.refuse(c, wire.Refusal_HOT_KEY, heat.RetryAfter)
-		} else {
-			s.refuse(c, wire.Refusal_BUSY, busyRetry)
-		}
-	}
-}
-
-func (s *server) refuse(c *call, cause wire.Refusal, retryAfter time.Duration) {
-	if c.told {
-		s.release(c, 0)
-	} else {
-		s.reply(c, s.stats.refusal(cause, retryAfter), 0)
-	}
-}
-
-// refusal counts one, and returns its reply.
-func (s *RequestStats) refusal(cause wire.Refusal, retryAfter time.Duration) *wire.Reply {
-	s.Refused[cause]++
-	return &wire.Reply{Status: wire.Reply_REFUSED, Refusal: cause, RetryAfterMs: uint32(retryAfter.Milliseconds())}
-}
-
-// leaveInDoubt ends a write that is in the log, and may yet apply.
-func (s *server) leaveInDoubt(c *call) {
-	s.stats.Unknown++
-	s.reply(c, &wire.Reply{Status: wire.Reply_UNKNOWN}, c.ticket.Units)
-}
-
-// reply ends a call, which has cost the budget this many units.
-func (s *server) reply(c *call, r *wire.Reply, used uint32) {
-	s.release(c, used)
-	s.tell(c, r, used)
-}
-
-// release gives back all that a call holds.
-func (s *server) release(c *call, used uint32) {
-	invariant.Hold(!c.ended, "a call ends once")
-	c.ended = true
-	c.resume()
-	if c.admitter != nil {
-		c.admitter.Finish(s.now, &c.ticket, used)
-	}
-	s.bulk.count(c, 0)
-	c.leaveBars()
-	s.stats.InFlight--
-}
-
-// tell sends a call's one reply, unless it has had that.
-func (s *server) tell(c *call, r *wire.Reply, used uint32) {
-	if c.told {
-		return
-	}
-	invariant.Hold(!c.inLog || r.Status == wire.Reply_UNKNOWN, "a write whose entry may yet apply is neither done nor refused")
-	c.told = true
-	misaddressed := r.Status == wire.Reply_MISADDRESSED && !r.SendAgain
-	lost := misaddressed || r.Status == wire.Reply_UNKNOWN
-	if misaddressed {
-		s.stats.Misaddressed++
-	}
-	g := s.tables.holder(c.req.Table, c.req.Hash)
-	if g != nil && (lost || g.replica.State().Desc.Generation != c.req.Generation) {
-		r.Routes = append(r.Routes, g.route())
-	}
-	if g != nil && g.table.recorder != nil {
-		g.record(c, r, used)
-	}
-	r.Id, r.Timing, r.OwnNs = c.req.Id, c.watch.stop(s.now), int64(s.ownUntil(c)-c.arrived)
-	s.unanswered.remove(c)
-	c.client.Reply(r, c.flow())
-}
-
-// ownUntil returns until when a call that ends now has waited only for reasons of its own, by which routers don't judge the node.
-//
-// On a late network, a wait for followers shows that the node has too much to do. On one that is on time it shows
-// only that this partition lacked a majority, and routers would make the node's other partitions pay for it.
-func (s *server) ownUntil(c *call) time.Duration {
-	if c.replicating == 0 || s.host.cfg.Env.Lateness() == 0 {
-		return s.now
-	}
-	return c.replicating
-}
-
-// gatekeeper is the server as its admission.Gate sees it.
-type gatekeeper struct{ s *server }
-
-func (k gatekeeper) MintUntil(table, partition uint64) time.Duration {
-	if g := k.s.tables.group(table, partition); g.leads() {
-		return g.replica.AsLeader().LeaseUntil()
-	}
-	return 0
-}
-
-func (k gatekeeper) Lateness() time.Duration { return k.s.host.cfg.Env.Lateness() }
-
-func (k gatekeeper) Send(address string, table uint64, m *wire.AdmissionMessage) {
-	k.s.host.Send(address, &wire.PeerMessage{Table: table, Kind: &wire.PeerMessage_Admission{Admission: m}})
-}
-
-func (k gatekeeper) Resolve(t *admission.Ticket, d admission.Decision) {
-	if p, ok := t.Handle.(*feed.Payment); ok {
-		p.Decided(k.s.now, d)
-	} else {
-		c := t.Handle.(*call)
-		c.shortOfTokens = c.req.Step != nil && k.s.now-c.arrived > queue.HotPatience
-		k.s.decided(c, d)
-	}
-}
-
-func (k gatekeeper) pledge(table, partition uint64, pledge *wire.Pledge, logged func()) {
-	if g := k.s.tables.group(table, partition); g.leads() {
-		g.lead.pledge(pledge, func(took bool) {
-			if took { // or else the gate asks again
-				logged()
-			}
-		})
-	}
-}
-
-func (k gatekeeper) Split(table, partition uint64, plan split.Plan) {
-	if g := k.s.tables.group(table, partition); g.leads() {
-		_ = g.lead.split(plan, nil) // the gate asks again
 	}
 }

@@ -305,6 +305,7 @@ func (j *writeJob) payForEntry() bool {
 		if c.combines, c.leftCrowd = false, true; tk.Deferred > 0 {
 			c.admitter.Finish(l.s.now, tk, 0)
 			c.admitter = nil
+			c.moveTo(checked)
 		}
 	}
 	j.discard()
@@ -363,7 +364,7 @@ func (j *writeJob) logged(commands []*wire.Command) []*wire.Command {
 			if own == 0 || j.entry == nil {
 				own++
 			}
-			c.enterLog()
+			c.moveTo(logged)
 			c.crowdGap = j.gap
 			l.impatience.begin(c)
 			c.watch.enterWrite(l.s)

@@ -58,7 +58,7 @@ func (j *recallJob) finish() {
 	case j.call.req.Step != nil && !j.lasts(): // a step also goes by what isn't on the disk
 		j.s.route(j.call)
 	case !j.found:
-		j.call.recalled = true
+		j.call.moveTo(checked)
 		j.s.route(j.call)
 	case j.call.req.Kind == wire.Request_WRITE && !j.lead.replays.allow(j.s.now, len(j.outcome.Body), j.ceiling):
 		j.s.refuse(j.call, wire.Refusal_BUSY, heat.RetryAfter)

@@ -76,7 +76,7 @@ func (u unanswered) pick(test func(*call) bool) (picked []*call) {
 // redirectStrays follows the loss of any of a table's hashes. Their writes that are still with a job are sent to the next leader now, and not when it ends.
 func redirectStrays(s *server, table uint64) {
 	stray := func(c *call) bool {
-		return c.req.Table == table && !c.inLog && !s.tables.holder(table, c.req.Hash).leads()
+		return c.req.Table == table && !c.inLog() && !s.tables.holder(table, c.req.Hash).leads()
 	}
 	for _, c := range s.unanswered.pick(stray) {
 		s.tell(c, &wire.Reply{Status: wire.Reply_MISADDRESSED}, 0)

@@ -92,6 +92,7 @@ func reprice(s *server, c *call, units uint32) {
 			return
 		}
 	}
+	c.moveTo(paying)
 	s.decided(c, c.admitter.Reprice(s.now, &c.ticket, units))
 }
 
@@ -148,20 +149,4 @@ func encodeResult(result *wire.StepResult) []byte {
 	body, err := result.MarshalVT()
 	must(err)
 	return body
-}
-
-// rest begins a wait for a lock or for a team. The call keeps what it has paid, but stands in no other key's way, and is not refused as impatient.
-func (c *call) rest(s *server) {
-	c.resting = c.resting || admission.Rest(s.now, c.admitter, &c.ticket)
-	c.patience, c.replicating = 0, 0
-	c.watch.enter(s.now, phaseQueue)
-	s.bulk.count(c, 0)
-}
-
-// resume ends that wait, if there is one.
-func (c *call) resume() {
-	if c.resting {
-		c.resting = false
-		admission.Resume(&c.ticket)
-	}
 }

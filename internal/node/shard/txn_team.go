@@ -73,7 +73,9 @@ func disband(s *server, g *group, from Client, req *wire.Request) {
 
 func (t *team) enlist(req *wire.Request) {
 	c := t.s.newCall(t, req)
-	c.team, c.recalled = t, len(t.members) > 0
+	if c.team = t; len(t.members) > 0 && c.stage == arrived { // the first member's search stands for all
+		c.moveTo(checked)
+	}
 	t.members = append(t.members, c)
 	t.s.begin(c)
 }
@@ -168,7 +170,7 @@ func (t *team) Reply(r *wire.Reply, flow queue.Flow) {
 	t.over, r.Id, r.Part = true, t.id, uint32(r.Id)
 	t.client.Reply(r, flow)
 	for _, c := range t.members {
-		if !c.inLog {
+		if !c.inLog() {
 			t.s.tell(c, askAgain(), 0) // to nobody. Whatever has the call will now let it go
 		}
 	}
