@@ -8,8 +8,8 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -38,11 +38,11 @@ func roomNeeded(dir string) int64 {
 type room string
 
 func (r room) free() int64 {
-	var disk syscall.Statfs_t
-	if syscall.Statfs(string(r), &disk) != nil {
+	disk, err := vfs.Default.GetDiskUsage(string(r))
+	if err != nil {
 		return math.MaxInt64
 	}
-	return int64(disk.Bavail) * int64(disk.Bsize)
+	return int64(disk.AvailBytes)
 }
 
 // check says if a new member would not fit beside the old one.
