@@ -297,3 +297,35 @@ func TestAProcessWhoseAppliedIndexIsFlippedTakesAnothersCopy(t *testing.T) {
 	}
 	r.wantAllTables()
 }
+
+// etcd lets a follower apply committed entries while it is still writing them to its log. If it is killed then, its database is
+// ahead of its log. Here one that has been stopped is given a later database.
+func TestAFollowerWhoseDatabaseIsAheadOfItsLogCountsBesideADeadLeader(t *testing.T) {
+	t.Parallel()
+	r := start(t, cluster.Config{Controls: 3})
+	r.create()
+	leader, others := r.elected()
+	follower := others[0]
+	r.must(follower.Stop())
+	paths, err := filepath.Glob(filepath.Join(follower.Dir, database))
+	r.must(err)
+	for range 3 {
+		r.create()
+	}
+	r.must(others[1].Stop()) // which saves its database
+	leader.Kill()
+	later, err := filepath.Glob(filepath.Join(others[1].Dir, database))
+	r.must(err)
+	data, err := os.ReadFile(later[0])
+	r.must(err)
+	r.must(os.WriteFile(paths[0], data, 0o600))
+
+	for _, m := range others {
+		r.must(m.Start())
+	}
+	r.awaitReady(others...)
+	r.wantAllTables()
+	if !strings.Contains(follower.LogTail(1<<20), "its database ends at entry") {
+		t.Error("the follower's database was not ahead of its log")
+	}
+}

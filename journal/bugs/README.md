@@ -370,6 +370,14 @@ These pages number the promises as [the independent check](../../experiments/REA
 | [H84](h84-old-rows-outgrow-a-link.md) | a transaction on over 16 MiB of items in one partition can be throttled during a backup | **partly open** |
 | [F64](f64-expiry-rests-too-long.md) | after large items have expired, expiry can rest for two minutes | fixed |
 
+**Found in 0.4**
+
+| | what happened | state |
+|---|---|---|
+| [H300](h300-systemd-kills-every-node.md) | under the shipped systemd unit, no node could start | fixed |
+| [H301](h301-a-killed-follower-distrusts-its-catalog.md) | a killed control process called its sound catalog damaged, and a majority didn't serve | fixed |
+| [H303](h303-free-space-in-the-wrong-unit.md) | control could overestimate its free space | fixed |
+
 **Tools**
 
 | | what happened | state |

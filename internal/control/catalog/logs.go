@@ -54,6 +54,7 @@ func Claim(keys *secrets.Secrets, root string) error {
 type holdings struct {
 	best    log
 	damaged string // a folder whose log can't be used, if there is any
+	witness log    // that folder's, if the mark proves it whole, and only its database can't be used
 	unread  error  // why, if one of those may be sound
 }
 
@@ -87,10 +88,14 @@ func (m *Member) readLogs() (h holdings, err error) {
 	for _, dir := range dirs {
 		l, err := readLog(dir)
 		if err != nil {
-			if h.damaged = dir; isDamaged(dir, err) {
-				slog.Warn("catalog: ignoring a damaged log", "dir", dir, "err", err)
-			} else {
+			switch h.damaged = dir; {
+			case !isDamaged(dir, err):
 				h.unread = fmt.Errorf("%s: %w", dir, err)
+			case m.isLatest(l.dir):
+				h.witness = l
+				slog.Warn("catalog: the log is whole and counts, but the database must be copied from another process", "dir", dir, "because", err)
+			default:
+				slog.Warn("catalog: ignoring a damaged log", "dir", dir, "err", err)
 			}
 			continue
 		}

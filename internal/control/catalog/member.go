@@ -19,6 +19,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -142,14 +143,17 @@ func (m *Member) prove() (err error) {
 	if m.marker, dir, resumes, err = openMarker(m.cfg.Dir, m.cfg.Mark); err != nil || dir == "" {
 		return err
 	}
-	if last, err := readLog(dir); err == nil {
+	switch last, err := readLog(dir); {
+	case err == nil:
 		m.hasLog.Store(true)
 		m.latest.Store(&dir)
 		if resumes {
 			m.proven = last
 			m.id.Store(last.member)
 		}
-	} else {
+	case last.index > 0: // it can't run on that database, but it can be a witness
+		m.latest.Store(&dir)
+	default:
 		m.marker.withdraw()
 	}
 	return nil
@@ -315,7 +319,8 @@ func (m *Member) enter(ctx context.Context) (*etcd, error) {
 		Controls: m.cfg.Controls, Spell: rand.Uint64() | 1,
 		LastTerm: best.term, LastIndex: best.index, NoRoom: noRoom != nil, Damaged: damaged,
 		Vouched: wire.Vouched(vouched),
-		Proven:  damaged == "" && (m.isLatest(best.dir) || m.hasKept(best)), LogMember: best.member, LogMembers: members,
+		Proven:  damaged == "" && (m.isLatest(best.dir) || m.hasKept(best)), LogMember: cmp.Or(held.witness.member, best.member), LogMembers: members,
+		WitnessTerm: held.witness.term, WitnessIndex: held.witness.index,
 	})
 	defer m.standing.Store(nil)
 	for before := (view)(nil); wait.For(ctx, lookEvery); {

@@ -56,6 +56,7 @@ func exists(path string) (bool, error) {
 
 // readLog reads a log to its end, but for a last record that a crash left unfinished.
 // It fails unless the database and the log, between them, hold every entry up to there.
+// If only the database is at fault, it returns the log too.
 func readLog(dir string) (log, error) {
 	l := log{dir: dir, database: datadir.ToBackendFileName(dir)}
 	segments, err := fileutil.ReadDir(datadir.ToWALDir(dir), fileutil.WithExt(".wal"))
@@ -72,12 +73,13 @@ func readLog(dir string) (log, error) {
 	case isFailedCall(err):
 		return log{}, err
 	case db.applied > max(l.index, 1): // transplant gives a new database one entry, before it has a log
-		// No checksum covers a record's length, and a wrong one passes for the log's end.
-		return log{}, fmt.Errorf("its database ends at entry %d, and its log at entry %d", db.applied, l.index)
+		// No checksum covers a record's length, and a wrong one passes for the log's end. Or nothing is wrong:
+		// etcd lets a follower apply what a majority has committed while it is still writing that to its own log.
+		return l, fmt.Errorf("its database ends at entry %d, and its log at entry %d", db.applied, l.index)
 	case len(segments) == 0: // a database that is unfinished may be all that a crash left of a first start
 		return l, nil
 	case err == nil && db.applied < l.start:
-		return log{}, fmt.Errorf("its database ends at entry %d, and its log begins after entry %d", db.applied, l.start)
+		return l, fmt.Errorf("its database ends at entry %d, and its log begins after entry %d", db.applied, l.start)
 	}
 	return l, cmp.Or(err, db.check(l.entries))
 }

@@ -99,7 +99,7 @@ func outranks(a, b *wire.CatalogStanding) bool {
 func (v view) trusting() bool {
 	proven, covered, latest := 0, 0, false
 	for i, s := range v {
-		hasProof := s.GetProven() && !v.disproves(i)
+		hasProof := (s.GetProven() || v.witnesses(s)) && !v.disproves(i)
 		if hasProof {
 			proven++
 		}
@@ -109,6 +109,16 @@ func (v view) trusting() bool {
 		latest = latest || s.GetVouched() == wire.Vouched_VOUCHED_LATEST
 	}
 	return proven > len(v)/2 || covered > len(v)/2 && latest
+}
+
+// witnesses reports whether a process that can't use its database counts as proven all the same. It does what a voter does in an
+// election: it shows that another's log holds all that it has acknowledged. One that still runs has yet to say where its log
+// ends, but nobody founds until it waits too.
+func (v view) witnesses(w *wire.CatalogStanding) bool {
+	own := &wire.CatalogStanding{LastTerm: w.GetWitnessTerm(), LastIndex: w.GetWitnessIndex(), NoRoom: true}
+	return own.LastIndex > 0 && slices.ContainsFunc(v, func(s *wire.CatalogStanding) bool {
+		return s.GetProven() && (!waits(s) || !outranks(own, s))
+	})
 }
 
 // disproves reports whether a later log knows a waiting process to have run another member than its own log is of.

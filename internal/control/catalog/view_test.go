@@ -28,6 +28,11 @@ func proven(term, index uint64) *wire.CatalogStanding {
 	return s
 }
 
+// witness has a proven log that ends there, and a database that it can't use.
+func witness(term, index uint64) *wire.CatalogStanding {
+	return &wire.CatalogStanding{Spell: 1, Damaged: "folder", WitnessTerm: term, WitnessIndex: index}
+}
+
 // ran says whose log it is, and which members that log knows.
 func ran(s *wire.CatalogStanding, own uint64, all ...uint64) *wire.CatalogStanding {
 	s.LogMember, s.LogMembers = own, all
@@ -72,22 +77,28 @@ func TestWhoMayFound(t *testing.T) {
 		view view
 		want int
 	}{
-		"a new cluster":                 {view{waiting(0, 0), waiting(0, 0), waiting(0, 0)}, 0},
-		"two empty disks and a silence": {view{waiting(0, 0), waiting(0, 0), nil}, nobody},
-		"two good logs and a silence":   {view{waiting(5, 9), waiting(5, 9), nil}, nobody},
-		"the term decides":              {view{waiting(4, 90), waiting(5, 9), waiting(0, 0)}, 1},
-		"then the index":                {view{waiting(5, 8), waiting(0, 0), waiting(5, 9)}, 2},
-		"then room":                     {view{full(5, 9), waiting(5, 9), waiting(5, 9)}, 1},
-		"but never before a log":        {view{waiting(5, 8), full(5, 9), waiting(5, 8)}, 1},
-		"one still runs":                {view{waiting(5, 9), waiting(5, 9), running(7)}, nobody},
-		"one is starting":               {view{waiting(5, 9), waiting(5, 9), running(0)}, nobody},
-		"a trusted majority":            {view{trusting(5, 8), trusting(5, 9), nil}, 1},
-		"a trusted minority":            {view{trusting(5, 9), nil, nil}, nobody},
-		"a proven majority":             {view{proven(5, 8), proven(5, 9), nil}, 1},
-		"a proven minority":             {view{proven(5, 8), waiting(5, 9), nil}, nobody},
-		"a proof that was left behind":  {view{ran(proven(5, 8), 1, 1, 2, 3), ran(proven(5, 9), 2, 7, 2, 3), nil}, nobody},
-		"a laggard disproves nothing":   {view{ran(proven(5, 9), 7, 7, 2, 3), ran(proven(5, 8), 2, 1, 2, 3), nil}, 0},
-		"alone":                         {view{waiting(3, 3)}, 0},
+		"a new cluster":                  {view{waiting(0, 0), waiting(0, 0), waiting(0, 0)}, 0},
+		"two empty disks and a silence":  {view{waiting(0, 0), waiting(0, 0), nil}, nobody},
+		"two good logs and a silence":    {view{waiting(5, 9), waiting(5, 9), nil}, nobody},
+		"the term decides":               {view{waiting(4, 90), waiting(5, 9), waiting(0, 0)}, 1},
+		"then the index":                 {view{waiting(5, 8), waiting(0, 0), waiting(5, 9)}, 2},
+		"then room":                      {view{full(5, 9), waiting(5, 9), waiting(5, 9)}, 1},
+		"but never before a log":         {view{waiting(5, 8), full(5, 9), waiting(5, 8)}, 1},
+		"one still runs":                 {view{waiting(5, 9), waiting(5, 9), running(7)}, nobody},
+		"one is starting":                {view{waiting(5, 9), waiting(5, 9), running(0)}, nobody},
+		"a trusted majority":             {view{trusting(5, 8), trusting(5, 9), nil}, 1},
+		"a trusted minority":             {view{trusting(5, 9), nil, nil}, nobody},
+		"a proven majority":              {view{proven(5, 8), proven(5, 9), nil}, 1},
+		"a proven minority":              {view{proven(5, 8), waiting(5, 9), nil}, nobody},
+		"a proof that was left behind":   {view{ran(proven(5, 8), 1, 1, 2, 3), ran(proven(5, 9), 2, 7, 2, 3), nil}, nobody},
+		"a laggard disproves nothing":    {view{ran(proven(5, 9), 7, 7, 2, 3), ran(proven(5, 8), 2, 1, 2, 3), nil}, 0},
+		"a witness to an equal log":      {view{witness(5, 9), proven(5, 9), nil}, 1},
+		"a witness to a later log":       {view{witness(5, 8), proven(5, 9), nil}, 1},
+		"a witness that has more":        {view{witness(5, 9), proven(5, 8), nil}, nobody},
+		"a witness to an unproven log":   {view{witness(5, 8), waiting(5, 9), nil}, nobody},
+		"two witnesses":                  {view{witness(5, 9), witness(5, 9), nil}, nobody},
+		"a witness that was left behind": {view{ran(witness(5, 8), 1), ran(proven(5, 9), 2, 7, 2, 3), nil}, nobody},
+		"alone":                          {view{waiting(3, 3)}, 0},
 	} {
 		if got := c.view.founder(); got != c.want {
 			t.Errorf("%s: the founder is %d, want %d", name, got, c.want)
@@ -104,6 +115,7 @@ func TestWhenARunningMemberGivesUp(t *testing.T) {
 		"cut off":                       {view{running(1), nil, nil}, []uint64{1, 2, 3}, false},
 		"one restarted, one silent":     {view{running(1), waiting(1, 1), nil}, []uint64{1, 2, 3}, false},
 		"the same, and trusted":         {view{{Member: 1, Proven: true}, trusting(1, 1), nil}, []uint64{1, 2, 3}, true},
+		"a witness, and one silent":     {view{{Member: 1, Proven: true}, witness(1, 1), nil}, []uint64{1, 2, 3}, true},
 		"both restarted":                {view{running(1), waiting(1, 1), waiting(0, 0)}, []uint64{1, 2, 3}, true},
 		"one of two voters restarted":   {view{running(1), waiting(1, 1), running(9)}, []uint64{1, 2, 0}, true},
 		"a learner whose founder waits": {view{running(9), waiting(1, 1), nil}, []uint64{0, 2, 0}, true},

@@ -208,6 +208,9 @@ type CatalogStanding struct {
 	Damaged    string   `protobuf:"bytes,9,opt,name=damaged,proto3" json:"damaged,omitempty"`                                   // while it waits: a folder on its disk with a log that can't be read
 	LogMember  uint64   `protobuf:"fixed64,30,opt,name=log_member,json=logMember,proto3" json:"log_member,omitempty"`           // while it waits: the member that wrote its best log
 	LogMembers []uint64 `protobuf:"fixed64,31,rep,packed,name=log_members,json=logMembers,proto3" json:"log_members,omitempty"` // likewise: for each of controls, the member that it has run as far as that log knows, or zero
+	// While it waits: where its latest log ends, if that is whole and proven but its database can't be used. It is then a witness.
+	WitnessTerm  uint64 `protobuf:"varint,33,opt,name=witness_term,json=witnessTerm,proto3" json:"witness_term,omitempty"`
+	WitnessIndex uint64 `protobuf:"varint,34,opt,name=witness_index,json=witnessIndex,proto3" json:"witness_index,omitempty"`
 	// At any time:
 	LastFounding uint64 `protobuf:"varint,10,opt,name=last_founding,json=lastFounding,proto3" json:"last_founding,omitempty"` // the highest number of a founding that its disk records
 	Pledged      uint64 `protobuf:"varint,11,opt,name=pledged,proto3" json:"pledged,omitempty"`                               // the founding that it last pledged itself to, since it was started
@@ -325,6 +328,20 @@ func (x *CatalogStanding) GetLogMembers() []uint64 {
 		return x.LogMembers
 	}
 	return nil
+}
+
+func (x *CatalogStanding) GetWitnessTerm() uint64 {
+	if x != nil {
+		return x.WitnessTerm
+	}
+	return 0
+}
+
+func (x *CatalogStanding) GetWitnessIndex() uint64 {
+	if x != nil {
+		return x.WitnessIndex
+	}
+	return 0
 }
 
 func (x *CatalogStanding) GetLastFounding() uint64 {
@@ -1492,7 +1509,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12#\n" +
 	"\rterm_revision\x18\x02 \x01(\x03R\ftermRevision\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x18\n" +
-	"\acluster\x18\x04 \x01(\x06R\acluster\"\xfb\x03\n" +
+	"\acluster\x18\x04 \x01(\x06R\acluster\"\xc3\x04\n" +
 	"\x0fCatalogStanding\x12\x1a\n" +
 	"\bcontrols\x18\x01 \x03(\tR\bcontrols\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\x06R\x06member\x12\x18\n" +
@@ -1507,7 +1524,9 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"log_member\x18\x1e \x01(\x06R\tlogMember\x12\x1f\n" +
 	"\vlog_members\x18\x1f \x03(\x06R\n" +
-	"logMembers\x12#\n" +
+	"logMembers\x12!\n" +
+	"\fwitness_term\x18! \x01(\x04R\vwitnessTerm\x12#\n" +
+	"\rwitness_index\x18\" \x01(\x04R\fwitnessIndex\x12#\n" +
 	"\rlast_founding\x18\n" +
 	" \x01(\x04R\flastFounding\x12\x18\n" +
 	"\apledged\x18\v \x01(\x04R\apledged\x12\x16\n" +

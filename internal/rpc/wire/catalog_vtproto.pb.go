@@ -58,6 +58,8 @@ func (m *CatalogStanding) CloneVT() *CatalogStanding {
 	r.NoRoom = m.NoRoom
 	r.Damaged = m.Damaged
 	r.LogMember = m.LogMember
+	r.WitnessTerm = m.WitnessTerm
+	r.WitnessIndex = m.WitnessIndex
 	r.LastFounding = m.LastFounding
 	r.Pledged = m.Pledged
 	r.Proven = m.Proven
@@ -558,6 +560,12 @@ func (this *CatalogStanding) EqualVT(that *CatalogStanding) bool {
 		}
 	}
 	if this.Vouched != that.Vouched {
+		return false
+	}
+	if this.WitnessTerm != that.WitnessTerm {
+		return false
+	}
+	if this.WitnessIndex != that.WitnessIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1205,6 +1213,20 @@ func (m *CatalogStanding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WitnessIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WitnessIndex))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.WitnessTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WitnessTerm))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.Vouched != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Vouched))
@@ -2490,6 +2512,12 @@ func (m *CatalogStanding) SizeVT() (n int) {
 	if m.Vouched != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Vouched))
 	}
+	if m.WitnessTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WitnessTerm))
+	}
+	if m.WitnessIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WitnessIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3412,6 +3440,44 @@ func (m *CatalogStanding) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Vouched |= Vouched(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessTerm", wireType)
+			}
+			m.WitnessTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WitnessTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessIndex", wireType)
+			}
+			m.WitnessIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WitnessIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
