@@ -20,7 +20,7 @@ func (w *world) cellsByNode() map[string]uint32 {
 
 func TestCellsWaitForTheLevelAndSurviveElectionsAndAnOldCatalog(t *testing.T) {
 	w := newWorld(t, 12)
-	w.cfg.CellSize, w.cfg.Level = 4, level.NewGate(level.Oldest)
+	w.cfg.CellSize, w.cfg.Level = 4, level.NewGate(level.Cells-1)
 	w.failOver()
 	w.run(time.Second)
 	wide := w.activeTable("wide", 10_000)

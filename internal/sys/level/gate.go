@@ -34,7 +34,7 @@ func (g *Gate) Level() Level {
 }
 
 // Allows reports whether a feature may be used. Once true, it stays so.
-func (g *Gate) Allows(feature Level) bool { return feature <= max(g.Level(), Oldest) }
+func (g *Gate) Allows(feature Level) bool { return feature <= g.Level() }
 
 // Reached returns a channel that is closed once the gate is at the level or above.
 func (g *Gate) Reached(l Level) <-chan struct{} {

@@ -13,8 +13,8 @@ import (
 
 func TestAGateOnlyRises(t *testing.T) {
 	g := NewGate(0)
-	if !g.Allows(Oldest) || g.Allows(Newest) {
-		t.Errorf("before it has heard of a level, it allows the oldest: %v, and the newest: %v", g.Allows(Oldest), g.Allows(Newest))
+	if g.Allows(Newest) {
+		t.Error("before it has heard of a level, it allows the newest")
 	}
 	select {
 	case <-g.Reached(Newest):
