@@ -128,7 +128,7 @@ No process exited by itself, and each run ended with every partition healthy. Th
 
 ### Planted bugs, then
 
-`experiments/planted-bugs/run.sh` builds each of [the bugs](../e2e/planted) into a copy of the code, and runs both tests against it.
+`e2e/planted/run.sh` builds each of [the bugs](../e2e/planted) into a copy of the code, and runs both tests against it.
 It counts only violations of the promise that the bug should break. At commit 97a5a0c, with torture's seed 1:
 
 | bug | breaks | the simulation's 200 default seeds that caught it | `heatsink-lab torture` with | its violations |

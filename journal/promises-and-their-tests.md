@@ -141,7 +141,7 @@ The rest are in no history. They have their authors' own tests.
 
 ## Does the check catch bugs?
 
-`experiments/planted-bugs/run.sh` builds each of [the bugs](../e2e/planted) into a copy of the code, and counts only violations of the promise that the bug should break.
+`e2e/planted/run.sh` builds each of [the bugs](../e2e/planted) into a copy of the code, and counts only violations of the promise that the bug should break.
 At `66448c86` the simulation caught all 37, each with the one family of seeds that its patch names. [Those of overload and fairness](simulating-what-ships.md#planted-bugs) are caught by few seeds. The torture's half was last run on [earlier builds](checks.md#planted-bugs-then).
 
 | bug | the promise that it breaks | seeds that caught it |

@@ -59,7 +59,7 @@ and somebody other than its author checked the change.
 
 ## Does it catch bugs?
 
-`experiments/planted-bugs/run.sh simulation` plants five, one at a time. A seed counts only if it names the promise that the bug should break.
+`e2e/planted/run.sh simulation` plants five, one at a time. A seed counts only if it names the promise that the bug should break.
 Of the 200 default seeds, at `97a5a0c`:
 
 | planted bug | caught as | by so many seeds | the first five |

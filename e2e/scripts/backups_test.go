@@ -6,38 +6,73 @@ import (
 	"heatsink/internal/lab/knownbug"
 )
 
-func TestALateBatchOfAStoppedImportOverwritesNothing(t *testing.T) {
-	play(t, "operator/late_batch_of_a_stopped_import.py")
-}
-
 func TestABusyTableThatReturnsToAnEarlierNameServesNewWrites(t *testing.T) {
 	if !knownbug.FailsSlowly(t, "H87", shown) {
-		play(t, "operator/restore_to_first_name_refuses_new_writes.py")
+		play(t, "backups/restore_to_first_name_refuses_new_writes.py")
 	}
 }
 
 func TestASetOutlastsControlsMoveToANewAddress(t *testing.T) {
-	replay(t, "second-look/moved-control-drops-a-set")
-}
-
-func TestAResumedCopyAddsAnIndexThatItsTargetHasLost(t *testing.T) {
-	play(t, "connectors/run", "resumed_copy_goes_by_old_settings.py")
-}
-
-func TestAResumedCopyKeepsABudgetThatWasRaisedMeanwhile(t *testing.T) {
-	play(t, "connectors/run", "resumed_copy_goes_by_old_settings.py", "--budget")
-}
-
-func TestAResumedCopyRepeatsNoOldRejection(t *testing.T) {
-	play(t, "connectors/run", "import_repeats_an_old_rejection.py", "--from")
+	replay(t, "backups/moved_control_drops_a_set.py")
 }
 
 func TestASetThatIsGivenUpAfterAMoveLeavesNoBackup(t *testing.T) {
-	replay(t, "upgrades/set_given_up_after_a_move.py")
+	replay(t, "backups/set_given_up_after_a_move.py")
 }
 
-func TestAStoppedImportsLateWritesUndoNothingAfterAFreshStart(t *testing.T) {
-	for _, args := range [][]string{{"--remake"}, {"--from"}, {"--from", "--remake"}} {
-		play(t, "third-look/import_begun_afresh.py", args...)
-	}
+func TestALostCatalogLetsNoRetryApplyAgainToARestoredTable(t *testing.T) {
+	play(t, "backups/lost_catalog_lets_a_retry_apply_again.py")
+}
+
+func TestNoLongerDeletedBackupIsWrittenAgain(t *testing.T) {
+	replay(t, "backups/deleted_backup_is_written_again.py")
+}
+
+func TestNoLongerEmptyS3Listing(t *testing.T) {
+	replay(t, "backups/empty_s3_listing_hides_backups.py")
+}
+
+func TestNoLongerRetriesRefusedAfterRestore(t *testing.T) {
+	replay(t, "backups/retries_refused_after_restore.py")
+}
+
+func TestNoLongerRetryAfterRestoreIsRefused(t *testing.T) {
+	knownbug.OnlyWhenExploring(t)
+	check(t, "case-retry-after-restore", "--promise", "5")
+}
+
+func TestNoLongerCompleteSetLacksATable(t *testing.T) {
+	replay(t, "backups/complete_set_lacks_a_table.py")
+}
+
+func TestNoLongerScheduleDeletesSetBeingRestored(t *testing.T) {
+	replay(t, "backups/schedule_deletes_set_being_restored.py")
+}
+
+func TestNoLongerSetDeletedDuringRestore(t *testing.T) {
+	replay(t, "backups/set_deleted_during_restore.py")
+}
+
+func TestNoLongerSetOmitsATableNotTakenBack(t *testing.T) {
+	replay(t, "backups/set_omits_a_table_not_taken_back.py")
+}
+
+func TestNoLongerSetStuckPublishing(t *testing.T) {
+	replay(t, "backups/set_stuck_publishing.py")
+}
+
+func TestARestoreToAnEarlierNameServesNewWrites(t *testing.T) {
+	play(t, "backups/restore_to_first_name_refuses_new_writes.py", "--tidy")
+}
+
+func TestAFullStoreOfBackupsCanBeFreed(t *testing.T) {
+	play(t, "backups/full_store_cannot_be_freed.py")
+}
+
+func TestARestoreResumesAfterALostCatalog(t *testing.T) {
+	play(t, "backups/restore_stuck_after_lost_catalog.py")
+}
+
+func TestRestoreAllEndsAtALimit(t *testing.T) {
+	play(t, "backups/restore_all_hangs_on_a_limit.py")
 }

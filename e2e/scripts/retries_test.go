@@ -1,36 +1,45 @@
 package scripts
 
-import "testing"
+import (
+	"testing"
+
+	"heatsink/internal/lab/knownbug"
+)
+
+func TestNoLongerHashedTokensAreRejected(t *testing.T) {
+	replay(t, "retries/hashed_tokens_are_rejected.py")
+}
+
+func TestNoLongerRetryWithoutIdAppliesTwice(t *testing.T) {
+	knownbug.OnlyWhenExploring(t)
+	check(t, "case-no-id", "--promise", "4")
+}
+
+func TestNoDelayedAttemptOfAMisfitAppliesInItsTablesSuccessor(t *testing.T) {
+	play(t, "retries/held_attempt_of_a_rejected_write_applies.py", "misfit")
+}
 
 func TestARepeatedFirstAttemptIsNotThrottledIfStored(t *testing.T) {
-	play(t, "bugs/promises/repeated-first-attempt-throttled-but-stored/run")
+	check(t, "case-proxy-repeats", "--promise", "60")
 }
 
 func TestNoLateAttemptOfAThrottledWriteIsStored(t *testing.T) {
-	play(t, "bugs/promises/late-attempt-throttled-but-stored/run")
+	check(t, "case-late-attempt", "--promise", "60")
 }
 
 func TestNoUnprocessedItemIsWritten(t *testing.T) {
-	play(t, "bugs/promises/unprocessed-item-is-written/run")
+	check(t, "case-late-batch", "--promise", "18")
 }
 
 func TestATokenOnOtherItemsIsAMismatch(t *testing.T) {
-	play(t, "bugs/promises/token-on-other-items-runs-again/run")
-}
-
-func TestAStrongScanGetsNoOldPage(t *testing.T) {
-	play(t, "bugs/promises/strong-scan-gets-an-old-page/run")
-}
-
-func TestAStoredItemCanBeDeleted(t *testing.T) {
-	play(t, "promises/run", "case-undeletable")
+	check(t, "case-token", "--promise", "82")
 }
 
 func TestATransactionWithAMisfitKeyGetsItsError(t *testing.T) {
-	play(t, "operator/reused_token_with_a_misfit_is_unknown.py")
-	play(t, "operator/wide_misfit_is_refused.py")
+	play(t, "retries/reused_token_with_a_misfit_is_unknown.py")
+	play(t, "retries/wide_misfit_is_refused.py")
 }
 
 func TestNoWriteThatWasRejectedForItsTableIsStored(t *testing.T) {
-	play(t, "refusals/rejected_before_its_table.py")
+	play(t, "retries/write_rejected_before_its_table_is_stored.py")
 }

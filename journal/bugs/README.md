@@ -157,7 +157,7 @@ One page for each bug that was found after 0.2: how it showed, its cause, what w
 
 **Found in 0.3**
 
-These pages number the promises as [the independent check](../../experiments/README.md) does.
+These pages number the promises as [the independent check](../../e2e/promises) does.
 
 | | what happened | state |
 |---|---|---|

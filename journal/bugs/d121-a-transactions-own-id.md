@@ -13,7 +13,7 @@
 
 So a fix means changing that promise, with an upgrade step. `TestAnOwnIDCoversATransactionWhoseSDKMakesUpTokens` is marked for it.
 
-`experiments/clients/own_id_on_transaction.py` still shows it.
+`e2e/scripts/retries/transaction_under_an_own_id_applies_twice.py` still shows it.
 
 **An attempt, which was undone.** We gave such a transaction a second ID, a hash of the header and its actions. Each item recorded both, and a record, bar or denial under either counted.
 The marked test passed, and the script left 70 gold of 100 in place of 40. Different transactions could still share a header.

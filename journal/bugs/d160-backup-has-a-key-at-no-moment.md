@@ -9,7 +9,7 @@ A backup must hold all of a key's items as they were at one moment.
 **Cause.** `hiddenIn` (`internal/node/partition/undo.go`) puts a commit on the side of the cut on which its lock was taken, and hides every other write once the cut is kept.
 The attempt can be decided well after that, since an anchor that isn't at the cut doesn't make it void. So the backup gets a later write to the key and lacks an earlier one. Point 4 of the argument is about each item, and the promise is about each key.
 
-**Script.** `experiments/promises/run case-key-moment --promise 23`, and `case-key-moment-pause`. Both pass with `--control`, and on 0.3.
+**Script.** `e2e/promises/run case-key-moment --promise 23`, and `case-key-moment-pause`. Both pass with `--control`, and on 0.3.
 
 **Fix.** While a partition key has a lock from before the cut, its plain writes aren't hidden, and new transactions and expiry on it wait for that lock. The key's moment is then the release of its last such lock. A write that was evaluated before that release, and would be logged after it, is evaluated again.
 

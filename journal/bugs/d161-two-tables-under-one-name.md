@@ -8,7 +8,7 @@ The first table's data is kept, and `status` says how to get it back: back the s
 
 **Cause.** D91's: the roll call ends on lists of nodes from before the join. The window lasts as long as the cut, so of D91's two cures only the second would close it.
 
-**Script.** `experiments/promises/run case-two-tables --promise 104`. With `--control` the nodes join before the first cut, and it passes.
+**Script.** `e2e/promises/run case-two-tables --promise 104`. With `--control` the nodes join before the first cut, and it passes.
 
 **Fix.** A table gets no replica until the keepers of the [escrow](../escrow.md) know of it and its nodes, and new nodes become keepers only once the former ones know of that (level 4).
 

@@ -6,7 +6,7 @@
 
 **Cause**, from reading. `attributesOf` in `request/global_indexes.go` replaces the type that was asked for. The conformance suite's test shows that behaviour only for an attribute that the new index doesn't use.
 
-**Script.** `experiments/sdks/index_gets_another_type.py`. It showed in 3 runs of 3, and in none of 3 controls.
+**Script.** `experiments/sdks/index_gets_another_type.py` (at `539f7ade`). It showed in 3 runs of 3, and in none of 3 controls.
 
 **Fix.** A new index whose key gives an attribute another type is rejected. A definition that the index doesn't use is still ignored.
 

@@ -6,7 +6,7 @@
 
 **Cause**, from reading. Only the router reconciles types, in `attributesOf`, with a description that may be old. `TableUpdate` carries neither the table's ID nor the types that it relied on, and control's `checkIndexes` doesn't compare types.
 
-**Script.** `experiments/sdks/indexes_disagree_on_a_type.py`, also with `--remake`. It showed in 3 runs of 3, and in none of 3 controls.
+**Script.** `experiments/sdks/indexes_disagree_on_a_type.py` (at `539f7ade`), also with `--remake`. It showed in 3 runs of 3, and in none of 3 controls.
 
 **Fix.** Control makes D165's check too, against the table as it is. Our first try had the router name the indexes that it saw, which covered only deletions.
 

@@ -6,7 +6,7 @@
 
 **Cause**, from reading. `addIndex` in `importer/indexes.go` lowers the index to the table's budget and then removes the limit. Control's `noLower` keeps a budget that is over the default as the index's own limit.
 
-**Script.** `experiments/sdks/import_changes_budgets.py`. It showed in 3 runs of 3, and in none of 3 controls.
+**Script.** `experiments/sdks/import_changes_budgets.py` (at `539f7ade`). It showed in 3 runs of 3, and in none of 3 controls.
 
 **Fix.** An index keeps a removed limit only if that was above its table's budget, which it would get anyway.
 

@@ -6,7 +6,7 @@
 
 **Cause**, from reading. `pager.take` calls a page full at its `Limit`, even if nothing is left of the key range.
 
-**Script.** `experiments/sdks/last_key_of_a_query.py`. It showed in 3 runs of 3, and in none of 3 controls.
+**Script.** `e2e/scripts/protocol/query_has_a_needless_last_key.py`. It showed in 3 runs of 3, and in none of 3 controls.
 
 **Fix.** A page of a table's `Query` is the last if its key condition allows no further key. Such a key is still accepted as an `ExclusiveStartKey`, though DynamoDB rejects it, since 0.3 handed those out.
 

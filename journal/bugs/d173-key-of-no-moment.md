@@ -6,6 +6,6 @@
 
 **Cause.** Once a cut is kept, `hiddenIn` hides every new write. A lock from before the cut isn't hidden, and its attempt can still be decided later, at an anchor that is not at the cut. An anchor in another table never reaches a table's own cut.
 
-**Script.** `experiments/maintenance/key_of_no_moment.py`
+**Script.** `experiments/maintenance/key_of_no_moment.py` (at `539f7ade`)
 
 Another tester found the same bug, as [D160](d160-backup-has-a-key-at-no-moment.md), whose page has the fix, its cost and its test.

@@ -6,7 +6,7 @@
 
 **Cause**, from reading. `mayOweOutcomes` in `shard/listing.go` ignores `SalvagedIn`. So the tombstone records no lost outcomes, and nodes answer *aborted*, as in [K4](k4-lost-table-undoes-transactions-elsewhere.md).
 
-**Script.** `experiments/salvage/delete-after-salvage`. It showed in 3 runs of 3, and in neither of 2 controls.
+**Script.** `experiments/salvage/delete-after-salvage` (at `539f7ade`). It showed in 3 runs of 3, and in neither of 2 controls.
 
 **Fix.** A salvaged partition says so as it lists its writes, and the table's tombstone then records that outcomes may be lost. `TestASalvagedPartitionTellsItsTablesDeletionThatOutcomesMayBeLost` shows it.
 

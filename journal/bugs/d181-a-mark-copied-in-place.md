@@ -6,7 +6,7 @@
 
 **Cause.** `cp` writes into the existing file, so its number stays and its two times agree, and `isCopy` in `sys/mark` sees nothing. A mark that held the time of its own write could be compared with the file's.
 
-**Script.** `experiments/salvage/mark-copied-in-place`. It showed in 4 runs of 4, and in neither of 2 controls.
+**Script.** `experiments/salvage/mark-copied-in-place` (at `539f7ade`). It showed in 4 runs of 4, and in neither of 2 controls.
 
 **Fix.** The mark now holds that time, and proves nothing if its file was changed over 50 ms later. A process that is paused in between writes it again. `TestACopyOfAMarkProvesNothing` shows it.
 

@@ -6,7 +6,7 @@
 
 **Cause**, from reading. The order to salvage carries no settings, so the replica leads with those that it last applied, and expiry runs before control corrects them.
 
-**Script.** `experiments/salvage/salvage-expires`. It showed in 3 runs of 3, and in neither of 2 controls.
+**Script.** `experiments/salvage/salvage-expires` (at `539f7ade`). It showed in 3 runs of 3, and in neither of 2 controls.
 
 **Fix.** The order carries the table's settings, and the replica appends them to its log, so it has applied them before it serves. Writing them into its state would have voided the writes that were still in that log. `TestASalvagedReplicaHasItsTablesSettingsBeforeItServes` shows it.
 

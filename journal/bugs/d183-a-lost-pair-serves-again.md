@@ -7,7 +7,7 @@ With control and the last replica down, all 40 were lost. The runbook says only 
 
 **Cause**, from reading. The two are a majority of the old group until they hear otherwise, and the salvage doesn't wait for every router to have the new descriptor.
 
-**Script.** `experiments/salvage/lost-pair-wakes`. It showed in 3 runs of 3, in 2 of 2 with `--away`, and in neither of 2 controls.
+**Script.** `experiments/salvage/lost-pair-wakes` (at `539f7ade`). It showed in 3 runs of 3, in 2 of 2 with `--away`, and in neither of 2 controls.
 
 **Fix.** The pair can't be stopped: to them and their router, waking with control and the third node down is an ordinary fault, which they must serve through. So the routers are fenced. `salvage` refuses while any is silent, and ends only once each has reported that it has dropped its old map.
 Control also forgets no silent router while a node with replicas is down. `TestNoRouterUsesTheLostNodesOfASalvagedTable` shows it. The script now wakes its router if the salvage asks for that.

@@ -7,7 +7,7 @@ The batch then undid both the newer export's item and the application's acknowle
 
 **Cause.** `announce` (`internal/cli/importer/unfinished.go`) ignores a tag that has another export's digest.
 
-**Script.** `experiments/restores/late_batch_of_another_export.py`. It passes with `--control`, which imports the same export again.
+**Script.** `experiments/restores/late_batch_of_another_export.py` (at `539f7ade`). It passes with `--control`, which imports the same export again.
 
 **Fix.** An import refuses to start while its table has the tag of another export, and says how to remove that.
 

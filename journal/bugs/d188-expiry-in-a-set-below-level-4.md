@@ -7,7 +7,7 @@
 
 **Cause.** `noteChange` and `withSafeExpiry` (`internal/control/controller/backup_expiry.go`) go by the set's cut, and below level 4 it has none.
 
-**Script.** `experiments/restores/expiry_in_sets.py --level-3`. It passes with `--control`, and at level 4.
+**Script.** `experiments/restores/expiry_in_sets.py --level-3` (at `539f7ade`). It passes with `--control`, and at level 4.
 
 **Fix.** A change to time to live also clears it in the table's job, if that is being written. This needs no level.
 

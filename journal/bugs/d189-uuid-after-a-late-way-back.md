@@ -7,7 +7,7 @@ A retry raised the counter again, though such an ID is safe for ever. It showed 
 
 **Cause**, from reading. `Backups.Create` leaves out an older table's `FormerNames`, and with them the dates of forgotten UUIDs. `UnrecordedOrigin` sees only the last restore.
 
-**Script.** `experiments/restores/uuid_after_late_way_back.py`. Its controls reject the retry: one has a single other name, and one makes its last backup before the wait.
+**Script.** `experiments/restores/uuid_after_late_way_back.py` (at `539f7ade`). Its controls reject the retry: one has a single other name, and one makes its last backup before the wait.
 
 **Fix.** A backup leaves a former name out only if it is the table's one and only, which its origin tells too.
 

@@ -9,7 +9,7 @@ All three got a 200. The first table kept its budget and stayed unprotected, the
 
 **Cause.** For a deposit that turns up late, `escrowContents.take` takes the calls' outcomes but not their changes. `Once` then answers a retry from the outcome. The bug came with the escrow.
 
-**Script.** `experiments/escrow/retry-gets-200-for-nothing`. With `--control` that keeper stays away, and it passes.
+**Script.** `experiments/escrow/retry-gets-200-for-nothing` (at `539f7ade`). With `--control` that keeper stays away, and it passes.
 
 **Fix.** A deposit that turns up after the catch-up gives no outcomes. It only bars copies that were signed no later than its unknown calls, so a retry is a new attempt.
 

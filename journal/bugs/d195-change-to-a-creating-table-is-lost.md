@@ -8,7 +8,7 @@
 
 **Cause.** The escrow holds a pending table's `Settings`, and `lifecycle.renewSettings` issues no second version while the table is `CREATING`. So the change is only in the catalog, and neither receipt notices.
 
-**Script.** `experiments/escrow/change-to-a-creating-table-is-lost`. With `--control` control keeps its folder, and it passes.
+**Script.** `experiments/escrow/change-to-a-creating-table-is-lost` (at `539f7ade`). With `--control` control keeps its folder, and it passes.
 
 **Fix.** The escrow also holds the table's present description, until a partition has logged settings that have it.
 

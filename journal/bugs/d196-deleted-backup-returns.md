@@ -9,7 +9,7 @@ The same call, sent again, then got a 200 and deleted nothing. That came with th
 
 **Cause.** Until its tombstone is written, a deletion is only a job in the catalog. The escrow holds the call's outcome, but not the job.
 
-**Script.** `experiments/escrow/deleted-backup-returns`. With `--control` control keeps its folder, and it passes.
+**Script.** `experiments/escrow/deleted-backup-returns` (at `539f7ade`). With `--control` control keeps its folder, and it passes.
 
 **Fix.** The escrow holds the jobs that write or delete backups, and the set that is being worked on. An old catalog starts them over.
 

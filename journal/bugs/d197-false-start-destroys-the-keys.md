@@ -9,7 +9,7 @@ Every access key but the first was gone, though the catalog and four keepers had
 
 **Cause.** The false start took itself for a new cluster, and left its one key with the two nodes, under a higher version. `Escrow.catchUp` takes the highest version of any lineage, and `takeKeys` drops the keys that it lacks, though none was revoked. The keepers' copies are then overwritten.
 
-**Script.** `experiments/escrow/false-start-destroys-the-keys`. With `--control` there is no false start, and it passes.
+**Script.** `experiments/escrow/false-start-destroys-the-keys` (at `539f7ade`). With `--control` there is no false start, and it passes.
 
 **Fix.** Each deposit names its escrow's origin, and the earliest is the cluster's. A later one only adds its keys.
 

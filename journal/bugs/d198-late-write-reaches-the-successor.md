@@ -8,7 +8,7 @@
 
 **Cause.** A deleted table's last writes (`earlierWrites`) are not in escrow. An old catalog bars only what was signed before it began to run.
 
-**Script.** `experiments/escrow/late-write-reaches-the-successor`. With `--control` control keeps its folder, and it passes.
+**Script.** `experiments/escrow/late-write-reaches-the-successor` (at `539f7ade`). With `--control` control keeps its folder, and it passes.
 
 **Fix.** The escrow holds the date of each recently deleted table's last write, and the next table of that name refuses all that was signed by then.
 

@@ -8,7 +8,7 @@
 
 **Cause.** `Escrow.heardEnough` takes two nodes that know of no others for a new cluster. The router's `Watch` names an earlier founding, which shows that it isn't one, but control doesn't use that.
 
-**Script.** `experiments/escrow/running-router-believes-a-new-cluster`. With `--control` the zone's nodes keep their disks, and it passes.
+**Script.** `e2e/scripts/catalog/running_router_believes_a_new_cluster.py`. With `--control` the zone's nodes keep their disks, and it passes.
 
 **Fix.** A router's call shows that it has known another catalog, with other nodes. While such a router calls, an empty catalog doesn't take empty nodes for a new cluster.
 If the empty nodes have reported first, the call takes the conclusion back: control begins its catch-up again, and keeps the keys that were made meanwhile. A node that control knows only from a refilled replica counts as one that the router alone knows. Making every new cluster wait 3 s for routers would have slowed each first start, and missed a router that calls later.
@@ -67,9 +67,9 @@ Each of a router's calls could carry the origin, as its poll does. That has not 
 On real processes, in 2 runs of 2, and on the earlier build, 4 or 5 of 6 live tables were denied. One was created again, and a strong read then found nothing.
 
 **That part is narrowed for tables.** Meeting an earlier escrow now begins the roll call again, for the nodes that it names (`awaitEarlierNodes`). So no name is denied or given out until all but one of those have reported, or are declared lost, which is its cost. The test is `TestAFalseStartDeniesNoTableOnceOneOldNodeHasReported`.
-An independent tester of that fix found that tables are still denied if the first old node has missed the cluster's growth, since its list is short (`experiments/starts-and-detours/old_node_missed_growth.py`, 4 runs of 4). And if its list is too long, [control waits](h190-roll-call-waits-for-removed-nodes.md).
+An independent tester of that fix found that tables are still denied if the first old node has missed the cluster's growth, since its list is short (`e2e/scripts/catalog/false_start_denies_tables_after_growth.py`, 4 runs of 4). And if its list is too long, [control waits](h190-roll-call-waits-for-removed-nodes.md).
 
 **Keys are still rejected** until a keeper reports, if the first old node is none. Beginning the whole catch-up again would end that, and has not been tried. It would stop all changes until enough old nodes were back, where the tests of [D212](d212-restart-follows-a-stale-escrow.md) now make some.
 
-**Verdict, by an independent tester.** The proof holds for a table that is asked for under the first key while every other node is silent, and for no more. With one old node back, a live table was denied, created again and read as empty (`experiments/starts-and-detours/one_old_node.py`).
+**Verdict, by an independent tester.** The proof holds for a table that is asked for under the first key while every other node is silent, and for no more. With one old node back, a live table was denied, created again and read as empty (`e2e/scripts/catalog/false_start_outlasts_one_old_node.py`).
 It overlooks two partial fixes, neither tried. A later key is itself a witness if its ID carries a MAC of the escrow's origin, so it need not be rejected. And an optional flag for the least number of nodes could stay in control's command line, would break no script, and would part the two histories for those who set it.

@@ -7,7 +7,7 @@ The router rejected a valid key's writes with `UnrecognizedClientException`, in 
 
 **Cause**, from reading. `Open` (`internal/control/controller/records.go`) sets `beganEmpty` only if the catalog knows no node, and the first controller has saved the two new ones.
 
-**Script.** `experiments/second-look/second-leader-forgets-the-router`. It passes with `--control`, which leaves the restart out.
+**Script.** `e2e/scripts/catalog/second_leader_forgets_the_router.py`. It passes with `--control`, which leaves the restart out.
 
 **Fix.** A catalog is empty until its keyring has been saved, and that now happens only once it has caught up, or a node has shown that the cluster has a past. One of level 3 always has a keyring, and no new record is needed that 0.3 couldn't read.
 

@@ -6,7 +6,7 @@ The only control process moves to a new address, with its folder, while an ackno
 
 **Cause.** `checkHome` (`internal/control/backups/schedule.go`) takes the catalog for a copy, and abandons the set without a record.
 
-**Script.** `experiments/second-look/moved-control-drops-a-set`. It passes with `--control`, which keeps the address, and on a build without `177b673a`.
+**Script.** `e2e/scripts/backups/moved_control_drops_a_set.py`. It passes with `--control`, which keeps the address, and on a build without `177b673a`.
 
 **Fix.** Control can't tell a move from a copy, so it finishes the set in a way that can't harm a cluster which is still making it (`moved_sets.go`). It keeps the backups that were published, and makes the rest again under new IDs, at the same cut. It writes the set's summary only if there is none, and the cluster that began the set replaces such a summary with its own.
 

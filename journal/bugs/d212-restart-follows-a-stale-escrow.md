@@ -6,7 +6,7 @@ An empty catalog meets two new nodes before nine old ones, and the cluster recov
 
 **Cause**, from reading. The catalog keeps the false start's origin, while former keepers keep parts of the earlier one. At the next founding, `collect` (`internal/control/controller/escrow_catch_up.go`) takes those for the cluster's, and the latest for a stranger's. `takeBackups` then clears the current set.
 
-**Script.** `experiments/second-look/restart-follows-a-stale-escrow`. It passes with `--control`, which leaves the false start out.
+**Script.** `e2e/scripts/catalog/restart_follows_a_stale_escrow.py`. It passes with `--control`, which leaves the false start out.
 
 **Fix.** It came from the fix of D197, which let the earliest origin win for good. Three rules now apply (`false_start.go`).
 

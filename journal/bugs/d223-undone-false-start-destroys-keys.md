@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestUndoingAFalseStartSendsTheKeepersNoneOfItsDeposits`. The script is `experiments/imports-and-escrow/undone_false_start_destroys_the_keys.py`.
+**Test.** `TestUndoingAFalseStartSendsTheKeepersNoneOfItsDeposits`. The script is `experiments/imports-and-escrow/undone_false_start_destroys_the_keys.py` (at `539f7ade`).

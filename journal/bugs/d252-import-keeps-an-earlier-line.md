@@ -12,4 +12,4 @@ A tester of this fix found that a copy of an earlier file was skipped as written
 
 **Cost.** Each item's key is parsed. The count of imported items still counts every line.
 
-**Test.** `TestAKeysLastLineWins`. The script is `experiments/connectors/import_keeps_an_earlier_line.py`.
+**Test.** `TestAKeysLastLineWins`. The script is `experiments/connectors/import_keeps_an_earlier_line.py` (at `539f7ade`).

@@ -10,7 +10,7 @@
 
 **Cost.** A key that really holds U+0000, U+FEFF or U+FFFD can't be listed in a file.
 
-**Test.** `TestPrepareAnnouncesTheKeysThatWereMeantOrNone`, and `experiments/connectors/prepare_announces_other_keys.py`.
+**Test.** `TestPrepareAnnouncesTheKeysThatWereMeantOrNone`, and `experiments/connectors/prepare_announces_other_keys.py` (at `539f7ade`).
 
 ## Arguments
 

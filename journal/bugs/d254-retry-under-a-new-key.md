@@ -10,4 +10,4 @@
 
 **Cost.** A decision takes 18 bytes more. Two clients that send the same call under the same ID now count as one, as they do for items. Below level 4 it is as before. A split is remembered by its table, and still only for its own key.
 
-**Test.** `TestARetryUnderAnotherAccessKeyMakesNoSecondChange`. The script is `experiments/runbooks/retry_under_a_new_key.py`.
+**Test.** `TestARetryUnderAnotherAccessKeyMakesNoSecondChange`. The script is `experiments/runbooks/retry_under_a_new_key.py` (at `539f7ade`).

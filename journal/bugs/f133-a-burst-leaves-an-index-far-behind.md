@@ -3,7 +3,7 @@
 **Found by** an independent tester of clients, at `82ef80ec`.
 
 **How it showed.** For 3 s, items of 9 KB were put, each under its own key of an index with a budget of 20. Of 244, the index showed none after 18 s and 3 after 33 s, though it had been paid for 70.
-Small writes to new keys were refused for over a minute. The script is `experiments/connectors/burst_leaves_index_far_behind.py`.
+Small writes to new keys were refused for over a minute. The script is `e2e/scripts/indexes/burst_leaves_index_far_behind.py`.
 
 **Cause.** Keys get equal turns, and a turn bought only a unit of credit. So all entries were paid for side by side, and arrived together at the end.
 

@@ -2,7 +2,7 @@
 
 **Found by** an independent tester of the promises, at `82ef80ec`. It was documented as a limit.
 
-**How it showed.** Among 6,000 items of one partition that had a day to live, an item expired 28 s late: `experiments/promises/run case-late-expiry --promise 20`.
+**How it showed.** Among 6,000 items of one partition that had a day to live, an item expired 28 s late: `e2e/promises/run case-late-expiry --promise 20`.
 
 **Cause.** [Entries are sorted by hash](../time-to-live.md#finding-expired-items), so a pass reads them all, and then rests 5 ms for each that wasn't due.
 

@@ -2,7 +2,7 @@
 
 **Found by** an independent tester of the promises, at `b12e3428`. [D8's page](d8-clocks-jump.md#the-cost) had accepted it as a cost, and no list of bugs had it.
 
-**How it showed.** With control down, two of a partition's nodes were restarted in turn. The partition served, but nothing expired: `experiments/promises/run case-expiry-without-control`, and `case-expiry-beside-the-dead`.
+**How it showed.** With control down, two of a partition's nodes were restarted in turn. The partition served, but nothing expired: `e2e/promises/run case-expiry-without-control`, and `case-expiry-beside-the-dead`.
 
 **Cause.** Only control's answer gave a node the date that has surely passed, and a restart forgot it.
 

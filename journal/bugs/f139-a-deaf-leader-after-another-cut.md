@@ -3,7 +3,7 @@
 **Found by** an independent tester of fixes, at `b12e3428`, in the shape of [F81](f81-a-slow-election-after-a-one-way-cut.md). Release 0.3 does the same.
 
 **How it showed.** A follower was cut off for 1 to 2.5 s. Then, 0.8 s after that was mended, no node could reach the leader's port. The longest wait was 1.80 to 1.93 s in about half of 54 rounds, where 1.5 s is promised.
-With 7 s between the faults it was 1.05 s. Nothing was lost or refused: `experiments/third-look/waits.py deaf`.
+With 7 s between the faults it was 1.05 s. Nothing was lost or refused: `e2e/scripts/links/quiet_writes_wait_after_faults.py deaf`.
 
 **Cause.** Not established. In one slow round, the follower that had been cut off gave the leader up after 2.8 s, and the other after 0.4 s. So its link probably still counted as late, which earns a peer that goes on sending a reprieve (`peers/tracker.go`).
 

@@ -13,7 +13,7 @@ A hot key's read is refused as before, and every read pays as before, so the 110
 ## Results
 
 These are real processes: 3 nodes, 2 routers, and tables that were created large and then given a budget of 200. Each was offered three times that for 20 s, and the figure is the share of the budget that answered transactions used in the last 15 s.
-The two builds ran in turn, on a busy machine. The [script](../../experiments/transactions/over_budget.py) counts answers, and doesn't check their values.
+The two builds ran in turn, on a busy machine. The [script](../../e2e/scripts/budgets/transactions_over_budget_waste_it.py) counts answers, and doesn't check their values.
 
 | transaction | before, % | after, % |
 |---|---|---|

@@ -8,7 +8,7 @@
 
 **Fix.** Once requests have waited on a node for both budgets for 100 ms, each budget watches the sum.
 
-`experiments/bugs/heat/a-table-over-both-its-budgets/run` plays it on real processes, with no retries. The quiet table's longest wait fell from 1.8 and 2.2 s to 0.56 and 0.57 s, which is what it is with only writes over their budget.
+`experiments/bugs/heat/a-table-over-both-its-budgets/run` (at `539f7ade`) plays it on real processes, with no retries. The quiet table's longest wait fell from 1.8 and 2.2 s to 0.56 and 0.57 s, which is what it is with only writes over their budget.
 That script never showed the tester's 9 s. No cell of the scorecard changed, on five seeds.
 
 **A regression.** At first the sum counted from the first moment. An independent tester of the fix saw that bursts of reads would then hide a stuck queue of writes.

@@ -36,7 +36,7 @@ These are five simulated seeds of each shape. The rows of growing items were pla
 
 The ranges are for thresholds of 0.3 and 1 for a hidden key. We chose 0.6, between them.
 
-On real processes, one run each of `grow-100keys-8k/default` and `grow-beside-a-crowd/default` refused no player, where [hundreds had been](../../experiments/ramps/README.md). In the second, 14 of 1,425 requests still waited 0.5 to 1.4 s.
+On real processes, one run each of `grow-100keys-8k/default` and `grow-beside-a-crowd/default` refused no player, where [hundreds had been](#runs-on-real-processes). In the second, 14 of 1,425 requests still waited 0.5 to 1.4 s.
 
 ## What failed
 
@@ -54,3 +54,31 @@ On seeds 77001 to 77003 of the scorecard, no shape refused more, or kept more wa
 
 Beside 600 keys, each comes under once a second, and only two to four times as often as a player. Their counts overlap, as in [F17](f17-a-router-that-keeps-stalling.md). `TestHundredsOfSlowKeysThatHeatUpGetNoPlayerRefused` is marked as expected to fail.
 Beside 30 keys that heat up in 20 s, a few players still wait up to 2 s.
+
+## Runs on real processes
+
+`e2e/scripts/heat/ramps_refuse_bystanders.py SHAPE` plays one of the shapes in `e2e/scripts/rig/ramps.py`.
+These are the refused requests of each run, with [overdrawn baselines](../overdrawn-baselines.md) (`14935c81` and `83ab95cf`) and in 0.3. Only a sample of the shapes was played.
+
+| shape | whose, of about | overdrawn baselines | 0.3 | `--control` |
+|---|---|---|---|---|
+| `full85-100keys/ceiling` | steady keys', 7,200 | 290, 301, 72 | 0, 0 | 0 |
+| `full85-100keys/default` | steady keys', 2,900 | 328, 220 | 0, 0 | |
+| `full92-10keys/budget` | steady keys', 6,300 | 80, 104 | 0, 0 | |
+| `opening-300keys-2s/budget` | steady keys', 3,200 | 228, 125, 0, 128 | 0, 0, 0 | 0 |
+| `opening-100keys-6s/default` | steady keys', 1,600 | 198, 200, 0, 154 | 0, 0 | 0 |
+| `steady-beside-a-ramp/default` | steady keys', 1,800 | 212, 176, 70 | 0, 0, 0 | 0 |
+| `dear-steady-beside-growth/default` | steady keys', 900 | 246, 343 | 64, 70 | |
+| the same | players', 800 | 0, 0 | 141, 167 | |
+| `grow-beside-a-crowd/default` | players', 1,400 | 434, 330, 317 | 260, 432 | 0 |
+| `grow-100keys-8k/default` | players', 1,200 | 257, 163, 251 | 299 | 0 |
+| `ramp-600keys-60s/budget` | players', 8,600 | 617, 589 | 727 | 0 |
+| `ramp-600keys-20s/ceiling` | players', 4,700 | 132 | 85 | |
+| `ramp-300keys-60s/budget` | players', 8,600 | 1 | 262 | |
+| `grow-30keys-8k/default` | players', 1,200 | 0 | 229 | |
+| `cut-30keys-to150` | players', 2,000 | 0 | 435 | |
+| `cut-100keys-to150` | players', 2,000 | 0 | 514 | |
+
+In both builds, a few players wait over half a second in many surges. No table passed 108% of its budget.
+
+Later builds refuse none in `full85-100keys/default` (three runs), `grow-beside-a-crowd/default` or `grow-100keys-8k/default` (one each).

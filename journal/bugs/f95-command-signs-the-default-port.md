@@ -6,7 +6,7 @@
 
 **Cause**, from reading. `client.New` adds the default port to the address, and that is signed as the `Host`. SDKs leave it out, and nginx's `$host` drops it.
 
-**Script.** `experiments/sdks/command_signs_the_default_port.py`. It showed in 3 runs of 3, and in none of 3 controls.
+**Script.** `experiments/sdks/command_signs_the_default_port.py` (at `539f7ade`). It showed in 3 runs of 3, and in none of 3 controls.
 
 **Fix.** The client leaves the default port out of `Host`, as SDKs do.
 

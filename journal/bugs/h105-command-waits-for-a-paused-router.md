@@ -6,7 +6,7 @@
 
 **Cause**, from reading. `CallAs` in `cli/client` begins at a random router, and gives that attempt up to 30 s. The command has 18 s in all, so no second router is tried.
 
-**Script.** `experiments/sdks/command_waits_for_a_paused_router.py`. It showed in 3 runs of 3, and in none of 3 controls.
+**Script.** `experiments/sdks/command_waits_for_a_paused_router.py` (at `539f7ade`). It showed in 3 runs of 3, and in none of 3 controls.
 
 **Fix.** With several routers, an attempt gets half of the time that is left.
 

@@ -6,7 +6,7 @@
 
 **Cause.** `Manager.note` clears a job's problem only when it next finishes a segment, and it may queue behind the other jobs' segments for long. `giveUpHeldUp` drops a table whose problem has stood for ten minutes.
 
-**Script.** `experiments/maintenance/busy_set_drops_healthy_tables.py`
+**Script.** `experiments/maintenance/busy_set_drops_healthy_tables.py` (at `539f7ade`)
 
 **Fix.** A job's problem is forgotten once it has not failed for 20 s, and all its calls only wait their turn.
 

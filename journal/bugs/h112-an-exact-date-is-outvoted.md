@@ -6,7 +6,7 @@
 
 **Cause**, from reading. The first processes take the saved lower bound as their memory. `countMemories` in `sys/clock` goes by the majority, so they outvote the exact date.
 
-**Script.** `experiments/salvage/reboots --spare`. It showed in 2 runs of 2, and neither in its control nor at `27c4f313`.
+**Script.** `experiments/salvage/reboots --spare` (at `539f7ade`). It showed in 2 runs of 2, and neither in its control nor at `27c4f313`.
 
 **The fix.** Control takes the latest memory that the nodes' and the routers' clocks have both reached. A single wrong memory still deletes nothing, since it only lifts a cap on those clocks.
 

@@ -7,7 +7,7 @@ Over eight such pauses, 79 of the clients' 556 transactions were throttled as `h
 
 **Cause**, from reading. All of the key's transactions now wait at the place of the one lock (`cutter.obstacle`). `locks.block` takes them for one hot item's, and refuses those beyond `standingWaiters`. The lock is asked about only after `staleLock`.
 
-**Script.** `experiments/restores/backup_refuses_a_keys_transactions.py`. It passes with `--control`.
+**Script.** `experiments/restores/backup_refuses_a_keys_transactions.py` (at `539f7ade`). It passes with `--control`.
 
 **Fix.** Only the steps for one item count as its crowd. The script's 526 transactions were then all served.
 

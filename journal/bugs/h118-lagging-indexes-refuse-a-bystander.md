@@ -7,7 +7,7 @@
 
 **Cause**, from reading. An index's room can shrink to `leastRoomBytes` (`internal/node/feed/room.go`), a third of the largest item. One change on its way is then over twice the room, and `limits.review` refuses every write until the next review.
 
-**Script.** `experiments/restores/lagging_indexes_refuse_a_bystander.py`. It passes with `--control`.
+**Script.** `e2e/scripts/indexes/lagging_indexes_refuse_a_bystander.py`. It passes with `--control`.
 
 **The fix.** The shrunken room now binds only an index's partitions that are late. Otherwise a table's indexes share 8 MiB, whatever others hold. Raising every index's least room instead would have let a few tables of 20 indexes reach the node's limit.
 

@@ -8,7 +8,7 @@
 
 **Cause.** `chooseKeepers` fills its eight places even if that puts over half in one zone. `changeKeepers` can't replace the dead ones without a quorum of them. By reading, zones of six, one and one fare the same.
 
-**Script.** `experiments/escrow/one-zone-stops-all-changes`. With `--control` a small zone dies instead, and it passes.
+**Script.** `experiments/escrow/one-zone-stops-all-changes` (at `539f7ade`). With `--control` a small zone dies instead, and it passes.
 
 **Fix.** With three zones or more, none gets over half of the keepers.
 

@@ -8,7 +8,7 @@
 
 **Cause.** The escrow has the later list of nodes, but `escrowContents.takeNodes` only adds to the catalog's. The roll call then waits for the rest.
 
-**Script.** `experiments/escrow/retired-nodes-return`. With `--control` the copy is from after their removal, and it passes.
+**Script.** `experiments/escrow/retired-nodes-return` (at `539f7ade`). With `--control` the copy is from after their removal, and it passes.
 
 **Fix.** A silent node that the escrow no longer names is not waited for, and is removed once no map names it.
 

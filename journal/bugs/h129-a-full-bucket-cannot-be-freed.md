@@ -6,7 +6,7 @@
 
 **Cause**, from reading. `PutTombstone` takes only `ENOSPC` and `EDQUOT` for a lack of room, and no S3 error is either.
 
-**Script.** `experiments/refusals/full_bucket_cannot_be_freed.py`. It showed in 2 runs of 2, and not in its control.
+**Script.** `experiments/refusals/full_bucket_cannot_be_freed.py` (at `539f7ade`). It showed in 2 runs of 2, and not in its control.
 
 **Fix.** An object store's 507 or `QuotaExceeded` now counts as a lack of room.
 

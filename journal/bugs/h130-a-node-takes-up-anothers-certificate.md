@@ -6,7 +6,7 @@
 
 **Cause**, from reading. `MayAdvertise` is asked only as a node starts, and not when it reloads its secrets.
 
-**Script.** `experiments/refusals/own_certificates.py --mixed-up`. It showed in 2 runs of 2, and not without that flag.
+**Script.** `experiments/refusals/own_certificates.py --mixed-up` (at `539f7ade`). It showed in 2 runs of 2, and not without that flag.
 
 **Fix.** A running node takes up no certificate that names another address.
 

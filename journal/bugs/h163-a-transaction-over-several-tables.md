@@ -10,4 +10,4 @@
 
 **Cost.** A few small items in another table now also pay as a page does, and so give way to ordinary keys there. If one table refuses, what the others have paid is lost.
 
-**Test.** `TestALargeTransactionOverSeveralIdleTablesIsServed`, and `case-many-tables` in `experiments/promises`.
+**Test.** `TestALargeTransactionOverSeveralIdleTablesIsServed`, and `case-many-tables` in `e2e/promises`.

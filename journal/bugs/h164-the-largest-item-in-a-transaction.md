@@ -2,7 +2,7 @@
 
 **Found by** an independent tester of the core, at `82ef80ec`. The documents had called it a limit.
 
-**How it showed.** A transaction of one item of 390 KB was refused for good, on an idle table (`case-largest-transaction` in `experiments/promises`).
+**How it showed.** A transaction of one item of 390 KB was refused for good, on an idle table (`case-largest-transaction` in `e2e/promises`).
 
 **Cause.** Its doubled price is 780 units. A ceiling of 500 allows at most 750 in any second, with all that it may save up.
 

@@ -10,7 +10,7 @@
 
 **Cost.** Each step of such a transaction takes one more lookup.
 
-**Test.** `TestALargeTransactionsPromptRetryGetsItsOutcome`, and `case-large-retry` in `experiments/promises`.
+**Test.** `TestALargeTransactionsPromptRetryGetsItsOutcome`, and `case-large-retry` in `e2e/promises`.
 
 ## What is open
 
@@ -36,7 +36,7 @@ These are the attempts that it took in the simulation, 0.1 s apart and up to eig
 | 2 × 2 × 350 | never | 3 | never | 7 |
 | 1 × 60 × 25, or 2 × 40 × 25 | never | never | never | never |
 
-On real processes, 13 of the 14 cases of `experiments/large-and-late/shapes` were served within five attempts. The other was that on a budget of 200.
+On real processes, 13 of the 14 cases of `e2e/scripts/budgets/large_transactions_are_refused_on_idle_tables.py` were served within five attempts. The other was that on a budget of 200.
 
 At first such an instalment was spent when the last item had been admitted. That could be too late for the others to be evaluated, and 3 × 200 KB was then never served.
 With no bound on the price, even 4 MB was served, in six attempts. But that is 16 s of the ceiling in one log entry, so only a price of up to 4 s was paid in this way.

@@ -15,4 +15,4 @@ The record can say so only if the source knew its former names, or is too old fo
 
 **Wrong turn.** We first had `inherit` leave such a source out altogether. `TestOnlyATableThatWasRestoredWithoutRequestIDsRefusesRetries` demands the bar on its listed writes, so that was undone.
 
-**Tests.** `TestATableThatIsRestoredTwiceLeavesNoFutureDateWithTheNodes` and `TestATableThatIsRestoredTwiceServesAfterItsCatalogIsLost`. The script, `experiments/runbooks/name_stays_barred.py`, now passes.
+**Tests.** `TestATableThatIsRestoredTwiceLeavesNoFutureDateWithTheNodes` and `TestATableThatIsRestoredTwiceServesAfterItsCatalogIsLost`. The script, `experiments/runbooks/name_stays_barred.py` (at `539f7ade`), now passes.

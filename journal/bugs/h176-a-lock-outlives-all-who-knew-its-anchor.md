@@ -3,7 +3,7 @@
 **Found by** an independent tester of transactions, who read it in the code. A developer and an independent tester of the core then each showed it on real processes.
 
 **How it showed.** A router died between a transaction's lock and its decision. While the lock's partition was down, the anchor's table was deleted, and its three nodes then went for good.
-Strong reads of the item still got a 503 after 40 s (`experiments/large-and-late/waits lock`).
+Strong reads of the item still got a 503 after 40 s (`experiments/large-and-late/waits lock` (at `539f7ade`)).
 
 **Cause.** Only a deleted table's own nodes were told to drop it, so only they could say that it had decided nothing. Control knew too, and nobody asked it.
 

@@ -2,7 +2,7 @@
 
 **Found by** an independent tester of the connectors, who saw it once. A developer repeated it.
 
-**How it showed.** With one of three routers paused, an import of 25,000 items had not ended after 75 s (`experiments/large-and-late/waits import`).
+**How it showed.** With one of three routers paused, an import of 25,000 items had not ended after 75 s (`experiments/large-and-late/waits import` (at `539f7ade`)).
 
 **Cause.** Each call began at a random router, and waited 30 s for a silent one. So did a retry after a throttle. Soon all 16 of an import's batches were waiting there.
 

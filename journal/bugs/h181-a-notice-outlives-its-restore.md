@@ -9,4 +9,4 @@
 **It is open**, and no fix was built. The notice has its table's ID, which the catalog knows. But a copy of the cluster that was made during the restore writes the same notice, and its backup would then be deleted under it.
 Such a copy renews the notice each minute, so a notice with a known ID could lapse after two. That would only shorten the wait.
 
-**Test.** `TestABackupIsDeletedThoughItsOwnClusterHasLeftANotice` is marked. The script is `experiments/upgrades/notice_outlives_its_restore.py`.
+**Test.** `TestABackupIsDeletedThoughItsOwnClusterHasLeftANotice` is marked. The script is `e2e/scripts/backups/notice_outlives_its_restore.py`.

@@ -9,4 +9,4 @@ The restore then takes the table for another cluster's, as in [H87](h87-restore-
 
 **It is open**, and no fix has been tried. The escrow's tombstone could replace the bare one.
 
-**Test.** `TestATableServesFirstAttemptsThoughTheCatalogWasLostBetweenItsRestores` is marked. The script is `experiments/starts-and-detours/retries.py midway`.
+**Test.** `TestATableServesFirstAttemptsThoughTheCatalogWasLostBetweenItsRestores` is marked. The script is `e2e/scripts/backups/retries_after_restores_and_a_lost_catalog.py midway`.

@@ -6,7 +6,7 @@
 
 Loss; operator's action and a delayed request. Source: a warning in `docs/migration.md`.
 
-**How it showed.** `experiments/operator/late_batch_of_a_stopped_import.py` holds a batch in a proxy. It undid the application's write.
+**How it showed.** `e2e/scripts/imports/late_batch_of_a_stopped_import.py` holds a batch in a proxy. It undid the application's write.
 
 **Cause.** Only the checkpoint knew the IDs of the stopped run's batches.
 

@@ -50,5 +50,5 @@ An independent tester of refusals judged that this shows no fix to be impossible
 
 Checking every first attempt would close them, at the cost that the table gives.
 
-**An attempt.** With every first attempt checked, `experiments/refusals/late_copy_of_a_shed_write.py` found 0 of 38 throttled writes stored, against 29 of 34 without. It takes one line: `showsRepeats` returns `mayRepeat`.
+**An attempt.** With every first attempt checked, `e2e/scripts/retries/late_copy_of_a_shed_write_is_stored.py` found 0 of 38 throttled writes stored, against 29 of 34 without. It takes one line: `showsRepeats` returns `mayRepeat`.
 It was not kept, since routers are required to shed first attempts by themselves, and three tests hold them to that: `TestARefusalAllocatesNothing`, `TestOnlyARetryOrAProxiedBatchIsTooDearToThrottle` and the first one above. Its cost in a full storm was not measured.

@@ -31,7 +31,7 @@ It can't be cut short either, since where a page ends must not depend on load. A
 
 An independent tester of refusals judged this unproven: a retry could ask the leaders what has changed in the part that was read, and read only that again.
 
-**An attempt.** We had every strong page read afresh, and ran `experiments/clients/strong_page_under_a_busy_ceiling.py` once with each build. Other keys there use about half of a ceiling of 100.
+**An attempt.** We had every strong page read afresh, and ran `e2e/scripts/protocol/strong_page_starves_under_a_busy_ceiling.py` once with each build. Other keys there use about half of a ceiling of 100.
 boto3 got its page of 1 MB in 2 attempts and 5.9 s before. With the change it was throttled after 5 attempts and 25.7 s, so that was undone. Reading only what has changed would starve in the same way on a table that is being written (reasoned).
 What is left to try is to read all again, and credit the retry with what its earlier attempts paid the ceiling. That lets a partition do more work than its ceiling.
 

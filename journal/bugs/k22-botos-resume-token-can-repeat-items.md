@@ -1,6 +1,6 @@
 # K22: boto's resume token can repeat items if the data changes
 
-**Found by** an independent reader of the documents and the journal, at `abcc0f6f`. `experiments/clients/resume_token_repeats_an_item.py` shows it on real processes.
+**Found by** an independent reader of the documents and the journal, at `abcc0f6f`. `e2e/scripts/protocol/resume_token_repeats_an_item.py` shows it on real processes.
 
 **boto's resume token can repeat items** if the data changes between two calls, or a limit is lowered to under 64.
 

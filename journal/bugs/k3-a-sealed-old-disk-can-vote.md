@@ -1,6 +1,6 @@
 # K3: a sealed old disk can vote after either command
 
-**Found by** an independent reader of the documents and the journal, at `abcc0f6f`. An independent tester of the promises later showed it on real processes, with `experiments/promises/run case-sealed-copy`.
+**Found by** an independent reader of the documents and the journal, at `abcc0f6f`. An independent tester of the promises later showed it on real processes, with `e2e/promises/run case-sealed-copy`.
 
 **A sealed old disk can vote after `trust-disks` or `declare-lost`.** The node that holds the seal is running but cut off, and the command goes around it. A copy of the disk from the planned reboot is put back within 30 minutes. The holder confirms it, and acknowledged writes can be lost.
 

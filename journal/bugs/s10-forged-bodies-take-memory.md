@@ -62,7 +62,7 @@ which should avoid both harms of that wrong guess. But a load balancer's honest 
 Being served late is the lesser harm.
 
 **A second attempt was undone too.** It closed only the oldest waiting connections of the address that had most, once they had waited 250 ms. The marked test passed.
-`experiments/clients/flood_at_few_files.py` then ran once with each build: 3,000 silent connections, at 512 files. An honest rush of 1,500 was served whole by both. But newcomers at another address waited 3.4 to 3.6 s, against 3.4 to 3.8 before,
+`e2e/scripts/access/one_address_takes_a_routers_files.py` then ran once with each build: 3,000 silent connections, at 512 files. An honest rush of 1,500 was served whole by both. But newcomers at another address waited 3.4 to 3.6 s, against 3.4 to 3.8 before,
 and one of three at the flood's address was closed. The kernel's queue moves only as fast as connections are closed unread. One listening socket for each class of addresses would avoid that, and has not been tried.
 
 ## What an attack on the fix found

@@ -6,7 +6,7 @@
 
 **Cause**, from reading. `allowAll` in `control/controller/limits.go` sets the table's decrease against the index's increase, though the old budget is held until the table is `ACTIVE`. Meanwhile `usage` counts `Held` both before and after a change, so raising the table again seems to add nothing, and isn't checked.
 
-**Script.** `experiments/sdks/key_passes_its_budget.py`. It showed in 3 runs of 3, and in none of 3 controls.
+**Script.** `experiments/sdks/key_passes_its_budget.py` (at `539f7ade`). It showed in 3 runs of 3, and in none of 3 controls.
 
 **The fix.** The check now counts what each table will hold while it is `UPDATING`, which is the larger of its old and new usage. So one table's decrease pays for no other's increase. The same goes for partitions.
 

@@ -1,0 +1,20 @@
+"""One node loses its links to control only. Can tables that it leads a partition of still be changed?"""
+from rig.network import *
+def go():
+    c = Cluster(nodes=6, routers=1)
+    for t in ("budget", "doomed", "expiry"): c.create(t, parts=12, budget=500)
+    ttl = lambda on: c.sure("UpdateTimeToLive", {"TableName": "expiry", "TimeToLiveSpecification": {"AttributeName": "exp", "Enabled": on}}, 5)
+    ttl(True); time.sleep(3)
+    x = c.at(min(set.intersection(*({p["Leader"] for p in c.parts(t)} for t in ("budget", "doomed", "expiry")))))
+    for i in range(120): c.must("PutItem", {"TableName": "expiry", "Item": {**key("k%d" % i), "exp": {"N": str(int(time.time()) + 50)}}})
+    if "--control" not in sys.argv: c.cut([x], [p for p in c.controls if "--one-link" not in sys.argv or p.addr + " is elected" in c.cli("status")[1]]); log("cut", x.addr, "from control")
+    time.sleep(5)
+    log("turn time to live off:", ttl(False)[0])
+    log("UpdateTable:", c.sure("UpdateTable", {"TableName": "budget", "ProvisionedThroughput": units(900)}, 5)[0])
+    log("DeleteTable:", c.sure("DeleteTable", {"TableName": "doomed"}, 5)[0])
+    time.sleep(int(os.environ.get("WAIT", 60)))
+    def state(): return dict(budget=c.status("budget"), doomed=c.status("doomed"), items=c.must("Scan", {"TableName": "expiry", "ConsistentRead": True})["Count"])
+    got = state(); log(got, c.call("DescribeTimeToLive", {"TableName": "expiry"})[1]); log(c.cli("status")[1])
+    c.heal(); time.sleep(10); log("10 s after the cut ends:", state())
+    return got != dict(budget="ACTIVE", doomed="ResourceNotFoundException", items=120)
+main(go)

@@ -1,0 +1,1 @@
+"""What the scripts share. ../README.md says what each module is for."""

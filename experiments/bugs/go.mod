@@ -1,3 +1,0 @@
-module bugs
-
-go 1.26
