@@ -116,7 +116,7 @@ These details were moved out of [the manual](../docs/backups.md), as they stood 
 - Against `--backup-rate`, a request ID counts for about 170 bytes, and a small item for 128 bytes extra. Six nodes backed up and restored about 80 MB a second.
 - Splits, merges, moves, failovers and elections of control cost a backup or a restore only the pieces in hand, of about 64 MiB each.
 - Access keys share 100 places for that work. A key may start more while it has fewer than are free, so one key gets 50 and the next 25. A key that has none under way may always start one. At each node the keys take turns, so one key's many backups slow another's no more than a single large one would.
-- Under its old name, a restored table knows the request IDs of the backup's last 26 to 52 minutes, and refuses late copies of other writes to the deleted table.
+- A restored table knows the request IDs of the backup's last 26 to 52 minutes. Under its old name, it refuses late copies of other writes to the deleted table.
 - Control works on one set at a time, and on up to 50 of its tables. A second `backup-all` waits for the first.
 - A cluster that restores from a set says so by writing to `restoring/` in the store.
 - A deleted backup leaves an empty file, `deleted/ID`, so that a control process that was paused while it published the backup can't bring it back. To bring one back on purpose from a copy that still has its files, remove that file there.

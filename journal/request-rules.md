@@ -92,12 +92,12 @@ the old table remembered, which are those of its last 26 to 52 minutes. It can l
 
 | the old table | the new one refuses | and stays `CREATING` |
 |---|---|---|
-| could list its writes | Just those, if they were signed before the deletion. A table that was restored without request IDs may hold their effects, so it also refuses their IDs for 10 minutes more. | no longer than any other |
+| could list its writes | Just those, if they were signed before the deletion. | no longer than any other |
 | had too many, had lost a partition, was deleted before all its partitions were made, or is in another cluster | Every write that is dated before the deletion, so a client whose clock is over 2 s slow is refused until it has passed that date. Writes that were dated over 2 s ahead are still listed. | until 3 to 5 s after the deletion |
 | had too many even of those, or a partition with one of them among over two million, or took over 10 s to list them | Every write up to the date that the fastest of its writers' clocks showed at the deletion. | until 3 s after that date, which can be 15 minutes |
 
-Any other write is a new write, whatever its ID. But a table that is restored under its own name also knows the IDs of the writes that its backup holds, so a retry of one never applies again.
-A backup of release 0.2 has no IDs, so its table may [refuse retries](../docs/backups.md#backups-of-release-02) for a while.
+Any other write is a new write, whatever its ID. But a restored table also knows the IDs of the writes that its backup holds, so a retry of one never applies again.
+One that may lack some of them [refuses writes](restored-tables.md) for 25 minutes.
 After 41 minutes only the dates of the old table's writes are kept. They are refused for good, which matters only if the clocks are set back.
 
 **Changes** to tables, tags, time to live, backups, access keys and nodes, and splits, merges and moves of partitions, have IDs in the same way, and take effect at most once.
@@ -260,7 +260,9 @@ Don't delete that file to start again within 15 minutes of a run that was stoppe
 
 ## Backups of release 0.2
 
-These have no request IDs, so a retry of a write that one holds could apply again. That matters only if it is restored under its table's own name, soon after its end,
+These were the rules of 0.3 and 0.4. [One rule](restored-tables.md) has replaced them.
+
+Such backups have no request IDs, so a retry of a write that one holds could apply again. That matters only if it is restored under its table's own name, soon after its end,
 and the IDs are not known otherwise. They are known if this release deleted the table, in this cluster, and it [could list its writes](../docs/reference.md#request-ids).
 
 If they aren't, the table becomes `ACTIVE` as usual and serves reads. But until ten minutes after the backup's end it refuses, with a 503, every write that may be a retry:

@@ -74,26 +74,9 @@ func TestAClusterAndABackupOfRelease02AreOpened(t *testing.T) {
 	want("saves", written+20)
 }
 
-// restoreBackupOf02 restores the fixture's backup under its own name in a new cluster, as if it had ended so long ago.
-func restoreBackupOf02(t *testing.T, ago time.Duration) site {
-	fixture, err := zip.OpenReader("testdata/cluster-0.2.zip")
-	check(t, err)
-	defer fixture.Close()
-	backups, err := fs.Sub(fixture, "backups")
-	check(t, err)
-	dir, cfg := inFolder(t)
-	check(t, os.CopyFS(dir, backups))
-	check(t, os.Chtimes(filepath.Join(dir, "tables/saves/01704567735260-96092359"), time.Time{}, time.Now().Add(-ago)))
-	s := start(t, cfg)
-	_, err = s.restore(&s.list(dynamodb.ListBackupsInput{})[0], "saves")
-	check(t, err)
-	s.awaitActive("saves")
-	return s
-}
-
 // putUnder makes one attempt at a write. Its ID is the SDK's own if none is given.
-func (s site) putUnder(id string) (*dynamodb.PutItemOutput, error) {
-	return s.db.PutItem(s.ctx, &dynamodb.PutItemInput{TableName: new("saves"), Item: key("ann", 1)}, func(o *dynamodb.Options) {
+func (s site) putUnder(table, id string) (*dynamodb.PutItemOutput, error) {
+	return s.db.PutItem(s.ctx, &dynamodb.PutItemInput{TableName: &table, Item: key("ann", 1)}, func(o *dynamodb.Options) {
 		o.RetryMaxAttempts = 1
 		if id != "" {
 			o.APIOptions = append(o.APIOptions, smithyhttp.SetHeaderValue("X-Heatsink-Request-Id", id))
@@ -101,52 +84,36 @@ func (s site) putUnder(id string) (*dynamodb.PutItemOutput, error) {
 	})
 }
 
-func (s site) awaitPutUnder(id string) {
-	s.t.Helper()
-	check(s.t, workload.Until(s.ctx, func() error { _, err := s.putUnder(id); return err }))
-}
-
-// Such a backup has no request IDs, so any ID may be that of a write which it holds.
-func TestARecentBackupOfRelease02ServesAllButRetries(t *testing.T) {
+// Such a backup has no request IDs, so any write may repeat one that it holds. Its files' dates prove nothing: a store's clock may be slow.
+func TestATableFromABackupOfRelease02ServesOnlyReadsAtFirst(t *testing.T) {
 	t.Parallel()
-	s := restoreBackupOf02(t, 16*time.Minute)
-	if n := len(s.scan("saves")); n != 40 {
-		t.Errorf("it has %d items", n)
+	fixture, err := zip.OpenReader("testdata/cluster-0.2.zip")
+	check(t, err)
+	defer fixture.Close()
+	backups, err := fs.Sub(fixture, "backups")
+	check(t, err)
+	dir, cfg := inFolder(t)
+	check(t, os.CopyFS(dir, backups))
+	check(t, os.Chtimes(filepath.Join(dir, "tables/saves/01704567735260-96092359"), time.Time{}, time.Now().Add(-time.Hour)))
+	s := start(t, cfg)
+	arn := s.list(dynamodb.ListBackupsInput{})[0]
+	for _, table := range []string{"saves", "other"} {
+		_, err := s.restore(&arn, table)
+		check(t, err)
+		s.awaitActive(table)
+		if n := len(s.scan(table)); n != 40 {
+			t.Errorf("%s has %d items", table, n)
+		}
+		for _, id := range []string{"", "perhaps a retry"} {
+			_, err := s.putUnder(table, id)
+			if s.fails("ServiceUnavailable")(nil, err); !strings.Contains(fmt.Sprint(err), "request IDs") || !strings.Contains(fmt.Sprint(err), "signed until") {
+				t.Errorf("the client is told only: %v", err)
+			}
+		}
+		if said := s.command("backups", table); !strings.Contains(said, "refuses every write that is signed until") {
+			t.Errorf("the operator is told only:\n%s", said)
+		}
 	}
-	s.fails("ServiceUnavailable")(s.putUnder("perhaps a retry"))
-	s.awaitPutUnder("")
-	if said := s.command("backups", "saves"); !strings.Contains(said, "may be a retry") {
-		t.Errorf("the operator is told only:\n%s", said)
-	}
-}
-
-// Even a first attempt may be a copy of one that the old cluster took from a fast clock.
-func TestAFreshBackupOfRelease02ServesOnlyReadsInAnotherCluster(t *testing.T) {
-	t.Parallel()
-	s := restoreBackupOf02(t, 0)
-	if n := len(s.scan("saves")); n != 40 {
-		t.Errorf("it has %d items", n)
-	}
-	_, err := s.putUnder("")
-	if s.fails("ServiceUnavailable")(nil, err); !strings.Contains(fmt.Sprint(err), "release 0.2") {
-		t.Errorf("the client is told only: %v", err)
-	}
-}
-
-func TestAnOlderBackupOfRelease02RejectsOnlyTheUUIDv7sThatItMayHold(t *testing.T) {
-	t.Parallel()
-	s := restoreBackupOf02(t, time.Hour)
-	uuidOf := func(date time.Time) string {
-		return fmt.Sprintf("%08x-%04x-7000-8000-000000000000", date.UnixMilli()>>16, date.UnixMilli()&0xffff)
-	}
-	s.awaitPutUnder("an ordinary ID")
-	s.awaitPutUnder(uuidOf(time.Now()))
-	var err error
-	s.await("the write is decided", func() bool {
-		_, err = s.putUnder(uuidOf(time.Now().Add(-time.Hour)))
-		return err == nil || strings.Contains(err.Error(), "UUIDv7")
-	})
-	s.fails("ValidationException")(nil, err)
 }
 
 // awaitPortsOfFixture has copies of the test take turns. Members are known by their addresses, so the fixture's ports

@@ -7,9 +7,7 @@ import (
 )
 
 func TestABusyTableThatReturnsToAnEarlierNameServesNewWrites(t *testing.T) {
-	if !knownbug.FailsSlowly(t, "H87", shown) {
-		play(t, "backups/restore_to_first_name_refuses_new_writes.py")
-	}
+	replay(t, "backups/restore_to_first_name_refuses_new_writes.py")
 }
 
 func TestASetOutlastsControlsMoveToANewAddress(t *testing.T) {

@@ -219,7 +219,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [H141](h141-a-zone-holds-half-of-the-keepers.md) | with uneven zones, a catch-up needs the largest | fixed |
 | [D223](d223-undone-false-start-destroys-keys.md) | undoing a false start overwrites the cluster's keys in the escrow | fixed |
 | [H166](h166-name-stays-barred.md) | after a lost catalog, a twice-restored table refuses new writes | fixed |
-| [D280](d280-lost-catalog-lets-a-retry-apply-again.md) | after a lost catalog, a retry applies again in a table that was restored without its request IDs | **partly open** |
+| [D280](d280-lost-catalog-lets-a-retry-apply-again.md) | after a lost catalog, a retry applies again in a table that was restored without its request IDs | fixed |
 | [D254](d254-retry-under-a-new-key.md) | a change applies twice if its retry is signed with another access key | fixed |
 | [D250](d250-resumed-copy-goes-by-old-settings.md) | a resumed copy leaves out an index, and undoes a change of budget | fixed |
 | [D252](d252-import-keeps-an-earlier-line.md) | an import keeps a random one of a key's lines | fixed |
@@ -275,7 +275,7 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [D96](d96-rejected-after-an-effect.md) | a write that was rejected for a missing table can still apply | **partly open** |
 | [K21](k21-token-on-other-items-runs-again.md) | a token that is reused on wholly other items runs a second transaction | **partly open** |
 | [K32](k32-a-very-late-attempt-can-apply.md) | a very late attempt can apply twice | open |
-| [K19](k19-a-retry-can-apply-twice-across.md) | a retry can apply twice across the upgrade from 0.2 | **partly open** |
+| [K19](k19-a-retry-can-apply-twice-across.md) | a retry can apply twice across the upgrade from 0.2 | fixed |
 | [D135](d135-retry-after-restore-through-another-name.md) | a retry can apply twice after a chain of three restores within minutes | fixed |
 | [K14](k14-an-old-catalog-can-briefly-show.md) | an old catalog can briefly show old tags, or a deleted table | fixed |
 | [K20](k20-strong-scan-gets-an-old-page.md) | a strong `Scan` can get an old page if its client reuses an invocation ID | **partly open** |
@@ -290,12 +290,13 @@ These pages number the promises as [the independent check](../../e2e/promises) d
 | [H181](h181-a-notice-outlives-its-restore.md) | a backup can't be deleted for 10 minutes after release 0.3 has ended its restore | open |
 | [H182](h182-a-price-found-in-two-steps.md) | a write whose price is found in two steps is refused, though that is saved up | open |
 | [H183](h183-the-least-budget-is-not-enough.md) | the least budget that a transaction is told doesn't serve it | open |
-| [H184](h184-catalog-lost-between-two-restores.md) | a catalog that is lost between two restores can make a small table refuse all writes | open |
+| [H184](h184-catalog-lost-between-two-restores.md) | a catalog that is lost between two restores can make a small table refuse all writes | fixed |
 | [H180](h180-a-lock-is-cut-from-its-anchor.md) | a dead router's lock stays while its leader reaches none of the anchor's nodes | fixed |
 | [H57](h57-lock-outlives-router-across-one-cut-link.md) | one cut link keeps a dead router's lock | fixed |
 | [H59](h59-node-cut-from-peers-is-never-replaced.md) | a node that its peers can't reach is never replaced, and stops other repairs | fixed |
 | [H60](h60-one-control-process-empties-a-healthy-zone.md) | a control process that can't reach a healthy zone empties it | fixed |
-| [H87](h87-restore-to-first-name-refuses-new-writes.md) | a table that is restored back to its earlier name can refuse all writes for 15 to 25 minutes | **partly open** |
+| [H340](h340-restore-of-a-later-levels-backup.md) | a restore never ended if its backup was of a later level, and the cluster went back a release | fixed |
+| [H87](h87-restore-to-first-name-refuses-new-writes.md) | a table that is restored back to its earlier name can refuse all writes for 15 to 25 minutes | fixed |
 | [H61](h61-slow-reads-keep-the-lead.md) | a node whose disk reads slowly keeps leading, and refuses most requests | fixed |
 | [H68](h68-stalled-control-keeps-the-lead.md) | a stalled disk under the elected control process can stop control for 32 s or more | fixed |
 | [H86](h86-a-stall-during-a-start.md) | a node's start can hang on a stalled disk, in a few of its calls | fixed |

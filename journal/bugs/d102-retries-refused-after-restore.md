@@ -23,3 +23,5 @@ Testing only for 0.2 would have been wrong. A table can be restored under a seco
 **Cost.** None that we know of.
 
 **Test.** `TestOnlyATableThatWasRestoredWithoutRequestIDsRefusesRetries` (`internal/control/controller`).
+
+**Since then.** [Request IDs now travel with their items](../restored-tables.md), which replaced that rule and its tests.

@@ -13,3 +13,5 @@ The first fix looked only at the backup that a table came from, and so missed a 
 **Cost.** H87, and a few dozen bytes of a table's description for each name. Release 0.3 refuses a backup that has such names, so a table that has had only one other leaves that out once it is 41 minutes old.
 
 **Tests.** `TestItemsThatComeBackToTheirFirstNameTakeNoRetryAgain` and `TestItemsRememberTheirFirstNameThroughAChainOfRestores` (`internal/control/controller`).
+
+**Since then.** [Request IDs now travel with their items](../restored-tables.md), which replaced that rule and its tests.

@@ -16,7 +16,7 @@ The record also says whether control had listed those writes (level 4). If so, f
 
 **Tests.** `TestATableThatLacksRequestIDsRefusesRetriesThoughTheCatalogIsLost`, which fails in 10 of its 12 cases without the fix, and on real processes `TestALostCatalogLetsNoRetryApplyAgainToARestoredTable`.
 
-## What is open
+## What stayed open in 0.4
 
 **Found by** an independent tester of this fix, on real processes. The earlier build has it too.
 
@@ -24,3 +24,7 @@ Release 0.3 restored `blue` as `green`, and that as `blue`. The upgrade was fini
 
 Such a table's record doesn't say that it holds writes to its own name, so only the lost list protected it. `TestATableWhoseFormerNamesAreUnknownRefusesRetriesThoughTheCatalogIsLost` is marked for it.
 A catalog that has lost the list could refuse retries for ten minutes in any table that came from another name, unless all its former names are known. The record would have to say whether they are. That has not been tried.
+
+## How it ended
+
+[Request IDs now travel with their items](../restored-tables.md). Routers work out what a table refuses from its record alone, so the catalog has nothing to lose. The controller's tests above gave way to `TestARestoredTableRefusesWritesOnlyIfItLacksRequestIDs` and `TestATableThatAnEarlierReleaseRestoredRefusesWritesFor25Minutes`.

@@ -7,6 +7,6 @@
 **Cause**, from reading, and the marked test shows the bare tombstone. A node's word of the first table's deletion leaves a tombstone that doesn't say that its writes were listed. If that comes before the escrow's tombstone, which does, `takeTables` skips the latter.
 The restore then takes the table for another cluster's, as in [H87](h87-restore-to-first-name-refuses-new-writes.md).
 
-**It is open**, and no fix has been tried. The escrow's tombstone could replace the bare one.
+**Fix.** [Request IDs now travel with their items](../restored-tables.md), so such a table has its IDs, and no tombstone decides whether it takes writes.
 
-**Test.** `TestATableServesFirstAttemptsThoughTheCatalogWasLostBetweenItsRestores` is marked. The script is `e2e/scripts/backups/retries_after_restores_and_a_lost_catalog.py midway`.
+**Test.** `TestATableServesWritesThoughTheCatalogWasLostBetweenItsRestores`. The script is `e2e/scripts/backups/retries_after_restores_and_a_lost_catalog.py midway`.

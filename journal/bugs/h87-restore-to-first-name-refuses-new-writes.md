@@ -15,3 +15,7 @@ We kept the fix, since a write that applies twice is worse.
 **What is left.** If the first table had over 32,768 recent writes, or had some and is of another cluster, nothing tells a retry from a new write with a client's own ID. Those are refused for up to 25 minutes. The cure would be to carry the first name's request IDs through the second table. Below level 4, any recent write has that effect.
 
 **Tests.** `TestARestoreToAnEarlierNameServesNewWrites`. `TestABusyTableThatReturnsToAnEarlierNameServesNewWrites` shows what is left.
+
+## How it ended
+
+[Request IDs now travel with their items](../restored-tables.md), which is the cure named above. Both tests pass, and former names are gone.

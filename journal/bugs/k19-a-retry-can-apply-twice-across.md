@@ -29,3 +29,7 @@ A store that is still slow could be found out, by the date that it gives a new f
 
 **Checked by an independent tester**, on paper. This shows a price and not an impossibility, since the attempt did mend the bug. The two backups are also alike only if the second wrote no file in its first 26 minutes.
 `Archive.Ended` reads only the summary's date. Any file that is dated before the backup began would expose a slow store, even one that is read-only or has been corrected. That would narrow the bug, and not close it.
+
+## How it ended
+
+[Request IDs now travel with their items](../restored-tables.md), and a table that may lack some counts its 25 minutes from its own creation. No file's date is read, so the attempt above stands, with its price. The tests above gave way to `TestARestoredTableRefusesWritesOnlyIfItLacksRequestIDs` and `TestATableFromABackupOfRelease02ServesOnlyReadsAtFirst`.

@@ -1,5 +1,5 @@
-"""A table is restored under a second name and back under its first, without its request IDs. Control then loses its catalog.
-A retry of a write to the first table must not apply again. With --control the catalog stays."""
+"""A table is restored under a second name and back under its first. Control then loses its catalog.
+A retry of a write to the first table must get its first result, and not apply again. With --control the catalog stays."""
 from rig.machines import *
 def run():
     c = Site(); c.create("blue")
@@ -8,7 +8,7 @@ def run():
     id = uuid.uuid4().hex; assert add(id).startswith("200")
     move("blue", "green"); move("green", "blue")
     c.kill("c0"); CONTROL or c.wipe("c0"); c.reboot("c0"); time.sleep(5); c.active("blue")
-    c.stop("r0"); c.start("r0"); c.ready("r0"); log("the retry:", add(id))
+    c.stop("r0"); c.start("r0"); c.ready("r0"); log("the retry:", retried := add(id))
     n = c.call("GetItem", TableName="blue", Key=dict(pk=S(1)), ConsistentRead=True)["Item"]["n"]["N"]; log("it has applied", n, "times")
-    return n != "1"
+    return n != "1" or not retried.startswith("200")
 main(run)

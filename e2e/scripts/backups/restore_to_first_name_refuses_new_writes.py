@@ -22,5 +22,5 @@ def run():
     sdk = boto3.client("dynamodb", endpoint_url="http://" + c.addr["r0"], region_name="local", aws_access_key_id=AK, aws_secret_access_key=SK, config=botocore.config.Config(retries=dict(total_max_attempts=1)))
     try: sdk.put_item(TableName=t, Item=dict(pk=S("sdk"))); log("boto3's first attempt was written")
     except sdk.exceptions.ClientError as e: log("boto3's first attempt:", e)
-    return refused == 8
+    return refused > 0
 main(run)

@@ -1,6 +1,6 @@
 """retries_after_restores_and_a_lost_catalog.py LOSS: tables are restored along many paths, and control goes back to an empty catalog, or to a copy from before or amid that.
 Retries of updates, batches and transactions must not apply again, and first attempts must be served. The tables are then restored once more, and the catalog lost again.
-LOSS is empty, before, amid, none, or midway, which empties it after the first restore. With --earlier the previous release does the first restores, and with --unfinished this one, below level 4.
+LOSS is empty, before, amid, none, or midway, which empties it after the first restore. With --earlier the previous release does the first restores, and with --unfinished this one, before the upgrade is finished. Such tables must refuse every write.
 The upgrade is finished before the loss, and there is only one round. --plant retries under new IDs."""
 from rig.machines import *
 import rig.indexes as sdk
@@ -8,7 +8,6 @@ sdk.KEY, sdk.SECRET = AK, SK
 PATHS = ["a", "aa", "ba", "baa", "bca", "baba", "bcaa"]  # the names that a table takes, from a
 def run():
     old = {"--earlier", "--unfinished"} & set(sys.argv); c = Site(bin=OLD if old else BIN); c.bin = BIN; loss = sys.argv[1]; bad = []
-    if "--earlier" in old: PATHS[:] = [p for p in PATHS if p[1:].count("aa") == 0]  # release 0.3 lets those retries through by itself
     if "--unfinished" in old: roll(c, BIN)
     def copy(): c.p["c0"].send_signal(signal.SIGSTOP); subprocess.run(["cp", "-a", c.dir + "/c0", c.dir + "/copy"], check=True); c.p["c0"].send_signal(signal.SIGCONT)
     def name(path, letter="a"): return f"{path}.{letter}"
@@ -28,7 +27,7 @@ def run():
         t = name(path); retried = writes(t, 2); items = {i["pk"]["S"]: i.get("n", {}).get("N") for i in c.scan(t)}
         first = send("DeleteItem", dict(TableName=t, Key=dict(pk=S("nobody")))); twice = items != dict(update="1", one="1", two="1")
         log(f"{path:5} retries {retried}, a first attempt {first}", f"APPLIED AGAIN: {items}" * twice)
-        if twice or first != 200 and not old: bad.append(path)
+        if twice or set(retried + [first]) != {503 if old else 200}: bad.append(path)
     pmap(begin, PATHS); loss == "before" and copy(); pmap(lambda p: move(p, "a", p[0]), PATHS); loss == "amid" and copy()
     if loss == "midway": lose("empty", 0); loss = "none"
     pmap(lambda p: [move(p, was, now) for was, now in zip(p, p[1:])], PATHS); pmap(c.backup, map(name, PATHS))

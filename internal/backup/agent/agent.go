@@ -168,7 +168,7 @@ func (a *Agent) Load(ctx context.Context, req *wire.LoadRequest) (*wire.LoadResu
 	if err != nil {
 		return nil, err
 	}
-	if segment.GetDedup() == nil { // the records aren't wanted, but a damaged backup must not pass for whole
+	if segment.GetDedup() == nil { // there are no records, or release 0.4 doesn't want them. But a damaged backup must not pass for whole
 		return result, a.read(ctx, from, req, segment.GetRecordFiles(), func(keyspace.Range, item.Packed) error { return nil })
 	}
 	loadRecords := func(hashes keyspace.Range, records item.Packed) error {

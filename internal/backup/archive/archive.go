@@ -27,7 +27,6 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -249,20 +248,6 @@ func (a *Archive) deleteIfOrphaned(ctx context.Context, name *wire.BackupName) e
 		return err
 	}
 	return a.bucket.Delete(ctx, summaryName(name))
-}
-
-// Ended returns a date, in Unix milliseconds, by which a published backup had copied its last item, or zero if it can't tell.
-// No backup records that, so it is the store's date for the summary. A copy of the archive may show a later one.
-func (a *Archive) Ended(ctx context.Context, backup *wire.Backup) (int64, error) {
-	modified, err := a.bucket.Modified(ctx, summaryName(backup.FullName()))
-	if err != nil {
-		return 0, err
-	}
-	ms := modified.Add(time.Second).UnixMilli() // S3 rounds down
-	if ms < backup.CreatedMs {                  // the store's clock is behind, by who knows how much
-		return 0, nil
-	}
-	return ms, nil
 }
 
 // Manifest returns a sealed backup's manifest, having seen that every file is there. It doesn't read them.

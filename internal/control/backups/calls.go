@@ -244,16 +244,12 @@ func (m *Manager) Delete(ctx context.Context, origin *wire.Origin, request *wire
 func (m *Manager) Restore(ctx context.Context, origin *wire.Origin, wallMs int64, request *wire.RestoreRequest) (table *wire.Table, err error) {
 	defer m.hold(request.Backup)()
 	backup, problem := m.restorable(ctx, request)
-	var names []*wire.FormerName
-	if problem == nil {
-		names, problem = m.namesLeft(ctx, backup, request.Table)
-	}
 	err = m.change(ctx, func(c *controller.Controller, now time.Duration) error {
 		table, err = controller.Once(c, now, origin, func() (*wire.Table, error) {
 			if problem != nil {
 				return nil, problem
 			}
-			return c.RestoreTable(now, origin.Call, wallMs, request, backup, names...)
+			return c.RestoreTable(now, origin.Call, wallMs, request, backup)
 		}, func(first *wire.Decision) (*wire.Table, error) { return c.DescribeDecided(first, request.Table), nil })
 		return err
 	})
@@ -296,8 +292,6 @@ func (m *Manager) restorable(ctx context.Context, request *wire.RestoreRequest) 
 		return nil, status.Error(codes.InvalidArgument, backup.Problem)
 	}
 	m.markRestore(ctx, backup)
-	if _, err = m.store.Manifest(ctx, backup); err == nil && !backup.HasRequestIds {
-		backup.EndedMs, err = m.store.Ended(ctx, backup)
-	}
+	_, err = m.store.Manifest(ctx, backup)
 	return backup, storeFailure(err)
 }

@@ -168,11 +168,10 @@ func (m *Manager) load(ctx context.Context, job *wire.BackupJob) error {
 	parts, err := m.cover(ctx, job, job.Id, func(ctx context.Context, agent wire.BackupAgentClient, hashes keyspace.Range) (*wire.BackupSegment, error) {
 		whole := manifest.Segments[sort.Search(len(manifest.Segments), func(i int) bool { return manifest.Segments[i].Last >= hashes.First })]
 		part := &wire.BackupSegment{First: hashes.First, Last: min(hashes.Last, whole.Last), Files: whole.Files, RecordFiles: whole.RecordFiles}
-		if job.KeepsName {
-			part.Dedup = whole.Dedup
-		}
-		if part.Dedup == nil && job.ForgottenUuidMs != 0 {
-			part.Dedup = &wire.Dedup{ForgottenUuidMs: job.ForgottenUuidMs}
+		part.Dedup = whole.Dedup
+		if job.ForgottenUuidMs > whole.Dedup.GetForgottenUuidMs() {
+			part.Dedup = cmp.Or(whole.Dedup.CloneVT(), new(wire.Dedup))
+			part.Dedup.ForgottenUuidMs = job.ForgottenUuidMs
 		}
 		result, err := agent.Load(ctx, &wire.LoadRequest{Url: m.store.url, Backup: job.Backup.Id, Table: job.Id, Segment: part})
 		return &wire.BackupSegment{First: part.First, Last: part.Last, Items: result.GetItems()}, err

@@ -19,6 +19,7 @@ import (
 	"heatsink/internal/control/controller"
 	"heatsink/internal/data/keyspace"
 	"heatsink/internal/rpc/wire"
+	"heatsink/internal/sys/level"
 	"heatsink/internal/sys/wait"
 )
 
@@ -47,12 +48,13 @@ type cluster struct {
 	agent   slowAgent
 	agents  wire.BackupAgentClient // what control reaches: agent, unless a test wraps it
 	catalog map[string][]byte
+	level   level.Level
 	calls   uint64
 	waited  atomic.Int64 // the time that the controller is told has passed
 }
 
 func newCluster(t *testing.T) *cluster {
-	c := &cluster{T: t, catalog: map[string][]byte{}}
+	c := &cluster{T: t, catalog: map[string][]byte{}, level: level.Newest}
 	c.agents = &c.agent
 	var err error
 	c.store, err = OpenStore(t.Context(), "file://"+t.TempDir())
@@ -84,6 +86,7 @@ func (c *cluster) origin() *wire.Origin {
 func (c *cluster) term(f func(*Manager)) {
 	s, err := controller.Open(controller.Config{
 		Policy:   controller.Policy{Ceiling: 500, SplitBytes: 1 << 30, Grace: time.Hour},
+		Level:    level.NewGate(c.level),
 		FirstKey: new(wire.AccessKey), Rand: rand.New(rand.NewPCG(1, 2)), Log: slog.New(slog.DiscardHandler),
 	}, maps.Clone(c.catalog))
 	c.check(err)
@@ -214,4 +217,45 @@ func TestABackupWhoseRecordedFilesAreGoneStartsOver(t *testing.T) {
 			t.Error(backup, err)
 		}
 	})
+}
+
+// A recordingAgent has request IDs in the first half of the hashes, and notes what it is told to load.
+type recordingAgent struct {
+	slowAgent
+	loaded segmentList
+}
+
+func (a *recordingAgent) Export(ctx context.Context, r *wire.ExportRequest, _ ...grpc.CallOption) (*wire.BackupSegment, error) {
+	segment, err := a.slowAgent.Export(ctx, r)
+	if r.First < 1<<63 {
+		segment.Dedup = &wire.Dedup{ForgottenUuidMs: 7, Volumes: []*wire.Dedup_Volume{{KeepUntilMs: 1}}}
+	}
+	return segment, err
+}
+
+func (a *recordingAgent) Load(ctx context.Context, r *wire.LoadRequest, _ ...grpc.CallOption) (*wire.LoadResult, error) {
+	a.loaded.add(r.Segment)
+	return a.slowAgent.Load(ctx, r)
+}
+
+func TestARestoreUnderAnotherNameLoadsRequestIDs(t *testing.T) {
+	for at, forgotten := range map[level.Level][2]uint64{level.RestoredIDs: {7, 0}, level.RestoredIDs - 1: {1 + 5*60_000, 1 + 5*60_000}} {
+		synctest.Test(t, func(t *testing.T) {
+			c, agent := newCluster(t), new(recordingAgent)
+			c.agents, c.level = agent, at
+			name := c.startBackup()
+			c.finishThroughElections("backup")
+			c.startRestore(name)
+			c.finishThroughElections("restore")
+			loaded := agent.loaded.take()
+			for _, segment := range loaded {
+				if half := segment.First >> 63; len(segment.Dedup.GetVolumes()) != int(1-half) || segment.Dedup.GetForgottenUuidMs() != forgotten[half] {
+					t.Errorf("at level %d, a node is told to load %v", at, segment)
+				}
+			}
+			if len(loaded) < segmentsInTable {
+				t.Errorf("%d segments were loaded", len(loaded))
+			}
+		})
+	}
 }

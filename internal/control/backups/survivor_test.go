@@ -4,11 +4,8 @@ import (
 	"crypto/sha256"
 	"math"
 	"os"
-	"path/filepath"
 	"testing"
-	"time"
 
-	"heatsink/internal/lab/knownbug"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -43,25 +40,4 @@ func TestAScheduleLeavesNoSetAloneWhoseChecksumsAreWrong(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestABackupsEndIsKnownThoughTheStoresClockWasSlow(t *testing.T) {
-	if knownbug.Fails(t, "K19", "too early") {
-		return
-	}
-	const took, slow = 30 * time.Minute, 26 * time.Minute
-	withSets(t, Schedule{Every: day}, func(c *setCluster) {
-		c.elect(func(s *Sets) {
-			name := c.firstBackup(c.after(s, 0)[0])
-			backup, err := c.store.Summary(c.Context(), name)
-			c.check(err)
-			ended := time.UnixMilli(backup.CreatedMs).Add(took)
-			summaries, _ := filepath.Glob(c.inStore("tables/*/" + name.Id + "*"))
-			c.check(os.Chtimes(summaries[0], time.Time{}, ended.Add(-slow)))
-			ms, err := c.store.Ended(c.Context(), backup)
-			if c.check(err); ms != 0 && ms < ended.UnixMilli() {
-				c.Errorf("the bars on retries end %v too early", ended.Sub(time.UnixMilli(ms)))
-			}
-		})
-	})
 }

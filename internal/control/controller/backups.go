@@ -7,15 +7,12 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"heatsink/internal/data/keyspace"
-	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/level"
 )
 
 // backupPlaces is how many jobs the access keys share. Nodes keep to one pace for all of them, so more would end no sooner.
@@ -164,13 +161,6 @@ func (b *Backups) Create(call uint64, by, table string, backup *wire.Backup) (*w
 		return nil, status.Errorf(codes.FailedPrecondition, "table %s is %s", table, backup.Table.Status)
 	}
 	backup.HasRequestIds = true
-	if restore := backup.Table.Restore; restore != nil {
-		restore.AllSettings, restore.UnrecordedListed = false, false // which have done their work, and would make the previous release refuse the backup
-		oneHop := len(restore.FormerNames) == 1 && restore.FormerNames[0].Name == restore.Backup.GetTable()
-		if oneHop && b.earlier.date()-backup.Table.CreatedMs > latecopy.Life.Milliseconds() {
-			restore.FormerNames = nil // likewise, and UnrecordedOrigin now does as well
-		}
-	}
 	backup.Table.GlobalIndexes = slices.DeleteFunc(backup.Table.GlobalIndexes, func(g *wire.GlobalIndex) bool { return g.Stage == wire.GlobalIndex_DROPPING })
 	b.save(&wire.BackupJob{Id: call, Backup: backup, By: by})
 	return backup, nil
@@ -198,94 +188,6 @@ func (b *Backups) Delete(call uint64, by string, backup *wire.Backup) error {
 	}
 	b.save(&wire.BackupJob{Id: id, Stage: wire.BackupJob_DELETING, Backup: backup, DeletedBy: call, By: by})
 	return nil
-}
-
-func (b *Backups) mayRestore(by string, backup *wire.Backup) error {
-	if b.find(backup.Id, wire.BackupJob_DELETING) != nil {
-		return status.Error(codes.NotFound, "the backup has been deleted")
-	}
-	return b.checkRoom(by)
-}
-
-// restoredTable keeps what DynamoDB would: the keys and the billing, but neither time to live
-// nor deletion protection. Of the tags it keeps Heatsink's own, which say how the table is to be served.
-// A request for all settings gets the other tags here, and the rest from Finish.
-func restoredTable(request *wire.RestoreRequest, backup *wire.Backup, former *wire.FormerName, dateMs int64) *wire.Table {
-	old := backup.Table
-	restore := &wire.Restore{Backup: backup.FullName(), BackupMs: backup.CreatedMs, BarsSet: true, Source: backup, AllSettings: request.AllSettings}
-	tags := ownTags(old)
-	if request.AllSettings {
-		tags = old.Tags
-	}
-	if request.Table == old.Name {
-		restore.UnrecordedMs = lastUnrecordedWrite(backup, dateMs)
-	} else {
-		restore.UnrecordedMs = min(former.GetLastWriteMs(), dateMs)
-	}
-	indexes := slices.DeleteFunc(slices.Clone(old.Indexes), func(x *wire.Index) bool {
-		return request.Indexes != nil && !slices.Contains(request.Indexes.Names, x.Name)
-	})
-	return &wire.Table{
-		Name: request.Table, PartitionKey: old.PartitionKey, SortKey: old.SortKey, Billing: cmp.Or(request.Billing, old.Billing),
-		CreatedBy: request.By, Tags: tags, Seed: old.Seed, Bytes: old.Bytes, Restore: restore, Indexes: indexes, GlobalIndexes: request.GlobalIndexes,
-	}
-}
-
-// lastUnrecordedWrite returns the latest date of a write whose effect the backup may hold without its request ID, or zero if there is none.
-func lastUnrecordedWrite(backup *wire.Backup, dateMs int64) int64 {
-	if backup.HasRequestIds { // but none that its table was restored without
-		return min(backup.Table.Restore.GetUnrecordedMs(), dateMs)
-	}
-	return min(cmp.Or(backup.EndedMs, dateMs), dateMs)
-}
-
-// beginRestore starts the job that loads a table. Former is nil unless the items have had its name before.
-func (b *Backups) beginRestore(now time.Duration, table *wire.Table, former *wire.FormerName) {
-	backup := table.Restore.Source
-	job := &wire.BackupJob{Id: table.Id, Stage: wire.BackupJob_RESTORING, Backup: backup, By: table.CreatedBy, KeepsName: backup.Table.Name == table.Name}
-	if job.KeepsName { // a table of another cluster, or of a catalog that was lost, has listed no writes here. Nor has one that release 0.2 deleted
-		job.ForgottenUuidMs = b.barRestoredWrites(now, table, b.tables.tombstones[backup.Table.Id].GetWritesListed())
-		b.earlier.inherit(table, backup.Table, b.levels.allows(level.FormerNames))
-	} else if former != nil {
-		job.ForgottenUuidMs = max(former.ForgottenUuidMs, b.barRestoredWrites(now, table, b.tables.tombstones[former.Table].GetWritesListed()))
-	}
-	b.save(job)
-}
-
-// listedUnrecorded reports whether the name's list has every write that a table is about to be restored with, and without its request ID.
-func (b *Backups) listedUnrecorded(table *wire.Table, former *wire.FormerName) bool {
-	written := former.GetTable()
-	if source := table.Restore.Source.Table; source.Name == table.Name {
-		written = source.Id
-	}
-	return table.Restore.UnrecordedMs != 0 && b.tables.tombstones[written].GetWritesListed() && b.earlier.byName[table.Name].GetCopiesUntilMs() == 0
-}
-
-// barRestoredWrites is for a table that is restored under its own name. It returns the latest date of a UUIDv7 that the table must count as forgotten, or zero.
-func (b *Backups) barRestoredWrites(now time.Duration, table *wire.Table, listed bool) (forgottenUUIDMs uint64) {
-	if !listed {
-		b.earlier.add(now, table.Name, &wire.RecentWrites{TooMany: true})
-	}
-	if unrecorded := table.Restore.UnrecordedMs; unrecorded != 0 {
-		b.earlier.barRetries(table.Name, unrecorded, listed)
-		forgottenUUIDMs = b.earlier.latestUUID(table.Name, unrecorded)
-	}
-	if notice := b.earlier.notice(table); notice != "" {
-		b.log.Warn("a table that is being restored will refuse some writes", "table", table.Name, "why", notice)
-	}
-	return forgottenUUIDMs
-}
-
-// follow makes the jobs agree with a record that has been taken from the nodes. A table that has opened may have been
-// written to since, so its old job must load nothing more. One that is still loading needs a job, and starts over.
-func (b *Backups) follow(now time.Duration, t *table) {
-	job, restore := b.jobs[t.Table.Id], t.Table.Restore
-	switch loading := restore != nil && restore.Stage == wire.Restore_LOADING; {
-	case !loading && job.GetStage() == wire.BackupJob_RESTORING:
-		b.end(job)
-	case loading && job == nil && restore.Source.GetTable() != nil:
-		b.beginRestore(now, t.Table, formerNames(restore.FormerNames).find(t.Table.Name))
-	}
 }
 
 func (b *Backups) end(job *wire.BackupJob) {

@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 
-	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 )
 
@@ -108,36 +107,6 @@ func TestABackupCanBeDeletedAsSoonAsItsRestoreHasBeenGivenUp(t *testing.T) {
 	wantCode(t, "with none", w.Backups.Delete(w.call(), "", backup), codes.OK)
 }
 
-func TestOnlyATableThatWasRestoredWithoutRequestIDsRefusesRetries(t *testing.T) {
-	for _, c := range []struct {
-		from    []string // the tables whose backups are restored as "players", one after another
-		refuses bool
-	}{{[]string{"players"}, false}, {[]string{"copy"}, true}, {[]string{"copy", "players"}, true}} {
-		w := newWorld(t, 3)
-		w.cfg.Date = func() int64 { return 1e12 + w.clock.Milliseconds() }
-		w.failOver()
-		w.run(time.Second)
-		w.activeTable("players", 1)
-		retry := &wire.Request{Key: []byte("ada"), RequestId: []byte("match")}
-		w.groups[0].fingerprints, w.groups[0].signedMs = []uint64{wire.Fingerprint(wire.WriteName(retry.Key, retry.RequestId))}, w.date()
-		for _, name := range c.from {
-			source := w.must(w.DescribeTable("players")).CloneVT()
-			source.Name = name
-			w.must(w.DeleteTable(w.clock, w.call(), "players"))
-			w.run(2 * time.Second)
-			w.must(w.RestoreTable(w.clock, w.call(), w.date(), &wire.RestoreRequest{Table: "players"}, &wire.Backup{Table: source, HasRequestIds: true}))
-			w.run(10 * time.Second)
-			w.Backups.Finish(w.Backups.Jobs()[0])
-			w.run(10 * time.Second)
-		}
-		w.wantStatus("players", wire.Table_ACTIVE)
-		retry.SignedMs = w.date()
-		if latecopy.BarsCopy(w.Routes("players").Earlier, retry) != c.refuses {
-			t.Errorf("restored from %v, it refuses the retry: %t", c.from, !c.refuses)
-		}
-	}
-}
-
 func TestASetTakesATableThatHasReplacedAListedOne(t *testing.T) {
 	w := newWorld(t, 3)
 	w.activeTable("players", 1)
@@ -159,21 +128,6 @@ func TestASetWantsATableThatOnlyTheNodesKnowOf(t *testing.T) {
 	w.strays.byName["players"] = []*stray{{meta: spec("players", 1)}}
 	if members := w.BackupSets.Tables(); len(members) != 1 || members[0].Table != "players" {
 		t.Errorf("it lists %v", members)
-	}
-}
-
-func TestItemsThatComeBackToTheirFirstNameTakeNoRetryAgain(t *testing.T) {
-	for name, refuses := range map[string]bool{"players": true, "third": false} {
-		w := newWorld(t, 3)
-		w.cfg.Date = func() int64 { return 1e12 + w.clock.Milliseconds() }
-		w.failOver()
-		w.run(time.Second)
-		other := spec("other", 1)
-		other.CreatedMs, other.Restore = w.date(), &wire.Restore{Backup: &wire.BackupName{Table: "players"}, BarsSet: true}
-		restored := w.must(w.RestoreTable(w.clock, w.call(), w.date(), &wire.RestoreRequest{Table: name}, &wire.Backup{Table: other, HasRequestIds: true}))
-		if latecopy.BarsRetriesAt(w.earlier.barredIn(restored), w.date()+60_000) != refuses {
-			t.Errorf("as %s, it refuses retries: %t", name, !refuses)
-		}
 	}
 }
 

@@ -78,7 +78,6 @@ func Open(cfg Config, records map[string][]byte) (*Controller, error) {
 			s.partitions.tellPlacement(p)
 		}
 		s.directories.invalidate(t)
-		s.Backups.adoptRestore(t)
 		s.catchUp.adopt(t)
 		s.lifecycle.adopt(t)
 		s.Limits.adopt(t)

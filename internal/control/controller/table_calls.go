@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
 	"heatsink/internal/sys/level"
 )
@@ -93,7 +94,7 @@ func (s *Controller) CreateTable(now time.Duration, call uint64, wallMs int64, r
 
 // RestoreTable creates a table that is to be filled from a backup. It gets the backup's
 // hash seed, so that each stretch of the backup belongs to one stretch of the table.
-func (s *Controller) RestoreTable(now time.Duration, call uint64, wallMs int64, request *wire.RestoreRequest, backup *wire.Backup, found ...*wire.FormerName) (*wire.Table, error) {
+func (s *Controller) RestoreTable(now time.Duration, call uint64, wallMs int64, request *wire.RestoreRequest, backup *wire.Backup) (*wire.Table, error) {
 	if t := s.tables.byID[s.tableIDFor(call)]; t != nil {
 		return s.tables.describe(t), nil
 	}
@@ -105,21 +106,16 @@ func (s *Controller) RestoreTable(now time.Duration, call uint64, wallMs int64, 
 			return nil, err
 		}
 	}
-	names := formerNamesOf(backup, request.Table, found, s.date())
-	former := names.find(request.Table)
-	restored := restoredTable(request, backup, former, s.date())
-	if r := restored.Restore; r.UnrecordedMs == wallMs && wallMs != 0 { // by which routers know a restore that release 0.2 began: see adoptRestore
-		r.UnrecordedMs++
-	}
-	if s.Levels.allows(level.FormerNames) {
-		restored.Restore.FormerNames, restored.Restore.UnrecordedListed = names, s.Backups.listedUnrecorded(restored, former)
+	restored, err := s.Backups.restoredTable(now, wallMs, request, backup)
+	if err != nil {
+		return nil, err
 	}
 	restored.Billing = s.cfg.noLower(backup.Table.Billing, restored.Billing)
 	table, err := s.CreateTable(now, call, wallMs, restored)
 	if err != nil {
 		return nil, err
 	}
-	s.Backups.beginRestore(now, table, former)
+	s.Backups.beginRestore(now, table)
 	return table, nil
 }
 
@@ -235,7 +231,7 @@ func (s *Controller) DescribeTable(name string) (*wire.Table, error) {
 	found := s.tables.describe(t)
 	found.Preparation, found.Spread = t.Table.Preparation, s.preparations.describe(t)
 	if found.Restore != nil {
-		found.Restore.Problem = s.earlier.notice(found)
+		found.Restore.Problem = latecopy.WhyReadOnly(found, s.date())
 	}
 	return found, nil
 }
@@ -278,7 +274,10 @@ func (s *Controller) Routes(name string) *wire.TableRoutes {
 	}
 	routes := s.tables.routes(t, index)
 	if routes.Table != nil {
-		routes.Earlier = s.earlier.barredIn(routes.Table)
+		routes.Earlier = s.earlier.barredIn(routes.Table.Name)
+		if !s.Levels.allows(level.RestoredIDs) {
+			routes.Earlier = barIn04(routes.Earlier, routes.Table)
+		}
 	}
 	return routes
 }

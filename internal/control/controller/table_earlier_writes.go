@@ -62,7 +62,7 @@ func (e *earlierWrites) add(now time.Duration, name string, writes *wire.RecentW
 	before := e.byName[name]
 	e.drop(name)
 	next := latecopy.AfterDeletion(before, writes, e.date(), min(maxListedWrites, maxListedInAll-e.listed))
-	next.StampMs, next.InheritedUntilMs = e.uptime.stamp(now), before.GetInheritedUntilMs()
+	next.StampMs = e.uptime.stamp(now)
 	e.load(name, next)
 	e.out.put(earlierWritesPrefix+name, next)
 }
@@ -80,25 +80,6 @@ func (e *earlierWrites) assume(now time.Duration, meta *wire.Table) {
 		e.load(meta.Name, writes)
 		e.out.put(earlierWritesPrefix+meta.Name, writes)
 	}
-	if meta.Restore.GetUnrecordedMs() != 0 {
-		e.assumeUnrecorded(now, meta)
-	}
-}
-
-// assumeUnrecorded bars again the retries of the writes whose effects a table was restored with, and whose request IDs it lacks.
-func (e *earlierWrites) assumeUnrecorded(now time.Duration, meta *wire.Table) {
-	r := meta.Restore
-	if !r.UnrecordedListed {
-		e.barUntil(now, meta.Name, r.UnrecordedMs)
-	}
-	if e.byName[meta.Name].GetAllUntilMs() == 0 { // the catalog has the whole list, or there was nothing to list
-		return
-	}
-	writes := latecopy.AfterRestore(e.byName[meta.Name], r.UnrecordedMs, r.UnrecordedListed)
-	lastSignedMs := min(meta.EarlierWritesUntilMs, r.UnrecordedMs+latecopy.MaxSkewMs) // in place of the dates that were lost with the list
-	writes.RetriesUntilMs = max(writes.RetriesUntilMs, lastSignedMs+latecopy.RetrySpanMs)
-	e.byName[meta.Name] = writes
-	e.out.put(earlierWritesPrefix+meta.Name, writes)
 }
 
 // barUntil is for a name whose earlier tables the catalog may have missed. The next table refuses every write that was signed by that date.
@@ -110,36 +91,6 @@ func (e *earlierWrites) barUntil(now time.Duration, name string, dateMs int64) {
 	writes.StampMs, writes.AllUntilMs = e.uptime.stamp(now), dateMs
 	e.byName[name] = writes
 	e.out.put(earlierWritesPrefix+name, writes)
-}
-
-// barRetries is for a table that is restored with the effects of writes up to a date, and without their request IDs.
-func (e *earlierWrites) barRetries(name string, unrecordedMs int64, fastOnesListed bool) {
-	writes := e.byName[name]
-	if writes.GetAllUntilMs() == 0 {
-		return
-	}
-	writes = latecopy.AfterRestore(writes, unrecordedMs, fastOnesListed)
-	e.byName[name] = writes
-	e.out.put(earlierWritesPrefix+name, writes)
-}
-
-// latestUUID returns the latest date of a UUIDv7 that a write to the name can have had, if it took effect by then.
-// Such an ID is safe for ever, so the restored table must count it as forgotten.
-func (e *earlierWrites) latestUUID(name string, tookEffectMs int64) uint64 {
-	latest := tookEffectMs + latecopy.MaxUUIDLeadMs
-	if writes := e.byName[name]; writes.GetRetriesUntilMs() == 0 { // the table will serve such IDs at once, and their dates were listed
-		latest = min(latest, max(e.date(), writes.GetListedUntilMs(), int64(writes.GetNewestUuidMs())))
-	}
-	return uint64(latest)
-}
-
-// notice tells an operator which writes a restored table refuses for now, if any.
-func (e *earlierWrites) notice(meta *wire.Table) string {
-	writes := e.byName[meta.Name]
-	if meta.Restore.GetUnrecordedMs() == 0 || !latecopy.BarsRetriesAt(writes, e.date()) {
-		return ""
-	}
-	return latecopy.WhyRetriesAreBarred(writes)
 }
 
 func shelfOf(name string) string { return strconv.FormatUint(xxhash.Sum64String(name)%shelves, 10) }
@@ -163,54 +114,18 @@ func (e *earlierWrites) drop(name string) {
 	delete(e.byName, name)
 }
 
-// barredIn returns the writes that the table refuses. One that may hold their effects without their records
-// also refuses retries of the listed ones that are signed after the deletion, for as long as an ID lasts.
-func (e *earlierWrites) barredIn(meta *wire.Table) *wire.EarlierWrites {
-	writes := e.byName[meta.Name]
-	forgotten := e.forgotten[shelfOf(meta.Name)]
-	rejected := e.rejected.of(meta.Name).CloneVT()
+// barredIn returns the writes that the table of that name refuses.
+func (e *earlierWrites) barredIn(name string) *wire.EarlierWrites {
+	writes := e.byName[name]
+	forgotten := e.forgotten[shelfOf(name)]
+	rejected := e.rejected.of(name).CloneVT()
 	if writes == nil && forgotten == nil && rejected == nil {
 		return nil
 	}
-	barred := &wire.EarlierWrites{
+	return &wire.EarlierWrites{
 		AllUntilMs: writes.GetAllUntilMs(), ListedUntilMs: writes.GetListedUntilMs(), Fingerprints: writes.GetFingerprints(),
 		Signed: writes.GetSigned(), Forgotten: forgotten.GetSigned(), Rejected: rejected,
 	}
-	if writes != nil && lacksRecords(meta) {
-		barred.ListedUntilMs += latecopy.RetrySpanMs
-	}
-	if meta.Restore != nil {
-		barred.ListedUntilMs = max(barred.ListedUntilMs, writes.GetInheritedUntilMs())
-	}
-	if meta.Restore.GetUnrecordedMs() != 0 {
-		barred.RetriesUntilMs, barred.CopiesUntilMs = writes.GetRetriesUntilMs(), writes.GetCopiesUntilMs()
-	}
-	return barred
-}
-
-// lacksRecords reports whether a table was restored without request IDs: by release 0.2, from one of its backups, or under another name.
-func lacksRecords(meta *wire.Table) bool {
-	r := meta.Restore
-	return r != nil && (!r.BarsSet || r.UnrecordedMs != 0 || r.Backup.GetTable() != meta.Name)
-}
-
-// inherit has a table that is being restored refuse the same retries as the one that was backed up, since it lacks the same records.
-//
-// A catalog that has lost the list refuses every write up to the list's date. So that date is left alone if the source has no need of it:
-// if it records its former names, by which assume knows whether to bar retries, or was restored before any write that can still come.
-func (e *earlierWrites) inherit(meta, source *wire.Table, mayRecord bool) {
-	writes := e.byName[meta.Name].CloneVT()
-	if writes == nil || !lacksRecords(source) || lacksRecords(meta) {
-		return
-	}
-	until := writes.ListedUntilMs + latecopy.RetrySpanMs
-	if mayRecord && (len(source.Restore.FormerNames) > 0 || e.date()-source.CreatedMs > latecopy.Life.Milliseconds()) {
-		writes.InheritedUntilMs = max(writes.InheritedUntilMs, until)
-	} else {
-		writes.ListedUntilMs = until
-	}
-	e.byName[meta.Name] = writes
-	e.out.put(earlierWritesPrefix+meta.Name, writes)
 }
 
 // holdsBack reports whether a new table of that name would refuse an honest client's first writes.

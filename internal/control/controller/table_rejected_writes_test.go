@@ -59,13 +59,3 @@ func TestARejectedWriteStaysBarredThoughControlChangesLeaders(t *testing.T) {
 	w.activeTable("cups", 1)
 	w.wantRejection("cups", true, writeAt("mine", 0))
 }
-
-// Routers would reject its new UUIDv7s for five minutes.
-func TestANewRestoreDoesNotPassForOneOfRelease02(t *testing.T) {
-	w := writtenWorld(t, 0)
-	fromAFastStore := &wire.Backup{Id: "b", Table: w.deleted("players"), EndedMs: w.date() + 60_000}
-	restored := w.must(w.RestoreTable(w.clock, w.call(), w.date(), &wire.RestoreRequest{Table: "players"}, fromAFastStore))
-	if r := restored.Restore; r.UnrecordedMs <= restored.CreatedMs {
-		t.Errorf("created at %d, with writes until %d", restored.CreatedMs, r.UnrecordedMs)
-	}
-}

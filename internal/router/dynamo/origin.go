@@ -10,7 +10,6 @@ import (
 	"heatsink/internal/data/item"
 	"heatsink/internal/rpc/latecopy"
 	"heatsink/internal/rpc/wire"
-	"heatsink/internal/sys/clock"
 )
 
 const (
@@ -38,7 +37,7 @@ var errNoID = rejection(kindValidation, "This write has no request ID, so a retr
 // errEarlierTable is a refusal, since an honest client's retry is signed anew.
 var errEarlierTable = &refusal{
 	reason: wire.Refusal_UNREACHABLE, retryAfterMs: uint32(dateStep.Milliseconds()),
-	detail: "The write may be a late copy of one to an earlier table of this name, or a retry of one that this table was restored with. " +
+	detail: "The write may be a late copy of one to an earlier table of this name. " +
 		"If it is a new write, sign it anew under a new request ID, and check the client's clock",
 }
 
@@ -47,21 +46,17 @@ var errOnceRejected = &refusal{
 	detail: "The write may be a late copy of one that was rejected before this table existed. If it isn't, sign it anew, and check the client's clock",
 }
 
+var errIDBeforeRestore = rejection(kindValidation,
+	"The request ID is a UUIDv7 from before the table was restored without its request IDs, so its result may have been forgotten. This attempt had no effect; an earlier one may have")
+
 // identifyWrite gives a write all that its attempts are told apart by. It fails for what may be a late copy.
 func identifyWrite(c *call, t *table, write *wire.Request, id []byte) error {
 	write.RequestId, write.SignedMs, write.RandomId, write.MayRepeat = id, c.signedMs, isRandomID(c, id), mayRepeat(c)
-	return cmp.Or(checkEarlier(c, t.EarlierWrites(), write), checkRestoredBy02(t.Meta(), write))
+	return cmp.Or(checkRestored(t.Meta(), write), checkEarlier(t.EarlierWrites(), write))
 }
 
 // checkEarlier refuses a write that an earlier table of the same name may have taken, or that was rejected for want of a table.
-func checkEarlier(c *call, earlier *wire.EarlierWrites, write *wire.Request) error {
-	if earlier.GetRetriesUntilMs() != 0 {
-		// The signature's date gives away a retry that was held up, and the present date one from a fast clock.
-		now := c.server.backend.Clock().Read(clock.At(c.start))
-		if latecopy.BarsRetriesAt(earlier, min(write.SignedMs, now.Best.UnixMilli())) && (mayBeRetry(c) || countMayBeForged(c) || write.SignedMs <= earlier.CopiesUntilMs) {
-			return &refusal{reason: wire.Refusal_UNREACHABLE, retryAfterMs: uint32(dateStep.Milliseconds()), detail: latecopy.WhyRetriesAreBarred(earlier)}
-		}
-	}
+func checkEarlier(earlier *wire.EarlierWrites, write *wire.Request) error {
 	if latecopy.BarsCopy(earlier, write) {
 		return errEarlierTable
 	}
@@ -71,11 +66,17 @@ func checkEarlier(c *call, earlier *wire.EarlierWrites, write *wire.Request) err
 	return nil
 }
 
-// countMayBeForged reports whether an SDK's count of its attempts is easier to forge than the ID.
-// If not, it is believed: a copy of a first attempt has its date, which gives it away.
-func countMayBeForged(c *call) bool {
-	_, signed, _ := clientsID(c)
-	return signed && !c.auth.Covers(sdkCountHeader)
+// checkRestored stops whatever may repeat a write that the table was restored with, and whose request ID it lacks.
+func checkRestored(meta *wire.Table, write *wire.Request) error {
+	if why := latecopy.WhyReadOnly(meta, write.SignedMs); why != "" {
+		return &refusal{reason: wire.Refusal_UNREACHABLE, retryAfterMs: uint32(dateStep.Milliseconds()), detail: why}
+	}
+	if last := latecopy.LastUnknownUUID(meta); last != 0 { // its partitions know that too, unless an earlier release loaded them
+		if date, ok := latecopy.UUIDDate(write.RequestId, write.RandomId); ok && date <= last {
+			return errIDBeforeRestore
+		}
+	}
+	return nil
 }
 
 // clientsID returns the ID that the client gave its request, if it gave one. It points into the request.

@@ -3,7 +3,6 @@ package latecopy
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"heatsink/internal/rpc/wire"
 )
@@ -34,12 +33,10 @@ func AfterDeletion(before *wire.EarlierWrites, writes *wire.RecentWrites, date i
 		date = min(date, writes.LatestSignedMs+RetrySpanMs)
 	}
 	next := &wire.EarlierWrites{
-		Signed:         JoinDates(before.GetSigned(), writes.Signed),
-		AllUntilMs:     before.GetAllUntilMs(),
-		RetriesUntilMs: before.GetRetriesUntilMs(),
-		CopiesUntilMs:  before.GetCopiesUntilMs(),
-		NewestUuidMs:   max(before.GetNewestUuidMs(), writes.NewestUuidMs),
-		ListedUntilMs:  max(before.GetListedUntilMs(), writes.LatestSignedMs, date+int64(writes.AheadMs)), // a retry is signed anew
+		Signed:        JoinDates(before.GetSigned(), writes.Signed),
+		AllUntilMs:    before.GetAllUntilMs(),
+		NewestUuidMs:  max(before.GetNewestUuidMs(), writes.NewestUuidMs),
+		ListedUntilMs: max(before.GetListedUntilMs(), writes.LatestSignedMs, date+int64(writes.AheadMs)), // a retry is signed anew
 	}
 	if all, fits := joined(before, writes.Fingerprints, most); fits && !writes.TooMany {
 		next.Fingerprints = all
@@ -60,45 +57,12 @@ func joined(before *wire.EarlierWrites, more []uint64, most int) (list []uint64,
 	return list, len(list) <= most
 }
 
-// AfterRestore returns what a table must refuse that is restored with the effects of writes up to a date, and without their request IDs.
-// Unless those are all listed, nothing tells their retries from other writes' until the IDs have run out.
-// If not even the writes of fast clocks are, any may have been dated as far ahead as routers allow.
-func AfterRestore(writes *wire.EarlierWrites, unrecordedMs int64, fastOnesListed bool) *wire.EarlierWrites {
-	writes = writes.CloneVT()
-	lastSignedMs := unrecordedMs + FastMs
-	for _, dates := range writes.Signed { // release 0.2 marked none as fast, so a later date may be that of an earlier write
-		lastSignedMs = max(lastSignedMs, min(dates.LastMs, unrecordedMs+MaxSkewMs))
-	}
-	if !fastOnesListed {
-		lastSignedMs = unrecordedMs + MaxSkewMs
-		writes.CopiesUntilMs = max(writes.CopiesUntilMs, lastSignedMs)
-	}
-	writes.RetriesUntilMs = max(writes.RetriesUntilMs, lastSignedMs+RetrySpanMs)
-	return writes
-}
-
-// BarsRetriesAt reports whether, at that date, the table must refuse every write that may be a retry.
-func BarsRetriesAt(w *wire.EarlierWrites, dateMs int64) bool {
-	return w.GetRetriesUntilMs() != 0 && dateMs <= w.RetriesUntilMs
-}
-
-// WhyRetriesAreBarred is for the operator, and for the clients that are refused.
-func WhyRetriesAreBarred(w *wire.EarlierWrites) string {
-	date := func(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }
-	why := "The table holds writes whose request IDs its backup lacked, since release 0.2 made that or it was made under another name, so one could apply twice. "
-	if w.CopiesUntilMs != 0 {
-		why += "Until " + date(w.CopiesUntilMs) + " it refuses every write. "
-	}
-	return why + "Until " + date(w.RetriesUntilMs) + " it refuses every write that may be a retry: an SDK's second or later attempt, " +
-		"and any with X-Heatsink-Request-Id. A table that is restored under another name refuses none"
-}
-
-// BarsCopy reports whether a write may be a late copy of one to an earlier table of the same name. One that may be a retry must also pass BarsRetriesAt.
+// BarsCopy reports whether a write may be a late copy of one to an earlier table of the same name.
 func BarsCopy(w *wire.EarlierWrites, write *wire.Request) bool {
 	if w == nil {
 		return false
 	}
-	if BarsDate(w.Forgotten, write.SignedMs, 0) || w.CopiesUntilMs != 0 && write.SignedMs <= w.CopiesUntilMs {
+	if BarsDate(w.Forgotten, write.SignedMs, 0) {
 		return true
 	}
 	if write.SignedMs > max(w.AllUntilMs, w.ListedUntilMs) {

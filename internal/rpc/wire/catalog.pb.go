@@ -905,8 +905,8 @@ type BackupJob struct {
 	Backup          *Backup                `protobuf:"bytes,3,opt,name=backup,proto3" json:"backup,omitempty"`
 	DeletedBy       uint64                 `protobuf:"fixed64,4,opt,name=deleted_by,json=deletedBy,proto3" json:"deleted_by,omitempty"`                     // the call
 	By              string                 `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"`                                                      // the access key that started it
-	KeepsName       bool                   `protobuf:"varint,45,opt,name=keeps_name,json=keepsName,proto3" json:"keeps_name,omitempty"`                     // a restore under the name that was backed up, which retries of the old table's writes can reach
-	ForgottenUuidMs uint64                 `protobuf:"varint,46,opt,name=forgotten_uuid_ms,json=forgottenUuidMs,proto3" json:"forgotten_uuid_ms,omitempty"` // for a restore without request IDs: the latest date of a UUIDv7 whose write the backup may hold
+	KeepsName       bool                   `protobuf:"varint,45,opt,name=keeps_name,json=keepsName,proto3" json:"keeps_name,omitempty"`                     // of a restore below level 5, for release 0.4, which otherwise loads no request IDs
+	ForgottenUuidMs uint64                 `protobuf:"varint,46,opt,name=forgotten_uuid_ms,json=forgottenUuidMs,proto3" json:"forgotten_uuid_ms,omitempty"` // of a restore: the latest date of a UUIDv7 whose write the backup may hold without its ID
 	Cut             *Cut                   `protobuf:"bytes,610,opt,name=cut,proto3" json:"cut,omitempty"`                                                  // at which it is WRITING, once it has one
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

@@ -290,7 +290,7 @@ func (x NodeChange_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeChange_Action.Descriptor instead.
 func (NodeChange_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41, 0}
+	return file_control_proto_rawDescGZIP(), []int{40, 0}
 }
 
 // An Origin goes in the metadata of a call that a router makes for a client. By it control makes each change at most once.
@@ -1988,20 +1988,20 @@ func (x *TableRoutes) GetUnsure() string {
 
 // EarlierWrites tells late copies of writes to the deleted tables of one name. Its dates are those of signatures.
 type EarlierWrites struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	AllUntilMs       int64                  `protobuf:"varint,1,opt,name=all_until_ms,json=allUntilMs,proto3" json:"all_until_ms,omitempty"`                    // any write that was signed by then may be one
-	ListedUntilMs    int64                  `protobuf:"varint,2,opt,name=listed_until_ms,json=listedUntilMs,proto3" json:"listed_until_ms,omitempty"`           // and so may a listed one that was signed by then
-	Fingerprints     []uint64               `protobuf:"fixed64,3,rep,packed,name=fingerprints,proto3" json:"fingerprints,omitempty"`                            // the list, in order
-	StampMs          int64                  `protobuf:"varint,4,opt,name=stamp_ms,json=stampMs,proto3" json:"stamp_ms,omitempty"`                               // when the last of the tables went, in time elapsed under elected control processes
-	Signed           []*DateRange           `protobuf:"bytes,5,rep,name=signed,proto3" json:"signed,omitempty"`                                                 // when their last writes were signed. These dates are barred once the rest has been forgotten
-	Forgotten        []*DateRange           `protobuf:"bytes,6,rep,name=forgotten,proto3" json:"forgotten,omitempty"`                                           // the dates that are barred already: see BarsDate. Some may be of other names
-	RetriesUntilMs   int64                  `protobuf:"varint,7,opt,name=retries_until_ms,json=retriesUntilMs,proto3" json:"retries_until_ms,omitempty"`        // until then any retry may be of a write whose effect was restored without its request ID
-	CopiesUntilMs    int64                  `protobuf:"varint,8,opt,name=copies_until_ms,json=copiesUntilMs,proto3" json:"copies_until_ms,omitempty"`           // and a first attempt that is signed by then may be a copy of one, from a fast clock
-	NewestUuidMs     uint64                 `protobuf:"varint,9,opt,name=newest_uuid_ms,json=newestUuidMs,proto3" json:"newest_uuid_ms,omitempty"`              // the latest date of a UUIDv7 among their last writes
-	InheritedUntilMs int64                  `protobuf:"varint,10,opt,name=inherited_until_ms,json=inheritedUntilMs,proto3" json:"inherited_until_ms,omitempty"` // a restored table refuses a listed write that was signed by then. Routers get it as listed_until_ms
-	Rejected         *RejectedWrites        `protobuf:"bytes,720,opt,name=rejected,proto3" json:"rejected,omitempty"`                                           // before this table took requests. It is only sent to routers, and never stored
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AllUntilMs    int64                  `protobuf:"varint,1,opt,name=all_until_ms,json=allUntilMs,proto3" json:"all_until_ms,omitempty"`          // any write that was signed by then may be one
+	ListedUntilMs int64                  `protobuf:"varint,2,opt,name=listed_until_ms,json=listedUntilMs,proto3" json:"listed_until_ms,omitempty"` // and so may a listed one that was signed by then
+	Fingerprints  []uint64               `protobuf:"fixed64,3,rep,packed,name=fingerprints,proto3" json:"fingerprints,omitempty"`                  // the list, in order
+	StampMs       int64                  `protobuf:"varint,4,opt,name=stamp_ms,json=stampMs,proto3" json:"stamp_ms,omitempty"`                     // when the last of the tables went, in time elapsed under elected control processes
+	Signed        []*DateRange           `protobuf:"bytes,5,rep,name=signed,proto3" json:"signed,omitempty"`                                       // when their last writes were signed. These dates are barred once the rest has been forgotten
+	Forgotten     []*DateRange           `protobuf:"bytes,6,rep,name=forgotten,proto3" json:"forgotten,omitempty"`                                 // the dates that are barred already: see BarsDate. Some may be of other names
+	// Only release 0.4 reads these three. Until the first two, its routers refuse every write to a table that lacks request IDs.
+	RetriesUntilMs int64           `protobuf:"varint,7,opt,name=retries_until_ms,json=retriesUntilMs,proto3" json:"retries_until_ms,omitempty"`
+	CopiesUntilMs  int64           `protobuf:"varint,8,opt,name=copies_until_ms,json=copiesUntilMs,proto3" json:"copies_until_ms,omitempty"`
+	NewestUuidMs   uint64          `protobuf:"varint,9,opt,name=newest_uuid_ms,json=newestUuidMs,proto3" json:"newest_uuid_ms,omitempty"` // the latest date of a UUIDv7 among their last writes
+	Rejected       *RejectedWrites `protobuf:"bytes,720,opt,name=rejected,proto3" json:"rejected,omitempty"`                              // before this table took requests. It is only sent to routers, and never stored
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *EarlierWrites) Reset() {
@@ -2093,13 +2093,6 @@ func (x *EarlierWrites) GetCopiesUntilMs() int64 {
 func (x *EarlierWrites) GetNewestUuidMs() uint64 {
 	if x != nil {
 		return x.NewestUuidMs
-	}
-	return 0
-}
-
-func (x *EarlierWrites) GetInheritedUntilMs() int64 {
-	if x != nil {
-		return x.InheritedUntilMs
 	}
 	return 0
 }
@@ -2704,7 +2697,6 @@ type Backup struct {
 	Format        uint32                 `protobuf:"varint,7,opt,name=format,proto3" json:"format,omitempty"`
 	Problem       string                 `protobuf:"bytes,8,opt,name=problem,proto3" json:"problem,omitempty"`                                     // what holds it up, or is wrong with it
 	HasRequestIds bool                   `protobuf:"varint,9,opt,name=has_request_ids,json=hasRequestIds,proto3" json:"has_request_ids,omitempty"` // false for a backup that release 0.2 began
-	EndedMs       int64                  `protobuf:"varint,10,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`                    // when the store took its summary. It is looked up to restore a backup without request IDs; zero is unknown
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2800,13 +2792,6 @@ func (x *Backup) GetHasRequestIds() bool {
 		return x.HasRequestIds
 	}
 	return false
-}
-
-func (x *Backup) GetEndedMs() int64 {
-	if x != nil {
-		return x.EndedMs
-	}
-	return 0
 }
 
 type ListBackupsRequest struct {
@@ -3046,19 +3031,19 @@ func (x *RestoreRequest) GetBy() string {
 }
 
 type Restore struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Stage            Restore_Stage          `protobuf:"varint,1,opt,name=stage,proto3,enum=heatsink.v1.Restore_Stage" json:"stage,omitempty"` // until DONE the table is shown as CREATING, and routers can't find it
-	Backup           *BackupName            `protobuf:"bytes,2,opt,name=backup,proto3" json:"backup,omitempty"`
-	BackupMs         int64                  `protobuf:"varint,3,opt,name=backup_ms,json=backupMs,proto3" json:"backup_ms,omitempty"`
-	Problem          string                 `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`                                            // what holds it up, or which writes the restored table has to refuse for now
-	UnrecordedMs     int64                  `protobuf:"varint,5,opt,name=unrecorded_ms,json=unrecordedMs,proto3" json:"unrecorded_ms,omitempty"`             // writes to its name that took effect by then may have been restored without their request IDs; zero if none
-	BarsSet          bool                   `protobuf:"varint,6,opt,name=bars_set,json=barsSet,proto3" json:"bars_set,omitempty"`                            // on late copies of the writes that it restores. False if release 0.2 began it
-	Source           *Backup                `protobuf:"bytes,100,opt,name=source,proto3" json:"source,omitempty"`                                            // while it is LOADING, so that a catalog which has missed the job can carry it on
-	AllSettings      bool                   `protobuf:"varint,470,opt,name=all_settings,json=allSettings,proto3" json:"all_settings,omitempty"`              // it has all of the backup's tags, and gets its time to live and deletion protection once it is loaded
-	FormerNames      []*FormerName          `protobuf:"bytes,7,rep,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"`                 // the oldest first
-	UnrecordedListed bool                   `protobuf:"varint,8,opt,name=unrecorded_listed,json=unrecordedListed,proto3" json:"unrecorded_listed,omitempty"` // control had listed the writes of unrecorded_ms, so none is signed after the table's earlier_writes_until_ms
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Stage    Restore_Stage          `protobuf:"varint,1,opt,name=stage,proto3,enum=heatsink.v1.Restore_Stage" json:"stage,omitempty"` // until DONE the table is shown as CREATING, and routers can't find it
+	Backup   *BackupName            `protobuf:"bytes,2,opt,name=backup,proto3" json:"backup,omitempty"`
+	BackupMs int64                  `protobuf:"varint,3,opt,name=backup_ms,json=backupMs,proto3" json:"backup_ms,omitempty"`
+	Problem  string                 `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"` // what holds it up, or which writes the restored table has to refuse for now
+	// Only release 0.4 reads these two, to learn that the table lacks request IDs. They are set below level 5.
+	UnrecordedMs  int64   `protobuf:"varint,5,opt,name=unrecorded_ms,json=unrecordedMs,proto3" json:"unrecorded_ms,omitempty"`
+	BarsSet       bool    `protobuf:"varint,6,opt,name=bars_set,json=barsSet,proto3" json:"bars_set,omitempty"`
+	Source        *Backup `protobuf:"bytes,100,opt,name=source,proto3" json:"source,omitempty"`                               // while it is LOADING, so that a catalog which has missed the job can carry it on
+	AllSettings   bool    `protobuf:"varint,470,opt,name=all_settings,json=allSettings,proto3" json:"all_settings,omitempty"` // it has all of the backup's tags, and gets its time to live and deletion protection once it is loaded
+	HasAllIds     bool    `protobuf:"varint,9,opt,name=has_all_ids,json=hasAllIds,proto3" json:"has_all_ids,omitempty"`       // it was given the request ID of every write of its items that can still be repeated
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Restore) Reset() {
@@ -3147,87 +3132,11 @@ func (x *Restore) GetAllSettings() bool {
 	return false
 }
 
-func (x *Restore) GetFormerNames() []*FormerName {
+func (x *Restore) GetHasAllIds() bool {
 	if x != nil {
-		return x.FormerNames
-	}
-	return nil
-}
-
-func (x *Restore) GetUnrecordedListed() bool {
-	if x != nil {
-		return x.UnrecordedListed
+		return x.HasAllIds
 	}
 	return false
-}
-
-// A FormerName is one under which a restored table's items were once written. The IDs of those writes were left behind.
-type FormerName struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Table           uint64                 `protobuf:"fixed64,2,opt,name=table,proto3" json:"table,omitempty"`                                             // the last that had both the name and the items; zero if unknown
-	LastWriteMs     int64                  `protobuf:"varint,3,opt,name=last_write_ms,json=lastWriteMs,proto3" json:"last_write_ms,omitempty"`             // every write to it that can still be retried took effect by then; zero if there is none
-	ForgottenUuidMs uint64                 `protobuf:"varint,4,opt,name=forgotten_uuid_ms,json=forgottenUuidMs,proto3" json:"forgotten_uuid_ms,omitempty"` // the latest date of a UUIDv7 that it had forgotten
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *FormerName) Reset() {
-	*x = FormerName{}
-	mi := &file_control_proto_msgTypes[34]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FormerName) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FormerName) ProtoMessage() {}
-
-func (x *FormerName) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FormerName.ProtoReflect.Descriptor instead.
-func (*FormerName) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
-}
-
-func (x *FormerName) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *FormerName) GetTable() uint64 {
-	if x != nil {
-		return x.Table
-	}
-	return 0
-}
-
-func (x *FormerName) GetLastWriteMs() int64 {
-	if x != nil {
-		return x.LastWriteMs
-	}
-	return 0
-}
-
-func (x *FormerName) GetForgottenUuidMs() uint64 {
-	if x != nil {
-		return x.ForgottenUuidMs
-	}
-	return 0
 }
 
 type AccessKey struct {
@@ -3247,7 +3156,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3259,7 +3168,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3272,7 +3181,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AccessKey) GetId() string {
@@ -3350,7 +3259,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3362,7 +3271,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3375,7 +3284,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Usage) GetTables() uint64 {
@@ -3408,7 +3317,7 @@ type AccessKeyId struct {
 
 func (x *AccessKeyId) Reset() {
 	*x = AccessKeyId{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3420,7 +3329,7 @@ func (x *AccessKeyId) String() string {
 func (*AccessKeyId) ProtoMessage() {}
 
 func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3433,7 +3342,7 @@ func (x *AccessKeyId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyId.ProtoReflect.Descriptor instead.
 func (*AccessKeyId) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AccessKeyId) GetId() string {
@@ -3453,7 +3362,7 @@ type AccessKeyList struct {
 
 func (x *AccessKeyList) Reset() {
 	*x = AccessKeyList{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3465,7 +3374,7 @@ func (x *AccessKeyList) String() string {
 func (*AccessKeyList) ProtoMessage() {}
 
 func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3478,7 +3387,7 @@ func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyList.ProtoReflect.Descriptor instead.
 func (*AccessKeyList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AccessKeyList) GetKeys() []*AccessKey {
@@ -3526,7 +3435,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3538,7 +3447,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3551,7 +3460,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ClusterStatus) GetPartitionsAstray() uint32 {
@@ -3740,7 +3649,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3752,7 +3661,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3765,7 +3674,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *NodeStatus) GetNode() *Identity {
@@ -3897,7 +3806,7 @@ type NodeChange struct {
 
 func (x *NodeChange) Reset() {
 	*x = NodeChange{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3909,7 +3818,7 @@ func (x *NodeChange) String() string {
 func (*NodeChange) ProtoMessage() {}
 
 func (x *NodeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3922,7 +3831,7 @@ func (x *NodeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeChange.ProtoReflect.Descriptor instead.
 func (*NodeChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *NodeChange) GetAddress() string {
@@ -3951,7 +3860,7 @@ type PartitionMove struct {
 
 func (x *PartitionMove) Reset() {
 	*x = PartitionMove{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3963,7 +3872,7 @@ func (x *PartitionMove) String() string {
 func (*PartitionMove) ProtoMessage() {}
 
 func (x *PartitionMove) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3976,7 +3885,7 @@ func (x *PartitionMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionMove.ProtoReflect.Descriptor instead.
 func (*PartitionMove) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PartitionMove) GetTable() string {
@@ -4018,7 +3927,7 @@ type PartitionBoundary struct {
 
 func (x *PartitionBoundary) Reset() {
 	*x = PartitionBoundary{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4030,7 +3939,7 @@ func (x *PartitionBoundary) String() string {
 func (*PartitionBoundary) ProtoMessage() {}
 
 func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4043,7 +3952,7 @@ func (x *PartitionBoundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionBoundary.ProtoReflect.Descriptor instead.
 func (*PartitionBoundary) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PartitionBoundary) GetTable() string {
@@ -4077,7 +3986,7 @@ type SplitCall struct {
 
 func (x *SplitCall) Reset() {
 	*x = SplitCall{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4089,7 +3998,7 @@ func (x *SplitCall) String() string {
 func (*SplitCall) ProtoMessage() {}
 
 func (x *SplitCall) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4102,7 +4011,7 @@ func (x *SplitCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCall.ProtoReflect.Descriptor instead.
 func (*SplitCall) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SplitCall) GetTable() string {
@@ -4131,7 +4040,7 @@ type RelayedCall struct {
 
 func (x *RelayedCall) Reset() {
 	*x = RelayedCall{}
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4143,7 +4052,7 @@ func (x *RelayedCall) String() string {
 func (*RelayedCall) ProtoMessage() {}
 
 func (x *RelayedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4156,7 +4065,7 @@ func (x *RelayedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedCall.ProtoReflect.Descriptor instead.
 func (*RelayedCall) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RelayedCall) GetMethod() string {
@@ -4196,7 +4105,7 @@ type RelayedAnswer struct {
 
 func (x *RelayedAnswer) Reset() {
 	*x = RelayedAnswer{}
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4208,7 +4117,7 @@ func (x *RelayedAnswer) String() string {
 func (*RelayedAnswer) ProtoMessage() {}
 
 func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4221,7 +4130,7 @@ func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedAnswer.ProtoReflect.Descriptor instead.
 func (*RelayedAnswer) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{46}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RelayedAnswer) GetResponse() []byte {
@@ -4430,7 +4339,7 @@ const file_control_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\v2\x12.heatsink.v1.TableR\x05table\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.heatsink.v1.RouteR\x06routes\x124\n" +
 	"\aearlier\x18\x03 \x01(\v2\x1a.heatsink.v1.EarlierWritesR\aearlier\x12\x16\n" +
-	"\x06unsure\x18d \x01(\tR\x06unsure\"\xde\x03\n" +
+	"\x06unsure\x18d \x01(\tR\x06unsure\"\xb6\x03\n" +
 	"\rEarlierWrites\x12 \n" +
 	"\fall_until_ms\x18\x01 \x01(\x03R\n" +
 	"allUntilMs\x12&\n" +
@@ -4441,10 +4350,9 @@ const file_control_proto_rawDesc = "" +
 	"\tforgotten\x18\x06 \x03(\v2\x16.heatsink.v1.DateRangeR\tforgotten\x12(\n" +
 	"\x10retries_until_ms\x18\a \x01(\x03R\x0eretriesUntilMs\x12&\n" +
 	"\x0fcopies_until_ms\x18\b \x01(\x03R\rcopiesUntilMs\x12$\n" +
-	"\x0enewest_uuid_ms\x18\t \x01(\x04R\fnewestUuidMs\x12,\n" +
-	"\x12inherited_until_ms\x18\n" +
-	" \x01(\x03R\x10inheritedUntilMs\x128\n" +
-	"\brejected\x18\xd0\x05 \x01(\v2\x1b.heatsink.v1.RejectedWritesR\brejected\"M\n" +
+	"\x0enewest_uuid_ms\x18\t \x01(\x04R\fnewestUuidMs\x128\n" +
+	"\brejected\x18\xd0\x05 \x01(\v2\x1b.heatsink.v1.RejectedWritesR\brejectedJ\x04\b\n" +
+	"\x10\v\"M\n" +
 	"\rPartitionList\x12<\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1c.heatsink.v1.PartitionStatusR\n" +
@@ -4495,7 +4403,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0eBackupDeletion\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +
-	"\x02by\x18\x03 \x01(\tR\x02by\"\x94\x03\n" +
+	"\x02by\x18\x03 \x01(\tR\x02by\"\xff\x02\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
@@ -4506,14 +4414,13 @@ const file_control_proto_rawDesc = "" +
 	"\bmanifest\x18\x06 \x01(\v2\x17.heatsink.v1.BackupFileR\bmanifest\x12\x16\n" +
 	"\x06format\x18\a \x01(\rR\x06format\x12\x18\n" +
 	"\aproblem\x18\b \x01(\tR\aproblem\x12&\n" +
-	"\x0fhas_request_ids\x18\t \x01(\bR\rhasRequestIds\x12\x19\n" +
-	"\bended_ms\x18\n" +
-	" \x01(\x03R\aendedMs\"?\n" +
+	"\x0fhas_request_ids\x18\t \x01(\bR\rhasRequestIds\"?\n" +
 	"\x06Status\x12\f\n" +
 	"\bCREATING\x10\x00\x12\r\n" +
 	"\tAVAILABLE\x10\x01\x12\v\n" +
 	"\aDELETED\x10\x02\x12\v\n" +
-	"\aDAMAGED\x10\x03\"\xa8\x01\n" +
+	"\aDAMAGED\x10\x03J\x04\b\n" +
+	"\x10\v\"\xa8\x01\n" +
 	"\x12ListBackupsRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1a\n" +
 	"\bpatterns\x18\x02 \x03(\tR\bpatterns\x12\x14\n" +
@@ -4533,7 +4440,7 @@ const file_control_proto_rawDesc = "" +
 	"\aindexes\x18\x96\x01 \x01(\v2\x18.heatsink.v1.IndexChoiceR\aindexes\x12@\n" +
 	"\x0eglobal_indexes\x18\xfa\x01 \x03(\v2\x18.heatsink.v1.GlobalIndexR\rglobalIndexes\x12\"\n" +
 	"\fall_settings\x18\xd6\x03 \x01(\bR\vallSettings\x12\x0e\n" +
-	"\x02by\x18P \x01(\tR\x02by\"\xca\x03\n" +
+	"\x02by\x18P \x01(\tR\x02by\"\x8d\x03\n" +
 	"\aRestore\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.heatsink.v1.Restore.StageR\x05stage\x12/\n" +
 	"\x06backup\x18\x02 \x01(\v2\x17.heatsink.v1.BackupNameR\x06backup\x12\x1b\n" +
@@ -4542,19 +4449,12 @@ const file_control_proto_rawDesc = "" +
 	"\runrecorded_ms\x18\x05 \x01(\x03R\funrecordedMs\x12\x19\n" +
 	"\bbars_set\x18\x06 \x01(\bR\abarsSet\x12+\n" +
 	"\x06source\x18d \x01(\v2\x13.heatsink.v1.BackupR\x06source\x12\"\n" +
-	"\fall_settings\x18\xd6\x03 \x01(\bR\vallSettings\x12:\n" +
-	"\fformer_names\x18\a \x03(\v2\x17.heatsink.v1.FormerNameR\vformerNames\x12+\n" +
-	"\x11unrecorded_listed\x18\b \x01(\bR\x10unrecordedListed\"+\n" +
+	"\fall_settings\x18\xd6\x03 \x01(\bR\vallSettings\x12\x1e\n" +
+	"\vhas_all_ids\x18\t \x01(\bR\thasAllIds\"+\n" +
 	"\x05Stage\x12\v\n" +
 	"\aLOADING\x10\x00\x12\v\n" +
 	"\aOPENING\x10\x01\x12\b\n" +
-	"\x04DONE\x10\x02\"\x86\x01\n" +
-	"\n" +
-	"FormerName\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05table\x18\x02 \x01(\x06R\x05table\x12\"\n" +
-	"\rlast_write_ms\x18\x03 \x01(\x03R\vlastWriteMs\x12*\n" +
-	"\x11forgotten_uuid_ms\x18\x04 \x01(\x04R\x0fforgottenUuidMs\"\xf0\x01\n" +
+	"\x04DONE\x10\x02J\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xf0\x01\n" +
 	"\tAccessKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\x12\x16\n" +
@@ -4707,7 +4607,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_control_proto_goTypes = []any{
 	(Table_Status)(0),          // 0: heatsink.v1.Table.Status
 	(GlobalIndex_Stage)(0),     // 1: heatsink.v1.GlobalIndex.Stage
@@ -4748,74 +4648,73 @@ var file_control_proto_goTypes = []any{
 	(*BackupList)(nil),         // 36: heatsink.v1.BackupList
 	(*RestoreRequest)(nil),     // 37: heatsink.v1.RestoreRequest
 	(*Restore)(nil),            // 38: heatsink.v1.Restore
-	(*FormerName)(nil),         // 39: heatsink.v1.FormerName
-	(*AccessKey)(nil),          // 40: heatsink.v1.AccessKey
-	(*Usage)(nil),              // 41: heatsink.v1.Usage
-	(*AccessKeyId)(nil),        // 42: heatsink.v1.AccessKeyId
-	(*AccessKeyList)(nil),      // 43: heatsink.v1.AccessKeyList
-	(*ClusterStatus)(nil),      // 44: heatsink.v1.ClusterStatus
-	(*NodeStatus)(nil),         // 45: heatsink.v1.NodeStatus
-	(*NodeChange)(nil),         // 46: heatsink.v1.NodeChange
-	(*PartitionMove)(nil),      // 47: heatsink.v1.PartitionMove
-	(*PartitionBoundary)(nil),  // 48: heatsink.v1.PartitionBoundary
-	(*SplitCall)(nil),          // 49: heatsink.v1.SplitCall
-	(*RelayedCall)(nil),        // 50: heatsink.v1.RelayedCall
-	(*RelayedAnswer)(nil),      // 51: heatsink.v1.RelayedAnswer
-	nil,                        // 52: heatsink.v1.Table.TagsEntry
-	nil,                        // 53: heatsink.v1.TableUpdate.SetTagsEntry
-	nil,                        // 54: heatsink.v1.TableNames.RejectedEntry
-	nil,                        // 55: heatsink.v1.RejectedWrites.UntilMsEntry
-	(*KeyAttribute)(nil),       // 56: heatsink.v1.KeyAttribute
-	(*Index)(nil),              // 57: heatsink.v1.Index
-	(*Preparation)(nil),        // 58: heatsink.v1.Preparation
-	(*IndexCount)(nil),         // 59: heatsink.v1.IndexCount
-	(*TableTraffic)(nil),       // 60: heatsink.v1.TableTraffic
-	(*Route)(nil),              // 61: heatsink.v1.Route
-	(*DateRange)(nil),          // 62: heatsink.v1.DateRange
-	(*PartitionStatus)(nil),    // 63: heatsink.v1.PartitionStatus
-	(*BackupFile)(nil),         // 64: heatsink.v1.BackupFile
-	(*IndexChoice)(nil),        // 65: heatsink.v1.IndexChoice
-	(*Revocations)(nil),        // 66: heatsink.v1.Revocations
-	(*Process)(nil),            // 67: heatsink.v1.Process
-	(*Traffic)(nil),            // 68: heatsink.v1.Traffic
-	(*Identity)(nil),           // 69: heatsink.v1.Identity
-	(*NodeReport)(nil),         // 70: heatsink.v1.NodeReport
-	(*MemberReport)(nil),       // 71: heatsink.v1.MemberReport
-	(*Empty)(nil),              // 72: heatsink.v1.Empty
-	(*BackupSetRequest)(nil),   // 73: heatsink.v1.BackupSetRequest
-	(*HistoryRequest)(nil),     // 74: heatsink.v1.HistoryRequest
-	(*UpgradeRequest)(nil),     // 75: heatsink.v1.UpgradeRequest
-	(*NodeReportAck)(nil),      // 76: heatsink.v1.NodeReportAck
-	(*ClusterLevel)(nil),       // 77: heatsink.v1.ClusterLevel
-	(*BackupSet)(nil),          // 78: heatsink.v1.BackupSet
-	(*BackupSetPage)(nil),      // 79: heatsink.v1.BackupSetPage
-	(*BackupSetList)(nil),      // 80: heatsink.v1.BackupSetList
-	(*History)(nil),            // 81: heatsink.v1.History
-	(*UpgradeStatus)(nil),      // 82: heatsink.v1.UpgradeStatus
+	(*AccessKey)(nil),          // 39: heatsink.v1.AccessKey
+	(*Usage)(nil),              // 40: heatsink.v1.Usage
+	(*AccessKeyId)(nil),        // 41: heatsink.v1.AccessKeyId
+	(*AccessKeyList)(nil),      // 42: heatsink.v1.AccessKeyList
+	(*ClusterStatus)(nil),      // 43: heatsink.v1.ClusterStatus
+	(*NodeStatus)(nil),         // 44: heatsink.v1.NodeStatus
+	(*NodeChange)(nil),         // 45: heatsink.v1.NodeChange
+	(*PartitionMove)(nil),      // 46: heatsink.v1.PartitionMove
+	(*PartitionBoundary)(nil),  // 47: heatsink.v1.PartitionBoundary
+	(*SplitCall)(nil),          // 48: heatsink.v1.SplitCall
+	(*RelayedCall)(nil),        // 49: heatsink.v1.RelayedCall
+	(*RelayedAnswer)(nil),      // 50: heatsink.v1.RelayedAnswer
+	nil,                        // 51: heatsink.v1.Table.TagsEntry
+	nil,                        // 52: heatsink.v1.TableUpdate.SetTagsEntry
+	nil,                        // 53: heatsink.v1.TableNames.RejectedEntry
+	nil,                        // 54: heatsink.v1.RejectedWrites.UntilMsEntry
+	(*KeyAttribute)(nil),       // 55: heatsink.v1.KeyAttribute
+	(*Index)(nil),              // 56: heatsink.v1.Index
+	(*Preparation)(nil),        // 57: heatsink.v1.Preparation
+	(*IndexCount)(nil),         // 58: heatsink.v1.IndexCount
+	(*TableTraffic)(nil),       // 59: heatsink.v1.TableTraffic
+	(*Route)(nil),              // 60: heatsink.v1.Route
+	(*DateRange)(nil),          // 61: heatsink.v1.DateRange
+	(*PartitionStatus)(nil),    // 62: heatsink.v1.PartitionStatus
+	(*BackupFile)(nil),         // 63: heatsink.v1.BackupFile
+	(*IndexChoice)(nil),        // 64: heatsink.v1.IndexChoice
+	(*Revocations)(nil),        // 65: heatsink.v1.Revocations
+	(*Process)(nil),            // 66: heatsink.v1.Process
+	(*Traffic)(nil),            // 67: heatsink.v1.Traffic
+	(*Identity)(nil),           // 68: heatsink.v1.Identity
+	(*NodeReport)(nil),         // 69: heatsink.v1.NodeReport
+	(*MemberReport)(nil),       // 70: heatsink.v1.MemberReport
+	(*Empty)(nil),              // 71: heatsink.v1.Empty
+	(*BackupSetRequest)(nil),   // 72: heatsink.v1.BackupSetRequest
+	(*HistoryRequest)(nil),     // 73: heatsink.v1.HistoryRequest
+	(*UpgradeRequest)(nil),     // 74: heatsink.v1.UpgradeRequest
+	(*NodeReportAck)(nil),      // 75: heatsink.v1.NodeReportAck
+	(*ClusterLevel)(nil),       // 76: heatsink.v1.ClusterLevel
+	(*BackupSet)(nil),          // 77: heatsink.v1.BackupSet
+	(*BackupSetPage)(nil),      // 78: heatsink.v1.BackupSetPage
+	(*BackupSetList)(nil),      // 79: heatsink.v1.BackupSetList
+	(*History)(nil),            // 80: heatsink.v1.History
+	(*UpgradeStatus)(nil),      // 81: heatsink.v1.UpgradeStatus
 }
 var file_control_proto_depIdxs = []int32{
-	56,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
-	56,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
+	55,  // 0: heatsink.v1.Table.partition_key:type_name -> heatsink.v1.KeyAttribute
+	55,  // 1: heatsink.v1.Table.sort_key:type_name -> heatsink.v1.KeyAttribute
 	16,  // 2: heatsink.v1.Table.billing:type_name -> heatsink.v1.Billing
-	52,  // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
-	57,  // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
+	51,  // 3: heatsink.v1.Table.tags:type_name -> heatsink.v1.Table.TagsEntry
+	56,  // 4: heatsink.v1.Table.indexes:type_name -> heatsink.v1.Index
 	8,   // 5: heatsink.v1.Table.global_indexes:type_name -> heatsink.v1.GlobalIndex
-	58,  // 6: heatsink.v1.Table.preparation:type_name -> heatsink.v1.Preparation
+	57,  // 6: heatsink.v1.Table.preparation:type_name -> heatsink.v1.Preparation
 	0,   // 7: heatsink.v1.Table.status:type_name -> heatsink.v1.Table.Status
-	59,  // 8: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
+	58,  // 8: heatsink.v1.Table.index_counts:type_name -> heatsink.v1.IndexCount
 	38,  // 9: heatsink.v1.Table.restore:type_name -> heatsink.v1.Restore
 	14,  // 10: heatsink.v1.Table.spread:type_name -> heatsink.v1.Spread
 	11,  // 11: heatsink.v1.Table.index_of:type_name -> heatsink.v1.IndexOf
-	60,  // 12: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
-	57,  // 13: heatsink.v1.GlobalIndex.definition:type_name -> heatsink.v1.Index
+	59,  // 12: heatsink.v1.Table.traffic:type_name -> heatsink.v1.TableTraffic
+	56,  // 13: heatsink.v1.GlobalIndex.definition:type_name -> heatsink.v1.Index
 	16,  // 14: heatsink.v1.GlobalIndex.billing:type_name -> heatsink.v1.Billing
 	1,   // 15: heatsink.v1.GlobalIndex.stage:type_name -> heatsink.v1.GlobalIndex.Stage
 	9,   // 16: heatsink.v1.GlobalIndex.state:type_name -> heatsink.v1.IndexState
 	0,   // 17: heatsink.v1.IndexState.status:type_name -> heatsink.v1.Table.Status
 	10,  // 18: heatsink.v1.IndexState.lag:type_name -> heatsink.v1.IndexLag
-	56,  // 19: heatsink.v1.IndexOf.partition_key:type_name -> heatsink.v1.KeyAttribute
-	56,  // 20: heatsink.v1.IndexOf.sort_key:type_name -> heatsink.v1.KeyAttribute
-	57,  // 21: heatsink.v1.IndexOf.definition:type_name -> heatsink.v1.Index
+	55,  // 19: heatsink.v1.IndexOf.partition_key:type_name -> heatsink.v1.KeyAttribute
+	55,  // 20: heatsink.v1.IndexOf.sort_key:type_name -> heatsink.v1.KeyAttribute
+	56,  // 21: heatsink.v1.IndexOf.definition:type_name -> heatsink.v1.Index
 	8,   // 22: heatsink.v1.IndexUpdate.create:type_name -> heatsink.v1.GlobalIndex
 	13,  // 23: heatsink.v1.IndexUpdate.resize:type_name -> heatsink.v1.IndexResize
 	8,   // 24: heatsink.v1.IndexUpdate.prepare:type_name -> heatsink.v1.GlobalIndex
@@ -4823,121 +4722,120 @@ var file_control_proto_depIdxs = []int32{
 	16,  // 26: heatsink.v1.IndexResize.was:type_name -> heatsink.v1.Billing
 	14,  // 27: heatsink.v1.Announcement.spread:type_name -> heatsink.v1.Spread
 	16,  // 28: heatsink.v1.TableUpdate.billing:type_name -> heatsink.v1.Billing
-	53,  // 29: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
+	52,  // 29: heatsink.v1.TableUpdate.set_tags:type_name -> heatsink.v1.TableUpdate.SetTagsEntry
 	6,   // 30: heatsink.v1.TableUpdate.rejection:type_name -> heatsink.v1.Rejection
 	16,  // 31: heatsink.v1.TableUpdate.billing_was:type_name -> heatsink.v1.Billing
-	58,  // 32: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
+	57,  // 32: heatsink.v1.TableUpdate.preparation:type_name -> heatsink.v1.Preparation
 	12,  // 33: heatsink.v1.TableUpdate.global_indexes:type_name -> heatsink.v1.IndexUpdate
 	7,   // 34: heatsink.v1.TableList.tables:type_name -> heatsink.v1.Table
-	54,  // 35: heatsink.v1.TableNames.rejected:type_name -> heatsink.v1.TableNames.RejectedEntry
-	55,  // 36: heatsink.v1.RejectedWrites.until_ms:type_name -> heatsink.v1.RejectedWrites.UntilMsEntry
+	53,  // 35: heatsink.v1.TableNames.rejected:type_name -> heatsink.v1.TableNames.RejectedEntry
+	54,  // 36: heatsink.v1.RejectedWrites.until_ms:type_name -> heatsink.v1.RejectedWrites.UntilMsEntry
 	24,  // 37: heatsink.v1.RoutesList.tables:type_name -> heatsink.v1.TableRoutes
 	7,   // 38: heatsink.v1.TableRoutes.table:type_name -> heatsink.v1.Table
-	61,  // 39: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
+	60,  // 39: heatsink.v1.TableRoutes.routes:type_name -> heatsink.v1.Route
 	25,  // 40: heatsink.v1.TableRoutes.earlier:type_name -> heatsink.v1.EarlierWrites
-	62,  // 41: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
-	62,  // 42: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
+	61,  // 41: heatsink.v1.EarlierWrites.signed:type_name -> heatsink.v1.DateRange
+	61,  // 42: heatsink.v1.EarlierWrites.forgotten:type_name -> heatsink.v1.DateRange
 	22,  // 43: heatsink.v1.EarlierWrites.rejected:type_name -> heatsink.v1.RejectedWrites
-	63,  // 44: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
+	62,  // 44: heatsink.v1.PartitionList.partitions:type_name -> heatsink.v1.PartitionStatus
 	30,  // 45: heatsink.v1.Changes.tables:type_name -> heatsink.v1.TableChange
-	43,  // 46: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
+	42,  // 46: heatsink.v1.Changes.keys:type_name -> heatsink.v1.AccessKeyList
 	2,   // 47: heatsink.v1.Backup.status:type_name -> heatsink.v1.Backup.Status
 	7,   // 48: heatsink.v1.Backup.table:type_name -> heatsink.v1.Table
-	64,  // 49: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
+	63,  // 49: heatsink.v1.Backup.manifest:type_name -> heatsink.v1.BackupFile
 	34,  // 50: heatsink.v1.BackupList.backups:type_name -> heatsink.v1.Backup
 	32,  // 51: heatsink.v1.RestoreRequest.backup:type_name -> heatsink.v1.BackupName
 	16,  // 52: heatsink.v1.RestoreRequest.billing:type_name -> heatsink.v1.Billing
 	6,   // 53: heatsink.v1.RestoreRequest.rejection:type_name -> heatsink.v1.Rejection
-	65,  // 54: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
+	64,  // 54: heatsink.v1.RestoreRequest.indexes:type_name -> heatsink.v1.IndexChoice
 	8,   // 55: heatsink.v1.RestoreRequest.global_indexes:type_name -> heatsink.v1.GlobalIndex
 	3,   // 56: heatsink.v1.Restore.stage:type_name -> heatsink.v1.Restore.Stage
 	32,  // 57: heatsink.v1.Restore.backup:type_name -> heatsink.v1.BackupName
 	34,  // 58: heatsink.v1.Restore.source:type_name -> heatsink.v1.Backup
-	39,  // 59: heatsink.v1.Restore.former_names:type_name -> heatsink.v1.FormerName
-	41,  // 60: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
-	40,  // 61: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
-	66,  // 62: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
-	45,  // 63: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
-	10,  // 64: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
-	67,  // 65: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
-	68,  // 66: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
-	15,  // 67: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
-	69,  // 68: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
-	4,   // 69: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
-	22,  // 70: heatsink.v1.TableNames.RejectedEntry.value:type_name -> heatsink.v1.RejectedWrites
-	70,  // 71: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
-	71,  // 72: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
-	69,  // 73: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
-	7,   // 74: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
-	18,  // 75: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
-	17,  // 76: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
-	17,  // 77: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
-	19,  // 78: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
-	21,  // 79: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
-	17,  // 80: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
-	28,  // 81: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
-	40,  // 82: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
-	72,  // 83: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
-	42,  // 84: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
-	31,  // 85: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
-	32,  // 86: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
-	35,  // 87: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
-	33,  // 88: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
-	37,  // 89: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
-	73,  // 90: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	73,  // 91: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	73,  // 92: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
-	73,  // 93: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
-	72,  // 94: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
-	74,  // 95: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
-	75,  // 96: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
-	46,  // 97: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
-	47,  // 98: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
-	48,  // 99: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
-	27,  // 100: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
-	17,  // 101: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
-	48,  // 102: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
-	49,  // 103: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
-	50,  // 104: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
-	76,  // 105: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
-	77,  // 106: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
-	72,  // 107: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
-	7,   // 108: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
-	7,   // 109: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
-	7,   // 110: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
-	7,   // 111: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
-	20,  // 112: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
-	23,  // 113: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
-	26,  // 114: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
-	29,  // 115: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
-	40,  // 116: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
-	43,  // 117: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
-	72,  // 118: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
-	34,  // 119: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
-	34,  // 120: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
-	36,  // 121: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
-	34,  // 122: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
-	7,   // 123: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
-	78,  // 124: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
-	79,  // 125: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
-	80,  // 126: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
-	78,  // 127: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
-	44,  // 128: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
-	81,  // 129: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
-	82,  // 130: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
-	45,  // 131: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
-	72,  // 132: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
-	72,  // 133: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
-	72,  // 134: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
-	7,   // 135: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
-	72,  // 136: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
-	72,  // 137: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
-	51,  // 138: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
-	105, // [105:139] is the sub-list for method output_type
-	71,  // [71:105] is the sub-list for method input_type
-	71,  // [71:71] is the sub-list for extension type_name
-	71,  // [71:71] is the sub-list for extension extendee
-	0,   // [0:71] is the sub-list for field type_name
+	40,  // 59: heatsink.v1.AccessKey.limits:type_name -> heatsink.v1.Usage
+	39,  // 60: heatsink.v1.AccessKeyList.keys:type_name -> heatsink.v1.AccessKey
+	65,  // 61: heatsink.v1.AccessKeyList.revocations:type_name -> heatsink.v1.Revocations
+	44,  // 62: heatsink.v1.ClusterStatus.nodes:type_name -> heatsink.v1.NodeStatus
+	10,  // 63: heatsink.v1.ClusterStatus.lagging:type_name -> heatsink.v1.IndexLag
+	66,  // 64: heatsink.v1.ClusterStatus.processes:type_name -> heatsink.v1.Process
+	67,  // 65: heatsink.v1.ClusterStatus.traffic:type_name -> heatsink.v1.Traffic
+	15,  // 66: heatsink.v1.ClusterStatus.announcements:type_name -> heatsink.v1.Announcement
+	68,  // 67: heatsink.v1.NodeStatus.node:type_name -> heatsink.v1.Identity
+	4,   // 68: heatsink.v1.NodeChange.action:type_name -> heatsink.v1.NodeChange.Action
+	22,  // 69: heatsink.v1.TableNames.RejectedEntry.value:type_name -> heatsink.v1.RejectedWrites
+	69,  // 70: heatsink.v1.Control.Report:input_type -> heatsink.v1.NodeReport
+	70,  // 71: heatsink.v1.Control.ReportMember:input_type -> heatsink.v1.MemberReport
+	68,  // 72: heatsink.v1.Control.ConfirmSpare:input_type -> heatsink.v1.Identity
+	7,   // 73: heatsink.v1.Control.CreateTable:input_type -> heatsink.v1.Table
+	18,  // 74: heatsink.v1.Control.UpdateTable:input_type -> heatsink.v1.TableUpdate
+	17,  // 75: heatsink.v1.Control.DeleteTable:input_type -> heatsink.v1.TableName
+	17,  // 76: heatsink.v1.Control.DescribeTable:input_type -> heatsink.v1.TableName
+	19,  // 77: heatsink.v1.Control.ListTables:input_type -> heatsink.v1.ListTablesRequest
+	21,  // 78: heatsink.v1.Control.GetRoutes:input_type -> heatsink.v1.TableNames
+	17,  // 79: heatsink.v1.Control.DescribePartitions:input_type -> heatsink.v1.TableName
+	28,  // 80: heatsink.v1.Control.Watch:input_type -> heatsink.v1.WatchRequest
+	39,  // 81: heatsink.v1.Control.CreateAccessKey:input_type -> heatsink.v1.AccessKey
+	71,  // 82: heatsink.v1.Control.ListAccessKeys:input_type -> heatsink.v1.Empty
+	41,  // 83: heatsink.v1.Control.RevokeAccessKey:input_type -> heatsink.v1.AccessKeyId
+	31,  // 84: heatsink.v1.Control.CreateBackup:input_type -> heatsink.v1.NewBackup
+	32,  // 85: heatsink.v1.Control.DescribeBackup:input_type -> heatsink.v1.BackupName
+	35,  // 86: heatsink.v1.Control.ListBackups:input_type -> heatsink.v1.ListBackupsRequest
+	33,  // 87: heatsink.v1.Control.DeleteBackup:input_type -> heatsink.v1.BackupDeletion
+	37,  // 88: heatsink.v1.Control.RestoreBackup:input_type -> heatsink.v1.RestoreRequest
+	72,  // 89: heatsink.v1.Control.CreateBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	72,  // 90: heatsink.v1.Control.DescribeBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	72,  // 91: heatsink.v1.Control.ListBackupSets:input_type -> heatsink.v1.BackupSetRequest
+	72,  // 92: heatsink.v1.Control.DeleteBackupSet:input_type -> heatsink.v1.BackupSetRequest
+	71,  // 93: heatsink.v1.Control.DescribeCluster:input_type -> heatsink.v1.Empty
+	73,  // 94: heatsink.v1.Control.DescribeHistory:input_type -> heatsink.v1.HistoryRequest
+	74,  // 95: heatsink.v1.Control.Upgrade:input_type -> heatsink.v1.UpgradeRequest
+	45,  // 96: heatsink.v1.Control.ChangeNode:input_type -> heatsink.v1.NodeChange
+	46,  // 97: heatsink.v1.Control.MovePartition:input_type -> heatsink.v1.PartitionMove
+	47,  // 98: heatsink.v1.Control.MergePartitions:input_type -> heatsink.v1.PartitionBoundary
+	27,  // 99: heatsink.v1.Control.TrustClocks:input_type -> heatsink.v1.TrustedDate
+	17,  // 100: heatsink.v1.Control.RebuildMap:input_type -> heatsink.v1.TableName
+	47,  // 101: heatsink.v1.Control.ReserveSplit:input_type -> heatsink.v1.PartitionBoundary
+	48,  // 102: heatsink.v1.Control.RejectSplit:input_type -> heatsink.v1.SplitCall
+	49,  // 103: heatsink.v1.Relay.Relay:input_type -> heatsink.v1.RelayedCall
+	75,  // 104: heatsink.v1.Control.Report:output_type -> heatsink.v1.NodeReportAck
+	76,  // 105: heatsink.v1.Control.ReportMember:output_type -> heatsink.v1.ClusterLevel
+	71,  // 106: heatsink.v1.Control.ConfirmSpare:output_type -> heatsink.v1.Empty
+	7,   // 107: heatsink.v1.Control.CreateTable:output_type -> heatsink.v1.Table
+	7,   // 108: heatsink.v1.Control.UpdateTable:output_type -> heatsink.v1.Table
+	7,   // 109: heatsink.v1.Control.DeleteTable:output_type -> heatsink.v1.Table
+	7,   // 110: heatsink.v1.Control.DescribeTable:output_type -> heatsink.v1.Table
+	20,  // 111: heatsink.v1.Control.ListTables:output_type -> heatsink.v1.TableList
+	23,  // 112: heatsink.v1.Control.GetRoutes:output_type -> heatsink.v1.RoutesList
+	26,  // 113: heatsink.v1.Control.DescribePartitions:output_type -> heatsink.v1.PartitionList
+	29,  // 114: heatsink.v1.Control.Watch:output_type -> heatsink.v1.Changes
+	39,  // 115: heatsink.v1.Control.CreateAccessKey:output_type -> heatsink.v1.AccessKey
+	42,  // 116: heatsink.v1.Control.ListAccessKeys:output_type -> heatsink.v1.AccessKeyList
+	71,  // 117: heatsink.v1.Control.RevokeAccessKey:output_type -> heatsink.v1.Empty
+	34,  // 118: heatsink.v1.Control.CreateBackup:output_type -> heatsink.v1.Backup
+	34,  // 119: heatsink.v1.Control.DescribeBackup:output_type -> heatsink.v1.Backup
+	36,  // 120: heatsink.v1.Control.ListBackups:output_type -> heatsink.v1.BackupList
+	34,  // 121: heatsink.v1.Control.DeleteBackup:output_type -> heatsink.v1.Backup
+	7,   // 122: heatsink.v1.Control.RestoreBackup:output_type -> heatsink.v1.Table
+	77,  // 123: heatsink.v1.Control.CreateBackupSet:output_type -> heatsink.v1.BackupSet
+	78,  // 124: heatsink.v1.Control.DescribeBackupSet:output_type -> heatsink.v1.BackupSetPage
+	79,  // 125: heatsink.v1.Control.ListBackupSets:output_type -> heatsink.v1.BackupSetList
+	77,  // 126: heatsink.v1.Control.DeleteBackupSet:output_type -> heatsink.v1.BackupSet
+	43,  // 127: heatsink.v1.Control.DescribeCluster:output_type -> heatsink.v1.ClusterStatus
+	80,  // 128: heatsink.v1.Control.DescribeHistory:output_type -> heatsink.v1.History
+	81,  // 129: heatsink.v1.Control.Upgrade:output_type -> heatsink.v1.UpgradeStatus
+	44,  // 130: heatsink.v1.Control.ChangeNode:output_type -> heatsink.v1.NodeStatus
+	71,  // 131: heatsink.v1.Control.MovePartition:output_type -> heatsink.v1.Empty
+	71,  // 132: heatsink.v1.Control.MergePartitions:output_type -> heatsink.v1.Empty
+	71,  // 133: heatsink.v1.Control.TrustClocks:output_type -> heatsink.v1.Empty
+	7,   // 134: heatsink.v1.Control.RebuildMap:output_type -> heatsink.v1.Table
+	71,  // 135: heatsink.v1.Control.ReserveSplit:output_type -> heatsink.v1.Empty
+	71,  // 136: heatsink.v1.Control.RejectSplit:output_type -> heatsink.v1.Empty
+	50,  // 137: heatsink.v1.Relay.Relay:output_type -> heatsink.v1.RelayedAnswer
+	104, // [104:138] is the sub-list for method output_type
+	70,  // [70:104] is the sub-list for method input_type
+	70,  // [70:70] is the sub-list for extension type_name
+	70,  // [70:70] is the sub-list for extension extendee
+	0,   // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -4960,7 +4858,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   51,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -594,7 +594,6 @@ func (m *EarlierWrites) CloneVT() *EarlierWrites {
 	r.RetriesUntilMs = m.RetriesUntilMs
 	r.CopiesUntilMs = m.CopiesUntilMs
 	r.NewestUuidMs = m.NewestUuidMs
-	r.InheritedUntilMs = m.InheritedUntilMs
 	r.Rejected = m.Rejected.CloneVT()
 	if rhs := m.Fingerprints; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -820,7 +819,6 @@ func (m *Backup) CloneVT() *Backup {
 	r.Format = m.Format
 	r.Problem = m.Problem
 	r.HasRequestIds = m.HasRequestIds
-	r.EndedMs = m.EndedMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -925,14 +923,7 @@ func (m *Restore) CloneVT() *Restore {
 	r.BarsSet = m.BarsSet
 	r.Source = m.Source.CloneVT()
 	r.AllSettings = m.AllSettings
-	r.UnrecordedListed = m.UnrecordedListed
-	if rhs := m.FormerNames; rhs != nil {
-		tmpContainer := make([]*FormerName, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.FormerNames = tmpContainer
-	}
+	r.HasAllIds = m.HasAllIds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -941,26 +932,6 @@ func (m *Restore) CloneVT() *Restore {
 }
 
 func (m *Restore) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *FormerName) CloneVT() *FormerName {
-	if m == nil {
-		return (*FormerName)(nil)
-	}
-	r := new(FormerName)
-	r.Name = m.Name
-	r.Table = m.Table
-	r.LastWriteMs = m.LastWriteMs
-	r.ForgottenUuidMs = m.ForgottenUuidMs
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *FormerName) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -2233,9 +2204,6 @@ func (this *EarlierWrites) EqualVT(that *EarlierWrites) bool {
 	if this.NewestUuidMs != that.NewestUuidMs {
 		return false
 	}
-	if this.InheritedUntilMs != that.InheritedUntilMs {
-		return false
-	}
 	if !this.Rejected.EqualVT(that.Rejected) {
 		return false
 	}
@@ -2552,9 +2520,6 @@ func (this *Backup) EqualVT(that *Backup) bool {
 	if this.HasRequestIds != that.HasRequestIds {
 		return false
 	}
-	if this.EndedMs != that.EndedMs {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2719,24 +2684,7 @@ func (this *Restore) EqualVT(that *Restore) bool {
 	if this.BarsSet != that.BarsSet {
 		return false
 	}
-	if len(this.FormerNames) != len(that.FormerNames) {
-		return false
-	}
-	for i, vx := range this.FormerNames {
-		vy := that.FormerNames[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &FormerName{}
-			}
-			if q == nil {
-				q = &FormerName{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if this.UnrecordedListed != that.UnrecordedListed {
+	if this.HasAllIds != that.HasAllIds {
 		return false
 	}
 	if !this.Source.EqualVT(that.Source) {
@@ -2750,34 +2698,6 @@ func (this *Restore) EqualVT(that *Restore) bool {
 
 func (this *Restore) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Restore)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *FormerName) EqualVT(that *FormerName) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Name != that.Name {
-		return false
-	}
-	if this.Table != that.Table {
-		return false
-	}
-	if this.LastWriteMs != that.LastWriteMs {
-		return false
-	}
-	if this.ForgottenUuidMs != that.ForgottenUuidMs {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *FormerName) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*FormerName)
 	if !ok {
 		return false
 	}
@@ -5021,11 +4941,6 @@ func (m *EarlierWrites) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
-	if m.InheritedUntilMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InheritedUntilMs))
-		i--
-		dAtA[i] = 0x50
-	}
 	if m.NewestUuidMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestUuidMs))
 		i--
@@ -5660,11 +5575,6 @@ func (m *Backup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.EndedMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndedMs))
-		i--
-		dAtA[i] = 0x50
-	}
 	if m.HasRequestIds {
 		i--
 		if m.HasRequestIds {
@@ -6031,27 +5941,15 @@ func (m *Restore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
-	if m.UnrecordedListed {
+	if m.HasAllIds {
 		i--
-		if m.UnrecordedListed {
+		if m.HasAllIds {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
 		}
 		i--
-		dAtA[i] = 0x40
-	}
-	if len(m.FormerNames) > 0 {
-		for iNdEx := len(m.FormerNames) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.FormerNames[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x3a
-		}
+		dAtA[i] = 0x48
 	}
 	if m.BarsSet {
 		i--
@@ -6094,62 +5992,6 @@ func (m *Restore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stage))
 		i--
 		dAtA[i] = 0x8
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *FormerName) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *FormerName) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *FormerName) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.ForgottenUuidMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenUuidMs))
-		i--
-		dAtA[i] = 0x20
-	}
-	if m.LastWriteMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastWriteMs))
-		i--
-		dAtA[i] = 0x18
-	}
-	if m.Table != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Table))
-		i--
-		dAtA[i] = 0x11
-	}
-	if len(m.Name) > 0 {
-		i -= len(m.Name)
-		copy(dAtA[i:], m.Name)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Name)))
-		i--
-		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -7822,9 +7664,6 @@ func (m *EarlierWrites) SizeVT() (n int) {
 	if m.NewestUuidMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewestUuidMs))
 	}
-	if m.InheritedUntilMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.InheritedUntilMs))
-	}
 	if m.Rejected != nil {
 		l = m.Rejected.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -8078,9 +7917,6 @@ func (m *Backup) SizeVT() (n int) {
 	if m.HasRequestIds {
 		n += 2
 	}
-	if m.EndedMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndedMs))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8206,13 +8042,7 @@ func (m *Restore) SizeVT() (n int) {
 	if m.BarsSet {
 		n += 2
 	}
-	if len(m.FormerNames) > 0 {
-		for _, e := range m.FormerNames {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if m.UnrecordedListed {
+	if m.HasAllIds {
 		n += 2
 	}
 	if m.Source != nil {
@@ -8221,29 +8051,6 @@ func (m *Restore) SizeVT() (n int) {
 	}
 	if m.AllSettings {
 		n += 3
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *FormerName) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	l = len(m.Name)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Table != 0 {
-		n += 9
-	}
-	if m.LastWriteMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastWriteMs))
-	}
-	if m.ForgottenUuidMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForgottenUuidMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13446,25 +13253,6 @@ func (m *EarlierWrites) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InheritedUntilMs", wireType)
-			}
-			m.InheritedUntilMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.InheritedUntilMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 720:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Rejected", wireType)
@@ -14997,25 +14785,6 @@ func (m *Backup) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasRequestIds = bool(v != 0)
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EndedMs", wireType)
-			}
-			m.EndedMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.EndedMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15834,43 +15603,9 @@ func (m *Restore) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.BarsSet = bool(v != 0)
-		case 7:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FormerNames", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.FormerNames = append(m.FormerNames, &FormerName{})
-			if err := m.FormerNames[len(m.FormerNames)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 8:
+		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnrecordedListed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAllIds", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -15887,7 +15622,7 @@ func (m *Restore) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.UnrecordedListed = bool(v != 0)
+			m.HasAllIds = bool(v != 0)
 		case 100:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Source", wireType)
@@ -15944,137 +15679,6 @@ func (m *Restore) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllSettings = bool(v != 0)
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *FormerName) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: FormerName: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: FormerName: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Name", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Name = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 2:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Table", wireType)
-			}
-			m.Table = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Table = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastWriteMs", wireType)
-			}
-			m.LastWriteMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LastWriteMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ForgottenUuidMs", wireType)
-			}
-			m.ForgottenUuidMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ForgottenUuidMs |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

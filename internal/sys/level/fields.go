@@ -55,6 +55,16 @@ func (g *Gate) Permits(data []byte, m proto.Message) error {
 	return nil
 }
 
+// Needed returns the lowest level that allows all that a message holds. It is above Newest if this build doesn't know some of that.
+func Needed(m proto.Message) Level {
+	data, _ := proto.Marshal(m) // it fails only for text that isn't UTF-8, and then still returns all the fields
+	needed := Oldest
+	for needed <= Newest && schemaOf(m).above(needed, data) != "" {
+		needed++
+	}
+	return needed
+}
+
 // A schema is a message's descriptor in a form that is quick enough for every command of every log.
 type schema struct {
 	desc   protoreflect.MessageDescriptor

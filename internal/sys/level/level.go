@@ -26,6 +26,8 @@ const (
 	// Oldest is the lowest level at which this build can take part in a cluster.
 	Oldest Level = 4
 
+	RestoredIDs Level = 5 // a restored table knows that it has all its request IDs
+
 	latest Level = 5
 )
 
@@ -56,7 +58,6 @@ const (
 	Escrow Level = 4 // nodes keep, encrypted, what an old catalog could not learn from partitions
 
 	BackupCuts       Level = 4 // a backup holds each transaction whole or not at all
-	FormerNames      Level = 4 // a restored table knows the names that its items have had
 	OwedTombstones   Level = 4 // a deletion from a full store of backups ends before its tombstone is written
 	ScheduleHomes    Level = 4 // a schedule of backups knows which control processes run it
 	LastDescriptions Level = 4 // control can describe a deleted table to a retry
@@ -68,7 +69,10 @@ const (
 // introduced lists the fields and enum values of package wire that came with each level after the oldest, as "Message.field" or
 // "Message.VALUE". A field's own fields need no entry. All others are in internal/testdata/ungated.txt.
 var introduced = map[Level][]string{
-	5: {},
+	5: {
+		// Backups.
+		"Restore.has_all_ids",
+	},
 }
 
 // newest can be set by the linker, to make a build that behaves like an earlier release:
