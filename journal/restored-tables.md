@@ -47,3 +47,5 @@ All four guess which writes a table holds without their IDs, from things that ca
 
 `TestARestoredTableRefusesWritesOnlyIfItLacksRequestIDs` crosses seven kinds of backup with a quiet and a busy first table, and four states of the catalog.
 On real processes, `e2e/scripts/backups/retries_after_restores_and_a_lost_catalog.py` retries updates, batches and transactions along seven paths of names.
+Each mode was run once. At level 5 all 21 retries and 7 first attempts got a 200, after each loss. Where 0.4, or this release below level 5, had restored the tables, all got a 503. Nothing applied twice.
+`restore_beside_the_last_release.py` got the refusal from all four mixes of control and router with 0.4.

@@ -1,6 +1,7 @@
 package scripts
 
 import (
+	"os"
 	"testing"
 
 	"heatsink/internal/lab/knownbug"
@@ -20,6 +21,20 @@ func TestASetThatIsGivenUpAfterAMoveLeavesNoBackup(t *testing.T) {
 
 func TestALostCatalogLetsNoRetryApplyAgainToARestoredTable(t *testing.T) {
 	play(t, "backups/lost_catalog_lets_a_retry_apply_again.py")
+}
+
+func TestNoRetryAppliesAgainAlongAnyPathOfNames(t *testing.T) {
+	knownbug.OnlyWhenExploring(t)
+	for _, loss := range []string{"empty", "midway"} {
+		play(t, "backups/retries_after_restores_and_a_lost_catalog.py", loss)
+	}
+}
+
+func TestARestoreBesideTheLastReleaseLetsNoRetryApplyAgain(t *testing.T) {
+	if os.Getenv("HEATSINK_OLD") == "" {
+		t.Skip("HEATSINK_OLD must name a build of release 0.4")
+	}
+	play(t, "backups/restore_beside_the_last_release.py")
 }
 
 func TestNoLongerDeletedBackupIsWrittenAgain(t *testing.T) {
